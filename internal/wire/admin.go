@@ -1,0 +1,143 @@
+package wire
+
+import "time"
+
+// Settings is what an operator chooses for an exchange. Values left out take the defaults.
+type Settings struct {
+	Name             string   `json:"name"`
+	Classes          []string `json:"classes"`
+	Shards           uint32   `json:"shards"`
+	ItemsPerShard    uint32   `json:"items_per_shard"`
+	SingleLabel      bool     `json:"single_label"`
+	GenerationPeriod Duration `json:"generation_period,omitzero"`
+	StalenessBound   *uint32  `json:"staleness_bound,omitempty"`
+	// HalfLife is in generations; 0 means no decay.
+	HalfLife *uint32 `json:"half_life,omitempty"`
+	// ParticipationPercent of the sites (or half of the hospitals) must upload in a generation before it can end.
+	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
+	EvidenceCap          uint32  `json:"evidence_cap,omitempty"`
+	// Horizon is how long ended receipts and earlier lists are kept.
+	Horizon Duration `json:"horizon,omitzero"`
+	// Window is how long the content of an ended receipt is kept.
+	Window Duration `json:"window,omitzero"`
+}
+
+// NewExchange creates an exchange. Repeating the same request is harmless.
+type NewExchange struct {
+	Settings
+	// AuditLabels is class-major, a 0 or 1 for each class and audit item.
+	AuditLabels []byte `json:"audit_labels,omitempty"`
+}
+
+// Exchange describes an exchange, with every default filled in.
+type Exchange struct {
+	Settings
+	Generation
+	AuditItems uint32 `json:"audit_items"`
+	// Manifest is the digest of the reference set, if the exchange is pinned to one.
+	Manifest Digest `json:"manifest,omitzero"`
+}
+
+// Exchanges lists a cluster's exchanges.
+type Exchanges struct {
+	Exchanges []Exchange `json:"exchanges"`
+}
+
+// Role is what a token may do.
+type Role string
+
+// The roles.
+const (
+	RoleSite   Role = "site"
+	RoleReader Role = "reader"
+	RoleAdmin  Role = "admin"
+)
+
+// Kinds of site.
+const (
+	Clinic   = "clinic"
+	Hospital = "hospital"
+)
+
+// Enrolments adds sites or readers, all or none. Repeating the same request is harmless.
+type Enrolments struct {
+	Enrol []Enrolment `json:"enrol"`
+}
+
+// Enrolment is one new site or reader; a reader has no kind or region.
+type Enrolment struct {
+	Name      string `json:"name"`
+	TokenHash Digest `json:"token_hash"`
+	Kind      string `json:"kind,omitempty"`
+	Region    string `json:"region,omitempty"`
+}
+
+// Amendment changes a site; only Revoke and TokenHash apply to a reader.
+type Amendment struct {
+	// Revoke ends the token. The site's uploads stay.
+	Revoke bool `json:"revoke,omitempty"`
+	// TokenHash replaces the token, revoked or not.
+	TokenHash Digest `json:"token_hash,omitzero"`
+	// EvidenceCap bounds the evidence of later uploads: 0, or a power of two up to 1024.
+	EvidenceCap *uint32 `json:"evidence_cap,omitempty"`
+	// Withdraw takes the site's uploads out of every shard and refuses new ones; false admits new ones again.
+	Withdraw *bool `json:"withdraw,omitempty"`
+}
+
+// Site describes an enrolled site.
+type Site struct {
+	Name            string `json:"name"`
+	Kind            string `json:"kind"`
+	Region          string `json:"region"`
+	Revoked         bool   `json:"revoked"`
+	Withdrawn       bool   `json:"withdrawn"`
+	EvidenceCap     uint32 `json:"evidence_cap"`
+	HighestRevision uint64 `json:"highest_revision"`
+	// ModelGeneration is that of the highest revision.
+	ModelGeneration uint32 `json:"model_generation"`
+	Receipts        uint64 `json:"receipts"`
+	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.
+	IdleS *float64 `json:"idle_s,omitempty"`
+}
+
+// Sites lists an exchange's sites.
+type Sites struct {
+	Sites []Site `json:"sites"`
+}
+
+// Reader describes an enrolled reader.
+type Reader struct {
+	Name    string `json:"name"`
+	Revoked bool   `json:"revoked"`
+}
+
+// Readers lists an exchange's readers.
+type Readers struct {
+	Readers []Reader `json:"readers"`
+}
+
+// Act is one line of the audit log.
+type Act struct {
+	Number uint64 `json:"number"`
+	// Time is the wall clock of the node that took the request.
+	Time     time.Time `json:"time"`
+	By       string    `json:"by"`
+	Exchange string    `json:"exchange,omitempty"`
+	What     string    `json:"what"`
+}
+
+// AuditLog lists administrative acts, oldest first.
+type AuditLog struct {
+	Acts []Act `json:"acts"`
+}
+
+// Credentials is the file that a site, reader or administrator is given.
+type Credentials struct {
+	Format    int       `json:"format"`
+	Role      Role      `json:"role"`
+	Name      string    `json:"name"`
+	Addresses []string  `json:"addresses"`
+	CA        string    `json:"ca"`
+	Token     string    `json:"token"`
+	Exchange  *Exchange `json:"exchange,omitempty"`
+}

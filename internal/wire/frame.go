@@ -1,0 +1,190 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+var le = binary.LittleEndian
+
+// Limits of a frame.
+const (
+	MaxRevision     = 1<<53 - 1 // what every JSON reader holds exactly
+	MaxEvidenceCode = 11
+
+	headerBytes     = 28
+	checksumBytes   = 4
+	generationBytes = 4
+)
+
+// Encoding says how a frame's values are written.
+type Encoding uint8
+
+// The encodings.
+const (
+	Plain Encoding = iota
+	Packed
+)
+
+// Evidence is the weight that an evidence code stands for.
+func Evidence(code byte) uint32 { return 1 << code >> 1 }
+
+// Content is what an upload's digest covers and a node stores: generation, evidence codes, plain values.
+type Content []byte
+
+// ContentBytes is the length of a Content of this shape.
+func (s Shape) ContentBytes() int { return generationBytes + s.Classes + s.Values() }
+
+// NewContent joins the parts of a Content.
+func NewContent(generation uint32, evidence, values []byte) Content {
+	return slices.Concat(le.AppendUint32(nil, generation), evidence, values)
+}
+
+// Generation is that of the model.
+func (c Content) Generation() uint32 { return le.Uint32(c) }
+
+// Evidence returns the declared evidence codes.
+func (c Content) Evidence(classes int) []byte { return c[generationBytes:][:classes] }
+
+// Values returns the class-major values.
+func (c Content) Values(classes int) []byte { return c[generationBytes+classes:] }
+
+// Digest identifies the content.
+func (c Content) Digest() Digest { return sha256.Sum256(c) }
+
+// Frame is one upload on the wire.
+type Frame struct {
+	Shard    uint32
+	Revision uint64
+	Content  Content
+}
+
+// AppendFrame appends f, whose content has the given number of classes.
+func AppendFrame(dst []byte, f Frame, classes int, encoding Encoding) []byte {
+	start := len(dst)
+	dst = append(dst, make([]byte, headerBytes)...)
+	if encoding == Packed {
+		dst = AppendPacked(append(dst, f.Content.Evidence(classes)...), f.Content.Values(classes), classes)
+	} else {
+		dst = append(dst, f.Content[generationBytes:]...)
+	}
+	h, body := dst[start:][:headerBytes], dst[start+headerBytes:]
+	h[0], h[1] = Format, byte(encoding)
+	le.PutUint16(h[2:], uint16(classes))
+	le.PutUint32(h[4:], f.Shard)
+	le.PutUint64(h[8:], f.Revision)
+	le.PutUint32(h[16:], f.Content.Generation())
+	le.PutUint32(h[20:], uint32(len(body)))
+	le.PutUint32(h[24:], crc32.ChecksumIEEE(h[:24]))
+	return le.AppendUint32(dst, crc32.ChecksumIEEE(body))
+}
+
+// FrameReader decodes a stream of frames of one shape: call Next, then Read, in turn.
+// They are apart so that no buffer is held for a sender that has nothing to say.
+type FrameReader struct {
+	r      io.Reader
+	shape  Shape
+	header [headerBytes]byte
+	sum    [checksumBytes]byte
+	lost   bool // where the next frame starts is unknown
+	cut    bool
+}
+
+// NewFrameReader reads frames from r.
+func NewFrameReader(r io.Reader, shape Shape) *FrameReader {
+	return &FrameReader{r: r, shape: shape}
+}
+
+// Next waits for a frame to begin. It is false once the stream has ended or can no longer be followed.
+func (fr *FrameReader) Next() bool {
+	if fr.lost {
+		return false
+	}
+	n, _ := io.ReadFull(fr.r, fr.header[:])
+	fr.cut = n < headerBytes
+	return n > 0
+}
+
+// Read decodes the frame that Next found into buf, which must be ContentBytes long.
+// With a refusal, the frame has its shard and revision if the header could be trusted.
+func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
+	h := fr.header[:]
+	fr.lost = true
+	switch {
+	case h[0] != Format:
+		return Frame{}, Refuse(UnknownFormat, "frame format %d; this node reads format %d", h[0], Format)
+	case fr.cut:
+		return Frame{}, Refuse(CutStream, "the stream ended inside a frame's header")
+	case le.Uint32(h[24:]) != crc32.ChecksumIEEE(h[:24]):
+		return Frame{}, Refuse(BadChecksum, "a frame's header does not match its checksum")
+	}
+	f := Frame{Shard: le.Uint32(h[4:]), Revision: le.Uint64(h[8:])}
+	// The slack lets a frame of a somewhat wrong shape be skipped, so that those after it still count.
+	size, limit := uint64(le.Uint32(h[20:])), uint64(4*len(buf)+1024)
+	if size > limit {
+		return f, Refuse(TooLarge, "a frame of %d bytes; the limit is %d", size, limit).With("bytes", size).With("limit", limit)
+	}
+	body := buf[generationBytes:]
+	if Encoding(h[1]) != Plain || size != uint64(len(body)) {
+		body = make([]byte, size)
+	}
+	_, err := io.ReadFull(fr.r, body)
+	if err == nil {
+		_, err = io.ReadFull(fr.r, fr.sum[:])
+	}
+	if err != nil {
+		return f, Refuse(CutStream, "the stream ended inside a frame")
+	}
+	fr.lost = false
+	if le.Uint32(fr.sum[:]) != crc32.ChecksumIEEE(body) {
+		return f, Refuse(BadChecksum, "a frame's body does not match its checksum")
+	}
+	if refusal := fr.decode(buf, body); refusal != nil {
+		return f, refusal
+	}
+	if refusal := CheckModel(f.Revision, Content(buf).Generation()); refusal != nil {
+		return f, refusal
+	}
+	f.Content = buf
+	return f, nil
+}
+
+// decode completes content from a body that, if plain and of the right size, is already in place.
+func (fr *FrameReader) decode(content Content, body []byte) *Refusal {
+	h, want := fr.header[:], fr.shape
+	classes := int(le.Uint16(h[2:]))
+	if classes != want.Classes || len(body) < classes {
+		return Refuse(WrongShape, "%d classes in %d bytes; the exchange has %d classes", classes, len(body), want.Classes).
+			With("classes", uint64(classes)).With("expected", uint64(want.Classes))
+	}
+	copy(content, h[16:20])
+	switch Encoding(h[1]) {
+	case Plain:
+		if got := len(body) - classes; got != want.Values() {
+			return Refuse(WrongShape, "%d values; expected %d classes of %d items", got, classes, want.Items).
+				With("values", uint64(got)).With("expected", uint64(want.Values()))
+		}
+	case Packed:
+		copy(content.Evidence(classes), body)
+		if refusal := Unpack(content.Values(classes), body[classes:], classes); refusal != nil {
+			return refusal
+		}
+	default:
+		return Refuse(Malformed, "unknown encoding %d", h[1])
+	}
+	if code := slices.Max(content.Evidence(classes)); code > MaxEvidenceCode {
+		return Refuse(Malformed, "evidence code %d; the largest is %d", code, MaxEvidenceCode)
+	}
+	return nil
+}
+
+// CheckModel refuses a revision or generation that no model can have.
+func CheckModel(revision uint64, generation uint32) *Refusal {
+	if revision == 0 || revision > MaxRevision || generation == 0 {
+		return Refuse(Malformed, "revision %d, generation %d: both start at 1, and a revision is below 2^53", revision, generation)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package wire
+
+// Answer is what became of one upload: a receipt or a refusal.
+type Answer struct {
+	Index    int      `json:"index"`
+	Shard    uint32   `json:"shard"`
+	Revision uint64   `json:"revision"`
+	Receipt  *Receipt `json:"receipt,omitempty"`
+	Refusal  *Refusal `json:"refusal,omitempty"`
+}
+
+// Receipt says that an upload is saved, and which version first lists it.
+type Receipt struct {
+	ID      string `json:"id"`
+	Version uint64 `json:"version"`
+	Digest  Digest `json:"digest"`
+}
+
+// Answers is the response to Lookups, and the receipts of a revision.
+type Answers struct {
+	Answers []Answer `json:"answers"`
+}
+
+// Lookups asks about uploads without sending them.
+type Lookups struct {
+	Uploads []Lookup `json:"uploads"`
+}
+
+// MaxLookups bounds one Lookups.
+const MaxLookups = 4096
+
+// Lookup describes one upload.
+type Lookup struct {
+	Shard      uint32 `json:"shard"`
+	Revision   uint64 `json:"revision"`
+	Generation uint32 `json:"generation"`
+	Digest     Digest `json:"digest"`
+}
+
+// Fate says whether a receipt is still listed, and if not, what ended it.
+type Fate struct {
+	Receipt
+	Site       string `json:"site"`
+	Shard      uint32 `json:"shard"`
+	Revision   uint64 `json:"revision"`
+	Generation uint32 `json:"generation"`
+	// Fate is "live", "replaced", "expired" or "withdrawn".
+	Fate string `json:"fate"`
+	// EndVersion is the first version that no longer lists the receipt.
+	EndVersion uint64 `json:"end_version,omitempty"`
+}
+
+// Generation is an exchange's clock.
+type Generation struct {
+	Generation     uint32 `json:"generation"`
+	OldestAccepted uint32 `json:"oldest_accepted"`
+	History        uint32 `json:"history"`
+}
+
+// Shards gives each shard's newest version number; 0 for none.
+type Shards struct {
+	Generation
+	Versions []uint64 `json:"versions"`
+}
+
+// Standing is what a site may know of itself.
+type Standing struct {
+	Site
+	Generation
+	// Weights is that of the site's newest model, for each class.
+	Weights []Weight `json:"weights"`
+}
+
+// Weight explains a site's voice in one class.
+type Weight struct {
+	Class    string `json:"class"`
+	Evidence uint32 `json:"evidence"`
+	Audit    uint8  `json:"audit"`
+	Why      string `json:"why,omitempty"`
+}
+
+// Capacity is what a site can take on.
+type Capacity struct {
+	// Shards is how many it can keep current; 0 repeats what it said last, or takes the default for its kind.
+	Shards int `json:"shards"`
+	// Held lists the shards whose images it has; nil repeats what it said last.
+	Held []uint32 `json:"held"`
+}
+
+// Assignments lists a site's shards, neediest first.
+type Assignments struct {
+	Generation
+	Shards []uint32 `json:"shards"`
+}

@@ -1,0 +1,48 @@
+package wire
+
+// Status is the cluster as one node sees it.
+type Status struct {
+	// Node is the one that answered.
+	Node string `json:"node"`
+	// Serving is true if a sound majority has a leader.
+	Serving bool `json:"serving"`
+	// Healthy is true if, besides, every node is sound and none has long been missing a payload.
+	Healthy bool   `json:"healthy"`
+	Leader  string `json:"leader"`
+	// Survives is how many more nodes may fail now.
+	Survives int `json:"survives"`
+	// Summary says all this in words.
+	Summary   []string     `json:"summary"`
+	Nodes     []NodeStatus `json:"nodes"`
+	Exchanges []Exchange   `json:"exchanges"`
+}
+
+// States of a node.
+const (
+	NodeSound       = "sound"
+	NodeWaiting     = "waiting"
+	NodeCatchingUp  = "catching_up"
+	NodeUnreachable = "unreachable"
+)
+
+// NodeStatus is what a node says of itself.
+type NodeStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	State   string `json:"state"`
+	// Why explains any state but sound.
+	Why     string `json:"why,omitempty"`
+	Voter   bool   `json:"voter"`
+	Leads   bool   `json:"leads"`
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+
+	PayloadBytes    int64 `json:"payload_bytes"`
+	FreeBytes       int64 `json:"free_bytes"`
+	DiskFull        bool  `json:"disk_full"`
+	MissingPayloads int   `json:"missing_payloads"`
+	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound.
+	RepairLagS float64 `json:"repair_lag_s"`
+	// MaxRepairLagS is the largest RepairLagS since the process started.
+	MaxRepairLagS float64 `json:"max_repair_lag_s"`
+}

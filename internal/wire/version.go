@@ -1,0 +1,186 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// LabelForm says which labels a version carries.
+type LabelForm uint8
+
+// The forms.
+const (
+	NoLabels LabelForm = iota
+	ExactLabels
+	CompactLabels
+)
+
+var labelForms = [...]string{"none", "exact", "compact"}
+
+func (f LabelForm) String() string { return labelForms[f] }
+
+// ParseLabelForm is the inverse of String.
+func ParseLabelForm(s string) (LabelForm, error) {
+	for f, name := range labelForms {
+		if s == name {
+			return LabelForm(f), nil
+		}
+	}
+	return 0, Refuse(Malformed, "labels=%.40q; use exact, compact or none", s)
+}
+
+// Version is one consensus version of a shard.
+type Version struct {
+	Shard      uint32
+	Number     uint64
+	Generation uint32
+	Shape      Shape
+	// Receipts is the length of the list, whether or not it is carried.
+	Receipts int
+	// Present has a 1 for each class that has weight.
+	Present []byte
+	Form    LabelForm
+	// Labels is as on the wire: little-endian 16-bit labels, or packed values.
+	Labels  []byte
+	HasList bool
+	List    []Listed
+}
+
+// Listed is one receipt of a version's list.
+type Listed struct {
+	Site       string
+	Version    uint64
+	Revision   uint64
+	Generation uint32
+	// Evidence holds codes, after caps.
+	Evidence, Audit []byte
+}
+
+const (
+	versionHeaderBytes = 36
+	listedHeaderBytes  = 21
+)
+
+// AppendVersion appends the binary form of v.
+func AppendVersion(dst []byte, v *Version) []byte {
+	dst = append(dst, Format, byte(v.Form), 0, 0)
+	if v.HasList {
+		dst[len(dst)-2] = 1
+	}
+	dst = le.AppendUint64(le.AppendUint32(dst, v.Shard), v.Number)
+	for _, n := range [...]int{int(v.Generation), v.Shape.Items, v.Shape.Classes, v.Receipts, len(v.Labels)} {
+		dst = le.AppendUint32(dst, uint32(n))
+	}
+	dst = append(append(dst, v.Present...), v.Labels...)
+	for i := range v.List {
+		r := &v.List[i]
+		dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, r.Version), r.Revision), r.Generation)
+		dst = append(append(dst, byte(len(r.Site))), r.Site...)
+		dst = append(append(dst, r.Evidence...), r.Audit...)
+	}
+	return dst
+}
+
+var errVersionLength = errors.New("a version's length does not match its header")
+
+// ParseVersion decodes the binary form. The result's byte slices point into b.
+func ParseVersion(b []byte) (*Version, error) {
+	if len(b) < versionHeaderBytes {
+		return nil, errVersionLength
+	}
+	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] > 1 || b[3] != 0 {
+		return nil, fmt.Errorf("version format % x is unknown to this release", b[:4])
+	}
+	v := &Version{
+		Form: LabelForm(b[1]), HasList: b[2] == 1,
+		Shard: le.Uint32(b[4:]), Number: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
+		Shape:    Shape{Items: int(le.Uint32(b[20:])), Classes: int(le.Uint32(b[24:]))},
+		Receipts: int(le.Uint32(b[28:])),
+	}
+	classes, labelBytes := v.Shape.Classes, int(le.Uint32(b[32:]))
+	b = b[versionHeaderBytes:]
+	if len(b) < classes+labelBytes || v.Form == ExactLabels && labelBytes != 2*v.Shape.Values() {
+		return nil, errVersionLength
+	}
+	v.Present, v.Labels, b = b[:classes], b[classes:][:labelBytes], b[classes+labelBytes:]
+	if v.HasList {
+		if v.Receipts > len(b)/listedHeaderBytes {
+			return nil, errVersionLength
+		}
+		v.List = make([]Listed, v.Receipts)
+	}
+	for i := range v.List {
+		if len(b) < listedHeaderBytes || len(b) < listedHeaderBytes+int(b[20])+2*classes {
+			return nil, errVersionLength
+		}
+		name := b[listedHeaderBytes:][:b[20]]
+		weights := b[listedHeaderBytes+len(name):]
+		v.List[i] = Listed{
+			Site: string(name), Version: le.Uint64(b), Revision: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
+			Evidence: weights[:classes], Audit: weights[classes:][:classes],
+		}
+		b = weights[2*classes:]
+	}
+	if len(b) != 0 {
+		return nil, errVersionLength
+	}
+	return v, nil
+}
+
+// VersionJSON is the form of a version for people and scripts.
+type VersionJSON struct {
+	Shard        uint32 `json:"shard"`
+	Number       uint64 `json:"number"`
+	Generation   uint32 `json:"generation"`
+	ReceiptCount int    `json:"receipt_count"`
+	// Labels is by class, then item; a missing class is null. Compact labels are values, -128 to 127.
+	Labels   [][]int32    `json:"labels,omitzero"`
+	Receipts []ListedJSON `json:"receipts,omitzero"`
+}
+
+// ListedJSON is one receipt of a VersionJSON.
+type ListedJSON struct {
+	ID         string   `json:"id"`
+	Site       string   `json:"site"`
+	Version    uint64   `json:"version"`
+	Revision   uint64   `json:"revision"`
+	Generation uint32   `json:"generation"`
+	Evidence   []uint32 `json:"evidence"`
+	Audit      []uint32 `json:"audit"`
+}
+
+// JSON converts a version of the named exchange.
+func (v *Version) JSON(exchange string) (VersionJSON, error) {
+	j := VersionJSON{Shard: v.Shard, Number: v.Number, Generation: v.Generation, ReceiptCount: v.Receipts}
+	if v.HasList {
+		j.Receipts = make([]ListedJSON, len(v.List))
+	}
+	for i, r := range v.List {
+		l := ListedJSON{
+			ID:   ReceiptID{exchange, v.Shard, r.Version, r.Site}.String(),
+			Site: r.Site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
+		}
+		for c, code := range r.Evidence {
+			l.Evidence, l.Audit = append(l.Evidence, Evidence(code)), append(l.Audit, uint32(r.Audit[c]))
+		}
+		j.Receipts[i] = l
+	}
+	label := func(i int) int32 { return int32(le.Uint16(v.Labels[2*i:])) }
+	switch v.Form {
+	case NoLabels:
+		return j, nil
+	case CompactLabels:
+		values := make([]byte, v.Shape.Values())
+		if refusal := Unpack(values, v.Labels, v.Shape.Classes); refusal != nil {
+			return j, refusal
+		}
+		label = func(i int) int32 { return int32(int8(values[i])) }
+	}
+	j.Labels = make([][]int32, v.Shape.Classes)
+	for c := range j.Labels {
+		for i := 0; v.Present[c] == 1 && i < v.Shape.Items; i++ {
+			j.Labels[c] = append(j.Labels[c], label(c*v.Shape.Items+i))
+		}
+	}
+	return j, nil
+}
