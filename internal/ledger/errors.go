@@ -1,0 +1,17 @@
+// Package ledger orders commands on a majority of nodes, and keeps a node with an
+// old or empty disk from voting or answering. It knows nothing of what commands mean.
+package ledger
+
+import "errors"
+
+// After any of these a proposal's outcome is unknown: it may yet be applied.
+var (
+	// ErrNoQuorum means that this node has no contact with a leader that has a majority.
+	ErrNoQuorum = errors.New("no contact with a majority of the nodes")
+	// ErrFenced means that this node has not shown its disk to be current, nor caught up.
+	ErrFenced = errors.New("this node has not caught up yet")
+	// ErrUnknown means that this node did not see the command applied.
+	ErrUnknown = errors.New("the outcome is unknown")
+	// ErrClosed means that the ledger has been closed.
+	ErrClosed = errors.New("the ledger is closed")
+)

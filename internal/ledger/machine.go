@@ -1,0 +1,42 @@
+package ledger
+
+import "io"
+
+// Entry is a committed command.
+type Entry struct {
+	Index   uint64
+	Command []byte
+	// Membership is the one in force at this entry.
+	Membership *Membership
+	// Result is set by the machine, and handed to the proposer if that is this node.
+	Result any
+}
+
+// Mark is the ledger's own state at Index. The machine saves it atomically with its own.
+type Mark struct {
+	Index  uint64
+	Opaque []byte
+}
+
+// Machine is what the ledger's commands are applied to.
+type Machine interface {
+	// Mark says where the machine stands: zero for a new one. After a crash it may be
+	// earlier than what had been applied, but never earlier than the last Checkpoint.
+	Mark() Mark
+	// Apply is called by one goroutine, in order. Entries is empty when only the mark
+	// moves. The bytes of commands and marks are never modified later.
+	Apply(entries []Entry, mark Mark)
+	// Checkpoint makes what has been applied durable, without blocking Apply, and
+	// returns that index. The log is trimmed only up to it.
+	Checkpoint() (uint64, error)
+	// Snapshot returns a consistent stream of everything. Any goroutine may call it.
+	Snapshot() (Mark, io.ReadCloser, error)
+	// Restore replaces everything with a stream read to its end, durably and atomically;
+	// on an error nothing has changed. It is not concurrent with Apply.
+	Restore(r io.Reader) (Mark, error)
+	// Reset makes the machine new again.
+	Reset() error
+	// Whole says whether this node holds every payload that entries up to index still
+	// need. It is asked only once index is applied.
+	Whole(index uint64) bool
+}

@@ -1,0 +1,184 @@
+// Package peer connects the nodes of a cluster: one port with mutual TLS, and
+// any number of named services on it, each of which gets plain connections.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// greetingTimeout bounds the handshake of a caller that has shown no certificate yet.
+const greetingTimeout = 10 * time.Second
+
+// Network is one node's end of every connection between nodes.
+type Network struct {
+	self     string
+	listener net.Listener
+	tls      *tls.Config
+	dial     func(ctx context.Context, node, addr string) (net.Conn, error)
+	handlers sync.WaitGroup
+
+	mu       sync.Mutex
+	services map[string]func(from string, c net.Conn)
+	open     map[net.Conn]struct{} // nil once closed
+}
+
+// Listen opens the port of the node named self. tlsConfig serves both as client
+// and as server; a certificate proves a node's name by having it as a DNS name.
+// A nil dial means TCP.
+func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx context.Context, node, addr string) (net.Conn, error)) (*Network, error) {
+	listener, err := net.Listen("tcp", listenAddr)
+	if err != nil {
+		return nil, fmt.Errorf("listening for peers: %w", err)
+	}
+	if dial == nil {
+		dial = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	n := &Network{
+		self:     self,
+		listener: listener,
+		tls:      tlsConfig.Clone(),
+		dial:     dial,
+		services: map[string]func(string, net.Conn){},
+		open:     map[net.Conn]struct{}{},
+	}
+	n.tls.ClientAuth = tls.RequireAndVerifyClientCert
+	n.tls.DynamicRecordSizingDisabled = true // small first records only cost system calls here
+	n.handlers.Go(n.accept)
+	return n, nil
+}
+
+// Addr is the address that the network listens on.
+func (n *Network) Addr() string { return n.listener.Addr().String() }
+
+// Handle calls h, on a goroutine of its own, for each connection to the service.
+// The connection is closed when h returns. from is proved by the caller's certificate.
+func (n *Network) Handle(service string, h func(from string, c net.Conn)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.services[service] = h
+}
+
+// Dial connects to a service of the named node. ctx bounds the dialling alone.
+// A service that the node does not offer (yet) shows as a connection that ends.
+func (n *Network) Dial(ctx context.Context, node, addr, service string) (net.Conn, error) {
+	raw, err := n.dial(ctx, node, addr)
+	if err != nil {
+		return nil, fmt.Errorf("dialling %s: %w", node, err)
+	}
+	config := n.tls.Clone()
+	config.ServerName = node
+	c, err := n.track(tls.Client(raw, config))
+	if err != nil {
+		return nil, err
+	}
+	if err = c.HandshakeContext(ctx); err == nil {
+		_, err = c.Write(appendName(appendName(nil, n.self), service))
+	}
+	if err != nil {
+		_ = c.Close()
+		return nil, fmt.Errorf("greeting %s: %w", node, err)
+	}
+	return c, nil
+}
+
+// Close ends every connection, in either direction, and waits for the handlers.
+func (n *Network) Close() error {
+	n.mu.Lock()
+	open := n.open
+	n.open = nil
+	n.mu.Unlock()
+	if open == nil {
+		return nil
+	}
+	err := n.listener.Close()
+	for c := range open {
+		_ = c.Close()
+	}
+	n.handlers.Wait()
+	return err
+}
+
+func (n *Network) accept() {
+	for {
+		raw, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of file descriptors, most likely, which passes
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		if c, err := n.track(tls.Server(raw, n.tls)); err == nil {
+			n.handlers.Go(func() { n.serve(c) })
+		}
+	}
+}
+
+func (n *Network) serve(c *conn) {
+	defer c.Close()
+	_ = c.SetDeadline(time.Now().Add(greetingTimeout))
+	from, err := readName(c)
+	if err != nil || c.ConnectionState().PeerCertificates[0].VerifyHostname(from) != nil {
+		return
+	}
+	service, err := readName(c)
+	if err != nil {
+		return
+	}
+	_ = c.SetDeadline(time.Time{})
+	n.mu.Lock()
+	h := n.services[service]
+	n.mu.Unlock()
+	if h != nil {
+		h(from, c)
+	}
+}
+
+func (n *Network) track(t *tls.Conn) (*conn, error) {
+	c := &conn{Conn: t, network: n}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.open == nil {
+		_ = t.NetConn().Close()
+		return nil, net.ErrClosed
+	}
+	n.open[c] = struct{}{}
+	return c, nil
+}
+
+type conn struct {
+	*tls.Conn
+	network *Network
+}
+
+// Close never blocks: TLS's farewell would wait for a peer that has stopped
+// reading, so it is left out. Services frame their own messages.
+func (c *conn) Close() error {
+	c.network.mu.Lock()
+	delete(c.network.open, c)
+	c.network.mu.Unlock()
+	return c.NetConn().Close()
+}
+
+func appendName(b []byte, name string) []byte {
+	return append(append(b, byte(len(name))), name...)
+}
+
+func readName(r io.Reader) (string, error) {
+	var size [1]byte
+	if _, err := io.ReadFull(r, size[:]); err != nil {
+		return "", err
+	}
+	name := make([]byte, size[0])
+	_, err := io.ReadFull(r, name)
+	return string(name), err
+}
