@@ -1,0 +1,155 @@
+// Package history is the clients' record of a run: what each one sent and got, and when.
+// It knows no rules; package check judges a record. docs/history.md describes the file.
+package history
+
+import (
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Header is what is known before a run. The exchange must be new, so that the record holds all its uploads.
+type Header struct {
+	// Seed is the one that the content of every upload derives from.
+	Seed uint64 `json:"seed"`
+	// Exchange is as the cluster described it, with every default filled in.
+	Exchange wire.Settings `json:"exchange"`
+	// Sites names every site of the run, on any load machine. Events refer to a site by its index here.
+	Sites []string `json:"sites"`
+	Nodes int      `json:"nodes"`
+	// Start is the wall clock at time 0 of the record.
+	Start time.Time `json:"start"`
+	// ClockError bounds how far this machine's wall clock may be from true time. It matters only between load machines.
+	ClockError wire.Duration `json:"clock_error,omitzero"`
+}
+
+// Shape is that of one upload.
+func (h *Header) Shape() wire.Shape {
+	return wire.Shape{Classes: len(h.Exchange.Classes), Items: int(h.Exchange.ItemsPerShard)}
+}
+
+// Record is everything that the clients saw. Events are in no particular order.
+type Record struct {
+	Header
+	// Machines is how many load machines' records this one joins.
+	Machines    int
+	Shards      []Shard
+	Generations []GenerationRead
+	Withdrawals []Withdrawal
+	Faults      []Fault
+	Garbled     []Garbled
+}
+
+// Shard is the part of a record that concerns one shard. The bulky slices hold no pointers, to spare the collector.
+type Shard struct {
+	Attempts []Attempt
+	Reads    []Read
+	Fates    []Fate
+	// Entries holds each distinct line of the lists that were read, once.
+	Entries []Entry
+	// Weights holds each entry's evidence codes and then its audit weights.
+	Weights []byte
+}
+
+// Call is one request to one node. Times count from the record's start.
+type Call struct {
+	// Sent is no later than the first byte went out. Done is no earlier than the answer came in, or the client gave up.
+	Sent, Done time.Duration
+	// Node counts from 1; 0 if it is not known.
+	Node uint16
+	// Machine is the load machine, in a joined record.
+	Machine uint8
+	// Limited is set if the client's own link is slow or lossy, so that a long wait is not the node's fault.
+	Limited bool
+	// Outcome is filled in by the Recorder.
+	Outcome Outcome
+}
+
+// Flaw is what is wrong with an upload, on purpose.
+type Flaw uint8
+
+// The flaws.
+const (
+	// Valid is an upload as a good site makes it.
+	Valid Flaw = iota
+	// OtherContent is well formed, and has other values than the valid upload of the same identity.
+	OtherContent
+	// Malformed is anything that must never be accepted: a wrong shape, a bad checksum, an unknown shard.
+	Malformed
+)
+
+// Upload determines an upload's identity and, with the seed, its content.
+type Upload struct {
+	Site, Shard uint32
+	Revision    uint64
+	Generation  uint32
+	Flaw        Flaw
+}
+
+// Attempt is one sending of an upload, or one lookup of it.
+type Attempt struct {
+	Upload
+	Call
+	Lookup bool
+	// Version and Digest (its first 8 bytes) are the receipt's, if the outcome is OK.
+	Version, Digest uint64
+}
+
+// Read is one request for a version.
+type Read struct {
+	Call
+	// Asked is the number asked for; 0 for the newest.
+	Asked  uint64
+	Number uint64
+	// Labels is HashLabels of what came, unless Form is wire.NoLabels.
+	Labels     uint64
+	List       List
+	Generation uint32
+	Receipts   uint32
+	Form       wire.LabelForm
+	HasList    bool
+}
+
+// Entry is one line of a version's list.
+type Entry struct {
+	Site, Generation  uint32
+	Version, Revision uint64
+}
+
+// Fate is one question about the receipt that Site got with Version.
+type Fate struct {
+	Call
+	Entry
+	End        End
+	EndVersion uint64
+}
+
+// GenerationRead is one look at the exchange's clock.
+type GenerationRead struct {
+	Call
+	Generation, OldestAccepted uint32
+}
+
+// Withdrawal is an operator's request to withdraw a site for good.
+type Withdrawal struct {
+	Call
+	Site uint32
+}
+
+// Fault is one fault on one node. It was certainly in force from From to To.
+type Fault struct {
+	// Do is the event's name in a workload file: "kill", "isolate" and so on.
+	Do   string `json:"do"`
+	Node uint16 `json:"node"`
+	// Note is for people: the peer of a cut, the age of a rollback.
+	Note string        `json:"note,omitempty"`
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+}
+
+// Garbled is an answer that came whole but that no correct node could give, whatever its state.
+type Garbled struct {
+	At   time.Duration `json:"at_ns"`
+	Node uint16        `json:"node"`
+	What string        `json:"what"`
+}

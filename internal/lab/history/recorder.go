@@ -1,0 +1,204 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Recorder builds a Record from many goroutines. Record every call once it is over, also one that got no answer.
+//
+// Methods take the answer and the error as a client returned them: an error with a *wire.Refusal
+// in its chain is that refusal, and any other is an unknown outcome. They keep nothing that they are given.
+type Recorder struct {
+	start time.Time
+	sites map[string]uint32
+	locks []shardLock
+
+	mu     sync.Mutex // guards what is not in a shard
+	record Record
+}
+
+type shardLock struct {
+	sync.Mutex
+	index   entryIndex
+	scratch []uint32
+	last    List
+}
+
+// NewRecorder starts a record. Its time 0 is h.Start, which must come from time.Now, or now if that is zero.
+func NewRecorder(h Header) *Recorder {
+	if h.Start.IsZero() {
+		h.Start = time.Now()
+	}
+	r := &Recorder{
+		start: h.Start, sites: map[string]uint32{}, locks: make([]shardLock, h.Exchange.Shards),
+		record: Record{Header: h, Machines: 1, Shards: make([]Shard, h.Exchange.Shards)},
+	}
+	for i, name := range h.Sites {
+		r.sites[name] = uint32(i)
+	}
+	for i := range r.locks {
+		r.locks[i].index = entryIndex{}
+	}
+	return r
+}
+
+// Now is the record's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.start) }
+
+// At converts a reading of time.Now to the record's clock.
+func (r *Recorder) At(t time.Time) time.Duration { return t.Sub(r.start) }
+
+// Record returns the record. Call it once nothing records any more.
+func (r *Recorder) Record() *Record { return &r.record }
+
+// Upload records one sending of u: its answer, or nil and why there was none.
+func (r *Recorder) Upload(c Call, u Upload, answer *wire.Answer, err error) {
+	r.attempt(Attempt{Upload: u, Call: c}, answer, err)
+}
+
+// Lookup records one lookup of u, or its line among a revision's receipts.
+func (r *Recorder) Lookup(c Call, u Upload, answer *wire.Answer, err error) {
+	r.attempt(Attempt{Upload: u, Call: c, Lookup: true}, answer, err)
+}
+
+func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
+	switch {
+	case answer == nil:
+		a.Outcome = r.failure(a.Call, err)
+	case answer.Receipt != nil && answer.Refusal == nil:
+		a.Outcome, a.Version, a.Digest = OK, answer.Receipt.Version, ShortDigest(answer.Receipt.Digest)
+		if answer.Receipt.ID != r.receiptID(a.Shard, a.Version, a.Site) {
+			r.Garbled(a.Call, "receipt %+v for %+v", answer.Receipt, a.Upload)
+		}
+	case answer.Refusal != nil && answer.Receipt == nil:
+		a.Outcome = r.failure(a.Call, answer.Refusal)
+	default:
+		r.Garbled(a.Call, "the answer to %+v is not exactly one of a receipt and a refusal", a.Upload)
+	}
+	at := a.Shard % uint32(len(r.locks)) // a malformed upload may name a shard that does not exist
+	r.locks[at].Lock()
+	defer r.locks[at].Unlock()
+	r.record.Shards[at].Attempts = append(r.record.Shards[at].Attempts, a)
+}
+
+// Read records a request for a shard's version asked, or its newest if that is 0.
+func (r *Recorder) Read(c Call, shard uint32, asked uint64, v *wire.Version, err error) {
+	read := Read{Call: c, Asked: asked}
+	switch shape := r.record.Shape(); {
+	case err != nil || v == nil:
+		read.Outcome = r.failure(c, err)
+	case v.Shard != shard || v.Shape != shape || v.Number == 0:
+		r.Garbled(c, "asked for shard %d and got version %d of shard %d, shaped %+v", shard, v.Number, v.Shard, v.Shape)
+	default:
+		read.Outcome, read.Number, read.Generation, read.Receipts = OK, v.Number, v.Generation, uint32(v.Receipts)
+		read.Form, read.HasList = v.Form, v.HasList
+		labels := v.Labels
+		if v.Form == wire.CompactLabels {
+			labels = make([]byte, shape.Values())
+			if refusal := wire.Unpack(labels, v.Labels, shape.Classes); refusal != nil {
+				r.Garbled(c, "version %d of shard %d: %v", v.Number, shard, refusal)
+			}
+		}
+		if v.Form != wire.NoLabels {
+			read.Labels = HashLabels(v.Present, labels)
+		}
+	}
+	l, s := &r.locks[shard], &r.record.Shards[shard]
+	l.Lock()
+	defer l.Unlock()
+	if read.HasList {
+		l.scratch = l.scratch[:0]
+		for i := range v.List {
+			line := &v.List[i]
+			site, ok := r.sites[line.Site]
+			if !ok {
+				r.Garbled(c, "version %d of shard %d lists the unknown site %q", v.Number, shard, line.Site)
+				continue
+			}
+			e := Entry{Site: site, Generation: line.Generation, Version: line.Version, Revision: line.Revision}
+			l.scratch = append(l.scratch, l.index.intern(s, e, line.Evidence, line.Audit))
+		}
+		if list := NewList(l.scratch); list != l.last {
+			l.last = list
+		}
+		read.List = l.last
+	}
+	s.Reads = append(s.Reads, read)
+}
+
+// Fate records a question about the receipt that a site got on a shard with the given version.
+func (r *Recorder) Fate(c Call, site, shard uint32, version uint64, answer *wire.Fate, err error) {
+	f := Fate{Call: c, Entry: Entry{Site: site, Version: version}}
+	switch {
+	case err != nil || answer == nil:
+		f.Outcome = r.failure(c, err)
+	case answer.ID != r.receiptID(shard, version, site) || answer.Version != version || answer.Shard != shard ||
+		answer.Site != r.record.Sites[site] || !slices.Contains(ends, answer.Fate):
+		r.Garbled(c, "asked for the fate of %s and got %+v", r.receiptID(shard, version, site), answer)
+	default:
+		f.Outcome, f.Revision, f.Generation = OK, answer.Revision, answer.Generation
+		f.End, f.EndVersion = End(slices.Index(ends, answer.Fate)), answer.EndVersion
+	}
+	r.locks[shard].Lock()
+	defer r.locks[shard].Unlock()
+	r.record.Shards[shard].Fates = append(r.record.Shards[shard].Fates, f)
+}
+
+// Generation records a read of the exchange's clock.
+func (r *Recorder) Generation(c Call, g wire.Generation, err error) {
+	read := GenerationRead{Call: c}
+	if err != nil {
+		read.Outcome = r.failure(c, err)
+	} else {
+		read.Outcome, read.Generation, read.OldestAccepted = OK, g.Generation, g.OldestAccepted
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Generations = append(r.record.Generations, read)
+}
+
+// Withdrawal records an operator's request to withdraw a site. The site must not be admitted again.
+func (r *Recorder) Withdrawal(c Call, site uint32, err error) {
+	if c.Outcome = OK; err != nil {
+		c.Outcome = r.failure(c, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Withdrawals = append(r.record.Withdrawals, Withdrawal{c, site})
+}
+
+// Fault records a fault on a node, once it is over.
+func (r *Recorder) Fault(f Fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Faults = append(r.record.Faults, f)
+}
+
+// Garbled records an answer that came whole and made no sense.
+func (r *Recorder) Garbled(c Call, format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Garbled = append(r.record.Garbled, Garbled{At: c.Done, Node: c.Node, What: fmt.Sprintf(format, args...)})
+}
+
+func (r *Recorder) failure(c Call, err error) Outcome {
+	refusal := wire.AsRefusal(err)
+	if refusal == nil {
+		return Unknown
+	}
+	o := Refused(refusal.Reason)
+	if o <= OK || o.Final() != refusal.Final {
+		r.Garbled(c, "a refusal for the reason %q with final=%t: %s", refusal.Reason, refusal.Final, refusal.Detail)
+		return Unknown
+	}
+	return o
+}
+
+func (r *Recorder) receiptID(shard uint32, version uint64, site uint32) string {
+	return wire.ReceiptID{Exchange: r.record.Exchange.Name, Shard: shard, Version: version, Site: r.record.Sites[site]}.String()
+}
