@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func call[T any](ctx context.Context, c *Client, method, path string, in any) (out T, err error) {
+	err = c.Call(ctx, method, path, in, &out)
+	return out, err
+}
+
+// CreateExchange creates an exchange, or finds that it exists with the same settings.
+func (c *Client) CreateExchange(ctx context.Context, x wire.NewExchange) (wire.Exchange, error) {
+	return call[wire.Exchange](ctx, c, http.MethodPost, "/v1/exchanges", x)
+}
+
+// Exchanges lists the cluster's exchanges.
+func (c *Client) Exchanges(ctx context.Context) ([]wire.Exchange, error) {
+	list, err := call[wire.Exchanges](ctx, c, http.MethodGet, "/v1/exchanges", nil)
+	return list.Exchanges, err
+}
+
+// Exchange describes one exchange.
+func (c *Client) Exchange(ctx context.Context, exchange string) (wire.Exchange, error) {
+	return call[wire.Exchange](ctx, c, http.MethodGet, ExchangePath(exchange), nil)
+}
+
+// EnrolSites adds sites, all or none.
+func (c *Client) EnrolSites(ctx context.Context, exchange string, sites []wire.Enrolment) (wire.Exchange, error) {
+	return call[wire.Exchange](ctx, c, http.MethodPost, ExchangePath(exchange)+"/sites", wire.Enrolments{Enrol: sites})
+}
+
+// EnrolReaders adds readers, all or none.
+func (c *Client) EnrolReaders(ctx context.Context, exchange string, readers []wire.Enrolment) (wire.Exchange, error) {
+	return call[wire.Exchange](ctx, c, http.MethodPost, ExchangePath(exchange)+"/readers", wire.Enrolments{Enrol: readers})
+}
+
+// NewCredentials makes credentials with a new token for the same cluster. They work once the token's hash is enrolled.
+func (c *Client) NewCredentials(role wire.Role, name string, x wire.Exchange) wire.Credentials {
+	return wire.Credentials{
+		Format: wire.Format, Role: role, Name: name, Exchange: &x,
+		Addresses: c.credentials.Addresses, CA: c.credentials.CA, Token: wire.NewToken(),
+	}
+}
+
+// Sites lists an exchange's sites.
+func (c *Client) Sites(ctx context.Context, exchange string) ([]wire.Site, error) {
+	list, err := call[wire.Sites](ctx, c, http.MethodGet, ExchangePath(exchange)+"/sites", nil)
+	return list.Sites, err
+}
+
+// Readers lists an exchange's readers.
+func (c *Client) Readers(ctx context.Context, exchange string) ([]wire.Reader, error) {
+	list, err := call[wire.Readers](ctx, c, http.MethodGet, ExchangePath(exchange)+"/readers", nil)
+	return list.Readers, err
+}
+
+// AmendSite revokes, rotates, caps or withdraws a site.
+func (c *Client) AmendSite(ctx context.Context, exchange, name string, a wire.Amendment) error {
+	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/sites/"+url.PathEscape(name), a, nil)
+}
+
+// AmendReader revokes or rotates a reader's token.
+func (c *Client) AmendReader(ctx context.Context, exchange, name string, a wire.Amendment) error {
+	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/readers/"+url.PathEscape(name), a, nil)
+}
+
+// AuditLog lists every administrative act, oldest first.
+func (c *Client) AuditLog(ctx context.Context) ([]wire.Act, error) {
+	log, err := call[wire.AuditLog](ctx, c, http.MethodGet, "/v1/audit-log", nil)
+	return log.Acts, err
+}
+
+// StatusAt is the cluster as one node sees it.
+func (c *Client) StatusAt(ctx context.Context, node int) (s wire.Status, err error) {
+	err = c.CallAt(ctx, node, http.MethodGet, "/v1/status", nil, &s)
+	return s, err
+}
+
+// Status asks every node once, and prefers the view of one that is serving, since a node that is cut off
+// knows only of itself. With one view in hand it waits for a better one no longer than its patience.
+func (c *Client) Status(ctx context.Context) (wire.Status, error) {
+	type view struct {
+		node   int
+		status wire.Status
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	views := make(chan view, c.Nodes())
+	for node := range c.Nodes() {
+		go func() {
+			s, err := c.StatusAt(ctx, node)
+			views <- view{node, s, err}
+		}()
+	}
+	var best *wire.Status
+	failed := &NoAnswer{c.credentials.Addresses, make([]error, c.Nodes())}
+	for range c.Nodes() {
+		switch v := <-views; {
+		case v.err != nil:
+			failed.Errors[v.node] = v.err
+		case v.status.Serving:
+			return v.status, nil
+		case best == nil:
+			best = &v.status
+			defer time.AfterFunc(c.patience, cancel).Stop()
+		case reachable(v.status) > reachable(*best):
+			best = &v.status
+		}
+	}
+	if best != nil {
+		return *best, nil
+	}
+	for _, err := range failed.Errors {
+		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+			return wire.Status{}, err
+		}
+	}
+	return wire.Status{}, failed
+}
+
+func reachable(s wire.Status) (n int) {
+	for _, node := range s.Nodes {
+		if node.State != wire.NodeUnreachable {
+			n++
+		}
+	}
+	return n
+}

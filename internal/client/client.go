@@ -1,0 +1,156 @@
+// Package client is the Go client of a cluster: for the logitx command, and for the load that tests it.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Options tune a Client. The zero value suits a good link.
+type Options struct {
+	// Dial opens the TCP connections, for example over a simulated link. With it, no proxy is used.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Patience is how long a node may be silent before another is asked too. The default is a second.
+	Patience time.Duration
+}
+
+// Client speaks to a cluster under one set of credentials. It is safe for concurrent use.
+type Client struct {
+	credentials wire.Credentials
+	http        *http.Client
+	patience    time.Duration
+	preferred   atomic.Int32 // the node that answered last
+}
+
+// New makes a client. It connects when it is first used.
+func New(credentials wire.Credentials, options Options) (*Client, error) {
+	if len(credentials.Addresses) == 0 {
+		return nil, errors.New("the credentials list no addresses")
+	}
+	tlsConfig, err := TLSConfig(credentials)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialContext: options.Dial, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: 30 * time.Second,
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 50 * time.Second, DisableCompression: true,
+	}
+	if options.Dial == nil {
+		transport.Proxy = http.ProxyFromEnvironment
+	}
+	c := &Client{
+		credentials: credentials, patience: cmp.Or(options.Patience, time.Second),
+		http: &http.Client{
+			Transport:     transport,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}
+	c.preferred.Store(rand.Int32N(int32(c.Nodes())))
+	return c, nil
+}
+
+// TLSConfig trusts the credentials' certificate authority alone, or if they have none, the system's.
+func TLSConfig(credentials wire.Credentials) (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(8)}
+	if credentials.CA == "" {
+		return config, nil
+	}
+	var err error
+	config.RootCAs, err = pki.Pool(credentials.CA)
+	return config, err
+}
+
+// Credentials are those that the client was made with.
+func (c *Client) Credentials() wire.Credentials { return c.credentials }
+
+// Nodes is how many addresses the client knows. They are numbered from 0.
+func (c *Client) Nodes() int { return len(c.credentials.Addresses) }
+
+// Close ends idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// ExchangePath is the start of an exchange's routes.
+func ExchangePath(exchange string) string { return "/v1/exchanges/" + url.PathEscape(exchange) }
+
+// NewRequest prepares a request to one node, with the token.
+func (c *Client) NewRequest(ctx context.Context, node int, method, path string, body io.Reader) (*http.Request, error) {
+	r, err := http.NewRequestWithContext(ctx, method, c.credentials.Addresses[node]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Authorization", "Bearer "+c.credentials.Token)
+	return r, nil
+}
+
+// Send sends a request once. Any answer but a success or 304 is an error: a *wire.Refusal, if a node gave it.
+func (c *Client) Send(r *http.Request) (*http.Response, error) {
+	resp, err := c.http.Do(r)
+	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // a cut body fails to parse below
+	var refusal wire.Refusal
+	if json.Unmarshal(body, &refusal) == nil && refusal.Reason != "" {
+		return nil, &refusal
+	}
+	return nil, fmt.Errorf("%s answered %s, and not as a logitx node does: %.100q", r.URL.Host, resp.Status, body)
+}
+
+// CallAt makes one JSON call at one node, once. Either of in and out may be nil.
+func (c *Client) CallAt(ctx context.Context, node int, method, path string, in, out any) error {
+	answer, err := c.callAt(ctx, node, method, path, in)
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(answer, out)
+}
+
+// Call makes a JSON call that is safe to repeat, at whichever node answers; see AtAnyNode.
+func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
+	answer, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) ([]byte, error) {
+		return c.callAt(ctx, node, method, path, in)
+	})
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(answer, out)
+}
+
+func (c *Client) callAt(ctx context.Context, node int, method, path string, in any) ([]byte, error) {
+	var body []byte
+	if in != nil {
+		var err error
+		if body, err = json.Marshal(in); err != nil {
+			return nil, err
+		}
+	}
+	r, err := c.NewRequest(ctx, node, method, path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if in != nil {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	resp, err := c.Send(r)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(resp.Body)
+}

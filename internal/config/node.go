@@ -1,0 +1,150 @@
+// Package config reads and writes the files that people handle: a node's file, the certificate
+// authority, and credentials. All of them hold secrets, and none lives in a data directory.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Format is that of a node's file and of the authority's.
+const Format = 1
+
+// Address says where a node is reached.
+type Address struct {
+	Name string `json:"name"`
+	// Peer is host:port, for other nodes.
+	Peer string `json:"peer"`
+	// Public is https://host:port, for sites, readers and administrators.
+	Public string `json:"public"`
+}
+
+// Node is a node's file. It lives outside the data directory, so a node whose disk is wiped
+// keeps its name and certificates. Relative paths in the file start at the file's directory.
+type Node struct {
+	Format int `json:"format"`
+	// Cluster is a random id, which keeps one cluster's disks and nodes out of another.
+	Cluster string `json:"cluster"`
+	Name    string `json:"name"`
+
+	DataDir string `json:"data_dir"`
+	// WitnessDir must not be restored along with DataDir, so it is in memory or on another device.
+	WitnessDir string `json:"witness_dir,omitempty"`
+
+	PeerListen   string `json:"peer_listen"`
+	PublicListen string `json:"public_listen"`
+
+	// Nodes are the founding nodes, or for a later node those that it may ask, and itself.
+	Nodes []Address `json:"nodes"`
+	// AdminTokenHash is read only when a founding node's disk is created. A later node has none.
+	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
+
+	// PublicCertFile and PublicKeyFile name the operator's own certificate, shown in place of Public.
+	PublicCertFile string `json:"public_cert_file,omitempty"`
+	PublicKeyFile  string `json:"public_key_file,omitempty"`
+
+	CA     string   `json:"ca"`
+	Peer   pki.Pair `json:"peer"`
+	Public pki.Pair `json:"public"`
+
+	path string // where renewed certificates will appear
+}
+
+// Load reads a node's file and fills in its defaults.
+func Load(path string) (*Node, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	n, err := readNode(path)
+	if err != nil {
+		return nil, err
+	}
+	if n.WitnessDir == "" {
+		n.WitnessDir = filepath.Join("/dev/shm", "logitx-"+n.Cluster+"-"+n.Name)
+	}
+	for _, p := range []*string{&n.DataDir, &n.WitnessDir, &n.PublicCertFile, &n.PublicKeyFile} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	if within(n.DataDir, path) || within(n.DataDir, n.WitnessDir) {
+		return nil, fmt.Errorf("%s: this file and witness_dir must both be outside data_dir, to outlive it", path)
+	}
+	return n, nil
+}
+
+func readNode(path string) (*Node, error) {
+	n := &Node{path: path}
+	if err := readJSON(path, "node's file", n, true); err != nil {
+		return nil, err
+	}
+	if err := n.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Save writes the node's file, replacing any that is there.
+func (n *Node) Save(path string) error { return WriteJSON(path, n) }
+
+// Self is this node's entry in Nodes.
+func (n *Node) Self() Address {
+	if i := slices.IndexFunc(n.Nodes, func(a Address) bool { return a.Name == n.Name }); i >= 0 {
+		return n.Nodes[i]
+	}
+	return Address{}
+}
+
+// Founder is true of the nodes that Init wrote, which alone may have their disks created.
+func (n *Node) Founder() bool { return n.AdminTokenHash != wire.Digest{} }
+
+func (n *Node) check() error {
+	switch {
+	case n.Cluster == "" || n.DataDir == "" || n.PeerListen == "" || n.PublicListen == "":
+		return errors.New("cluster, data_dir, peer_listen and public_listen must all be set")
+	case n.Self().Name == "":
+		return fmt.Errorf("node %q is not among its own nodes", n.Name)
+	case (n.PublicCertFile == "") != (n.PublicKeyFile == ""):
+		return errors.New("public_cert_file and public_key_file go together")
+	}
+	return checkAddresses(n.Nodes)
+}
+
+// A node's name is a DNS name in its certificate, and a file name.
+var nodeName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+func checkAddresses(nodes []Address) error {
+	seen := map[string]bool{}
+	for _, a := range nodes {
+		if !nodeName.MatchString(a.Name) || a.Name == "admin" || a.Name == "authority" {
+			return fmt.Errorf("node name %q must be lower-case letters, digits and dashes, start with a letter, and be neither admin nor authority", a.Name)
+		}
+		if host, port, err := net.SplitHostPort(a.Peer); err != nil || host == "" || port == "" {
+			return fmt.Errorf("the peer address of %s must be host:port, not %q", a.Name, a.Peer)
+		}
+		if u, err := url.Parse(a.Public); err != nil || u.Hostname() == "" || a.Public != "https://"+u.Host {
+			return fmt.Errorf("the public address of %s must be https://host:port, not %q", a.Name, a.Public)
+		}
+		for _, s := range []string{a.Name, a.Peer, a.Public} {
+			if seen[s] {
+				return fmt.Errorf("two nodes share %s", s)
+			}
+			seen[s] = true
+		}
+	}
+	return nil
+}
+
+func within(dir, path string) bool {
+	rel, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(rel)
+}

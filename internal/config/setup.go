@@ -1,0 +1,151 @@
+package config
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// authority is the file that stays with the operator. No node needs it.
+type authority struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	pki.Authority
+}
+
+// AuthorityFile is where a set-up directory keeps its certificate authority.
+func AuthorityFile(dir string) string { return filepath.Join(dir, "authority.json") }
+
+// NodeFile is where a set-up directory keeps a node's file.
+func NodeFile(dir, name string) string { return filepath.Join(dir, name+".json") }
+
+// Init sets up a new cluster in dir: an authority, and a file for each founding node. It creates no
+// disk. The administrator's credentials are returned, and stored nowhere.
+//
+// A node's data goes in a directory of its name beside its file. It listens on the ports of its addresses,
+// on every interface unless the address is a loopback one. Each edit may change that before the file is written.
+func Init(dir string, nodes []Address, edits ...func(*Node)) (wire.Credentials, error) {
+	if len(nodes) == 0 {
+		return wire.Credentials{}, errors.New("a cluster needs at least one node")
+	}
+	a := authority{Format: Format, Cluster: strings.ToLower(rand.Text()[:16])}
+	var err error
+	if a.Authority, err = pki.NewAuthority(a.Cluster); err != nil {
+		return wire.Credentials{}, err
+	}
+	admin := wire.Credentials{Format: wire.Format, Role: wire.RoleAdmin, Name: "admin", CA: a.Certificate, Token: wire.NewToken()}
+	var files []*Node
+	for _, address := range nodes {
+		n, err := a.node(address.Name, nodes, edits)
+		if err != nil {
+			return wire.Credentials{}, err
+		}
+		n.AdminTokenHash = wire.HashToken(admin.Token)
+		files, admin.Addresses = append(files, n), append(admin.Addresses, address.Public)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return wire.Credentials{}, err
+	}
+	if err := CreateJSON(AuthorityFile(dir), a); errors.Is(err, fs.ErrExist) {
+		return wire.Credentials{}, fmt.Errorf("%s already holds a cluster's set-up; choose another directory", dir)
+	} else if err != nil {
+		return wire.Credentials{}, err
+	}
+	for _, n := range files {
+		if err := CreateJSON(NodeFile(dir, n.Name), n); err != nil {
+			return wire.Credentials{}, err
+		}
+	}
+	return admin, nil
+}
+
+// AddNode writes the file of a node that will join the cluster set up in dir, and may ask the others.
+// It replaces an earlier file of that name. Such a node's disk can never be created, only caught up.
+func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (path string, err error) {
+	a, err := readAuthority(dir)
+	if err != nil {
+		return "", err
+	}
+	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
+	n, err := a.node(self.Name, append(others, self), edits)
+	if err != nil {
+		return "", err
+	}
+	path = NodeFile(dir, n.Name)
+	return path, n.Save(path)
+}
+
+// Renew gives the node's file at path new keys and certificates from the authority in dir, and changes nothing else.
+func Renew(dir, path string) (*Node, error) {
+	a, err := readAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	n, err := readNode(path)
+	if err != nil {
+		return nil, err
+	}
+	if n.Cluster != a.Cluster {
+		return nil, fmt.Errorf("%s belongs to cluster %s, and the authority in %s to cluster %s", path, n.Cluster, dir, a.Cluster)
+	}
+	if err := a.certify(n); err != nil {
+		return nil, err
+	}
+	return n, n.Save(path)
+}
+
+func readAuthority(dir string) (a authority, err error) {
+	err = readJSON(AuthorityFile(dir), "certificate authority", &a, true)
+	return a, err
+}
+
+func (a authority) node(name string, nodes []Address, edits []func(*Node)) (*Node, error) {
+	if err := checkAddresses(nodes); err != nil {
+		return nil, err
+	}
+	n := &Node{Format: Format, Cluster: a.Cluster, Name: name, DataDir: name, Nodes: slices.Clone(nodes), CA: a.Certificate}
+	peerHost, peerPort, _ := net.SplitHostPort(n.Self().Peer)
+	n.PeerListen, n.PublicListen = listenOn(peerHost, peerPort), listenOn(n.publicHostPort())
+	for _, edit := range edits {
+		edit(n)
+	}
+	if err := n.check(); err != nil {
+		return nil, err
+	}
+	return n, a.certify(n)
+}
+
+func (a authority) certify(n *Node) (err error) {
+	if n.Peer, err = a.Authority.Peer(n.Name); err != nil {
+		return err
+	}
+	// The loopback names let a health check or a tunnel on the machine itself verify the node.
+	host, _ := n.publicHostPort()
+	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
+	slices.Sort(hosts)
+	n.Public, err = a.Authority.Public(n.Name, slices.Compact(hosts)...)
+	return err
+}
+
+func (n *Node) publicHostPort() (host, port string) {
+	u, _ := url.Parse(n.Self().Public) // checkAddresses has parsed it
+	return u.Hostname(), cmp.Or(u.Port(), "443")
+}
+
+func listenOn(host, port string) string {
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return net.JoinHostPort(host, port)
+}

@@ -1,0 +1,120 @@
+// Package pki is a cluster's own certificate authority.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	year = 365 * 24 * time.Hour
+	// The authority is in every site's credentials, so replacing it means visiting every site.
+	authorityLife = 20 * year
+	// Apple's systems refuse a server certificate of more than 825 days.
+	nodeLife = 2 * year
+	// A clinic's box may come back from a power cut with a clock that is far behind.
+	backdate = 60 * 24 * time.Hour
+)
+
+// Pair is a certificate and its private key, as PEM.
+type Pair struct {
+	Certificate string `json:"certificate"`
+	Key         string `json:"key"`
+}
+
+// TLS parses the pair.
+func (p Pair) TLS() (*tls.Certificate, error) {
+	c, err := tls.X509KeyPair([]byte(p.Certificate), []byte(p.Key))
+	return &c, err
+}
+
+// Pool parses PEM certificates into roots of trust.
+func Pool(certificates string) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM([]byte(certificates)) {
+		return nil, errors.New("the certificate authority is not a PEM certificate")
+	}
+	return pool, nil
+}
+
+// Authority signs the certificates of one cluster's nodes.
+type Authority struct{ Pair }
+
+// NewAuthority makes the authority of a new cluster.
+func NewAuthority(cluster string) (Authority, error) {
+	pair, err := sign(&x509.Certificate{
+		Subject:  pkix.Name{Organization: []string{"logitx"}, CommonName: "logitx cluster " + cluster},
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, MaxPathLenZero: true,
+	}, authorityLife, nil)
+	return Authority{pair}, err
+}
+
+// Peer issues the certificate by which other nodes know this one, as a client and as a server.
+func (a Authority) Peer(node string) (Pair, error) {
+	return a.issue(&x509.Certificate{
+		Subject:     pkix.Name{CommonName: node},
+		DNSNames:    []string{node},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	})
+}
+
+// Public issues the certificate that a node shows to sites. It cannot be used to call on another node.
+func (a Authority) Public(node string, hosts ...string) (Pair, error) {
+	c := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "logitx " + node},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			c.IPAddresses = append(c.IPAddresses, ip)
+		} else {
+			c.DNSNames = append(c.DNSNames, host)
+		}
+	}
+	return a.issue(c)
+}
+
+func (a Authority) issue(c *x509.Certificate) (Pair, error) {
+	signer, err := a.TLS()
+	if err != nil {
+		return Pair{}, fmt.Errorf("reading the certificate authority: %w", err)
+	}
+	c.KeyUsage = x509.KeyUsageDigitalSignature
+	return sign(c, nodeLife, signer)
+}
+
+// sign gives c a new key and signs it; with no signer, by that key itself.
+func sign(c *x509.Certificate, life time.Duration, signer *tls.Certificate) (Pair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return Pair{}, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: c, PrivateKey: key}
+	}
+	now := time.Now()
+	c.NotBefore, c.NotAfter, c.BasicConstraintsValid = now.Add(-backdate), now.Add(life), true
+	der, err := x509.CreateCertificate(rand.Reader, c, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return Pair{}, fmt.Errorf("signing a certificate for %s: %w", c.Subject.CommonName, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return Pair{}, err
+	}
+	return Pair{Certificate: encode("CERTIFICATE", der), Key: encode("PRIVATE KEY", keyDER)}, nil
+}
+
+func encode(kind string, der []byte) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
