@@ -1,0 +1,172 @@
+package blend
+
+import (
+	"bytes"
+	"container/list"
+	"sync"
+	"unsafe"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Cache keeps the sums of the shards read most recently, so that a read pays only for what has changed.
+// It compares voices, never version numbers, so nothing in it can go stale.
+type Cache struct {
+	maxBytes int64
+
+	mu     sync.Mutex
+	shards map[uint64]*list.Element // of *shard
+	recent list.List                // the most recently used is first
+	bytes  int64
+}
+
+// shard is the last version that was blended under a key.
+type shard struct {
+	key   uint64
+	bytes int64 // as counted in the cache; under its lock
+
+	mu      sync.Mutex
+	number  uint64
+	sums    *sums
+	labels  *Labels // nil if sums and voices are of no use
+	voices  []Voice
+	weights []byte // what voices' Evidence and Audit point into
+}
+
+// NewCache returns a cache that holds about maxBytes at most.
+func NewCache(maxBytes int64) *Cache {
+	return &Cache{maxBytes: maxBytes, shards: map[uint64]*list.Element{}}
+}
+
+// Blend returns the same labels as the function Blend. The key names the exchange and shard, and number is
+// the version's. Calls for one key take turns. The voices are not kept.
+func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, voices []Voice, fetch Fetch) (*Labels, error) {
+	base, err := check(shape, halfLife, voices)
+	if err != nil {
+		return nil, err
+	}
+	s := c.use(key)
+	s.mu.Lock()
+	if s.sums == nil || s.sums.shape != shape || s.sums.halfLife != halfLife {
+		s.sums, s.labels = newSums(shape, halfLife), nil
+	}
+	gone, fresh, cheaper := s.difference(voices)
+	if !cheaper && s.labels != nil && number < s.number {
+		// A look far back must not cost the readers of the newest version their sums, or their turn.
+		s.mu.Unlock()
+		return Blend(shape, halfLife, voices, fetch)
+	}
+	defer s.mu.Unlock()
+	if cheaper && len(gone)+len(fresh) == 0 {
+		return s.labels, nil
+	}
+	defer c.account(s)
+	s.labels = nil
+	// A payload that left the version long ago may have been reclaimed.
+	if !cheaper || s.sums.mix(gone, subtract, fetch) != nil {
+		s.sums.clear()
+		s.sums.base, fresh = base, voices
+	}
+	s.sums.rebase(base)
+	if err := s.sums.mix(fresh, add, fetch); err != nil {
+		return nil, err
+	}
+	s.number, s.labels = number, s.sums.labels()
+	s.keep(voices)
+	return s.labels, nil
+}
+
+var positions = sync.Pool{New: func() any { return map[uint64]int{} }}
+
+// difference returns what to subtract and add to arrive at voices, if that costs less than starting again.
+func (s *shard) difference(voices []Voice) (gone, fresh []Voice, cheaper bool) {
+	if s.labels == nil {
+		return nil, nil, false
+	}
+	// In a stable order most voices stay at the same place, and only the rest need looking up.
+	moved := positions.Get().(map[uint64]int)
+	defer positions.Put(moved)
+	clear(moved)
+	stays := make([]bool, len(s.voices))
+	for i := range s.voices {
+		if stays[i] = i < len(voices) && same(&s.voices[i], &voices[i]); !stays[i] {
+			moved[s.voices[i].Version] = i
+		}
+	}
+	var added []int
+	for i := range voices {
+		if i < len(s.voices) && same(&s.voices[i], &voices[i]) {
+			continue
+		}
+		if at, ok := moved[voices[i].Version]; ok && !stays[at] && same(&s.voices[at], &voices[i]) {
+			stays[at] = true
+		} else {
+			added = append(added, i)
+		}
+	}
+	removed := len(s.voices) - (len(voices) - len(added))
+	if changes := removed + len(added); changes > 0 && changes >= len(voices) {
+		return nil, nil, false
+	}
+	gone, fresh = make([]Voice, 0, removed), make([]Voice, 0, len(added))
+	for i := range s.voices {
+		if !stays[i] {
+			gone = append(gone, s.voices[i])
+		}
+	}
+	for _, i := range added {
+		fresh = append(fresh, voices[i])
+	}
+	return gone, fresh, true
+}
+
+func same(a, b *Voice) bool {
+	return a.Version == b.Version && a.Digest == b.Digest && a.Generation == b.Generation &&
+		bytes.Equal(a.Evidence, b.Evidence) && bytes.Equal(a.Audit, b.Audit)
+}
+
+// keep copies voices, with their weights.
+func (s *shard) keep(voices []Voice) {
+	classes := s.sums.shape.Classes
+	if need := 2 * classes * len(voices); cap(s.weights) < need {
+		s.voices, s.weights = make([]Voice, 0, len(voices)*5/4), make([]byte, need*5/4)
+	}
+	s.voices = append(s.voices[:0], voices...)
+	for i := range s.voices {
+		v, room := &s.voices[i], s.weights[2*classes*i:][:2*classes]
+		copy(room, v.Evidence)
+		copy(room[classes:], v.Audit)
+		v.Evidence, v.Audit = room[:classes], room[classes:]
+	}
+}
+
+// use returns the shard under key, which becomes the most recently used.
+func (c *Cache) use(key uint64) *shard {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, ok := c.shards[key]
+	if !ok {
+		e = c.recent.PushFront(&shard{key: key})
+		c.shards[key] = e
+	}
+	c.recent.MoveToFront(e)
+	return e.Value.(*shard)
+}
+
+// account records the size of s, whose lock is held, and evicts what no longer fits.
+func (c *Cache) account(s *shard) {
+	const bytesPerLabel, overheadBytes = 8 + 2 + 1, 512 // a total, an exact label and a compact one
+	size := int64(overheadBytes + bytesPerLabel*len(s.sums.totals) + cap(s.weights) + cap(s.voices)*int(unsafe.Sizeof(Voice{})))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e, ok := c.shards[s.key]; !ok || e.Value != s {
+		return // evicted while in use
+	}
+	c.bytes += size - s.bytes
+	s.bytes = size
+	for c.bytes > c.maxBytes && c.recent.Len() > 0 {
+		last := c.recent.Remove(c.recent.Back()).(*shard)
+		delete(c.shards, last.key)
+		c.bytes -= last.bytes
+	}
+}
