@@ -1,0 +1,1 @@
+"""A simulated network of real clients: see examples/README.md."""
