@@ -26,13 +26,18 @@ Try it with "logitx dev --dir DIR". Results go to stdout and diagnostics to stde
 The exit status is 0 on success and 1 otherwise.`,
 		SilenceErrors: true, SilenceUsage: true,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nSee \"%s --help\".", err, cmd.CommandPath())
-	})
-	group(root, "Run a cluster:")
-
-	group(root, "Administer it:")
-
+	root.SetFlagErrorFunc(misuse)
+	group(root, "Run a cluster:",
+		initCommand(),
+		renewCommand(),
+	)
+	group(root, "Administer it:",
+		statusCommand(),
+		exchangeCommand(),
+		siteCommand(),
+		readerCommand(),
+		auditLogCommand(),
+	)
 	group(root, "Measure and test it:")
 
 	return root

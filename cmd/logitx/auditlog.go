@@ -1,0 +1,29 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func auditLogCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "audit-log", Short: "List every administrative act, oldest first", Args: arguments(0)}
+	asJSON := jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		acts, err := c.AuditLog(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), wire.AuditLog{Acts: acts})
+		}
+		return printTable(cmd.OutOrStdout(), "NUMBER,TIME,BY,EXCHANGE,WHAT", acts, func(a wire.Act) []any {
+			return []any{a.Number, a.Time.UTC().Format(time.RFC3339), a.By, cmp.Or(a.Exchange, "-"), a.What}
+		})
+	})
+}

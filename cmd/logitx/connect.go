@@ -1,0 +1,48 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// credentialsFlag gives cmd the flag --credentials, and returns what loads them.
+func credentialsFlag(cmd *cobra.Command) func() (wire.Credentials, error) {
+	flag := cmd.Flags().String("credentials", "", "the credentials `FILE` (default $LOGITX_CREDENTIALS)")
+	return func() (wire.Credentials, error) {
+		path := cmp.Or(*flag, os.Getenv("LOGITX_CREDENTIALS"))
+		if path == "" {
+			return wire.Credentials{}, errors.New("no credentials: pass --credentials FILE, or export LOGITX_CREDENTIALS=DIR/admin.json")
+		}
+		return config.LoadCredentials(path)
+	}
+}
+
+// withClient makes cmd run against a cluster, within a time limit.
+func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	load := credentialsFlag(cmd)
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		credentials, err := load()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(credentials, client.Options{})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		return run(ctx, c, args)
+	}
+	return cmd
+}

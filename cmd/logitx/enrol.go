@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// role holds what differs between the commands for sites and those for readers.
+type role struct {
+	name  wire.Role
+	enrol func(*client.Client, context.Context, string, []wire.Enrolment) (wire.Exchange, error)
+	amend func(*client.Client, context.Context, string, string, wire.Amendment) error
+}
+
+var (
+	siteRole   = role{wire.RoleSite, (*client.Client).EnrolSites, (*client.Client).AmendSite}
+	readerRole = role{wire.RoleReader, (*client.Client).EnrolReaders, (*client.Client).AmendReader}
+)
+
+// addCommand enrols one site or reader, described by e once the flags are parsed.
+func (r role) addCommand(e *wire.Enrolment) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add NAME --exchange X --out FILE", Args: arguments(1),
+		Short: fmt.Sprintf("Enrol a %s and write its credentials", r.name),
+		Long: fmt.Sprintf(`Enrol a %s and write its credentials: addresses, certificate authority and token.
+FILE has the only copy of the token. If the command is interrupted, repeat it: it carries on with that token.`, r.name),
+	}
+	exchange, out := exchangeFlag(cmd), requiredFlag(cmd, "out", "the credentials `FILE` to write")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		e.Name = args[0]
+		if err := r.add(ctx, c, *exchange, []wire.Enrolment{*e}, func(string) string { return *out }); err != nil {
+			return err
+		}
+		cmd.Printf("%s %s is enrolled in %s; its credentials are in %s\n", r.name, e.Name, *exchange, *out)
+		return nil
+	})
+}
+
+// add saves every token before the cluster hears of it, so that none can be enrolled and lost.
+func (r role) add(ctx context.Context, c *client.Client, exchange string, list []wire.Enrolment, path func(name string) string) (err error) {
+	for _, e := range list {
+		if refusal := wire.CheckName(string(r.name), e.Name); refusal != nil {
+			return refusal
+		}
+	}
+	x, err := c.Exchange(ctx, exchange)
+	if err != nil {
+		return err
+	}
+	var written []string
+	defer func() { discardIfRefused(err, written...) }()
+	for i, e := range list {
+		hash, isNew, err := keep(path(e.Name), c.NewCredentials(r.name, e.Name, x))
+		if err != nil {
+			return err
+		}
+		if list[i].TokenHash = hash; isNew {
+			written = append(written, path(e.Name))
+		}
+	}
+	_, err = r.enrol(c, ctx, exchange, list)
+	return err
+}
+
+// keep writes credentials, unless an earlier attempt left some for the same holder. It returns the hash of the token that is in the file.
+func keep(path string, fresh wire.Credentials) (hash wire.Digest, isNew bool, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return hash, false, err
+	}
+	write := config.CreateJSON
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		write = config.WriteJSON // as mktemp leaves it
+	}
+	if err := write(path, fresh); !errors.Is(err, fs.ErrExist) {
+		return wire.HashToken(fresh.Token), true, err
+	}
+	old, err := config.LoadCredentials(path)
+	if err != nil || !sameHolder(old, fresh) || old.CA != fresh.CA {
+		return hash, false, errOccupied(path, fresh)
+	}
+	return wire.HashToken(old.Token), false, nil
+}
+
+func sameHolder(a, b wire.Credentials) bool {
+	return a.Role == b.Role && a.Name == b.Name && a.Exchange != nil && a.Exchange.Name == b.Exchange.Name
+}
+
+func errOccupied(path string, c wire.Credentials) error {
+	return fmt.Errorf("%s exists, and is not for %s %s of this cluster's exchange %s\nNext: choose another file, or remove that one", path, c.Role, c.Name, c.Exchange.Name)
+}
+
+// discardIfRefused removes tokens that will never work. After any other error they might.
+func discardIfRefused(err error, paths ...string) {
+	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+		for _, path := range paths {
+			_ = os.Remove(path) // one that stays does no harm
+		}
+	}
+}
+
+func (r role) rotateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "rotate NAME --exchange X --out FILE", Args: arguments(1),
+		Short: fmt.Sprintf("Give a %s a new token, revoked or not; the old one ends at once", r.name),
+	}
+	exchange, out := exchangeFlag(cmd), requiredFlag(cmd, "out", "the credentials `FILE` to write or replace")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		x, err := c.Exchange(ctx, *exchange)
+		if err != nil {
+			return err
+		}
+		fresh := c.NewCredentials(r.name, args[0], x)
+		if info, err := os.Stat(*out); err == nil && info.Size() > 0 {
+			if old, err := config.LoadCredentials(*out); err != nil || !sameHolder(old, fresh) {
+				return errOccupied(*out, fresh)
+			}
+		}
+		// Until the cluster has answered, either token may be the one that works.
+		pending := *out + ".pending"
+		hash, _, err := keep(pending, fresh)
+		if err != nil {
+			return err
+		}
+		if err := r.amend(c, ctx, *exchange, args[0], wire.Amendment{TokenHash: hash}); err != nil {
+			discardIfRefused(err, pending)
+			return err
+		}
+		if err := os.Rename(pending, *out); err != nil {
+			return err
+		}
+		cmd.Printf("%s %s has a new token; its credentials are in %s\n", r.name, args[0], *out)
+		return nil
+	})
+}
+
+func (r role) revokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME --exchange X", Short: fmt.Sprintf("End a %s's token, on every node at once", r.name)}
+	return r.amendCommand(cmd, func() (wire.Amendment, string) {
+		return wire.Amendment{Revoke: true}, `is revoked; "rotate" would give it a new token`
+	})
+}
+
+// amendCommand makes cmd send an amendment, and then say what is now true of the site or reader.
+func (r role) amendCommand(cmd *cobra.Command, amendment func() (a wire.Amendment, outcome string)) *cobra.Command {
+	cmd.Args = arguments(1)
+	exchange := exchangeFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		a, outcome := amendment()
+		if err := r.amend(c, ctx, *exchange, args[0], a); err != nil {
+			return err
+		}
+		cmd.Println(r.name, args[0], outcome)
+		return nil
+	})
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/npy"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func exchangeCommand() *cobra.Command {
+	return parent("exchange", "Create and inspect exchanges: a task's classes and reference set",
+		exchangeCreateCommand(),
+		exchangeListCommand(),
+		exchangeShowCommand(),
+	)
+}
+
+func exchangeCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: arguments(1),
+		Short:   "Create an exchange",
+		Long:    "Create an exchange. Its settings cannot be changed later. Repeating the same command is harmless.",
+		Example: "  logitx exchange create xray --classes effusion,nodule,pneumonia --shards 51 --items-per-shard 500",
+	}
+	var x wire.NewExchange
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&x.Classes, "classes", nil, "the classes' `NAMES`, in the order of a model's outputs")
+	f.Uint32Var(&x.Shards, "shards", 0, "how many shards the reference set has")
+	f.Uint32Var(&x.ItemsPerShard, "items-per-shard", 0, "how many items each shard has")
+	f.BoolVar(&x.SingleLabel, "single-label", false, "each item is of exactly one class")
+	// The defaults are the cluster's to fill in, so only what was given is sent.
+	duration := func(d *wire.Duration, name, usage string) { f.DurationVar((*time.Duration)(d), name, 0, usage) }
+	optional := func(name, usage string) func() *uint32 {
+		value := f.Uint32(name, 0, usage)
+		return func() *uint32 {
+			if !f.Changed(name) {
+				return nil
+			}
+			return value
+		}
+	}
+	duration(&x.GenerationPeriod, "generation", "the least length of a generation (default 30m)")
+	bound := optional("staleness-bound", "how many generations behind a model may be (default 16)")
+	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4)")
+	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
+	f.Uint32Var(&x.EvidenceCap, "evidence-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024")
+	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept")
+	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
+	labels := f.String("audit-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
+	asJSON := jsonFlag(cmd)
+	for _, name := range []string{"classes", "shards", "items-per-shard"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		x.Name, x.StalenessBound, x.HalfLife, x.ParticipationPercent = args[0], bound(), halfLife(), participation()
+		for i, class := range x.Classes {
+			x.Classes[i] = strings.TrimSpace(class)
+		}
+		if *labels != "" {
+			file, err := os.ReadFile(*labels)
+			if err != nil {
+				return err
+			}
+			if x.AuditLabels, err = npy.Labels(file, len(x.Classes)); err != nil {
+				return fmt.Errorf("%s: %w", *labels, err)
+			}
+		}
+		created, err := c.CreateExchange(ctx, x)
+		if err != nil {
+			return err
+		}
+		return printExchange(cmd.OutOrStdout(), created, *asJSON)
+	})
+}
+
+func exchangeListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the exchanges", Args: arguments(0)}
+	asJSON := jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		exchanges, err := c.Exchanges(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), wire.Exchanges{Exchanges: exchanges})
+		}
+		return printExchanges(cmd.OutOrStdout(), exchanges)
+	})
+}
+
+func exchangeShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show NAME", Short: "Show an exchange's settings and generation", Args: arguments(1)}
+	asJSON := jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		x, err := c.Exchange(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return printExchange(cmd.OutOrStdout(), x, *asJSON)
+	})
+}
+
+func printExchanges(w io.Writer, exchanges []wire.Exchange) error {
+	return printTable(w, "EXCHANGE,CLASSES,SHARDS,ITEMS PER SHARD,GENERATION,OLDEST ACCEPTED", exchanges, func(x wire.Exchange) []any {
+		return []any{x.Name, len(x.Classes), x.Shards, x.ItemsPerShard, x.Generation.Generation, x.OldestAccepted}
+	})
+}
+
+func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
+	if asJSON {
+		return printJSON(w, x)
+	}
+	rows := [][]any{
+		{"classes", strings.Join(x.Classes, ", ")},
+		{"single label", x.SingleLabel},
+		{"shards", fmt.Sprintf("%d of %d items", x.Shards, x.ItemsPerShard)},
+		{"generation", fmt.Sprintf("%d; the oldest accepted is %d", x.Generation.Generation, x.OldestAccepted)},
+		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites or half of the hospitals have uploaded", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
+		{"staleness bound", *x.StalenessBound},
+		{"half-life", *x.HalfLife},
+		{"evidence cap", x.EvidenceCap},
+		{"horizon", time.Duration(x.Horizon)},
+		{"window", time.Duration(x.Window)},
+		{"audit items", x.AuditItems},
+	}
+	if x.Manifest != (wire.Digest{}) {
+		rows = append(rows, []any{"manifest", x.Manifest})
+	}
+	return printTable(w, "exchange,"+x.Name, rows, func(row []any) []any { return row })
+}

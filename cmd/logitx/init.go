@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/pki"
+)
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "init --dir DIR HOST...", Short: "Write each node's file and certificates for a new cluster",
+		Long: `Write each node's file and certificates for a new cluster of 1, 3 or 5 hosts. This starts nothing.
+
+A HOST is the name or address by which sites will reach a node. The nodes are named node1, node2 and so on,
+unless it is written NAME=HOST. If nodes reach each other by another, add it: HOST,PEER. Either may have a :PORT.
+
+DIR gets NAME.json for each host, admin.json, and authority.json, which no node needs. Keep the last two safe.`,
+		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	dir, edit := requiredFlag(cmd, "dir", "the set-up `DIR` to write"), nodeFlags(cmd)
+	publicCA := cmd.Flags().String("public-ca", "", "with --public-cert: a PEM `FILE` of its issuer, for clients to trust (default their system's)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var nodes []config.Address
+		for i, host := range args {
+			nodes = append(nodes, parseHost(fmt.Sprint("node", i+1), host))
+		}
+		if len(nodes)%2 == 0 {
+			cmd.PrintErrf("logitx: %d nodes survive no more failures than %d\n", len(nodes), len(nodes)-1)
+		}
+		issuer, err := readIssuer(*publicCA)
+		if err != nil {
+			return err
+		}
+		adminFile := filepath.Join(*dir, "admin.json")
+		if _, err := os.Lstat(adminFile); err == nil {
+			return fmt.Errorf("%s already holds a cluster's set-up; choose another directory", *dir)
+		}
+		admin, err := config.Init(*dir, nodes, edit)
+		if err != nil {
+			return err
+		}
+		if issuer == "" && cmd.Flags().Changed("public-cert") {
+			admin.CA = ""
+		} else {
+			admin.CA += issuer
+		}
+		if err := config.CreateJSON(adminFile, admin); err != nil {
+			return err
+		}
+		cmd.Println("Copy each file to its host as /etc/logitx/node.json:")
+		for _, n := range nodes {
+			cmd.Printf("  %s  %s\n", config.NodeFile(*dir, n.Name), n.Public)
+		}
+		cmd.Printf("On each host, run \"logitx create\" once, and then start \"logitx serve\". Then, here:\n")
+		cmd.Printf("  export LOGITX_CREDENTIALS=%s\n  logitx status --wait\n", adminFile)
+		return nil
+	}
+	return cmd
+}
+
+// nodeFlags adds the flags that shape a new node's file, and returns what applies them.
+func nodeFlags(cmd *cobra.Command) func(*config.Node) {
+	f := cmd.Flags()
+	data := f.String("data-dir", "/var/lib/logitx/data", "a node's data `DIR` on its host; {name} stands for its name")
+	cert := f.String("public-cert", "", "the `FILE` on each host with your own certificate chain for the public port")
+	key := f.String("public-key", "", "the `FILE` on each host with that certificate's key")
+	cmd.MarkFlagsRequiredTogether("public-cert", "public-key")
+	return func(n *config.Node) {
+		name := strings.NewReplacer("{name}", n.Name)
+		n.DataDir, n.PublicCertFile, n.PublicKeyFile = name.Replace(*data), name.Replace(*cert), name.Replace(*key)
+	}
+}
+
+// parseHost reads [NAME=]HOST[:PORT][,PEER[:PORT]]. Package config checks the result.
+func parseHost(name, s string) config.Address {
+	if given, rest, ok := strings.Cut(s, "="); ok {
+		name, s = given, rest
+	}
+	public, peer, ok := strings.Cut(strings.TrimPrefix(s, "https://"), ",")
+	public = withPort(public, "7443")
+	if !ok {
+		peer, _, _ = net.SplitHostPort(public)
+	}
+	return config.Address{Name: name, Public: "https://" + public, Peer: withPort(peer, "7444")}
+}
+
+func withPort(host, port string) string {
+	if _, _, err := net.SplitHostPort(host); err == nil {
+		return host
+	}
+	return net.JoinHostPort(strings.Trim(host, "[]"), port)
+}
+
+// readIssuer reads certificates that will be handed to every site, so it refuses a file with a key in it.
+func readIssuer(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	if _, err := pki.Pool(string(text)); err != nil || strings.Contains(string(text), "PRIVATE KEY") {
+		return "", fmt.Errorf("%s must hold PEM certificates, and no key", path)
+	}
+	return string(text), nil
+}

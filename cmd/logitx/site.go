@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func siteCommand() *cobra.Command {
+	return parent("site", "Enrol and manage sites, which upload predictions",
+		siteAddCommand(),
+		siteImportCommand(),
+		siteListCommand(),
+		siteRole.revokeCommand(),
+		siteRole.rotateCommand(),
+		siteCapCommand(),
+		siteWithdrawCommand(),
+	)
+}
+
+func siteAddCommand() *cobra.Command {
+	var e wire.Enrolment
+	cmd := siteRole.addCommand(&e)
+	cmd.Flags().StringVar(&e.Kind, "kind", wire.Clinic, "clinic or hospital")
+	cmd.Flags().StringVar(&e.Region, "region", "", "sites that tend to go offline together share a region `NAME`")
+	return cmd
+}
+
+func siteListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --exchange X", Short: "List an exchange's sites", Args: arguments(0)}
+	exchange, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		sites, err := c.Sites(ctx, *exchange)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
+		}
+		return printTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP", sites, func(s wire.Site) []any {
+			last, limit := "never", "-"
+			if s.IdleS != nil {
+				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
+			}
+			if s.EvidenceCap > 0 {
+				limit = fmt.Sprint(s.EvidenceCap)
+			}
+			return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last, limit}
+		})
+	})
+}
+
+func standing(revoked, withdrawn bool) string {
+	switch {
+	case revoked && withdrawn:
+		return "revoked, withdrawn"
+	case revoked:
+		return "revoked"
+	case withdrawn:
+		return "withdrawn"
+	}
+	return "enrolled"
+}
+
+func siteCapCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cap NAME --exchange X --evidence N", Short: "Limit the evidence that a site's later uploads may claim"}
+	limit := cmd.Flags().Uint32("evidence", 0, "a power of two up to 1024; 0 lifts the site's own cap")
+	cobra.CheckErr(cmd.MarkFlagRequired("evidence"))
+	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
+		if *limit == 0 {
+			return wire.Amendment{EvidenceCap: limit}, "has no cap of its own"
+		}
+		return wire.Amendment{EvidenceCap: limit}, fmt.Sprintf("may claim evidence of at most %d in later uploads", *limit)
+	})
+}
+
+func siteWithdrawCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "withdraw NAME --exchange X", Short: "Take a site's uploads out of every shard, and refuse new ones",
+		Long: `Take a site's uploads out of every shard, and refuse new ones. Its token still reads; "revoke" ends that.
+Uploads that were taken out never return, even after --undo.`,
+	}
+	undo := cmd.Flags().Bool("undo", false, "admit new uploads again")
+	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
+		if *undo {
+			return wire.Amendment{Withdraw: new(false)}, "may upload again"
+		}
+		return wire.Amendment{Withdraw: new(true)}, "is withdrawn"
+	})
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// statusWait bounds one look at the cluster, so that nodes which hang are reported and not waited for.
+const statusWait = 5 * time.Second
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: arguments(0),
+		Long: `Say whether the cluster is serving, and what it can survive. One node that answers is enough, even if it is waiting.
+The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
+docs/operations.md says what to do about each thing that it can report.`,
+	}
+	asJSON := jsonFlag(cmd)
+	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, for at most --timeout")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		s, err := look(ctx, c)
+		for *wait && !s.Healthy && wire.AsRefusal(err) == nil && ctx.Err() == nil {
+			time.Sleep(200 * time.Millisecond)
+			if next, nextErr := look(ctx, c); ctx.Err() == nil {
+				s, err = next, nextErr
+			}
+		}
+		if failed, ok := errors.AsType[*client.NoAnswer](err); ok {
+			s, err = unanswered(failed), errors.New("no node answered\nNext: \"logitx doctor\" tests the way to each node")
+		} else if err != nil {
+			return err
+		} else if *wait && !s.Healthy {
+			err = errors.New("the cluster did not become healthy in time")
+		}
+		if *asJSON {
+			return errors.Join(printJSON(cmd.OutOrStdout(), s), err)
+		}
+		return errors.Join(printStatus(cmd.OutOrStdout(), s), err)
+	})
+}
+
+func look(ctx context.Context, c *client.Client) (wire.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	return c.Status(ctx)
+}
+
+// unanswered gives scripts a status of the usual shape when there is none to be had.
+func unanswered(failed *client.NoAnswer) wire.Status {
+	s := wire.Status{Summary: []string{"No node answered."}, Exchanges: []wire.Exchange{}}
+	for i, address := range failed.Addresses {
+		s.Nodes = append(s.Nodes, wire.NodeStatus{Address: address, State: wire.NodeUnreachable, Why: failed.Errors[i].Error()})
+	}
+	return s
+}
+
+func printStatus(w io.Writer, s wire.Status) error {
+	for _, line := range s.Summary {
+		fmt.Fprintln(w, line)
+	}
+	fmt.Fprintln(w)
+	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,FREE,", s.Nodes, func(n wire.NodeStatus) []any {
+		if n.State == wire.NodeUnreachable {
+			return []any{n.Name, n.Address, n.State, "-", "-", "-", "-", "-", n.Why}
+		}
+		role := "learner"
+		if n.Leads {
+			role = "leader"
+		} else if n.Voter {
+			role = "voter"
+		}
+		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, formatBytes(n.FreeBytes), n.Why}
+	})
+	if err != nil || len(s.Exchanges) == 0 {
+		return err
+	}
+	fmt.Fprintln(w)
+	return printExchanges(w, s.Exchanges)
+}

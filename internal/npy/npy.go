@@ -1,0 +1,86 @@
+// Package npy reads a table of yes-or-no labels from a NumPy .npy file.
+package npy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+// The header is a Python literal, which NumPy always writes in these forms.
+var (
+	dtypePattern   = regexp.MustCompile(`'descr': *'([<>|=])([biuf])([1248])'`)
+	shapePattern   = regexp.MustCompile(`'shape': *\((\d{1,9}), *(\d{1,9}),?\)`)
+	fortranPattern = regexp.MustCompile(`'fortran_order': *True`)
+)
+
+// ones holds the bits of 1.0 in each width of float. Since only 0 and 1 are wanted, nothing need be converted.
+var ones = map[int]uint64{2: 0x3c00, 4: uint64(math.Float32bits(1)), 8: math.Float64bits(1)}
+
+// Labels decodes an array of items by classes, of any boolean, integer or floating type, in which every
+// value is 0 or 1. The result is class-major.
+func Labels(file []byte, classes int) ([]byte, error) {
+	header, data, err := split(file)
+	if err != nil {
+		return nil, err
+	}
+	dtype, shape := dtypePattern.FindStringSubmatch(header), shapePattern.FindStringSubmatch(header)
+	if dtype == nil || shape == nil || shape[2] != strconv.Itoa(classes) {
+		return nil, fmt.Errorf("want booleans or numbers of shape (items, %d), a column for each class; the file has %.200s", classes, header)
+	}
+	items, _ := strconv.Atoi(shape[1])
+	width, _ := strconv.Atoi(dtype[3])
+	if items == 0 || len(data) != items*classes*width {
+		return nil, fmt.Errorf("%d items of %d classes in %d bytes: the array is empty or cut short", items, classes, len(data))
+	}
+	one, minusZero := uint64(1), uint64(0)
+	if dtype[2] == "f" {
+		one, minusZero = ones[width], 1<<(8*width-1)
+	}
+	fortran := fortranPattern.MatchString(header)
+	labels := make([]byte, items*classes)
+	for i := range labels {
+		item, class := i/classes, i%classes
+		if fortran {
+			item, class = i%items, i/items
+		}
+		var word [8]byte
+		copy(word[:], data[i*width:][:width])
+		if dtype[1] == ">" {
+			slices.Reverse(word[:width])
+		}
+		switch binary.LittleEndian.Uint64(word[:]) {
+		case 0, minusZero:
+		case one:
+			labels[class*items+item] = 1
+		default:
+			return nil, fmt.Errorf("the label at [%d, %d] is neither 0 nor 1", item, class)
+		}
+	}
+	return labels, nil
+}
+
+func split(file []byte) (header string, data []byte, err error) {
+	rest, ok := bytes.CutPrefix(file, []byte("\x93NUMPY"))
+	if !ok || len(rest) < 6 {
+		return "", nil, errors.New("not a .npy file; write one with numpy.save")
+	}
+	var length int
+	switch rest[0] {
+	case 1:
+		length, rest = int(binary.LittleEndian.Uint16(rest[2:])), rest[4:]
+	case 2, 3:
+		length, rest = int(binary.LittleEndian.Uint32(rest[2:])), rest[6:]
+	default:
+		return "", nil, fmt.Errorf(".npy format %d is unknown to this release", rest[0])
+	}
+	if length > len(rest) {
+		return "", nil, errors.New("the file ends inside its header")
+	}
+	return string(bytes.TrimSpace(rest[:length])), rest[length:], nil
+}
