@@ -1,0 +1,145 @@
+package exchange
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ActID tells a repeat of an administrative command from a new one like it.
+type ActID struct {
+	StampMs uint64
+	Nonce   uint64
+}
+
+// Act is an administrator's command. One of its actions is set.
+type Act struct {
+	ActID
+	By   Principal
+	Time time.Time
+	// Exchange is the one that Enrol, Amend and Manifest are for.
+	Exchange string `json:",omitempty"`
+
+	Create   *wire.NewExchange `json:",omitempty"`
+	Enrol    *Enrol            `json:",omitempty"`
+	Amend    *Amend            `json:",omitempty"`
+	Manifest *wire.Digest      `json:",omitempty"`
+	// AdminTokenHash replaces the administrator's own token.
+	AdminTokenHash *wire.Digest `json:",omitempty"`
+	// Note logs an act that takes effect elsewhere, such as a change of nodes.
+	Note string `json:",omitempty"`
+}
+
+// Enrol adds sites or readers, all or none.
+type Enrol struct {
+	Role wire.Role
+	List []wire.Enrolment
+}
+
+// Amend changes a site or reader.
+type Amend struct {
+	Role wire.Role
+	Name string
+	wire.Amendment
+}
+
+// Found starts a history: the first of a cluster, or a later one after a restore.
+func (s *State) Found(g Genesis) {
+	delete(s.tokens, s.Admin.TokenHash)
+	s.History = g.History
+	s.Admin = Account{Name: "admin", TokenHash: g.AdminTokenHash, Serial: s.Admin.Serial + 1}
+	s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
+	s.log(&Act{Time: g.Time, By: Principal{Name: s.Admin.Name}}, fmt.Sprintf("began history %d", g.History))
+}
+
+// Administer carries out an act, and logs it if it changed anything.
+func (s *State) Administer(a *Act) *wire.Refusal {
+	// Without these two checks a late repeat could undo a later act, such as a revocation.
+	if slices.Contains(s.RecentActs, a.ActID) {
+		return nil
+	}
+	if a.StampMs < s.CutoffMs() {
+		return wire.Refuse(wire.Unavailable, "the command took too long to reach the ledger")
+	}
+	if refusal := s.Recognise(a.By); refusal != nil {
+		return refusal
+	}
+	what, refusal := s.carryOut(a)
+	if refusal != nil {
+		return refusal
+	}
+	s.RecentActs = append(slices.Clip(s.RecentActs), a.ActID)
+	if what != "" {
+		s.log(a, what)
+	}
+	return nil
+}
+
+func (s *State) log(a *Act, what string) {
+	s.Acts++
+	s.changes.Acts = append(s.changes.Acts, wire.Act{Number: s.Acts, Time: a.Time, By: a.By.Name, Exchange: a.Exchange, What: what})
+}
+
+func (s *State) carryOut(a *Act) (what string, refusal *wire.Refusal) {
+	switch {
+	case a.Note != "":
+		return a.Note, nil
+	case a.Create != nil:
+		return s.create(*a.Create)
+	case a.AdminTokenHash != nil:
+		return s.setToken(Principal{Role: wire.RoleAdmin}, *a.AdminTokenHash, false)
+	}
+	e, refusal := s.Exchange(a.Exchange)
+	switch {
+	case refusal != nil:
+		return "", refusal
+	case a.Enrol != nil:
+		return e.enrol(a.Enrol)
+	case a.Amend != nil:
+		return e.amend(a.Amend)
+	case a.Manifest != nil:
+		return e.pin(*a.Manifest)
+	}
+	return "", wire.Refuse(wire.Malformed, "the command asks for nothing")
+}
+
+func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
+	n.Settings = WithDefaults(n.Settings)
+	if refusal := checkCharter(n); refusal != nil {
+		return "", refusal
+	}
+	if e := s.byName[n.Name]; e != nil {
+		if reflect.DeepEqual(e.Settings, n.Settings) && slices.Equal(e.AuditLabels, n.AuditLabels) {
+			return "", nil
+		}
+		return "", wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
+	}
+	e := s.addExchange(Charter{uint32(len(s.Exchanges)), n})
+	e.rescore()
+	s.changes.Charters = append(s.changes.Charters, e.Charter)
+	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil
+}
+
+// pin fixes the reference set for good: receipts already issued are for those very items.
+func (e *Exchange) pin(manifest wire.Digest) (string, *wire.Refusal) {
+	switch e.Manifest {
+	case manifest:
+		return "", nil
+	case wire.Digest{}:
+		e.Manifest = manifest
+		e.saveProgress()
+		return fmt.Sprintf("pinned the reference set to manifest %s", manifest), nil
+	}
+	return "", wire.Refuse(wire.Exists, "exchange %s is pinned to manifest %s", e.Name, e.Manifest)
+}
+
+func joinActs(name string, parts []string) string {
+	if parts = slices.DeleteFunc(parts, func(p string) bool { return p == "" }); len(parts) == 0 {
+		return ""
+	}
+	return name + ": " + strings.Join(parts, "; ")
+}

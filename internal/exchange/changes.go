@@ -1,0 +1,162 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Changes is what commands have changed, as rows to save. A later row replaces an earlier one with the
+// same key. Loading the saved rows gives back the same State.
+type Changes struct {
+	Meta      Meta
+	Charters  []Charter
+	Progress  []Keyed[Progress]
+	Sites     []Keyed[Profile]
+	Readers   []Keyed[Account]
+	Slots     []Row
+	Archived  []Archived
+	Forgotten []Forgotten
+	Acts      []wire.Act
+	// Uses is not saved: see TakeUses.
+	Uses []Use
+
+	weights []byte
+}
+
+// Keyed is a row of one exchange.
+type Keyed[T any] struct {
+	Exchange, ID uint32
+	Value        T
+}
+
+// Archived is a receipt whose slot a later one has taken.
+type Archived struct {
+	Era uint32
+	Row
+}
+
+// Forgotten says that an exchange's archive before FirstEra is past the horizon.
+type Forgotten struct{ Exchange, FirstEra uint32 }
+
+// Use says that a receipt has begun to use a payload or, with UntilMs, that it will stop then.
+type Use struct {
+	Digest  wire.Digest
+	Shard   uint32
+	UntilMs uint64
+}
+
+// keep gives a row weights of its own.
+func (c *Changes) keep(r Row) Row {
+	n := len(r.Weights)
+	if cap(c.weights)-len(c.weights) < n {
+		c.weights = make([]byte, 0, max(n, 16<<10))
+	}
+	c.weights = append(c.weights, r.Weights...)
+	r.Weights = c.weights[len(c.weights)-n:]
+	return r
+}
+
+// Unsaved is roughly how many rows TakeChanges would return.
+func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Archived) }
+
+// TakeChanges returns what has changed since the last call. It reuses the memory of spent, an earlier
+// result, unless that is nil.
+func (s *State) TakeChanges(spent *Changes) *Changes {
+	c := s.changes
+	s.changes = &Changes{Uses: c.Uses}
+	if spent != nil {
+		s.changes.Slots, s.changes.Archived = spent.Slots[:0], spent.Archived[:0]
+	}
+	c.Meta, c.Uses = s.Meta, nil
+	return c
+}
+
+// TakeUses returns the uses since the last call, in order. They are valid until the next command.
+func (s *State) TakeUses() []Use {
+	uses := s.changes.Uses
+	s.changes.Uses = uses[:0]
+	return uses
+}
+
+// EachUse reports the payload of every live receipt.
+func (s *State) EachUse(use func(Use)) {
+	for _, e := range s.Exchanges {
+		for number := range e.Shards {
+			for i := range e.shards[number].slots {
+				if r := &e.shards[number].slots[i]; r.Fate == Live {
+					use(Use{Digest: r.Digest, Shard: number})
+				}
+			}
+		}
+	}
+}
+
+// KeptUntilMs is a time by which the window of every receipt that has ended so far is over.
+func (s *State) KeptUntilMs() uint64 {
+	until := s.ClockMs
+	for _, e := range s.Exchanges {
+		until = max(until, e.keptUntilMs(&Receipt{EndedAtS: s.clockS()}))
+	}
+	return until
+}
+
+func (e *Exchange) saveProgress() {
+	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
+}
+
+func (e *Exchange) saveSite(id uint32) {
+	e.state.changes.Sites = append(e.state.changes.Sites, Keyed[Profile]{e.ID, id, e.Sites[id].Profile})
+}
+
+func (e *Exchange) saveReader(id uint32) {
+	e.state.changes.Readers = append(e.state.changes.Readers, Keyed[Account]{e.ID, id, e.Readers[id]})
+}
+
+// Load builds a State from the last saved row of each key, in order of ID. The slots follow, by LoadSlot.
+func Load(saved *Changes) *State {
+	s := New()
+	if s.Meta = saved.Meta; s.Admin.Name != "" {
+		s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
+	}
+	for _, c := range saved.Charters {
+		s.addExchange(c)
+	}
+	for _, p := range saved.Progress {
+		s.Exchanges[p.Exchange].Progress = p.Value
+	}
+	for _, p := range saved.Sites {
+		s.Exchanges[p.Exchange].addSite(p.Value)
+	}
+	for _, a := range saved.Readers {
+		s.Exchanges[a.Exchange].addReader(a.Value)
+	}
+	for _, e := range s.Exchanges {
+		e.rescore()
+	}
+	return s
+}
+
+// LoadSlot puts back one saved slot.
+func (s *State) LoadSlot(r Row) error {
+	if int(r.Exchange) >= len(s.Exchanges) {
+		return fmt.Errorf("a slot of unknown exchange %d", r.Exchange)
+	}
+	e := s.Exchanges[r.Exchange]
+	if r.Shard >= e.Shards || int(r.Site) >= len(e.Sites) || len(r.Weights) != 2*len(e.Classes) {
+		return fmt.Errorf("the slot of site %d on shard %d does not fit exchange %s", r.Site, r.Shard, e.Name)
+	}
+	sh := &e.shards[r.Shard]
+	i, _ := sh.find(r.Site)
+	sh.addSeat(i, r.Site, len(r.Weights))
+	sh.slots[sh.seats[i].slot] = r.Receipt
+	copy(e.row(r.Shard, i).Weights, r.Weights)
+	if r.Fate == Live {
+		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true
+	}
+	// The newest version either added or ended a receipt that is still in its slot.
+	sh.version, sh.generation = max(sh.version, r.Version, r.End), max(sh.generation, r.AcceptedIn, r.EndedIn)
+	e.Sites[r.Site].note(&r.Receipt)
+	e.Sites[r.Site].Receipts += uint64(r.Ordinal)
+	return nil
+}

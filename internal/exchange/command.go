@@ -1,0 +1,153 @@
+package exchange
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Command is one entry of the ledger, with one field set. Applying it twice is harmless.
+type Command struct {
+	Record  *Record  `json:"-"`
+	Step    *Step    `json:",omitempty"`
+	Scored  *Scored  `json:",omitempty"`
+	Act     *Act     `json:",omitempty"`
+	Genesis *Genesis `json:",omitempty"`
+}
+
+// Record is a batch of uploads whose payloads are already synced.
+type Record struct {
+	StampMs uint64
+	// Holders are the disks that synced the payloads, under the membership of Epoch.
+	// The rules know nothing of nodes: whoever applies a record checks these first.
+	Epoch   uint64
+	Holders []uint64
+	Uploads []Upload
+}
+
+// Step is the argument of Advance.
+type Step struct{ FromMs, StepMs uint64 }
+
+// Scored is the argument of AddScore.
+type Scored struct {
+	By    Principal
+	Score Score
+}
+
+// Genesis is the argument of Found.
+type Genesis struct {
+	AdminTokenHash wire.Digest
+	History        uint32
+	Time           time.Time
+}
+
+// Outcome is the result of a command.
+type Outcome struct {
+	// Verdicts answers a Record; it is nil if the record was void and its uploads must be saved again.
+	Verdicts []Verdict
+	Refusal  *wire.Refusal
+}
+
+// Apply carries out one command.
+func (s *State) Apply(c Command) (o Outcome) {
+	switch {
+	case c.Record != nil:
+		o.Verdicts = s.Submit(c.Record.StampMs, c.Record.Uploads)
+	case c.Step != nil:
+		s.Advance(c.Step.FromMs, c.Step.StepMs)
+	case c.Scored != nil:
+		o.Refusal = s.AddScore(c.Scored.By, c.Scored.Score)
+	case c.Act != nil:
+		o.Refusal = s.Administer(c.Act)
+	case c.Genesis != nil:
+		s.Found(*c.Genesis)
+	}
+	return o
+}
+
+// A command's first byte is its format. Records are nearly all of the log, so only they are binary.
+const (
+	formatRecord = 1
+	formatJSON   = 2
+)
+
+// Encode gives the form in which the ledger keeps c.
+func (c Command) Encode() []byte {
+	r := c.Record
+	if r == nil {
+		b, err := json.Marshal(c)
+		if err != nil {
+			panic(fmt.Errorf("encoding a command: %w", err))
+		}
+		return append([]byte{formatJSON}, b...)
+	}
+	b := append(make([]byte, 0, 64+64*len(r.Uploads)), formatRecord)
+	put := func(values ...uint64) {
+		for _, v := range values {
+			b = binary.AppendUvarint(b, v)
+		}
+	}
+	put(r.StampMs, r.Epoch, uint64(len(r.Holders)))
+	put(r.Holders...)
+	put(uint64(len(r.Uploads)))
+	for i := range r.Uploads {
+		u := &r.Uploads[i]
+		put(uint64(u.Exchange), uint64(u.Site), uint64(u.Serial), uint64(u.Shard), u.Revision, uint64(u.Generation), uint64(len(u.Evidence)))
+		b = append(append(b, u.Evidence...), u.Digest[:]...)
+	}
+	return b
+}
+
+var errCommand = errors.New("the command is damaged, or from a later release")
+
+// Decode is the inverse of Encode. The result points into b.
+func Decode(b []byte) (c Command, err error) {
+	switch {
+	case len(b) > 0 && b[0] == formatRecord:
+		c.Record, err = decodeRecord(b[1:])
+	case len(b) > 0 && b[0] == formatJSON:
+		err = json.Unmarshal(b[1:], &c)
+	}
+	if err == nil && c == (Command{}) {
+		err = errCommand
+	}
+	return c, err
+}
+
+func decodeRecord(b []byte) (*Record, error) {
+	ok := true
+	get := func() uint64 {
+		v, n := binary.Uvarint(b)
+		ok, b = ok && n > 0, b[max(n, 0):]
+		return v
+	}
+	length := func() int {
+		n := get()
+		if ok = ok && n <= uint64(len(b)); !ok {
+			return 0
+		}
+		return int(n)
+	}
+	r := &Record{StampMs: get(), Epoch: get()}
+	for range length() {
+		r.Holders = append(r.Holders, get())
+	}
+	r.Uploads = make([]Upload, length())
+	for i := range r.Uploads {
+		u := Upload{Exchange: uint32(get()), Site: uint32(get()), Serial: uint32(get()), Shard: uint32(get()), Revision: get(), Generation: uint32(get())}
+		n := length()
+		if !ok || len(b) < n+len(u.Digest) {
+			return nil, errCommand
+		}
+		u.Evidence, u.Digest, b = b[:n], wire.Digest(b[n:]), b[n+len(u.Digest):]
+		r.Uploads[i] = u
+	}
+	if !ok || len(b) > 0 {
+		return nil, errCommand
+	}
+	return r, nil
+}

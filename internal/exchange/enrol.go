@@ -1,0 +1,125 @@
+package exchange
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// member finds a site or reader by name.
+func (e *Exchange) member(role wire.Role, name string) (Principal, bool) {
+	ids := e.siteIDs
+	if role == wire.RoleReader {
+		ids = e.readerIDs
+	}
+	id, ok := ids[name]
+	return Principal{Role: role, Exchange: e.ID, ID: id}, ok
+}
+
+func (e *Exchange) enrol(en *Enrol) (string, *wire.Refusal) {
+	fresh, refusal := e.newcomers(en)
+	if refusal != nil || len(fresh) == 0 {
+		return "", refusal
+	}
+	names := make([]string, len(fresh))
+	for i, n := range fresh {
+		names[i] = n.Name
+		a := Account{Name: n.Name, TokenHash: n.TokenHash}
+		if en.Role == wire.RoleReader {
+			e.saveReader(e.addReader(a))
+		} else {
+			e.saveSite(e.addSite(Profile{Account: a, Kind: cmp.Or(n.Kind, wire.Clinic), Region: n.Region, EvidenceCap: maxEvidence}))
+		}
+	}
+	return fmt.Sprintf("enrolled as %s: %s", en.Role, strings.Join(names, ", ")), nil
+}
+
+// newcomers checks the whole list, and leaves out those that an earlier try enrolled.
+func (e *Exchange) newcomers(en *Enrol) ([]wire.Enrolment, *wire.Refusal) {
+	var fresh []wire.Enrolment
+	names, tokens := map[string]bool{}, map[wire.Digest]bool{}
+	for _, n := range en.List {
+		if refusal := wire.CheckName(string(en.Role), n.Name); refusal != nil {
+			return nil, refusal
+		}
+		if n.Kind != "" && n.Kind != wire.Clinic && n.Kind != wire.Hospital || len(n.Region) > 100 {
+			return nil, wire.Refuse(wire.Malformed, "%s: a kind is clinic or hospital, and a region has at most 100 bytes", n.Name)
+		}
+		p, exists := e.member(en.Role, n.Name)
+		if exists && e.state.account(p).TokenHash == n.TokenHash {
+			continue
+		}
+		if exists || names[n.Name] {
+			return nil, wire.Refuse(wire.Exists, "exchange %s already has a %s %s", e.Name, en.Role, n.Name)
+		}
+		if _, used := e.state.tokens[n.TokenHash]; used || tokens[n.TokenHash] || n.TokenHash == (wire.Digest{}) {
+			return nil, wire.Refuse(wire.Malformed, "%s needs a token of its own", n.Name)
+		}
+		names[n.Name], tokens[n.TokenHash], fresh = true, true, append(fresh, n)
+	}
+	if en.Role == wire.RoleSite && len(e.Sites)+len(fresh) > MaxSites {
+		return nil, wire.Refuse(wire.TooLarge, "an exchange has at most %d sites", MaxSites).With("limit", MaxSites)
+	}
+	return fresh, nil
+}
+
+func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
+	p, ok := e.member(a.Role, a.Name)
+	switch {
+	case !ok:
+		return "", wire.Refuse(wire.NotFound, "exchange %s has no %s %.80q", e.Name, a.Role, a.Name)
+	case a.Role == wire.RoleReader && (a.EvidenceCap != nil || a.Withdraw != nil):
+		return "", wire.Refuse(wire.Malformed, "a reader has no uploads to cap or withdraw")
+	case a.EvidenceCap != nil && !validCap(*a.EvidenceCap):
+		return "", wire.Refuse(wire.Malformed, "an evidence cap is 0 or a power of two, at most 1,024")
+	}
+	did, refusal := e.state.setToken(p, a.TokenHash, a.Revoke)
+	if refusal != nil {
+		return "", refusal
+	}
+	parts := []string{did}
+	if a.Role == wire.RoleReader {
+		e.saveReader(p.ID)
+		return joinActs("reader "+a.Name, parts), nil
+	}
+	site := e.Sites[p.ID]
+	if a.EvidenceCap != nil && *a.EvidenceCap != site.EvidenceCap {
+		site.EvidenceCap = *a.EvidenceCap
+		parts = append(parts, fmt.Sprintf("capped evidence at %d", site.EvidenceCap))
+	}
+	if a.Withdraw != nil && *a.Withdraw != site.Withdrawn {
+		if site.Withdrawn = *a.Withdraw; site.Withdrawn {
+			e.withdraw(p.ID)
+			parts = append(parts, "withdrawn")
+		} else {
+			parts = append(parts, "admitted again")
+		}
+		e.rescore()
+	}
+	e.saveSite(p.ID)
+	return joinActs("site "+a.Name, parts), nil
+}
+
+// setToken revokes p's token, or replaces it unless hash is zero.
+func (s *State) setToken(p Principal, hash wire.Digest, revoke bool) (string, *wire.Refusal) {
+	a := s.account(p)
+	rotate := hash != wire.Digest{} && hash != a.TokenHash
+	if _, used := s.tokens[hash]; rotate && (used || revoke) {
+		return "", wire.Refuse(wire.Malformed, "a new token must be unused, and cannot come with a revocation")
+	}
+	if !rotate && (!revoke || a.Revoked) {
+		return "", nil
+	}
+	if !a.Revoked { // else the hash may since have been given to another
+		delete(s.tokens, a.TokenHash)
+	}
+	a.Serial++
+	if a.Revoked = revoke; revoke {
+		return "revoked the token", nil
+	}
+	a.TokenHash = hash
+	s.register(p, a)
+	return "replaced the token", nil
+}

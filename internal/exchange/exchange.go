@@ -1,0 +1,156 @@
+package exchange
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Limits that keep the blend within 64 bits and one exchange within a node's memory.
+const (
+	MaxSites = 1 << 16
+
+	maxClasses   = 1024
+	maxShards    = 1 << 20
+	maxValues    = 1 << 20
+	maxDoublings = 8 // of decay, across the staleness bound
+	maxBound     = 1 << 20
+	maxEvidence  = 1024
+)
+
+// Exchange is one task: its classes, its reference set, and those who take part.
+type Exchange struct {
+	Charter
+	Progress
+	// Sites and Readers are indexed by ID, and only grow.
+	Sites   []*Site
+	Readers []Account
+
+	state     *State
+	siteIDs   map[string]uint32
+	readerIDs map[string]uint32
+	shards    []shard
+	best      []uint32 // see rescore
+}
+
+// Charter is what is fixed when an exchange is created. Its settings have every default filled in.
+type Charter struct {
+	ID uint32
+	wire.NewExchange
+}
+
+// Progress is the part of an exchange that changes without an upload.
+type Progress struct {
+	Generation uint32
+	// StartedMs is when the generation began; 0 until the first step of the clock after creation.
+	StartedMs uint64
+	// FirstEra is the oldest era of the archive that is not forgotten.
+	FirstEra uint32
+	Manifest wire.Digest
+}
+
+// Shape is that of one upload.
+func (e *Exchange) Shape() wire.Shape {
+	return wire.Shape{Classes: len(e.Classes), Items: int(e.ItemsPerShard)}
+}
+
+// AuditShape is that of a model's predictions for the audit set; it has no items if there is none.
+func (e *Exchange) AuditShape() wire.Shape {
+	return wire.Shape{Classes: len(e.Classes), Items: len(e.AuditLabels) / len(e.Classes)}
+}
+
+// Describe gives what any participant may know. The audit labels are not part of it.
+func (e *Exchange) Describe() wire.Exchange {
+	return wire.Exchange{Settings: e.Settings, Generation: e.Clock(), AuditItems: uint32(e.AuditShape().Items), Manifest: e.Manifest}
+}
+
+// CheckShard refuses a shard that the exchange does not have.
+func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
+	if shard >= e.Shards {
+		return wire.Refuse(wire.UnknownShard, "shard %d; exchange %s has %d", shard, e.Name, e.Shards).
+			With("shard", uint64(shard)).With("shards", uint64(e.Shards))
+	}
+	return nil
+}
+
+func (s *State) addExchange(c Charter) *Exchange {
+	e := &Exchange{
+		Charter: c, Progress: Progress{Generation: 1}, state: s,
+		siteIDs: map[string]uint32{}, readerIDs: map[string]uint32{}, shards: make([]shard, c.Shards),
+	}
+	s.Exchanges, s.byName[c.Name] = append(s.Exchanges, e), e
+	return e
+}
+
+// WithDefaults fills in what the operator left out.
+func WithDefaults(s wire.Settings) wire.Settings {
+	fill := func(p **uint32, v uint32) {
+		if *p == nil {
+			*p = &v
+		}
+	}
+	fill(&s.StalenessBound, 16)
+	fill(&s.HalfLife, max(4, (*s.StalenessBound+maxDoublings-1)/maxDoublings))
+	fill(&s.ParticipationPercent, 5)
+	if s.GenerationPeriod == 0 {
+		s.GenerationPeriod = wire.Duration(30 * time.Minute)
+	}
+	if s.EvidenceCap == 0 {
+		s.EvidenceCap = maxEvidence
+	}
+	if s.Horizon == 0 {
+		s.Horizon = wire.Duration(7 * 24 * time.Hour)
+	}
+	if s.Window == 0 {
+		s.Window = s.GenerationPeriod
+	}
+	return s
+}
+
+// checkCharter expects the defaults to have been filled in.
+func checkCharter(n wire.NewExchange) *wire.Refusal {
+	if refusal := wire.CheckName("exchange", n.Name); refusal != nil {
+		return refusal
+	}
+	classes := len(n.Classes)
+	var problem string
+	switch {
+	case classes == 0 || classes > maxClasses:
+		problem = "an exchange has 1 to 1,024 classes"
+	case slices.ContainsFunc(n.Classes, func(c string) bool { return c == "" || len(c) > 100 }):
+		problem = "a class's name has 1 to 100 bytes"
+	case len(slices.Compact(slices.Sorted(slices.Values(n.Classes)))) != classes:
+		problem = "two classes have the same name"
+	case n.Shards == 0 || n.Shards > maxShards:
+		problem = "an exchange has 1 to 1,048,576 shards"
+	case n.ItemsPerShard == 0 || uint64(n.ItemsPerShard)*uint64(classes) > maxValues:
+		problem = "a shard has 1 to 1,048,576 values (items times classes)"
+	case min(n.GenerationPeriod, n.Horizon, n.Window) < wire.Duration(time.Millisecond):
+		problem = "the generation period, horizon and window are at least 1ms"
+	case *n.StalenessBound > maxBound || *n.HalfLife > maxBound:
+		problem = "the staleness bound and half-life are at most 1,048,576 generations"
+	case *n.HalfLife != 0 && *n.StalenessBound > maxDoublings**n.HalfLife:
+		problem = "the staleness bound is at most 8 half-lives"
+	case *n.ParticipationPercent > 100:
+		problem = "participation is at most 100 percent"
+	case !validCap(n.EvidenceCap):
+		problem = "the evidence cap is a power of two, at most 1,024"
+	case len(n.AuditLabels)%classes != 0 || len(n.AuditLabels) > maxValues:
+		problem = "the audit labels are one for each class and item, and at most 1,048,576"
+	case len(n.AuditLabels) > 0 && (slices.Max(n.AuditLabels) != 1 || slices.Min(n.AuditLabels) != 0):
+		problem = "the audit labels are 0 or 1, with some of each"
+	default:
+		return nil
+	}
+	return wire.Refuse(wire.Malformed, "%s", problem)
+}
+
+func validCap(evidence uint32) bool { return evidence <= maxEvidence && evidence&(evidence-1) == 0 }
+
+// evidenceCode is the inverse of wire.Evidence.
+func evidenceCode(evidence uint32) byte { return byte(bits.Len32(evidence)) }
+
+// ms rounds up, so that no period is cut short.
+func ms(d wire.Duration) uint64 { return (uint64(d) + 999_999) / 1_000_000 }

@@ -1,0 +1,101 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// MaxStepMs bounds one step of the clock, and so how far the clock can trail the moment of a command
+// and still make up for it.
+const MaxStepMs = 1000
+
+// Advance moves the clock, if it still stands at fromMs. The proposer must have seen it stand there for
+// stepMs on a monotonic clock; so however leaders change or commands repeat, it cannot outrun real time.
+func (s *State) Advance(fromMs, stepMs uint64) {
+	if fromMs != s.ClockMs || stepMs == 0 {
+		return
+	}
+	s.ClockMs += min(stepMs, MaxStepMs)
+	s.RecentActs = slices.DeleteFunc(slices.Clone(s.RecentActs), func(a ActID) bool { return a.StampMs < s.CutoffMs() })
+	for _, e := range s.Exchanges {
+		before := e.Progress
+		if e.StartedMs == 0 {
+			e.StartedMs = s.ClockMs
+		} else if e.DueInMs() == 0 && e.enoughTookPart() {
+			e.tick()
+		}
+		e.forget()
+		if e.Progress != before {
+			e.saveProgress()
+		}
+	}
+}
+
+// CutoffMs is the oldest stamp that a command may still have.
+func (s *State) CutoffMs() uint64 { return s.ClockMs - min(s.ClockMs, GraceMs) }
+
+func (s *State) clockS() uint32 { return uint32(s.ClockMs / 1000) }
+
+// Clock gives the exchange's generation.
+func (e *Exchange) Clock() wire.Generation {
+	return wire.Generation{Generation: e.Generation, OldestAccepted: e.oldestAccepted(), History: e.state.History}
+}
+
+// DueInMs is what remains of the generation's period.
+func (e *Exchange) DueInMs() uint64 {
+	due := e.StartedMs + ms(e.GenerationPeriod)
+	return due - min(due, e.state.ClockMs)
+}
+
+func (e *Exchange) oldestAccepted() uint32 {
+	return e.Generation - min(e.Generation-1, *e.StalenessBound)
+}
+
+// enoughTookPart keeps a network-wide outage from ageing anybody.
+func (e *Exchange) enoughTookPart() bool {
+	var sites, uploaded, hospitals, hospitalsUploaded uint32
+	for _, s := range e.Sites {
+		if !s.Active() {
+			continue
+		}
+		var did uint32
+		if s.UploadedIn == e.Generation {
+			did = 1
+		}
+		sites, uploaded = sites+1, uploaded+did
+		if s.Kind == wire.Hospital {
+			hospitals, hospitalsUploaded = hospitals+1, hospitalsUploaded+did
+		}
+	}
+	return 100*uploaded >= *e.ParticipationPercent*max(sites, 1) || hospitals > 0 && 2*hospitalsUploaded >= hospitals
+}
+
+func (e *Exchange) tick() {
+	e.Generation++
+	e.StartedMs = e.state.ClockMs
+	e.rescore()
+	for number := range e.Shards {
+		// A shard that expiry would empty keeps its last version: old labels are better than none.
+		sh := &e.shards[number]
+		fresh, stale := sh.census(e.oldestAccepted())
+		if sh.mayHoldStale = stale > 0; stale > 0 && fresh > 0 {
+			e.newVersion(sh)
+			e.expire(number)
+		}
+	}
+}
+
+// The archive is filed by era, a quarter of the horizon, so that forgetting drops whole ranges of keys.
+func (e *Exchange) eraMs() uint64 { return max(ms(e.Horizon)/4, 1000) }
+
+func (e *Exchange) era() uint32 { return uint32(e.state.ClockMs / e.eraMs()) }
+
+func (e *Exchange) forget() {
+	now := e.state.ClockMs
+	first := uint32((now - min(now, ms(e.Horizon)+MaxStepMs)) / e.eraMs())
+	if first > e.FirstEra {
+		e.FirstEra = first
+		e.state.changes.Forgotten = append(e.state.changes.Forgotten, Forgotten{e.ID, first})
+	}
+}

@@ -1,0 +1,140 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Fate says whether a receipt is still listed, and if not, what ended it.
+type Fate uint8
+
+// The fates.
+const (
+	Live Fate = iota
+	Replaced
+	Expired
+	Withdrawn
+)
+
+func (f Fate) String() string { return [...]string{"live", "replaced", "expired", "withdrawn"}[f] }
+
+// Receipt is an accepted upload. It is listed in the versions from Version up to, but not including, End.
+// It has no pointers: a node holds millions, and the garbage collector need not look at them.
+type Receipt struct {
+	Digest       wire.Digest
+	Revision     uint64
+	Version, End uint64
+	// FirstRevision and FirstVersion are those of the site's first receipt on this shard. They tell
+	// "never accepted" from "forgotten".
+	FirstRevision, FirstVersion uint64
+	Site                        uint32
+	// Ordinal counts the site's receipts on this shard, this one included.
+	Ordinal uint32
+	// Generation is the model's; AcceptedIn and EndedIn are the exchange's.
+	Generation, AcceptedIn, EndedIn uint32
+	AcceptedAtS, EndedAtS           uint32
+	Fate                            Fate
+}
+
+// Row is a receipt that stands alone.
+type Row struct {
+	Exchange, Shard uint32
+	Receipt
+	// Weights is the evidence code of each class, then the audit weight of each.
+	Weights []byte
+}
+
+// shard keeps a slot for each site that ever uploaded it: that site's latest receipt, live or not.
+// A slot is never dropped, so a revision at or below it is never accepted anew.
+type shard struct {
+	version    uint64
+	generation uint32 // the exchange's, when the version was made
+	// mayHoldStale spares an upload the search for receipts that were kept past the bound.
+	mayHoldStale bool
+	// seats is ordered by site, and small, so that searches and expiry stay in the processor's cache.
+	seats   []seat
+	slots   []Receipt
+	weights []byte // of each slot, as in Row
+}
+
+type seat struct {
+	site, slot uint32
+	// liveGeneration is the model's generation, or 0 once the receipt has ended.
+	liveGeneration uint32
+}
+
+func (sh *shard) find(site uint32) (int, bool) {
+	lo, hi := 0, len(sh.seats)
+	for lo < hi {
+		if mid := (lo + hi) / 2; sh.seats[mid].site < site {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo, lo < len(sh.seats) && sh.seats[lo].site == site
+}
+
+func (sh *shard) addSeat(i int, site uint32, weightBytes int) {
+	sh.seats = slices.Insert(sh.seats, i, seat{site: site, slot: uint32(len(sh.slots))})
+	sh.slots = append(sh.slots, Receipt{})
+	sh.weights = append(sh.weights, make([]byte, weightBytes)...)
+}
+
+// row gives the slot of seat i. Its weights are the shard's own: copy them to keep them.
+func (e *Exchange) row(shard uint32, i int) Row {
+	sh, n := &e.shards[shard], 2*len(e.Classes)
+	slot := int(sh.seats[i].slot)
+	return Row{e.ID, shard, sh.slots[slot], sh.weights[slot*n:][:n:n]}
+}
+
+// historyShift leaves room for a million million versions of a shard in each history.
+const historyShift = 40
+
+func (e *Exchange) newVersion(sh *shard) {
+	sh.version = max(sh.version, uint64(e.state.History)<<historyShift) + 1
+	sh.generation = e.Generation
+}
+
+// end takes the live receipt of seat i out, as of the shard's newest version.
+func (e *Exchange) end(shard uint32, i int, fate Fate) {
+	sh := &e.shards[shard]
+	r := &sh.slots[sh.seats[i].slot]
+	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
+	sh.seats[i].liveGeneration = 0
+	c := e.state.changes
+	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: shard, UntilMs: e.keptUntilMs(r)})
+	if fate != Replaced { // else the slot is about to be overwritten
+		c.Slots = append(c.Slots, c.keep(e.row(shard, i)))
+	}
+}
+
+// keptUntilMs is the end of an ended receipt's window. The slack covers the rounding of EndedAtS,
+// and the step by which the ledger's clock trails real time.
+func (e *Exchange) keptUntilMs(r *Receipt) uint64 {
+	return uint64(r.EndedAtS+1)*1000 + MaxStepMs + ms(e.Window)
+}
+
+// census counts the live receipts that are within the bound, and those past it.
+func (sh *shard) census(oldestAccepted uint32) (fresh, stale int) {
+	for _, s := range sh.seats {
+		if s.liveGeneration >= oldestAccepted {
+			fresh++
+		} else if s.liveGeneration != 0 {
+			stale++
+		}
+	}
+	return fresh, stale
+}
+
+// expire ends the receipts that are past the bound, as of the shard's newest version.
+func (e *Exchange) expire(shard uint32) {
+	oldest := e.oldestAccepted()
+	e.shards[shard].mayHoldStale = false
+	for i, s := range e.shards[shard].seats {
+		if s.liveGeneration != 0 && s.liveGeneration < oldest {
+			e.end(shard, i, Expired)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Site is a hospital or clinic of one exchange.
+type Site struct {
+	Profile
+	Activity
+}
+
+// Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.
+type Profile struct {
+	Account
+	Kind, Region string
+	Withdrawn    bool
+	EvidenceCap  uint32
+	// Scores holds the audit results of its latest models, by rising revision.
+	Scores []Score
+}
+
+// Activity follows from a site's slots, so it is not saved apart.
+type Activity struct {
+	HighestRevision uint64
+	// ModelGeneration is the latest that any upload of the highest revision declared.
+	ModelGeneration uint32
+	// UploadedIn and UploadedAtS are the exchange's generation and the ledger's clock at its last receipt.
+	UploadedIn, UploadedAtS uint32
+	Receipts                uint64
+}
+
+func (a *Activity) note(r *Receipt) {
+	if r.Revision > a.HighestRevision {
+		a.HighestRevision, a.ModelGeneration = r.Revision, 0
+	}
+	if r.Revision == a.HighestRevision {
+		a.ModelGeneration = max(a.ModelGeneration, r.Generation)
+	}
+	a.UploadedIn, a.UploadedAtS = max(a.UploadedIn, r.AcceptedIn), max(a.UploadedAtS, r.AcceptedAtS)
+}
+
+// Active is false for a site that cannot upload.
+func (s *Site) Active() bool { return !s.Revoked && !s.Withdrawn }
+
+// SiteID finds a site by name.
+func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
+	if id, ok := e.siteIDs[name]; ok {
+		return id, nil
+	}
+	return 0, wire.Refuse(wire.NotFound, "exchange %s has no site %.80q", e.Name, name)
+}
+
+// DescribeSite gives what an operator, or the site itself, may know of it.
+func (e *Exchange) DescribeSite(id uint32) wire.Site {
+	s := e.Sites[id]
+	d := wire.Site{
+		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
+		EvidenceCap:     min(s.EvidenceCap, e.EvidenceCap),
+		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
+	}
+	if n := len(s.Scores); n > 0 && s.Scores[n-1].Revision > d.HighestRevision {
+		d.HighestRevision, d.ModelGeneration = s.Scores[n-1].Revision, s.Scores[n-1].Generation
+	}
+	if s.Receipts > 0 {
+		d.IdleS = new(float64(e.state.clockS() - s.UploadedAtS))
+	}
+	return d
+}
+
+func (e *Exchange) addSite(p Profile) uint32 {
+	id := uint32(len(e.Sites))
+	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
+	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
+	return id
+}
+
+func (e *Exchange) addReader(a Account) uint32 {
+	id := uint32(len(e.Readers))
+	e.Readers, e.readerIDs[a.Name] = append(e.Readers, a), id
+	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
+	return id
+}
+
+// withdraw takes a site's live receipts out, each in a new version of its shard.
+func (e *Exchange) withdraw(site uint32) {
+	for number := range e.Shards {
+		sh := &e.shards[number]
+		if i, ok := sh.find(site); ok && sh.seats[i].liveGeneration != 0 {
+			e.newVersion(sh)
+			e.end(number, i, Withdrawn)
+		}
+	}
+}

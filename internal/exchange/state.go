@@ -1,0 +1,102 @@
+// Package exchange holds the rules: who is enrolled, which uploads get a receipt, what each version
+// lists, and when generations end. It is a pure state machine. Time arrives in commands, and what must
+// be saved leaves as Changes; nothing here touches a disk, a socket or a clock, or takes a lock.
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// GraceMs is how long after its stamp a command may still be applied. Past it, a payload that no
+// receipt uses never will be used, and may be collected.
+const GraceMs = 10_000
+
+// State is everything that the ledger's commands have decided.
+type State struct {
+	Meta
+	// Exchanges is indexed by ID. Nothing outside this package may modify what it holds.
+	Exchanges []*Exchange
+
+	byName  map[string]*Exchange
+	tokens  map[wire.Digest]Principal
+	changes *Changes
+}
+
+// Meta is the part of the state that belongs to no exchange.
+type Meta struct {
+	// ClockMs is the ledger's clock: it never runs faster than real time, and stops without a leader.
+	ClockMs uint64
+	History uint32
+	Admin   Account
+	// Acts counts the lines of the audit log.
+	Acts uint64
+	// RecentActs lets a command that the ledger repeats take effect only once.
+	RecentActs []ActID
+}
+
+// Account is a name with a token.
+type Account struct {
+	Name      string
+	TokenHash wire.Digest
+	// Serial rises when the token changes or is revoked, which ends requests already under way.
+	Serial  uint32
+	Revoked bool
+}
+
+// Principal is whom a token stood for when it was presented.
+type Principal struct {
+	Role wire.Role
+	Name string
+	// Exchange and ID locate a site or reader.
+	Exchange, ID uint32
+	Serial       uint32
+}
+
+// New returns the state before any command.
+func New() *State {
+	return &State{byName: map[string]*Exchange{}, tokens: map[wire.Digest]Principal{}, changes: &Changes{}}
+}
+
+// Exchange finds an exchange by name.
+func (s *State) Exchange(name string) (*Exchange, *wire.Refusal) {
+	if e := s.byName[name]; e != nil {
+		return e, nil
+	}
+	return nil, wire.Refuse(wire.UnknownExchange, "there is no exchange %.80q", name)
+}
+
+// Principal finds the owner of a token that is in force.
+func (s *State) Principal(tokenHash wire.Digest) (Principal, bool) {
+	p, ok := s.tokens[tokenHash]
+	return p, ok
+}
+
+// Recognise refuses a principal whose token has since been revoked or replaced.
+func (s *State) Recognise(p Principal) *wire.Refusal {
+	if s.account(p).Serial != p.Serial {
+		return refuseToken()
+	}
+	return nil
+}
+
+func (s *State) account(p Principal) *Account {
+	switch p.Role {
+	case wire.RoleSite:
+		return &s.Exchanges[p.Exchange].Sites[p.ID].Account
+	case wire.RoleReader:
+		return &s.Exchanges[p.Exchange].Readers[p.ID]
+	}
+	return &s.Admin
+}
+
+// register makes a's token stand for p, unless it is revoked.
+func (s *State) register(p Principal, a *Account) {
+	if !a.Revoked {
+		p.Name, p.Serial = a.Name, a.Serial
+		s.tokens[a.TokenHash] = p
+	}
+}
+
+func refuseToken() *wire.Refusal {
+	return wire.Refuse(wire.BadToken, "the token has been revoked or replaced")
+}

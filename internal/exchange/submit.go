@@ -1,0 +1,127 @@
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Upload is what the ledger records of an upload; its content lies in the payload store.
+type Upload struct {
+	Exchange, Site uint32
+	// Serial is that of the token which it came with.
+	Serial     uint32
+	Shard      uint32
+	Revision   uint64
+	Generation uint32
+	Digest     wire.Digest
+	// Evidence holds the declared codes. Only Submit needs it.
+	Evidence []byte
+}
+
+// Verdict is what the rules make of an upload. The zero Verdict, from Judge, means it would be accepted.
+type Verdict struct {
+	// Version names the upload's receipt.
+	Version uint64
+	Refusal *wire.Refusal
+	// InDoubt means that the identity may be that of a replaced receipt, which only the archive knows.
+	// Refusal then holds only if it is not; call Resolve.
+	InDoubt bool
+}
+
+// Judge gives the verdict on an upload without changing anything.
+func (s *State) Judge(u *Upload) Verdict {
+	e := s.Exchanges[u.Exchange]
+	site := e.Sites[u.Site]
+	if site.Serial != u.Serial {
+		return Verdict{Refusal: refuseToken()}
+	}
+	if refusal := e.CheckShard(u.Shard); refusal != nil {
+		return Verdict{Refusal: refusal}
+	}
+	var latest *Receipt
+	sh := &e.shards[u.Shard]
+	if i, ok := sh.find(u.Site); ok {
+		latest = &sh.slots[sh.seats[i].slot]
+	}
+	// Retries come first: a saved upload keeps its receipt even once it is stale.
+	if latest != nil && latest.Revision == u.Revision {
+		return retried(u, latest)
+	}
+	superseded := latest != nil && latest.Revision > u.Revision
+	v := Verdict{InDoubt: superseded && u.Revision >= latest.FirstRevision}
+	if v.Refusal = e.checkModel(site, u.Generation); v.Refusal == nil && superseded {
+		v.Refusal = wire.Refuse(wire.Superseded, "revision %d of shard %d comes after revision %d was accepted", u.Revision, u.Shard, latest.Revision).
+			With("revision", u.Revision).With("accepted_revision", latest.Revision)
+	}
+	return v
+}
+
+func retried(u *Upload, r *Receipt) Verdict {
+	if r.Digest != u.Digest {
+		return Verdict{Refusal: wire.Refuse(wire.Conflict, "revision %d of shard %d was accepted with other content", u.Revision, u.Shard).
+			With("revision", u.Revision).With("version", r.Version)}
+	}
+	return Verdict{Version: r.Version}
+}
+
+func (e *Exchange) checkModel(site *Site, generation uint32) *wire.Refusal {
+	switch oldest := e.oldestAccepted(); {
+	case site.Withdrawn:
+		return wire.Refuse(wire.Withdrawn, "site %s has been withdrawn", site.Name)
+	case generation < oldest:
+		return wire.Refuse(wire.Stale, "model is from generation %d; oldest accepted is %d", generation, oldest).
+			With("generation", uint64(generation)).With("oldest_accepted", uint64(oldest))
+	case generation > e.Generation:
+		return wire.Refuse(wire.FutureGeneration, "model is from generation %d; the exchange is at %d", generation, e.Generation).
+			With("generation", uint64(generation)).With("current", uint64(e.Generation))
+	}
+	return nil
+}
+
+// Submit judges uploads whose payloads were saved at stampMs, and accepts those that it may.
+// It returns nil, and accepts none, if the payloads may since have been collected.
+func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
+	if stampMs < s.CutoffMs() {
+		return nil
+	}
+	verdicts := make([]Verdict, len(uploads))
+	for i := range uploads {
+		u := &uploads[i]
+		if verdicts[i] = s.Judge(u); verdicts[i] == (Verdict{}) {
+			verdicts[i].Version = s.Exchanges[u.Exchange].accept(u)
+		}
+	}
+	return verdicts
+}
+
+// accept issues a receipt and, in the same step, the version that lists it.
+func (e *Exchange) accept(u *Upload) uint64 {
+	sh, site, c := &e.shards[u.Shard], e.Sites[u.Site], e.state.changes
+	e.newVersion(sh)
+	r := Receipt{
+		Digest: u.Digest, Revision: u.Revision, Version: sh.version, Site: u.Site,
+		FirstRevision: u.Revision, FirstVersion: sh.version, Ordinal: 1,
+		Generation: u.Generation, AcceptedIn: e.Generation, AcceptedAtS: e.state.clockS(),
+	}
+	i, known := sh.find(u.Site)
+	if known {
+		if sh.seats[i].liveGeneration != 0 {
+			e.end(u.Shard, i, Replaced)
+		}
+		old := e.row(u.Shard, i)
+		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
+		c.Archived = append(c.Archived, Archived{e.era(), c.keep(old)})
+	} else {
+		sh.addSeat(i, u.Site, 2*len(e.Classes))
+	}
+	sh.slots[sh.seats[i].slot], sh.seats[i].liveGeneration = r, r.Generation
+	row := e.row(u.Shard, i)
+	e.weigh(row.Weights, site, u)
+	c.Slots = append(c.Slots, c.keep(row))
+	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
+	site.note(&r)
+	site.Receipts++
+	if sh.mayHoldStale {
+		e.expire(u.Shard)
+	}
+	return r.Version
+}

@@ -1,0 +1,68 @@
+package exchange
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Version is a set of receipts. It shares no memory with the state.
+type Version struct {
+	Shard      uint32
+	Number     uint64
+	Generation uint32
+	// List is ordered by when the sites were enrolled; Digests is in the same order.
+	List    []wire.Listed
+	Digests []wire.Digest
+	// PastWindow means that the content of some receipt may have been collected.
+	PastWindow bool
+
+	weights []byte
+}
+
+func (v *Version) add(site string, r *Receipt, weights []byte) {
+	v.weights = append(v.weights, weights...)
+	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
+	v.List = append(v.List, wire.Listed{
+		Site: site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
+		Evidence: w[:classes:classes], Audit: w[classes:],
+	})
+	v.Digests = append(v.Digests, r.Digest)
+}
+
+// NewestNumber is 0 for a shard that has had no upload.
+func (e *Exchange) NewestNumber(shard uint32) uint64 { return e.shards[shard].version }
+
+// Newest sets v to a shard's newest version, reusing v's memory.
+func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
+	if refusal := e.CheckShard(shard); refusal != nil {
+		return refusal
+	}
+	sh, n := &e.shards[shard], 2*len(e.Classes)
+	if sh.version == 0 {
+		return wire.Refuse(wire.NoVersion, "shard %d has had no upload", shard)
+	}
+	live, _ := sh.census(1)
+	*v = Version{
+		Shard: shard, Number: sh.version, Generation: sh.generation,
+		List: slices.Grow(v.List[:0], live), Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
+	}
+	for _, s := range sh.seats {
+		if s.liveGeneration != 0 {
+			v.add(e.Sites[s.site].Name, &sh.slots[s.slot], sh.weights[int(s.slot)*n:][:n])
+		}
+	}
+	return nil
+}
+
+// Voices yields the site and model generation of each live receipt of a shard.
+func (e *Exchange) Voices(shard uint32) iter.Seq2[uint32, uint32] {
+	return func(yield func(site, generation uint32) bool) {
+		for _, s := range e.shards[shard].seats {
+			if s.liveGeneration != 0 && !yield(s.site, s.liveGeneration) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package exchange
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// GuessLoss is the loss of a model that only knows each class's prevalence.
+	GuessLoss = 1000
+
+	fullAudit  = 128
+	leastAudit = 1
+	// keptScores bounds a site's scores. A client drops the queued uploads of older models long before.
+	keptScores = 8
+)
+
+// Score is how one model did on the audit set.
+type Score struct {
+	Revision   uint64
+	Generation uint32
+	// Losses is for each class, in thousandths of a guess's.
+	Losses []uint32
+}
+
+// auditByGap[gap] is 128 * exp(-50 * gap / 1000), worked out in integers so that every node agrees.
+var auditByGap = func() (table []byte) {
+	const factor = 62340 // exp(-0.05) * 2^16
+	for w := uint64(fullAudit << 16); w >= 1<<15; w = w * factor >> 16 {
+		table = append(table, byte((w+1<<15)>>16))
+	}
+	return table
+}()
+
+// AddScore records a model's score. A revision's first score stands.
+func (s *State) AddScore(p Principal, score Score) *wire.Refusal {
+	if refusal := s.Recognise(p); refusal != nil {
+		return refusal
+	}
+	e := s.Exchanges[p.Exchange]
+	site := e.Sites[p.ID]
+	i, known := site.findScore(score.Revision)
+	if known {
+		if old := site.Scores[i]; old.Generation != score.Generation || !slices.Equal(old.Losses, score.Losses) {
+			return wire.Refuse(wire.Conflict, "revision %d was scored with other predictions", score.Revision).With("revision", score.Revision)
+		}
+		return nil
+	}
+	if refusal := e.checkModel(site, score.Generation); refusal != nil {
+		return refusal
+	}
+	scores := slices.Insert(slices.Clone(site.Scores), i, score)
+	site.Scores = scores[max(0, len(scores)-keptScores):]
+	e.saveSite(p.ID)
+	e.rescore()
+	return nil
+}
+
+func (s *Site) findScore(revision uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.Scores, revision, func(s Score, r uint64) int { return cmp.Compare(s.Revision, r) })
+}
+
+// rescore finds each class's best loss among the models that are not yet stale. It starts from a guess's
+// loss, so that a broken model is not the best even when no other has been scored.
+func (e *Exchange) rescore() {
+	if len(e.AuditLabels) == 0 {
+		return
+	}
+	e.best = slices.Repeat([]uint32{GuessLoss}, len(e.Classes))
+	for _, site := range e.Sites {
+		for _, score := range site.Scores {
+			if !site.Withdrawn && score.Generation >= e.oldestAccepted() {
+				for c, loss := range score.Losses {
+					e.best[c] = min(e.best[c], loss)
+				}
+			}
+		}
+	}
+}
+
+// losses is nil for a model that has not been scored.
+func (s *Site) losses(revision uint64) []uint32 {
+	if i, ok := s.findScore(revision); ok {
+		return s.Scores[i].Losses
+	}
+	return nil
+}
+
+func (e *Exchange) auditWeight(losses []uint32, class int) byte {
+	switch {
+	case len(e.AuditLabels) == 0:
+		return fullAudit
+	case losses == nil:
+		return leastAudit
+	}
+	if gap := losses[class] - min(losses[class], e.best[class]); gap < uint32(len(auditByGap)) {
+		return auditByGap[gap]
+	}
+	if losses[class] < GuessLoss {
+		return leastAudit // where no better model has uploaded, a weak label beats a missing one
+	}
+	return 0
+}
+
+// weigh fixes an upload's weights, laid out as in Row.
+func (e *Exchange) weigh(weights []byte, site *Site, u *Upload) {
+	limit, losses := evidenceCode(min(e.EvidenceCap, site.EvidenceCap)), site.losses(u.Revision)
+	for c, code := range u.Evidence {
+		weights[c], weights[len(u.Evidence)+c] = min(code, limit), e.auditWeight(losses, c)
+	}
+}
+
+// Standing tells a site the weights of its newest model, and why any is low.
+func (e *Exchange) Standing(id uint32) wire.Standing {
+	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock()}
+	losses, evidence := e.Sites[id].losses(st.HighestRevision), e.latestEvidence(id)
+	for c, class := range e.Classes {
+		w := wire.Weight{Class: class, Audit: e.auditWeight(losses, c)}
+		if evidence != nil {
+			w.Evidence = min(wire.Evidence(evidence[c]), st.EvidenceCap)
+		}
+		switch {
+		case st.Withdrawn:
+			w.Why = "an operator has withdrawn this site"
+		case st.EvidenceCap == 0:
+			w.Why = "an operator has capped this site's evidence at 0"
+		case evidence != nil && w.Evidence == 0:
+			w.Why = "the model declared no positive cases of this class, so it abstains"
+		case w.Audit < fullAudit && losses == nil:
+			w.Why = "the model has sent no predictions for the audit set"
+		case w.Audit < fullAudit/2 && losses[c] >= GuessLoss:
+			w.Why = fmt.Sprintf("its loss on the audit set is %.2f times that of guessing the prevalence: check the order of classes and items, and the calibration", float64(losses[c])/GuessLoss)
+		case w.Audit < fullAudit/2:
+			w.Why = fmt.Sprintf("its loss on the audit set is %.3f of a guess's; the best recent model's is %.3f", float64(losses[c])/GuessLoss, float64(e.best[c])/GuessLoss)
+		case w.Evidence == st.EvidenceCap:
+			w.Why = fmt.Sprintf("evidence is capped at %d", st.EvidenceCap)
+		case evidence == nil:
+			w.Why = "evidence is not known until an upload is accepted"
+		}
+		st.Weights = append(st.Weights, w)
+	}
+	return st
+}
+
+// latestEvidence is that of an upload of the site's highest revision, or nil.
+func (e *Exchange) latestEvidence(site uint32) []byte {
+	for number := range e.Shards {
+		if i, ok := e.shards[number].find(site); ok {
+			if row := e.row(number, i); row.Revision == e.Sites[site].HighestRevision {
+				return row.Weights[:len(e.Classes)]
+			}
+		}
+	}
+	return nil
+}

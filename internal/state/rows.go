@@ -1,0 +1,233 @@
+package state
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const format = 1
+
+// A key is a kind and then big-endian numbers.
+const (
+	kindAct      = 'a' // number
+	kindCharter  = 'c' // exchange
+	kindHead     = 'h'
+	kindProgress = 'p' // exchange
+	kindSite     = 'q' // exchange, site
+	kindReader   = 'r' // exchange, reader
+	kindSlot     = 's' // exchange, shard, site
+	// Eras and revisions are inverted. The era being written then lies next to the slots, so compactions
+	// leave older eras alone, and going back in time is a forward scan.
+	kindArchived = 't' // exchange, ^era, shard, site, ^revision
+)
+
+var be = binary.BigEndian
+
+// Position is where in the ledger the rows stand.
+type Position struct {
+	Index  uint64
+	Opaque []byte
+}
+
+type head struct {
+	Format   int
+	Position Position
+	Meta     exchange.Meta
+}
+
+func key(dst []byte, kind byte, numbers ...uint32) []byte {
+	dst = append(dst[:0], kind)
+	for _, n := range numbers {
+		dst = be.AppendUint32(dst, n)
+	}
+	return dst
+}
+
+func archivedKey(dst []byte, ex, era, shard, site uint32, revision uint64) []byte {
+	return be.AppendUint64(key(dst, kindArchived, ex, ^era, shard, site), ^revision)
+}
+
+// Save writes the changes that lead up to a position, all or none, without syncing.
+func (s *Store) Save(c *exchange.Changes, at Position) error {
+	b := s.db.NewBatchWithSize(4096 + 140*(len(c.Slots)+len(c.Archived)))
+	defer b.Close()
+	var k, v []byte
+	var errs []error
+	note := func(err error) {
+		if err != nil {
+			errs = append(errs, err)
+		}
+	}
+	setJSON := func(k []byte, row any) {
+		v, err := json.Marshal(row)
+		note(errors.Join(err, b.Set(k, v, nil)))
+	}
+	setJSON(key(k, kindHead), head{format, at, c.Meta})
+	for _, a := range c.Acts {
+		setJSON(be.AppendUint64(key(k, kindAct), a.Number), a)
+	}
+	for _, r := range c.Charters {
+		setJSON(key(k, kindCharter, r.ID), r)
+	}
+	for _, r := range c.Progress {
+		setJSON(key(k, kindProgress, r.Exchange), r)
+	}
+	for _, r := range c.Sites {
+		setJSON(key(k, kindSite, r.Exchange, r.ID), r)
+	}
+	for _, r := range c.Readers {
+		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
+	}
+	for i := range c.Slots {
+		r := &c.Slots[i]
+		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
+		note(b.Set(k, v, nil))
+	}
+	for i := range c.Archived {
+		r := &c.Archived[i]
+		k, v = archivedKey(k, r.Exchange, r.Era, r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
+		note(b.Set(k, v, nil))
+	}
+	for _, f := range c.Forgotten {
+		note(b.DeleteRange(key(nil, kindArchived, f.Exchange, ^(f.FirstEra-1)), key(nil, kindArchived, f.Exchange+1), nil))
+	}
+	if len(errs) > 0 {
+		return errors.Join(errs...)
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// appendRow leaves out what the key says.
+func appendRow(b []byte, r *exchange.Row) []byte {
+	b = append(append(b, r.Digest[:]...), byte(r.Fate))
+	for _, n := range [...]uint64{
+		r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion, uint64(r.Ordinal),
+		uint64(r.Generation), uint64(r.AcceptedIn), uint64(r.EndedIn), uint64(r.AcceptedAtS), uint64(r.EndedAtS),
+	} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return append(b, r.Weights...)
+}
+
+// parseRow's weights point into b.
+func parseRow(ex, shard, site uint32, b []byte) (exchange.Row, error) {
+	r := exchange.Row{Exchange: ex, Shard: shard}
+	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Withdrawn) {
+		return r, ErrDamaged
+	}
+	r.Site, r.Digest, r.Fate, b = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)]), b[len(r.Digest)+1:]
+	var n [11]uint64
+	for i := range n {
+		v, size := binary.Uvarint(b)
+		if size <= 0 {
+			return r, ErrDamaged
+		}
+		n[i], b = v, b[size:]
+	}
+	r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion, r.Ordinal = n[0], n[1], n[2], n[3], n[4], uint32(n[5])
+	r.Generation, r.AcceptedIn, r.EndedIn, r.AcceptedAtS, r.EndedAtS = uint32(n[6]), uint32(n[7]), uint32(n[8]), uint32(n[9]), uint32(n[10])
+	r.Weights = b
+	return r, nil
+}
+
+// scan visits every row of one kind.
+func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = visit(it.Key(), it.Value())
+	}
+	return errors.Join(err, it.Close())
+}
+
+func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
+	return scan(db, kind, func(_, v []byte) error {
+		var row T
+		err := json.Unmarshal(v, &row)
+		*rows = append(*rows, row)
+		return err
+	})
+}
+
+// readHead gives the zero position for an empty store.
+func readHead(db pebble.Reader) (head, error) {
+	var heads []head
+	if err := scanJSON(db, kindHead, &heads); err != nil {
+		return head{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if len(heads) == 0 {
+		return head{}, nil
+	}
+	if heads[0].Format != format {
+		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", heads[0].Format, format)
+	}
+	return heads[0], nil
+}
+
+// Load reads the state, and where it stands.
+func (s *Store) Load() (*exchange.State, Position, error) {
+	h, err := readHead(s.db)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	c := exchange.Changes{Meta: h.Meta}
+	err = errors.Join(scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
+		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers))
+	if err != nil {
+		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	st := exchange.Load(&c)
+	err = scan(s.db, kindSlot, func(k, v []byte) error {
+		r, err := parseRow(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
+		if err != nil {
+			return err
+		}
+		return st.LoadSlot(r)
+	})
+	if err != nil {
+		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return st, h.Position, nil
+}
+
+// Acts reads the audit log.
+func (s *Store) Acts() ([]wire.Act, error) {
+	acts := []wire.Act{}
+	err := scanJSON(s.db, kindAct, &acts)
+	return acts, err
+}
+
+// Back implements exchange.Archive.
+func (s *Store) Back(ex, shard, site uint32, maxRevision uint64, visit func(exchange.Row) bool) (err error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: key(nil, kindArchived, ex), UpperBound: key(nil, kindArchived, ex+1)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, it.Close()) }()
+	var seek []byte
+	for era := uint32(math.MaxUint32); ; {
+		seek = archivedKey(seek, ex, era, shard, site, maxRevision)
+		ok := it.SeekGE(seek)
+		for ; ok && string(it.Key()[:17]) == string(seek[:17]); ok = it.Next() {
+			r, err := parseRow(ex, shard, site, slices.Clone(it.Value()))
+			if err != nil || !visit(r) {
+				return err
+			}
+		}
+		if !ok || era == 0 {
+			return nil
+		}
+		era = min(era-1, ^be.Uint32(it.Key()[5:])) // the next era that has any row
+	}
+}

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A snapshot is a format byte, each row as two lengths, a key and a value, two zero lengths, and a CRC-32.
+const maxRowBytes = 64 << 20
+
+// database is a Pebble that can be closed while snapshots of it are being read.
+type database struct {
+	*pebble.DB
+	closing   context.Context
+	stop      context.CancelFunc
+	snapshots sync.WaitGroup
+}
+
+func (d *database) close() error {
+	d.stop()
+	d.snapshots.Wait()
+	return d.Close()
+}
+
+// Snapshot streams every row as it stands now. The stream fails if the store is replaced or closed.
+func (s *Store) Snapshot() (Position, io.ReadCloser, error) {
+	db := s.db
+	snap := db.NewSnapshot()
+	h, err := readHead(snap)
+	if err != nil {
+		return Position{}, nil, errors.Join(err, snap.Close())
+	}
+	r, w := io.Pipe()
+	db.snapshots.Go(func() {
+		defer context.AfterFunc(db.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
+		w.CloseWithError(errors.Join(writeRows(w, snap), snap.Close()))
+	})
+	return h.Position, r, nil
+}
+
+func writeRows(to io.Writer, snap *pebble.Snapshot) error {
+	it, err := snap.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	sum := crc32.NewIEEE()
+	w := bufio.NewWriterSize(io.MultiWriter(to, sum), 256<<10)
+	err = w.WriteByte(format)
+	var row []byte
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		row = be.AppendUint32(be.AppendUint32(row[:0], uint32(len(it.Key()))), uint32(len(it.Value())))
+		row = append(append(row, it.Key()...), it.Value()...)
+		_, err = w.Write(row)
+	}
+	if err = errors.Join(err, it.Close()); err != nil {
+		return err
+	}
+	_, err = w.Write(make([]byte, 8))
+	if err = errors.Join(err, w.Flush()); err != nil {
+		return err
+	}
+	return binary.Write(to, be, sum.Sum32())
+}
+
+// Restore replaces every row with a snapshot's, durably. If the stream fails, nothing has changed.
+func (s *Store) Restore(from io.Reader) error {
+	if err := s.replace(func(db *pebble.DB) error { return readRows(db, from) }); err != nil {
+		return fmt.Errorf("restoring the state from a snapshot: %w", err)
+	}
+	return nil
+}
+
+func readRows(db *pebble.DB, from io.Reader) error {
+	in, sum := bufio.NewReaderSize(from, 256<<10), crc32.NewIEEE()
+	var buf []byte
+	read := func(n int) error {
+		buf = slices.Grow(buf[:0], n)[:n]
+		_, err := io.ReadFull(in, buf)
+		sum.Write(buf)
+		return err
+	}
+	if err := read(1); err != nil {
+		return err
+	} else if buf[0] != format {
+		return fmt.Errorf("it has format %d, and this release reads format %d", buf[0], format)
+	}
+	b := db.NewBatch()
+	defer b.Close()
+	for {
+		if err := read(8); err != nil {
+			return err
+		}
+		keyBytes, valueBytes := int(be.Uint32(buf)), int(be.Uint32(buf[4:]))
+		if keyBytes == 0 {
+			break
+		}
+		if keyBytes+valueBytes > maxRowBytes {
+			return errors.New("a row is impossibly long")
+		}
+		if err := read(keyBytes + valueBytes); err != nil {
+			return err
+		}
+		if err := b.Set(buf[:keyBytes], buf[keyBytes:], nil); err != nil {
+			return err
+		}
+		if b.Len() > 1<<20 {
+			if err := b.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			b.Reset()
+		}
+	}
+	want := sum.Sum32()
+	if err := read(4); err != nil {
+		return err
+	} else if be.Uint32(buf) != want {
+		return errors.New("its checksum does not match")
+	}
+	return b.Commit(pebble.NoSync)
+}

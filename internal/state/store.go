@@ -1,0 +1,168 @@
+// Package state saves the exchange's rows in Pebble. It has no log of its own: the ledger's is enough,
+// so a crash takes it back to its last flush, always between two whole calls of Save.
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+// ErrDamaged means that the saved state cannot be trusted. Peers have it too: Reset, and catch up.
+var ErrDamaged = errors.New("the saved state is damaged")
+
+const (
+	dbPrefix = "db-"
+	// damagedFile records damage that was found in use, which the next start might not come across.
+	damagedFile = "DAMAGED"
+)
+
+// Store is a directory with one current database, which can be swapped for another in one step.
+// Restore, Reset and Close must not overlap with any other call, except that snapshots may be read on.
+type Store struct {
+	fs      vfs.FS
+	dir     string
+	log     *slog.Logger
+	current *atomicfs.Marker
+	db      *database
+	damage  chan error
+}
+
+// Damage reports damage found in use. The node should then start again, when Open gives ErrDamaged.
+func (s *Store) Damage() <-chan error { return s.damage }
+
+func (s *Store) noteDamage(name string, cause error) {
+	if f, err := s.fs.Create(s.fs.PathJoin(s.dir, name, damagedFile), vfs.WriteCategoryUnspecified); err == nil {
+		_ = f.Close() // if the note is lost, the damage will be found again
+	}
+	select {
+	case s.damage <- fmt.Errorf("%w: %w", ErrDamaged, cause):
+	default:
+	}
+}
+
+// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be Reset.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := syncDir(fs, fs.PathDir(dir)); err != nil {
+		return nil, err
+	}
+	marker, name, err := atomicfs.LocateMarker(fs, dir, "state")
+	if err != nil {
+		return nil, fmt.Errorf("finding the current state: %w", err)
+	}
+	s := &Store{fs: fs, dir: dir, log: log, current: marker, damage: make(chan error, 1)}
+	if name == "" {
+		return s, s.Reset()
+	}
+	if err := s.removeAllBut(name); err != nil {
+		return nil, err
+	}
+	if _, err := fs.Stat(fs.PathJoin(dir, name, damagedFile)); err == nil {
+		return s, ErrDamaged
+	}
+	if s.db, err = s.openDB(name, true); err != nil {
+		return s, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return s, nil
+}
+
+// Reset empties the store.
+func (s *Store) Reset() error { return s.replace(func(*pebble.DB) error { return nil }) }
+
+// replace fills a new database and then makes it current. A crash before that leaves the old one.
+func (s *Store) replace(fill func(*pebble.DB) error) error {
+	name := dbPrefix + strconv.FormatUint(s.current.NextIter(), 10)
+	if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
+		return err
+	}
+	db, err := s.openDB(name, false)
+	if err != nil {
+		return err
+	}
+	if err = fill(db.DB); err == nil {
+		err = errors.Join(db.Flush(), syncDir(s.fs, s.dir))
+	}
+	if err == nil {
+		err = s.current.Move(name)
+	}
+	if err != nil {
+		return errors.Join(err, db.close())
+	}
+	old := s.db
+	if s.db = db; old != nil {
+		err = old.close()
+	}
+	return errors.Join(err, s.removeAllBut(name))
+}
+
+func (s *Store) removeAllBut(keep string) error {
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, dbPrefix) && name != keep {
+			err = errors.Join(err, s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)))
+		}
+	}
+	return err
+}
+
+func (s *Store) openDB(name string, mustExist bool) (*database, error) {
+	opts := &pebble.Options{
+		FS: s.fs, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebble.FormatNewest,
+		Logger: pebbleLog{s.log}, CacheSize: 32 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
+		EventListener: &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { s.noteDamage(name, i.Details) }},
+	}
+	// Rows are mostly digests, which do not compress.
+	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(s.fs.PathJoin(s.dir, name), opts)
+	if err != nil {
+		return nil, err
+	}
+	d := &database{DB: db}
+	d.closing, d.stop = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// Flush starts to make all that has been saved durable. The channel closes when it is.
+func (s *Store) Flush() (<-chan struct{}, error) { return s.db.AsyncFlush() }
+
+// Close loses what has not been flushed.
+func (s *Store) Close() error {
+	err := s.current.Close()
+	if s.db != nil {
+		err = errors.Join(err, s.db.close())
+	}
+	return err
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.log.Error("state store: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}
