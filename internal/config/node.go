@@ -44,7 +44,7 @@ type Node struct {
 
 	// Nodes are the founding nodes, or for a later node those that it may ask, and itself.
 	Nodes []Address `json:"nodes"`
-	// AdminTokenHash is read only when a founding node's disk is created. A later node has none.
+	// AdminTokenHash is read only when a founding node's disk is created, and removed afterwards.
 	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
 
 	// PublicCertFile and PublicKeyFile name the operator's own certificate, shown in place of Public.
@@ -104,7 +104,7 @@ func (n *Node) Self() Address {
 	return Address{}
 }
 
-// Founder is true of the nodes that Init wrote, which alone may have their disks created.
+// Founder is true of a file that Init wrote, until it is spent. No other may create a disk.
 func (n *Node) Founder() bool { return n.AdminTokenHash != wire.Digest{} }
 
 func (n *Node) check() error {

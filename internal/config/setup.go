@@ -86,7 +86,18 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	return path, n.Save(path)
 }
 
-// Renew gives the node's file at path new keys and certificates from the authority in dir, and changes nothing else.
+// Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.
+func Spend(path string) error {
+	n, err := readNode(path)
+	if err != nil {
+		return err
+	}
+	n.AdminTokenHash = wire.Digest{}
+	return n.Save(path)
+}
+
+// Renew gives the node's file at path new keys and certificates from the authority in dir.
+// It also spends the file, which is about to be copied over one that is spent.
 func Renew(dir, path string) (*Node, error) {
 	a, err := readAuthority(dir)
 	if err != nil {
@@ -102,6 +113,7 @@ func Renew(dir, path string) (*Node, error) {
 	if err := a.certify(n); err != nil {
 		return nil, err
 	}
+	n.AdminTokenHash = wire.Digest{}
 	return n, n.Save(path)
 }
 
