@@ -32,7 +32,9 @@ func (h *Header) Shape() wire.Shape {
 type Record struct {
 	Header
 	// Machines is how many load machines' records this one joins.
-	Machines    int
+	Machines int
+	// Slack bounds the error in comparing the times of two of them.
+	Slack       time.Duration
 	Shards      []Shard
 	Generations []GenerationRead
 	Withdrawals []Withdrawal
@@ -78,6 +80,10 @@ const (
 	Malformed
 )
 
+var flaws = []string{"valid", "other_content", "malformed"}
+
+func (f Flaw) String() string { return flaws[f] }
+
 // Upload determines an upload's identity and, with the seed, its content.
 type Upload struct {
 	Site, Shard uint32
@@ -107,7 +113,8 @@ type Read struct {
 	Generation uint32
 	Receipts   uint32
 	Form       wire.LabelForm
-	HasList    bool
+	// HasList is set if the list came; in a refused read, if nothing but the list was asked for.
+	HasList bool
 }
 
 // Entry is one line of a version's list.
@@ -138,7 +145,7 @@ type Withdrawal struct {
 
 // Fault is one fault on one node. It was certainly in force from From to To.
 type Fault struct {
-	// Do is the event's name in a workload file: "kill", "isolate" and so on.
+	// Do is the event's name in a workload file: "kill", "isolate" and so on; or Unsound.
 	Do   string `json:"do"`
 	Node uint16 `json:"node"`
 	// Note is for people: the peer of a cut, the age of a rollback.
@@ -146,6 +153,9 @@ type Fault struct {
 	From time.Duration `json:"from_ns"`
 	To   time.Duration `json:"to_ns"`
 }
+
+// Unsound is the Do of a node that runs, but has lost data and has had no way to get it back.
+const Unsound = "unsound"
 
 // Garbled is an answer that came whole but that no correct node could give, whatever its state.
 type Garbled struct {

@@ -88,7 +88,16 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 
 // Read records a request for a shard's version asked, or its newest if that is 0.
 func (r *Recorder) Read(c Call, shard uint32, asked uint64, v *wire.Version, err error) {
-	read := Read{Call: c, Asked: asked}
+	r.read(Read{Call: c, Asked: asked}, shard, v, err)
+}
+
+// ReadList records a request for only the list of an earlier version, which is kept longer than its labels.
+func (r *Recorder) ReadList(c Call, shard uint32, asked uint64, v *wire.Version, err error) {
+	r.read(Read{Call: c, Asked: asked, HasList: true}, shard, v, err)
+}
+
+func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
+	c := read.Call
 	switch shape := r.record.Shape(); {
 	case err != nil || v == nil:
 		read.Outcome = r.failure(c, err)

@@ -1,0 +1,187 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	maxLineBytes = 64 << 20
+	maxShards    = 1 << 24
+)
+
+var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
+
+// Load reads the records that the load machines of one run kept, and joins them on the first one's clock.
+func Load(paths ...string) (*Record, error) {
+	if len(paths) == 0 || len(paths) > math.MaxUint8 {
+		return nil, fmt.Errorf("a run has 1 to %d records, not %d", math.MaxUint8, len(paths))
+	}
+	r := new(Record)
+	for _, path := range paths {
+		if err := r.addFile(path); err != nil {
+			return nil, fmt.Errorf("reading the record %s: %w", path, err)
+		}
+	}
+	return r, nil
+}
+
+func (r *Record) addFile(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }() // only read
+	in := bufio.NewReader(f)
+	if head, _ := in.Peek(len(zstdMagic)); !bytes.Equal(head, zstdMagic) {
+		return r.add(in)
+	}
+	z, err := zstd.NewReader(in)
+	if err != nil {
+		return err
+	}
+	defer z.Close()
+	return r.add(z)
+}
+
+// add joins one more machine's record to r.
+func (r *Record) add(in io.Reader) error {
+	lines := bufio.NewScanner(in)
+	lines.Buffer(make([]byte, 1<<20), maxLineBytes)
+	if !lines.Scan() || lines.Text() != fmt.Sprint(magic, " ", format) {
+		return fmt.Errorf("it does not begin with \"%s %d\"", magic, format)
+	}
+	p := parser{r: r}
+	for n := 2; lines.Scan(); n++ {
+		p.fields = fields{rest: lines.Text()}
+		switch kind := p.word(); {
+		case (n == 2) != (kind == "header"):
+			p.fail("the header must be the second line, and only that")
+		case kind == "end":
+			return nil
+		default:
+			p.line(kind)
+		}
+		if p.rest != "" {
+			p.fail("too many fields")
+		}
+		if p.err != nil {
+			return fmt.Errorf("line %d: %w", n, p.err)
+		}
+	}
+	// A record with uploads missing would be judged wrongly.
+	return errors.Join(errors.New("it is cut short: there is no \"end\" line"), lines.Err())
+}
+
+type parser struct {
+	fields
+	r          *Record
+	machine    uint8
+	shift      time.Duration // from this machine's clock to the record's
+	firstEntry []uint32      // by shard: where this machine's entries begin
+	list       []uint32
+}
+
+func (p *parser) line(kind string) {
+	r := p.r
+	switch kind {
+	case "header":
+		p.header()
+	case "fault":
+		var f Fault
+		p.object(&f)
+		f.From, f.To = f.From+p.shift, f.To+p.shift
+		r.Faults = append(r.Faults, f)
+	case "garbled":
+		var g Garbled
+		p.object(&g)
+		g.At += p.shift
+		r.Garbled = append(r.Garbled, g)
+	case "generation":
+		r.Generations = append(r.Generations, GenerationRead{p.call(), p.u32(), p.u32()})
+	case "withdrawal":
+		r.Withdrawals = append(r.Withdrawals, Withdrawal{p.call(), p.index(len(r.Sites))})
+	case "upload", "lookup":
+		a := Attempt{Call: p.call(), Lookup: kind == "lookup"}
+		a.Shard, a.Site, a.Revision, a.Generation = p.u32(), p.index(len(r.Sites)), p.u64(), p.u32()
+		a.Flaw, a.Version, a.Digest = Flaw(oneOf(&p.fields, flaws)), p.u64(), p.hash()
+		s := &r.Shards[a.Shard%r.Exchange.Shards]
+		s.Attempts = append(s.Attempts, a)
+	case "entry":
+		s, classes := &r.Shards[p.index(len(r.Shards))], len(r.Exchange.Classes)
+		s.Entries = append(s.Entries, p.entry())
+		s.Weights = append(append(s.Weights, p.bytes(classes)...), p.bytes(classes)...)
+	case "read":
+		p.read()
+	case "fate":
+		c, s := p.call(), &r.Shards[p.index(len(r.Shards))]
+		s.Fates = append(s.Fates, Fate{c, p.entry(), End(oneOf(&p.fields, ends)), p.u64()})
+	default:
+		p.fail("unknown kind of line %.40q", kind)
+	}
+}
+
+func (p *parser) header() {
+	var h Header
+	p.object(&h)
+	r, x := p.r, h.Exchange
+	switch {
+	case len(h.Sites) == 0 || len(x.Classes) == 0 || x.ItemsPerShard == 0 || x.Shards == 0 || x.Shards > maxShards:
+		p.fail("the header needs sites, and an exchange with classes, items and shards")
+	case r.Machines == 0:
+		r.Header, r.Shards = h, make([]Shard, x.Shards)
+	case h.Seed != r.Seed || !slices.Equal(h.Sites, r.Sites) || !reflect.DeepEqual(x, r.Exchange):
+		p.fail("it is of another run than the first record: the seed, the sites or the exchange differ")
+	default:
+		r.ClockError = max(r.ClockError, h.ClockError)
+		r.Slack = 2 * time.Duration(r.ClockError)
+	}
+	p.machine, p.shift = uint8(r.Machines), h.Start.Sub(r.Start)
+	r.Machines++
+	for i := range r.Shards {
+		p.firstEntry = append(p.firstEntry, uint32(len(r.Shards[i].Entries)))
+	}
+}
+
+func (p *parser) call() Call {
+	c := Call{Sent: p.time() + p.shift, Done: p.time() + p.shift, Machine: p.machine}
+	c.Node, c.Limited, c.Outcome = uint16(p.upTo(math.MaxUint16)), p.flag(), Outcome(oneOf(&p.fields, outcomes))
+	if c.Done < c.Sent {
+		p.fail("a call is done before it is sent")
+	}
+	return c
+}
+
+func (p *parser) entry() Entry {
+	return Entry{Site: p.index(len(p.r.Sites)), Revision: p.u64(), Generation: p.u32(), Version: p.u64()}
+}
+
+func (p *parser) read() {
+	read, shard := Read{Call: p.call()}, p.index(len(p.r.Shards))
+	read.Asked, read.Number, read.Generation, read.Receipts = p.u64(), p.u64(), p.u32(), p.u32()
+	var err error
+	if read.Form, err = wire.ParseLabelForm(p.word()); err != nil {
+		p.fail("%w", err)
+	}
+	read.Labels, read.HasList = p.hash(), p.flag()
+	s, index := &p.r.Shards[shard], uint64(p.firstEntry[shard])
+	for p.list = p.list[:0]; p.rest != "" && p.err == nil; p.list = append(p.list, uint32(index)) {
+		if index += uint64(p.u32()); index >= uint64(len(s.Entries)) {
+			p.fail("the list names an entry that has not been given")
+		}
+	}
+	read.List = NewList(p.list)
+	s.Reads = append(s.Reads, read)
+}

@@ -1,0 +1,155 @@
+package history
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// magic is the first word of a file; format follows it.
+const (
+	magic  = "logitx-history"
+	format = 1
+)
+
+// Save writes one load machine's record to a file, compressed if its name ends in ".zst".
+func Save(path string, r *Record) (err error) {
+	f, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("saving the record: %w", err)
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	if !strings.HasSuffix(path, ".zst") {
+		return Write(f, r)
+	}
+	z, err := zstd.NewWriter(f, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return err
+	}
+	return errors.Join(Write(z, r), z.Close())
+}
+
+// Write writes one load machine's record in the format of docs/history.md.
+func Write(to io.Writer, r *Record) error {
+	if r.Machines > 1 {
+		return errors.New("a joined record cannot be written; keep each load machine's file")
+	}
+	w := &lineWriter{out: bufio.NewWriterSize(to, 1<<20)}
+	w.word(magic).number(format).end()
+	w.word("header").object(r.Header)
+	for _, f := range r.Faults {
+		w.word("fault").object(f)
+	}
+	for _, g := range r.Garbled {
+		w.word("garbled").object(g)
+	}
+	for _, g := range r.Generations {
+		w.call("generation", g.Call).number(uint64(g.Generation), uint64(g.OldestAccepted)).end()
+	}
+	for _, x := range r.Withdrawals {
+		w.call("withdrawal", x.Call).number(uint64(x.Site)).end()
+	}
+	for i := range r.Shards {
+		w.shard(uint64(i), &r.Shards[i], len(r.Exchange.Classes))
+	}
+	w.word("end").end()
+	return errors.Join(w.err, w.out.Flush())
+}
+
+func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
+	for _, a := range s.Attempts {
+		kind := "upload"
+		if a.Lookup {
+			kind = "lookup"
+		}
+		w.call(kind, a.Call).number(uint64(a.Shard), uint64(a.Site), a.Revision, uint64(a.Generation)).
+			word(a.Flaw.String()).number(a.Version).hash(a.Digest).end()
+	}
+	for i, e := range s.Entries {
+		evidence, audit := s.WeightsOf(uint32(i), classes)
+		w.word("entry").number(shard).entry(e).bytes(evidence).bytes(audit).end()
+	}
+	var list []uint32
+	for _, r := range s.Reads {
+		w.call("read", r.Call).number(shard, r.Asked, r.Number, uint64(r.Generation), uint64(r.Receipts)).
+			word(r.Form.String()).hash(r.Labels).flag(r.HasList)
+		list = r.List.Append(list[:0])
+		var last uint32
+		for _, index := range list {
+			w.number(uint64(index - last))
+			last = index
+		}
+		w.end()
+	}
+	for _, f := range s.Fates {
+		w.call("fate", f.Call).number(shard).entry(f.Entry).word(f.End.String()).number(f.EndVersion).end()
+	}
+}
+
+// lineWriter builds lines of fields. A failed write is remembered by out, and reported by its Flush.
+type lineWriter struct {
+	out  *bufio.Writer
+	line []byte
+	err  error
+}
+
+func (w *lineWriter) word(s string) *lineWriter {
+	w.line = append(append(w.line, s...), ' ')
+	return w
+}
+
+func (w *lineWriter) number(ns ...uint64) *lineWriter {
+	for _, n := range ns {
+		w.line = append(strconv.AppendUint(w.line, n, 10), ' ')
+	}
+	return w
+}
+
+func (w *lineWriter) flag(set bool) *lineWriter {
+	if set {
+		return w.number(1)
+	}
+	return w.number(0)
+}
+
+func (w *lineWriter) hash(n uint64) *lineWriter {
+	w.line = append(strconv.AppendUint(w.line, n, 16), ' ')
+	return w
+}
+
+func (w *lineWriter) bytes(b []byte) *lineWriter {
+	w.line = append(hex.AppendEncode(w.line, b), ' ')
+	return w
+}
+
+func (w *lineWriter) call(kind string, c Call) *lineWriter {
+	w.word(kind)
+	w.line = append(strconv.AppendInt(w.line, int64(c.Sent), 10), ' ')
+	w.line = append(strconv.AppendInt(w.line, int64(c.Done), 10), ' ')
+	return w.number(uint64(c.Node)).flag(c.Limited).word(c.Outcome.String())
+}
+
+func (w *lineWriter) entry(e Entry) *lineWriter {
+	return w.number(uint64(e.Site), e.Revision, uint64(e.Generation), e.Version)
+}
+
+// object ends the line with v as JSON.
+func (w *lineWriter) object(v any) {
+	b, err := json.Marshal(v)
+	w.err = errors.Join(w.err, err)
+	w.word(string(b)).end()
+}
+
+func (w *lineWriter) end() {
+	w.line[len(w.line)-1] = '\n'
+	_, _ = w.out.Write(w.line)
+	w.line = w.line[:0]
+}
