@@ -1,0 +1,49 @@
+"""The client of a logitx exchange: `Site` hands in predictions, `Reader` fetches the consensus."""
+
+from ._answers import Answer, Fate, Progress, Receipt, Refusal, Standing, Weight
+from ._errors import (
+    BadInputError,
+    CredentialsError,
+    LogitxError,
+    ProxyError,
+    RefusedError,
+    SetupError,
+    SpoolError,
+    TrustError,
+    UnreachableError,
+)
+from ._exchange import Exchange, Shard
+from ._labels import Dataset
+from ._reader import Reader
+from ._site import Model, Site
+from ._values import COARSE, FINE
+from ._version import Listed, Version
+
+__all__ = [
+    "COARSE",
+    "FINE",
+    "Answer",
+    "BadInputError",
+    "CredentialsError",
+    "Dataset",
+    "Exchange",
+    "Fate",
+    "Listed",
+    "LogitxError",
+    "Model",
+    "Progress",
+    "ProxyError",
+    "Reader",
+    "Receipt",
+    "Refusal",
+    "RefusedError",
+    "SetupError",
+    "Shard",
+    "Site",
+    "SpoolError",
+    "Standing",
+    "TrustError",
+    "UnreachableError",
+    "Version",
+    "Weight",
+]

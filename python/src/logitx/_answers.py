@@ -1,0 +1,99 @@
+"""What the cluster says about uploads and about the site."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """An upload is saved and counted. `version` is the first version of the shard that lists it."""
+
+    id: str
+    shard: int
+    version: int
+    revision: int
+    digest: str
+    replaces: str | None = None
+    """The id of an earlier receipt for this upload, which the cluster lost when it was restored from a backup."""
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """An upload will not count. The exception is `too_old`, which means that nobody can tell any more."""
+
+    shard: int
+    reason: str
+    revision: int
+    detail: str = ""
+    next: str = ""
+    numbers: Mapping[str, int] = field(default_factory=dict, hash=False)
+    replaces: str | None = None
+    """As in `Receipt`."""
+
+
+Answer = Receipt | Refusal
+
+
+@dataclass(frozen=True)
+class Fate:
+    """Whether a receipt is still listed; if not, `end_version` is the first version without it."""
+
+    id: str
+    site: str
+    shard: int
+    version: int
+    revision: int
+    generation: int
+    fate: Literal["live", "replaced", "expired", "withdrawn"]
+    end_version: int | None = None
+
+
+@dataclass(frozen=True)
+class Weight:
+    """The site's voice in one class, and why it is low if it is."""
+
+    name: str
+    evidence: int
+    audit: int
+    why: str
+
+
+@dataclass(frozen=True)
+class Standing:
+    """What the cluster knows of the site. `weights` are those of its newest model, one for each class."""
+
+    name: str
+    kind: str
+    region: str
+    withdrawn: bool
+    highest_revision: int
+    model_generation: int
+    receipts: int
+    generation: int
+    oldest_accepted: int
+    weights: tuple[Weight, ...]
+
+
+@dataclass(frozen=True)
+class Progress:
+    """How far a transfer has come, in shards."""
+
+    what: Literal["uploads", "labels"]
+    done: int
+    total: int
+
+
+OnProgress = Callable[[Progress], None]
+
+
+def known_fields(cls: type[Any], body: Mapping[str, Any]) -> dict[str, Any]:
+    """Leaves out what a later release of the cluster may have added."""
+    return {f.name: body[f.name] for f in fields(cls) if f.name in body}
+
+
+def parse_standing(body: Mapping[str, Any]) -> Standing:
+    weights = tuple(Weight(w["class"], w["evidence"], w["audit"], w.get("why", "")) for w in body["weights"] or ())
+    return Standing(**{**known_fields(Standing, body), "weights": weights})

@@ -1,0 +1,148 @@
+"""The spool as the sender sees it: what to send or ask next, and where answers go."""
+
+from __future__ import annotations
+
+import json
+import logging
+import sqlite3
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ._database import Database
+from ._errors import SpoolError
+
+log = logging.getLogger("logitx")
+
+KEEP_ANSWERS = 20_000
+"""How many uploads back the spool remembers answers that flush has returned."""
+KEEP_UNRETURNED = 500_000
+"""The same for a program that never calls flush."""
+KEEP_MODELS = 100
+
+_UPLOADS = """SELECT u.id, u.model, u.shard, m.revision, m.generation, u.digest, u.receipt, b.upload IS NULL, {body}
+              FROM uploads u INDEXED BY pending JOIN models m ON m.id = u.model LEFT JOIN bodies b ON b.upload = u.id
+              WHERE u.answer IS NULL AND u.model = :model"""
+
+
+@dataclass(frozen=True)
+class Upload:
+    id: int
+    model: int
+    shard: int
+    revision: int
+    generation: int
+    digest: bytes
+    earlier_receipt: str | None
+    replaced: bool
+    body: bytes
+
+
+class Backlog:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    def models(self) -> list[sqlite3.Row]:
+        """Those with pending uploads, oldest first."""
+        with self._database.read() as db:
+            return db.execute(
+                """SELECT id, revision, fixed, generation, refusal, audit IS NOT NULL AND NOT scored AS unscored
+                   FROM models m
+                   WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
+                   ORDER BY id"""
+            ).fetchall()
+
+    def unfixed(self) -> list[sqlite3.Row]:
+        with self._database.read() as db:
+            return db.execute(
+                """SELECT id, revision, run, generation, id = (SELECT max(id) FROM models)
+                       OR EXISTS (SELECT 1 FROM uploads u JOIN bodies ON upload = u.id WHERE model = m.id) AS may_send
+                   FROM models m WHERE NOT fixed ORDER BY id"""
+            ).fetchall()
+
+    def fix(self, model: int, revision: int, refusal: Mapping[str, Any] | None, *, was_sent: bool) -> None:
+        with self._database.write() as db:
+            db.execute(
+                "UPDATE models SET revision = ?, fixed = 1, refusal = ? WHERE id = ?",
+                (revision, refusal and json.dumps(refusal), model),
+            )
+            if was_sent:
+                db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
+
+    def audit(self, model: int) -> bytes:
+        with self._database.read() as db:
+            return bytes(db.execute("SELECT audit FROM models WHERE id = ?", (model,)).fetchone()[0])
+
+    def scored(self, model: int) -> None:
+        with self._database.write() as db:
+            db.execute("UPDATE models SET scored = 1 WHERE id = ?", (model,))
+
+    def refuse(self, model: int, refusal: str) -> None:
+        with self._database.write() as db:
+            db.execute("UPDATE uploads SET answer = ? WHERE model = ? AND answer IS NULL", (refusal, model))
+
+    def take(self, model: int, limit: int) -> list[Upload]:
+        """The next uploads to send. From here until their answers are saved they are in doubt, crash or not."""
+        query = _UPLOADS.format(body="b.body") + " AND u.doubt = 0 AND b.upload IS NOT NULL ORDER BY u.id LIMIT :limit"
+        with self._database.write() as db:
+            uploads = [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit})]
+            db.executemany("UPDATE uploads SET sent = 1, doubt = 1 WHERE id = ?", [(u.id,) for u in uploads])
+        return uploads
+
+    def to_look_up(self, model: int, limit: int, *, stale: bool) -> list[Upload]:
+        """A replaced upload waits for its successor's answer: until then a delayed copy of it could still count."""
+        query = (
+            _UPLOADS.format(body="x''")
+            + """ AND (:stale OR CASE WHEN b.upload IS NOT NULL THEN u.doubt ELSE NOT EXISTS (
+                  SELECT 1 FROM uploads n INDEXED BY by_shard JOIN bodies ON upload = n.id
+                  WHERE n.shard = u.shard AND n.model > u.model AND n.answer IS NULL) END) LIMIT :limit"""
+        )
+        with self._database.read() as db:
+            return [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit, "stale": stale})]
+
+    def save(self, answers: Iterable[tuple[Upload, Mapping[str, Any]]], not_received: Sequence[Upload] = ()) -> None:
+        """Each answer is a receipt or a final refusal, as on the wire."""
+        with self._database.write() as db:
+            db.executemany("UPDATE uploads SET doubt = 0 WHERE id = ?", [(u.id,) for u in not_received])
+            for upload, answer in answers:
+                _save(db, upload, dict(answer))
+
+    def trim(self) -> None:
+        """Forgets old answers, but never a pending upload or a shard's newest receipt."""
+        with self._database.write() as db:
+            (newest,) = db.execute("SELECT coalesce(max(id), 0) FROM uploads").fetchone()
+            old = "DELETE FROM uploads WHERE id <= ? AND answer IS NOT NULL AND id NOT IN (SELECT upload FROM bodies)"
+            db.execute(old + " AND returned", (newest - KEEP_ANSWERS,))
+            if dropped := db.execute(old, (newest - KEEP_UNRETURNED,)).rowcount:
+                log.warning("forgot %d old answers that flush() was never asked for", dropped)
+            idle = (
+                "id <= (SELECT max(id) FROM models) - ? AND NOT EXISTS (SELECT 1 FROM uploads u {} model = models.id)"
+            )
+            db.execute(f"DELETE FROM models WHERE {idle.format('WHERE')}", (KEEP_MODELS,))
+            with_bodies = idle.format("JOIN bodies ON upload = u.id WHERE")
+            db.execute(f"UPDATE models SET audit = NULL WHERE audit IS NOT NULL AND {with_bodies}", (KEEP_MODELS,))
+
+
+def _save(db: sqlite3.Connection, upload: Upload, answer: dict[str, Any]) -> None:
+    receipt = answer.get("id")
+    if receipt and answer["digest"] != upload.digest.hex():
+        raise SpoolError(f"receipt {receipt} is for other values than were submitted: the spool is damaged")
+    if upload.earlier_receipt and answer.get("reason") == "too_old":
+        db.execute("DELETE FROM uploads WHERE id = ?", (upload.id,))  # it ended long ago; that is not news
+        return
+    is_news = receipt is None or receipt != upload.earlier_receipt
+    if is_news and upload.earlier_receipt:
+        answer["replaces"] = upload.earlier_receipt
+    db.execute(
+        "UPDATE uploads SET answer = ?, receipt = ?, returned = returned AND NOT ? WHERE id = ? AND answer IS NULL",
+        (json.dumps(answer), receipt, is_news, upload.id),
+    )
+    if receipt is None:
+        db.execute("DELETE FROM bodies WHERE upload = ?", (upload.id,))
+        return
+    db.execute(
+        """DELETE FROM bodies WHERE upload IN (SELECT id FROM uploads WHERE shard = :shard AND answer IS NOT NULL
+           AND model < (SELECT max(model) FROM uploads
+                        WHERE shard = :shard AND receipt IS NOT NULL AND answer IS NOT NULL))""",
+        {"shard": upload.shard},
+    )

@@ -1,0 +1,55 @@
+"""The exception tree. A refused upload is not in it: that is an answer."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+class LogitxError(Exception):
+    """The root of every error that this package raises."""
+
+
+class BadInputError(LogitxError, ValueError):
+    """An argument cannot be right. Nothing was spooled."""
+
+
+class SpoolError(LogitxError):
+    """The local files cannot be used: the disk is full or damaged, or they are another site's."""
+
+
+class UnreachableError(LogitxError):
+    """No node gave an answer in time. It says nothing about whether the request took effect."""
+
+    def __init__(self, message: str, wait_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.wait_s = wait_s
+        """How long the cluster asked to be left alone."""
+
+
+class SetupError(LogitxError):
+    """Waiting will not help: somebody has to change something. The spool keeps its uploads meanwhile."""
+
+
+class CredentialsError(SetupError):
+    """The credentials file is unreadable, or its token is revoked or of the wrong role."""
+
+
+class TrustError(SetupError):
+    """No node shows a certificate from a trusted authority."""
+
+
+class ProxyError(SetupError):
+    """The proxy will not let the client through."""
+
+
+class RefusedError(LogitxError):
+    """The cluster said no to a request, for good; `reason` is one of those in docs/api.md."""
+
+    def __init__(self, problem: Mapping[str, Any]) -> None:
+        super().__init__(problem)
+        self.reason: str = problem["reason"]
+        self.detail: str = problem.get("detail", "")
+        self.next: str = problem.get("next", "")
+        self.numbers: Mapping[str, int] = problem.get("numbers", {})
+
+    def __str__(self) -> str:
+        return f"{self.reason}: {self.detail}; {self.next}"

@@ -1,0 +1,83 @@
+"""An exchange's description, and the credentials file that carries it."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import operator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, SupportsIndex
+
+from ._errors import BadInputError, CredentialsError
+
+FORMAT = 1
+
+
+class Shard(int):
+    """A shard's number, which also knows its rows of the reference set."""
+
+    rows: slice
+
+    @property
+    def number(self) -> int:
+        return int(self)
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """One task: its classes and the size of its reference set."""
+
+    name: str
+    classes: tuple[str, ...]
+    shards: int
+    items_per_shard: int
+    single_label: bool = False
+    audit_items: int = 0
+
+    def shard(self, number: SupportsIndex) -> Shard:
+        """The shard of this number, if the exchange has one."""
+        try:
+            shard = Shard(operator.index(number))
+        except TypeError:
+            raise BadInputError(f"a shard is an assignment or a whole number, not {number!r}") from None
+        if not 0 <= shard < self.shards:
+            raise BadInputError(f"there is no shard {shard}: {self.name} has shards 0 to {self.shards - 1}")
+        shard.rows = slice(shard * self.items_per_shard, (shard + 1) * self.items_per_shard)
+        return shard
+
+
+@dataclass(frozen=True)
+class Credentials:
+    role: str
+    name: str
+    addresses: tuple[str, ...]
+    ca: str
+    token: str = field(repr=False)
+    exchange: Exchange
+    clock: dict[str, Any]
+    """The exchange's generation and history at enrolment."""
+
+    @property
+    def cluster(self) -> str:
+        """Tells one cluster from another that has an exchange of the same name."""
+        return hashlib.sha256(self.ca.encode()).hexdigest()
+
+    @classmethod
+    def load(cls, path: Path) -> Credentials:
+        try:
+            file = json.loads(path.read_text(encoding="utf-8"))
+            if file["format"] != FORMAT:
+                raise CredentialsError(f"{path} has format {file['format']}; this release reads format {FORMAT}")
+            if not file.get("exchange"):
+                raise CredentialsError(f"{path} names no exchange; use a file from `logitx site add` or `reader add`")
+            if not file["addresses"] or not all(a.startswith("https://") for a in file["addresses"]):
+                raise CredentialsError(f"{path} must list the nodes' addresses, each starting with https://")
+            x = file["exchange"]
+            exchange = Exchange(
+                x["name"], tuple(x["classes"]), x["shards"], x["items_per_shard"], x["single_label"], x["audit_items"]
+            )
+            clock = {key: x[key] for key in ("generation", "history")}
+            return cls(file["role"], file["name"], tuple(file["addresses"]), file["ca"], file["token"], exchange, clock)
+        except (OSError, ValueError, KeyError, TypeError) as error:
+            raise CredentialsError(f"cannot read credentials from {path}: {error!r}") from error

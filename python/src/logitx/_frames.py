@@ -1,0 +1,38 @@
+"""The binary form of an upload, as in docs/api.md."""
+
+import hashlib
+import struct
+import zlib
+
+import numpy as np
+
+from ._exchange import FORMAT
+from ._values import Values
+
+MEDIA_UPLOADS = "application/vnd.logitx.uploads"
+
+_PACKED = 1
+_HEADER = struct.Struct("<BBHIQII")
+_U32 = struct.Struct("<I")
+
+
+def digest(generation: int, evidence: bytes, values: Values) -> bytes:
+    return hashlib.sha256(_U32.pack(generation) + evidence + values.tobytes()).digest()
+
+
+def pack(values: Values, stride: int) -> bytes:
+    """Centres are multiples of the stride, or the classes would not share one alphabet."""
+    centres = (np.rint(values.mean(axis=1) / stride) * stride).astype(np.int8)
+    deflater = zlib.compressobj(wbits=-15, memLevel=9, strategy=zlib.Z_HUFFMAN_ONLY)
+    return deflater.compress(centres.tobytes() + (values - centres[:, None]).tobytes()) + deflater.flush()
+
+
+def unpack(packed: bytes, classes: int, items: int) -> Values:
+    raw = np.frombuffer(zlib.decompressobj(wbits=-15).decompress(packed, classes * (items + 1) + 1), np.int8)
+    return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
+
+
+def frame(classes: int, shard: int, revision: int, generation: int, body: bytes) -> bytes:
+    """`body` is the evidence codes and the packed values."""
+    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(body))
+    return b"".join((header, _U32.pack(zlib.crc32(header)), body, _U32.pack(zlib.crc32(body))))

@@ -1,0 +1,76 @@
+"""Consensus labels kept on disk, for training without a connection."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _notes as notes
+from ._database import Database
+from ._exchange import Credentials
+from ._values import Floats
+from ._version import parse_version
+
+_SCHEMA = "CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);"
+
+
+class LabelCache:
+    """One version of each shard, in the compact form. All of it can be fetched again."""
+
+    def __init__(self, directory: Path, credentials: Credentials) -> None:
+        self._exchange = credentials.exchange
+        self._database = Database(directory / "labels.sqlite", notes.SCHEMA + _SCHEMA, durable=False)
+        owner = [credentials.cluster, self._exchange.name]
+        with self._database.write() as db:
+            if notes.get(db, "owner") != owner:
+                db.execute("DELETE FROM labels")
+                notes.put(db, "owner", owner)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def numbers(self) -> dict[int, int]:
+        with self._database.read() as db:
+            return {shard: number for shard, number in db.execute("SELECT shard, number FROM labels")}  # noqa: C416
+
+    def put(self, data: bytes) -> None:
+        version = parse_version(data, self._exchange)
+        with self._database.write() as db:
+            db.execute("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", (version.shard, version.number, data))
+
+    def drop(self, shard: int) -> None:
+        with self._database.write() as db:
+            db.execute("DELETE FROM labels WHERE shard = ?", (shard,))
+
+    def array(self, shards: Sequence[int]) -> Floats:
+        x = self._exchange
+        labels = np.full((len(shards), x.items_per_shard, len(x.classes)), np.nan, np.float32)
+        with self._database.read() as db:
+            for i, shard in enumerate(shards):
+                if row := db.execute("SELECT data FROM labels WHERE shard = ?", (shard,)).fetchone():
+                    labels[i] = parse_version(row[0], x).probabilities
+        return labels.reshape(-1, len(x.classes))
+
+
+class Dataset:
+    """Pairs of an item and its soft labels, for `torch.utils.data.DataLoader` or any other loop.
+
+    It holds no connection and no file, so worker processes can share it.
+    """
+
+    def __init__(self, rows: NDArray[np.int64], labels: Floats, items: Any = None) -> None:
+        self.rows = rows
+        """The row of the reference set behind each pair."""
+        self.labels = labels
+        self._items = items
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, index: int) -> tuple[Any, Floats]:
+        row = int(self.rows[index])
+        return row if self._items is None else self._items[row], self.labels[index]

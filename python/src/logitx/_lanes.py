@@ -1,0 +1,66 @@
+"""Several requests of uploads open at once, so that a long round trip does not idle the link."""
+
+from __future__ import annotations
+
+import queue
+import threading
+import time
+from typing import Any
+
+from ._backlog import Upload
+from ._errors import UnreachableError
+from ._frames import frame
+from ._link import Link
+
+Answered = tuple[Upload, dict[str, Any]]
+
+
+class Lanes:
+    """Only the network is used here. An answer that is dropped is found again by a lookup."""
+
+    def __init__(self, link: Link, classes: int, wake: threading.Event) -> None:
+        self._link, self._classes, self._wake = link, classes, wake
+        self._events: queue.SimpleQueue[Answered | Exception | None] = queue.SimpleQueue()
+        self.open = 0
+
+    def send(self, uploads: list[Upload]) -> None:
+        self.open += 1
+        threading.Thread(target=self._run, args=(uploads,), name="logitx-lane", daemon=True).start()
+
+    def collect(self) -> tuple[list[Answered], list[Exception]]:
+        """The receipts and final refusals so far, and what went wrong."""
+        answers, failures = [], []
+        while not self._events.empty():
+            event = self._events.get()
+            if event is None:
+                self.open -= 1
+            elif isinstance(event, Exception):
+                failures.append(event)
+            else:
+                answers.append(event)
+        return answers, failures
+
+    def _run(self, uploads: list[Upload]) -> None:
+        try:
+            self._deliver(uploads)
+        except Exception as error:
+            self._events.put(error)
+        self._events.put(None)
+        self._wake.set()
+
+    def _deliver(self, uploads: list[Upload]) -> None:
+        began = time.monotonic()
+        frames = b"".join(frame(self._classes, u.shard, u.revision, u.generation, u.body) for u in uploads)
+        unanswered, wait_s, why = dict(enumerate(uploads)), 0.0, "the response ended early"
+        for line in self._link.upload(frames):
+            answer, upload = line.get("receipt") or line["refusal"], unanswered.get(line["index"])
+            if upload is None or (line["shard"], line["revision"]) != (upload.shard, upload.revision):
+                why = f"an answer does not match its frame: {line}"
+            elif answer.get("final", True):
+                self._events.put((unanswered.pop(line["index"]), answer))
+            else:
+                wait_s, why = max(wait_s, answer.get("retry_after_ms", 0) / 1000), answer["reason"]
+        if unanswered:
+            self._link.move_on()
+            raise UnreachableError(f"{len(unanswered)} uploads have no answer yet: {why}", wait_s)
+        self._link.pace.delivered(len(uploads), time.monotonic() - began)

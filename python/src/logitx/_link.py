@@ -1,0 +1,210 @@
+"""HTTPS to whichever node answers."""
+
+from __future__ import annotations
+
+import json
+import os
+import queue
+import random
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import httpx
+
+from ._errors import CredentialsError, LogitxError, ProxyError, RefusedError, SetupError, TrustError, UnreachableError
+from ._exchange import Credentials
+from ._frames import MEDIA_UPLOADS
+from ._pace import MAX_PATIENCE_S, Pace, backoff_s
+
+_BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
+_SMALL_BYTES = 4096
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+
+class SilenceError(UnreachableError):
+    """A node took a request and said nothing for too long."""
+
+
+class Link:
+    """Stays with one node until it fails. Every request must be safe to repeat. Any thread may use it."""
+
+    def __init__(self, credentials: Credentials, ca_bundle: str | os.PathLike[str] | None) -> None:
+        self.pace = Pace()
+        self._bases = [f"{a.rstrip('/')}/v1/exchanges/{credentials.exchange.name}" for a in credentials.addresses]
+        self._node = random.randrange(len(self._bases))
+        self._closed = threading.Event()
+        self._http = httpx.Client(
+            verify=_trust(credentials.ca, ca_bundle), limits=httpx.Limits(max_connections=None, keepalive_expiry=50)
+        )
+        self._http.headers.clear()  # every byte of a request costs a slow link
+        self._http.headers.update({"Authorization": f"Bearer {credentials.token}", "User-Agent": "logitx-python"})
+
+    def close(self) -> None:
+        self._closed.set()
+        self._http.close()
+
+    def call(self, method: str, path: str, *, timeout_s: float, **request: Any) -> httpx.Response:
+        """Repeats `ask` until a node answers or the time is up."""
+        deadline = time.monotonic() + timeout_s
+        failures = 0
+        while True:
+            try:
+                return self.ask(method, path, timeout_s=deadline - time.monotonic(), **request)
+            except UnreachableError as error:
+                failures += 1
+                wait_s = error.wait_s + backoff_s(failures, 2.0, random.random())
+                if time.monotonic() + wait_s >= deadline or self._closed.wait(wait_s):
+                    raise
+
+    def ask(self, method: str, path: str, *, timeout_s: float = MAX_PATIENCE_S, **request: Any) -> httpx.Response:
+        """Tries each node once. A silent node is not dropped, as the link may be to blame: the next is asked too."""
+        outcomes: queue.SimpleQueue[tuple[int, httpx.Response | Exception]] = queue.SimpleQueue()
+
+        def attempt(node: int) -> None:
+            try:
+                outcomes.put((node, self._request(node, method, path, max(timeout_s, 0.001), request)))
+            except Exception as error:
+                outcomes.put((node, error))
+
+        first, count = self._node, len(self._bases)
+        started, errors, next_start = 0, list[LogitxError](), 0.0
+        deadline = time.monotonic() + timeout_s
+        while len(errors) < count and (now := time.monotonic()) < deadline and not self._closed.is_set():
+            if now >= next_start:
+                if started < count:
+                    threading.Thread(target=attempt, args=((first + started) % count,), daemon=True).start()
+                elif errors:
+                    break  # the nodes that refused may be ready by now; do not wait for a silent one
+                started = min(started + 1, count)
+                next_start = now + self.pace.patience_s()
+            try:
+                node, outcome = outcomes.get(timeout=min(next_start - now, deadline - now, 0.1))
+            except queue.Empty:
+                continue
+            if isinstance(outcome, httpx.Response):
+                self._node = node
+                return outcome
+            if not isinstance(outcome, UnreachableError | TrustError | ProxyError) or isinstance(outcome, _Overloaded):
+                raise outcome
+            errors.append(outcome)
+            if started < count:
+                next_start = now
+        if len(errors) == count and all(isinstance(e, SetupError) for e in errors):
+            raise errors[0]
+        wait_s = min((e.wait_s for e in errors if isinstance(e, UnreachableError) and e.wait_s), default=0.0)
+        raise UnreachableError("no node answered: " + ("; ".join(map(str, errors)) or "timed out"), wait_s)
+
+    def upload(self, frames: bytes) -> Iterator[dict[str, Any]]:
+        """Sends frames to one node, and yields their answers as they come."""
+        node = self._node
+        url, headers = self._bases[node] + "/uploads", {"Content-Type": MEDIA_UPLOADS}
+        last, longest_s = time.monotonic(), 0.0
+        with (
+            self._failures(node),
+            self._http.stream("POST", url, content=frames, headers=headers, timeout=self.pace.patience_s()) as response,
+        ):
+            _check(response)
+            for line in response.iter_lines():
+                now = time.monotonic()
+                last, longest_s = now, max(longest_s, now - last)
+                yield json.loads(line)
+        self.pace.heard(longest_s)
+
+    def move_on(self, node: int | None = None) -> None:
+        """Leaves this node, or by default the current one."""
+        self._node = ((self._node if node is None else node) + 1) % len(self._bases)
+
+    def _request(self, node: int, method: str, path: str, timeout_s: float, request: dict[str, Any]) -> httpx.Response:
+        began = time.monotonic()
+        with self._failures(node):
+            response = self._http.request(method, self._bases[node] + path, timeout=timeout_s, **request)
+            _check(response)
+        small = len(response.content) + len(response.request.content) < _SMALL_BYTES
+        (self.pace.answered if small else self.pace.heard)(time.monotonic() - began)
+        return response
+
+    @contextmanager
+    def _failures(self, node: int) -> Iterator[None]:
+        try:
+            try:
+                yield
+            except (httpx.HTTPError, OSError, json.JSONDecodeError) as error:
+                raise _explain(error, httpx.URL(self._bases[node]).netloc.decode()) from error
+            except RuntimeError as error:  # what httpx raises once it is closed
+                if not self._closed.is_set():
+                    raise
+                raise UnreachableError("the client is closed") from error
+        except UnreachableError:
+            if self._node == node:
+                self.move_on(node)
+            raise
+
+
+def side_by_side(request: Callable[[T], R], subjects: Iterable[T]) -> Iterator[R]:
+    """Like `map`, with enough requests at once to fill a link that has a long round trip."""
+    pool = ThreadPoolExecutor(6, "logitx")
+    try:
+        yield from pool.map(request, subjects)
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+
+
+class _Overloaded(UnreachableError):
+    """Asking the other nodes at once would triple a storm."""
+
+
+def _check(response: httpx.Response) -> None:
+    media = response.headers.get("content-type", "")
+    if response.is_success and "text/html" not in media:
+        return
+    host = response.url.netloc.decode()
+    if "problem+json" not in media:
+        # Something between the client and the node is speaking, which is never a verdict on an upload.
+        if response.status_code in (401, 403, 407):
+            raise ProxyError(f"a proxy answered {response.status_code} in place of {host}; ask for it to be allowed")
+        raise UnreachableError(f"{host}: HTTP {response.status_code} from something that is not a node")
+    problem = json.loads(response.read())
+    refused = RefusedError(problem)
+    if refused.reason in ("bad_token", "forbidden", "unknown_exchange"):
+        raise CredentialsError(str(refused))
+    if problem["final"]:
+        raise refused
+    kind = _Overloaded if refused.reason == "overloaded" else UnreachableError
+    raise kind(f"{host}: {refused.reason}: {refused.detail}", problem.get("retry_after_ms", 0) / 1000)
+
+
+def _explain(error: Exception, host: str) -> LogitxError:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        return TrustError(
+            f"the certificate of {host} is not trusted ({error}). If a proxy inspects TLS, name its authority "
+            "in ca_bundle= or LOGITX_CA_BUNDLE; else check this machine's clock and the credentials file"
+        )
+    if isinstance(error, httpx.ProxyError) and str(error)[:3] in ("401", "403", "407"):
+        return ProxyError(f"the proxy refuses to connect to {host} ({error}); check HTTPS_PROXY and its password")
+    kind = SilenceError if isinstance(error, httpx.TimeoutException) else UnreachableError
+    return kind(f"{host}: {error or type(error).__name__}")
+
+
+def _trust(ca: str, bundle: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    """The cluster's own authority, and any bundle that the site names. Public authorities are not added."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    bundle = bundle or next(filter(None, map(os.environ.get, _BUNDLE_VARIABLES)), None)
+    try:
+        if ca:
+            context.load_verify_locations(cadata=ca)
+        else:
+            context.load_default_certs()
+        if bundle:
+            context.load_verify_locations(cafile=Path(bundle))
+    except OSError as error:
+        raise TrustError(f"cannot load the authorities of the credentials file or of {bundle}: {error}") from error
+    return context

@@ -1,0 +1,143 @@
+"""Reading the consensus."""
+
+from __future__ import annotations
+
+import logging
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any, SupportsIndex, TypeVar
+from urllib.parse import quote
+
+import numpy as np
+
+from ._answers import Fate, OnProgress, Progress, Receipt, known_fields
+from ._errors import UnreachableError
+from ._exchange import Credentials, Exchange, Shard
+from ._labels import Dataset, LabelCache
+from ._link import Link, side_by_side
+from ._progress import Meter
+from ._values import Floats
+from ._version import MEDIA_VERSION, Listed, Version, parse_version
+
+log = logging.getLogger("logitx")
+
+Self = TypeVar("Self", bound="Reader")
+Shards = Iterable[SupportsIndex] | None
+
+OFFLINE_S = 10.0
+"""How long a call that can do without the cluster waits for it."""
+
+
+class Reader:
+    """A student's or an auditor's view of an exchange.
+
+    Parameters
+    ----------
+    credentials
+        The file that `logitx reader add` or `logitx site add` wrote.
+    spool
+        The folder for local files. By default it is beside the credentials, with `.spool` added to their name.
+    ca_bundle
+        A PEM file of further authorities to trust, such as that of a proxy which inspects TLS.
+    progress
+        Is told how a transfer is going, in place of the default display.
+    """
+
+    def __init__(
+        self,
+        credentials: str | os.PathLike[str],
+        *,
+        spool: str | os.PathLike[str] | None = None,
+        ca_bundle: str | os.PathLike[str] | None = None,
+        progress: OnProgress | None = None,
+    ) -> None:
+        self._credentials = Credentials.load(Path(credentials))
+        self._directory = Path(spool or f"{os.fspath(credentials)}.spool").absolute()
+        self._link = Link(self._credentials, ca_bundle)
+        self._progress = progress
+        self.name: str = self._credentials.name
+        self.exchange: Exchange = self._credentials.exchange
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._link.close()
+
+    def generation(self, *, timeout_s: float = 30.0) -> int:
+        """The exchange's current generation."""
+        return int(self._link.call("GET", "/generation", timeout_s=timeout_s).json()["generation"])
+
+    def version(self, shard: SupportsIndex, number: int | None = None, *, timeout_s: float = 30.0) -> Version:
+        """A shard's newest version, or the one of this number: exact labels and the receipts in them.
+
+        It always comes from the cluster. A shard with no upload yet raises `RefusedError`, with reason `no_version`.
+        """
+        path = f"/shards/{self.exchange.shard(shard)}" + ("" if number is None else f"/versions/{number}")
+        return parse_version(self._fetch(path + "?labels=exact&list=true", timeout_s), self.exchange)
+
+    def fate(self, receipt: Receipt | Listed | str, *, timeout_s: float = 30.0) -> Fate:
+        """Whether a receipt is still listed, and if not, what ended it and in which version."""
+        path = "/receipts/" + quote(receipt if isinstance(receipt, str) else receipt.id, safe=":")
+        return Fate(**known_fields(Fate, self._link.call("GET", path, timeout_s=timeout_s).json()))
+
+    def refresh(self, shards: Shards = None, *, timeout_s: float = 30.0) -> int:
+        """Fetches the labels of those shards that changed into the local cache, and returns how many did.
+
+        `timeout_s` bounds each request. What arrived before an `UnreachableError` is kept.
+        """
+        wanted = self._shards(shards)
+        return self._refresh(wanted, self._link.call("GET", "/shards", timeout_s=timeout_s).json(), timeout_s)
+
+    def labels(self, shards: Shards = None, *, refresh: bool = True) -> Floats:
+        """The soft labels of these shards, or of all, one after another: items x classes, NaN where there are none.
+
+        They come from the cache, in steps of 1/8 of a logit. It is refreshed first if the cluster can be reached.
+        """
+        wanted = self._shards(shards)
+        if refresh:
+            try:
+                self._refresh(wanted, self._link.ask("GET", "/shards", timeout_s=OFFLINE_S).json(), 30.0)
+            except UnreachableError as error:
+                log.warning("using the labels in the cache: %s", error)
+        with closing(LabelCache(self._directory, self._credentials)) as cache:
+            return cache.array(wanted)
+
+    def dataset(self, items: Any = None, shards: Shards = None, *, refresh: bool = True) -> Dataset:
+        """`labels` as pairs of `items[row]`, or just the row, and its labels. Shards with no labels are left out."""
+        wanted = self._shards(shards)
+        labels, size = self.labels(wanted, refresh=refresh), self.exchange.items_per_shard
+        rows = (np.array(wanted, np.int64)[:, None] * size + np.arange(size)).ravel()
+        known = ~np.isnan(labels).all(axis=1)
+        return Dataset(rows[known], labels[known], items)
+
+    def _refresh(self, wanted: list[Shard], newest: dict[str, Any], timeout_s: float) -> int:
+        with closing(LabelCache(self._directory, self._credentials)) as cache, self._meter() as report:
+            cached, changed = cache.numbers(), []
+            for shard in dict.fromkeys(wanted):
+                number = newest["versions"][shard]
+                if number == 0 and shard in cached:  # the cluster was restored to before the shard's first upload
+                    cache.drop(shard)
+                elif number != cached.get(shard, 0):
+                    changed.append(shard)
+            fetched = side_by_side(lambda shard: self._fetch(f"/shards/{shard}?labels=compact", timeout_s), changed)
+            for done, data in enumerate(fetched, 1):
+                cache.put(data)
+                report(Progress("labels", done, len(changed)))
+        return len(changed)
+
+    def _fetch(self, path: str, timeout_s: float) -> bytes:
+        return self._link.call("GET", path, timeout_s=timeout_s, headers={"Accept": MEDIA_VERSION}).content
+
+    def _shards(self, shards: Shards) -> list[Shard]:
+        return [self.exchange.shard(s) for s in (range(self.exchange.shards) if shards is None else shards)]
+
+    @contextmanager
+    def _meter(self) -> Iterator[OnProgress]:
+        with closing(Meter()) as meter:
+            yield self._progress or meter

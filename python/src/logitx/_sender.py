@@ -1,0 +1,224 @@
+"""The background thread that empties the spool. Of all that share a spool, one at a time is its sender."""
+
+from __future__ import annotations
+
+import logging
+import math
+import random
+import sqlite3
+import threading
+import time
+from typing import Any
+
+from . import _revisions as revisions
+from ._backlog import Backlog, Upload
+from ._database import Turn
+from ._errors import LogitxError, RefusedError, SetupError, UnreachableError
+from ._frames import MEDIA_UPLOADS, frame
+from ._lanes import Lanes
+from ._link import Link, SilenceError, side_by_side
+from ._pace import backoff_s
+from ._spool import SUPERSEDED, Spool
+
+log = logging.getLogger("logitx")
+
+_LOOKUPS = 128
+_POLL_S = 0.2
+"""How soon the sender notices what another process has spooled, and saves the answers of a slow request."""
+_BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
+_ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
+
+
+class Sender:
+    def __init__(self, spool: Spool, turn: Turn, link: Link, classes: int) -> None:
+        self.wake = threading.Event()
+        self.saved = threading.Event()
+        self.attended_until = 0.0
+        """While somebody waits in flush, the pauses between attempts are short."""
+        self.fault: Exception | None = None
+        """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
+        self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
+        self._backlog = Backlog(spool.database)
+        self._lanes = Lanes(link, classes, self.wake)
+        self._standing: dict[str, Any] = {}
+        self._standing_at = -math.inf
+        self._trimmed_at = -math.inf
+        self._searched: dict[int, bool] = {}
+        self._failures = 0
+        self._closed = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        """Does not wait for the network: what is in flight is in doubt on disk, as after a crash."""
+        self._closed.set()
+        self.wake.set()
+        self._link.close()
+        self._thread.join()
+        self._turn.close()
+
+    def _run(self) -> None:
+        while not self._closed.is_set():
+            try:
+                self.wake.clear()
+                if not (self._turn.take() and self._step()):
+                    self.wake.wait(_POLL_S)
+            except Exception as error:
+                self._recover(error)
+
+    def _step(self) -> bool:
+        """Does the next thing that the backlog needs. False if there is nothing to do for now."""
+        self._collect()
+        models = self._backlog.models()
+        age_s = time.monotonic() - self._standing_at
+        if age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S) or not all(m["fixed"] for m in models):
+            self._learn_standing()
+            return True
+        # While a lane is open, an upload in doubt may simply be on its way.
+        if not self._lanes.open and any(self._look_up(model) for model in models):
+            return True
+        if self._lanes.open < self._link.pace.lanes() and any(self._send(model) for model in models):
+            return True
+        if time.monotonic() - self._trimmed_at > 60:
+            self._backlog.trim()
+            self._trimmed_at = time.monotonic()
+        if not models:
+            self._failures = 0
+        return False
+
+    def _collect(self) -> None:
+        answers, failures = self._lanes.collect()
+        if answers:
+            self._backlog.save(answers)
+            self._failures = 0
+            self.saved.set()
+        if failures:
+            raise failures[0]
+
+    def _learn_standing(self) -> None:
+        unfixed = self._backlog.unfixed()  # read first, so that the standing is newer than each of them
+        standing = self._link.ask("GET", "/site").json()
+        self._spool.observe(standing)
+        provisional, highest = [m["revision"] for m in unfixed], standing["highest_revision"]
+        inherited = [m["revision"] for m in unfixed if m["may_send"] and m["run"] != self._spool.run]
+        used = self._with_receipts([c for revision in inherited for c in revisions.candidates(revision, highest)])
+        known = self._spool.note("highest_generation")
+        for model, revision in zip(unfixed, revisions.fix(provisional, highest, used), strict=True):
+            refusal = _from_the_future(model["generation"], known) if model["generation"] > known else None
+            self._backlog.fix(model["id"], revision, refusal, was_sent=revision in used)
+        self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
+        self._spool.remember("fault", None)
+
+    def _with_receipts(self, candidates: list[int]) -> set[int]:
+        """Only a box that was re-imaged or restored has any to ask about. A cut does not start the search again."""
+
+        def ask(revision: int) -> None:
+            self._searched[revision] = bool(self._link.ask("GET", f"/revisions/{revision}/receipts").json()["answers"])
+
+        for _ in side_by_side(ask, [c for c in candidates if c not in self._searched]):
+            pass
+        return {c for c in candidates if self._searched[c]}
+
+    def _is_hopeless(self, model: sqlite3.Row) -> bool:
+        return bool(self._standing["withdrawn"] or model["generation"] < self._standing["oldest_accepted"])
+
+    def _look_up(self, model: sqlite3.Row) -> bool:
+        """Settles uploads without sending them: a lookup is a thirtieth of the bytes."""
+        if model["refusal"]:
+            self._backlog.refuse(model["id"], model["refusal"])
+            self.saved.set()
+            return True
+        hopeless = self._is_hopeless(model)
+        uploads = self._backlog.to_look_up(model["id"], _LOOKUPS, stale=hopeless)
+        if not uploads:
+            return False
+        asked = [
+            {"shard": u.shard, "revision": u.revision, "generation": u.generation, "digest": u.digest.hex()}
+            for u in uploads
+        ]
+        lines = self._link.ask("POST", "/lookups", json={"uploads": asked}).json()["answers"]
+        answers: list[tuple[Upload, dict[str, Any]]] = []
+        not_received = []
+        for upload, line in zip(uploads, lines, strict=True):
+            answer = line.get("receipt") or line["refusal"]
+            if answer.get("final", True):
+                answers.append((upload, answer))
+            elif answer["reason"] not in ("not_received", "future_generation"):
+                raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)
+            elif upload.replaced:
+                answers.append((upload, SUPERSEDED))
+            else:
+                not_received.append(upload)
+        self._backlog.save(answers, not_received)
+        self.saved.set()
+        if hopeless and not_received:
+            self._standing_at = -math.inf  # the site was admitted again, or the cluster restored
+        return True
+
+    def _send(self, model: sqlite3.Row) -> bool:
+        # A restored cluster may be behind a generation that it had already reached; such a model waits.
+        if model["refusal"] or self._is_hopeless(model) or model["generation"] > self._standing["generation"]:
+            return False
+        if model["unscored"]:
+            self._send_audit(model)
+            return True
+        uploads = self._backlog.take(model["id"], self._link.pace.batch())
+        if uploads:
+            self._lanes.send(uploads)
+        return bool(uploads)
+
+    def _send_audit(self, model: sqlite3.Row) -> None:
+        content = frame(self._classes, 0, model["revision"], model["generation"], self._backlog.audit(model["id"]))
+        try:
+            path = f"/revisions/{model['revision']}/audit"
+            self._link.ask("PUT", path, content=content, headers={"Content-Type": MEDIA_UPLOADS})
+        except RefusedError as error:
+            log.warning("revision %d was not scored on the audit set: %s", model["revision"], error)
+        self._backlog.scored(model["id"])
+
+    def _recover(self, error: Exception) -> None:
+        """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""
+        errors = [error]
+        try:
+            while self._lanes.open and not self._closed.is_set():
+                self._link.pace.cut(timed_out=False)
+                self.wake.wait(_POLL_S)
+                self.wake.clear()
+                answers, failures = self._lanes.collect()
+                errors += failures
+                self._backlog.save(answers)
+            if isinstance(error, SetupError):
+                self._spool.remember("fault", [type(error).__name__, str(error)])  # for other processes
+        except LogitxError as another:
+            error = another
+        if self._closed.is_set():
+            return
+        self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
+        self._standing_at = -math.inf
+        self._failures += 1
+        if isinstance(error, UnreachableError):
+            log.log(logging.INFO if self._failures == 1 else logging.DEBUG, "will try again: %s", error)
+        elif str(error) != str(self.fault):
+            log.error("cannot send: %s", error, exc_info=None if isinstance(error, LogitxError) else error)
+        self.fault = None if isinstance(error, UnreachableError) else error
+        self.saved.set()
+        self._pause(max((e.wait_s for e in errors if isinstance(e, UnreachableError)), default=0.0))
+
+    def _pause(self, least_s: float) -> None:
+        began, draw = time.monotonic(), random.random()
+        while True:
+            now = time.monotonic()
+            cap_s = _ATTENDED_BACKOFF_S if now < self.attended_until else _UNATTENDED_BACKOFF_S
+            left_s = began + least_s + backoff_s(self._failures, cap_s, draw) - now
+            if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
+                return
+
+
+def _from_the_future(generation: int, known: int) -> dict[str, Any]:
+    """Final here, unlike on the wire: nothing of the model was sent, and it claims a consensus that never was."""
+    return {
+        "reason": "future_generation",
+        "detail": f"model is from generation {generation}; the exchange has reached {known}",
+        "next": "give new_model what site.generation() returned before training",
+        "numbers": {"generation": generation, "current": known},
+    }

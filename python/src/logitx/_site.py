@@ -1,0 +1,208 @@
+"""Handing in predictions."""
+
+from __future__ import annotations
+
+import logging
+import math
+import operator
+import os
+import sqlite3
+import time
+from typing import Any, SupportsIndex
+
+from . import _errors as errors
+from . import _frames as frames
+from . import _values as values
+from ._answers import Answer, OnProgress, Progress, Receipt, Standing, parse_standing
+from ._database import Turn
+from ._errors import BadInputError, CredentialsError, UnreachableError
+from ._exchange import Shard
+from ._reader import OFFLINE_S, Reader, Shards
+from ._sender import Sender
+from ._spool import Spool
+
+log = logging.getLogger("logitx")
+
+
+class Model:
+    """One trained model of a site, from `Site.new_model`."""
+
+    def __init__(self, spool: Spool, row: sqlite3.Row) -> None:
+        self.generation: int = row["generation"]
+        self._spool = spool
+        self._id: int = row["id"]
+        self._evidence: bytes = row["evidence"]
+        self._stride: int = row["stride"]
+
+    @property
+    def revision(self) -> int:
+        """Until the model's first upload is sent it may still rise, if the cluster knows of later ones."""
+        return int(self._spool.model(self._id)["revision"])
+
+
+class Site(Reader):
+    """A site's part in an exchange. It can also do all that a `Reader` can.
+
+    Uploads wait in a spool on disk and are sent in the background. Threads and processes may share one spool.
+    Closing does not wait: what is left is sent when the spool is next opened.
+
+    Parameters
+    ----------
+    step
+        The step between logits for new models: `logitx.FINE`, or `logitx.COARSE` for a slow link.
+
+    The others are as for `Reader`.
+    """
+
+    def __init__(
+        self,
+        credentials: str | os.PathLike[str],
+        *,
+        step: float = values.FINE,
+        spool: str | os.PathLike[str] | None = None,
+        ca_bundle: str | os.PathLike[str] | None = None,
+        progress: OnProgress | None = None,
+    ) -> None:
+        self._stride = values.stride_of(step)
+        super().__init__(credentials, spool=spool, ca_bundle=ca_bundle, progress=progress)
+        if self._credentials.role != "site":
+            raise CredentialsError(f"{credentials} is a {self._credentials.role}'s; a site needs `logitx site add`")
+        self._spool = Spool(self._directory, self._credentials)
+        self._sender = Sender(
+            self._spool, Turn(self._directory / "sender.lock"), self._link, len(self.exchange.classes)
+        )
+
+    def close(self) -> None:
+        self._sender.stop()
+        self._spool.database.close()
+
+    def generation(self, *, timeout_s: float = OFFLINE_S) -> int:
+        """The generation to give `new_model`. Ask before training. Offline, it is the last one known."""
+        try:
+            self._spool.observe(self._link.ask("GET", "/site", timeout_s=timeout_s).json())
+        except UnreachableError as error:
+            log.info("using the last generation known: %s", error)
+        return int(self._spool.note("generation"))
+
+    def assignments(
+        self, capacity: int | None = None, held: Shards = None, *, timeout_s: float = OFFLINE_S
+    ) -> list[Shard]:
+        """The shards to work on, neediest first. Offline, they are the last ones known.
+
+        `capacity` is how many shards the site can keep current, and `held` those whose images it has.
+        Either may be left out, to repeat what was said last.
+        """
+        if capacity is not None and capacity < 1:
+            raise BadInputError(f"capacity is {capacity}; it must be at least 1 shard")
+        stated = {"shards": int(capacity or 0), "held": None if held is None else self._shards(held)}
+        known = self._spool.note("assignments")
+        try:
+            request = self._link.call if known is None else self._link.ask
+            known = request("POST", "/assignments", json=stated, timeout_s=timeout_s).json()["shards"] or []
+            self._spool.remember("assignments", known)
+        except UnreachableError as error:
+            if known is None:
+                raise UnreachableError(
+                    f"no assignments are known yet, though any shard may be sent: {error}"
+                ) from error
+            log.info("using the last assignments known: %s", error)
+        return self._shards(known)
+
+    def new_model(self, generation: int, positives: Any = None, audit_logits: Any = None) -> Model:
+        """Declares a newly trained model. It needs no connection.
+
+        Parameters
+        ----------
+        generation
+            What `generation()` returned before training.
+        positives
+            The number of positive cases of each class that it was trained on; 0 abstains from a class.
+            Only the nearest power of two leaves the site.
+        audit_logits
+            Its logits for the exchange's audit items, as items x classes.
+        """
+        x = self.exchange
+        if not isinstance(generation, SupportsIndex) or not 1 <= operator.index(generation) < 2**32:
+            raise BadInputError(f"generation is {generation!r}; give what site.generation() returned before training")
+        evidence, audit = values.evidence_codes(positives, len(x.classes)), None
+        if audit_logits is not None:
+            if not x.audit_items:
+                raise BadInputError(f"{x.name} has no audit set, so leave audit_logits out")
+            # Always fine: ties between coarse values would lower the model's score.
+            shape = (x.audit_items, len(x.classes))
+            scored = values.from_logits("audit_logits", audit_logits, shape, single_label=x.single_label, stride=1)
+            audit = evidence + frames.pack(scored, 1)
+        return Model(self._spool, self._spool.add_model(operator.index(generation), evidence, self._stride, audit))
+
+    def last_model(self) -> Model | None:
+        """The newest model in the spool, to go on with a pass after a restart."""
+        row = self._spool.last_model()
+        return None if row is None else Model(self._spool, row)
+
+    def submitted(self, model: Model) -> set[int]:
+        """The shards that this model has submitted, answered or not."""
+        return self._spool.submitted(self._own(model))
+
+    def submit(self, model: Model, shard: SupportsIndex, *, logits: Any = None, probabilities: Any = None) -> None:
+        """Spools one shard's predictions, as items x classes, and returns once they are on disk.
+
+        The same values again are a retry, with the same answer. Other values for a model and shard get `conflict`.
+        """
+        x = self.exchange
+        model_id, number, shape = self._own(model), x.shard(shard), (x.items_per_shard, len(x.classes))
+        if (logits is None) == (probabilities is None):
+            raise BadInputError("give either logits= or probabilities=")
+        if logits is not None:
+            plain = values.from_logits("logits", logits, shape, single_label=x.single_label, stride=model._stride)
+        else:
+            plain = values.from_probabilities(probabilities, shape, stride=model._stride)
+        digest = frames.digest(model.generation, model._evidence, plain)
+        self._spool.add(model_id, number, digest, model._evidence + frames.pack(plain, model._stride))
+        self._sender.wake.set()
+
+    def flush(self, timeout_s: float | None = 30.0) -> list[Answer]:
+        """Waits until every upload has its answer or the time is up, and returns the answers not returned before.
+
+        Uploads with no answer yet stay in the spool; `pending` counts them. If they wait for something that
+        only a person can mend, and there is no answer to return, it raises a `SetupError` that says what.
+        """
+        deadline = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+        left = total = self.pending
+        fault = None
+        with self._meter() as report:
+            while left and not (fault := self._fault()) and (now := time.monotonic()) < deadline:
+                self._sender.attended_until = now + 1
+                self._sender.saved.wait(min(deadline - now, 0.2))
+                self._sender.saved.clear()
+                done, left = total - left, self.pending
+                total = max(total, done + left)
+                report(Progress("uploads", total - left, total))
+        answers = self._spool.take_answers()
+        if fault and not answers:
+            raise fault
+        return answers
+
+    @property
+    def pending(self) -> int:
+        """How many uploads have no answer yet."""
+        return self._spool.pending()
+
+    def receipts(self) -> list[Receipt]:
+        """The receipts in the spool, returned by `flush` or not: each shard's newest, and recent ones before it."""
+        return self._spool.receipts()
+
+    def standing(self, *, timeout_s: float = 30.0) -> Standing:
+        """What the cluster knows of this site, with its newest model's weight in each class."""
+        body = self._link.call("GET", "/site", timeout_s=timeout_s).json()
+        self._spool.observe(body)
+        return parse_standing(body)
+
+    def _own(self, model: Model) -> int:
+        if not isinstance(model, Model) or model._spool.identity != self._spool.identity:
+            raise BadInputError("the model must come from this site's new_model")
+        return model._id
+
+    def _fault(self) -> Exception | None:
+        """The sender may be in another process."""
+        noted = self._spool.note("fault")
+        return self._sender.fault or (noted and getattr(errors, noted[0])(noted[1]))

@@ -1,0 +1,191 @@
+"""The site's durable record: its models, its uploads, and their answers. This is the side that `Site` uses."""
+
+from __future__ import annotations
+
+import json
+import secrets
+import sqlite3
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from . import _notes as notes
+from . import _revisions as revisions
+from ._answers import Answer, Receipt, Refusal, known_fields
+from ._database import Database
+from ._errors import BadInputError, SpoolError
+from ._exchange import Credentials
+
+_FORMAT = 1
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS models (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    revision INTEGER NOT NULL,
+    fixed INTEGER NOT NULL DEFAULT 0,    -- nothing is sent before this is 1; after, the revision never changes
+    run INTEGER NOT NULL,                -- only the run that made it knows that no other life of the box sent it
+    generation INTEGER NOT NULL,
+    evidence BLOB NOT NULL,
+    stride INTEGER NOT NULL,
+    scored INTEGER NOT NULL DEFAULT 0,
+    refusal TEXT,                        -- the answer to every upload of a model that can never be sent
+    audit BLOB
+);
+CREATE TABLE IF NOT EXISTS uploads (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    model INTEGER NOT NULL REFERENCES models,
+    shard INTEGER NOT NULL,
+    digest BLOB NOT NULL,
+    run INTEGER NOT NULL,                -- as for a model
+    sent INTEGER NOT NULL DEFAULT 0,     -- set before the first byte leaves
+    doubt INTEGER NOT NULL DEFAULT 0,    -- it may have counted: look it up before sending it
+    receipt TEXT,                        -- the id of its receipt; in a pending row, one from before a restore
+    answer TEXT,                         -- NULL while pending
+    returned INTEGER NOT NULL DEFAULT 0  -- by flush
+);
+-- A body is kept until a later upload of its shard replaces it, so that it can be sent to a restored cluster.
+CREATE TABLE IF NOT EXISTS bodies (upload INTEGER PRIMARY KEY REFERENCES uploads ON DELETE CASCADE, body BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS by_identity ON uploads (model, shard);
+CREATE INDEX IF NOT EXISTS by_shard ON uploads (shard, model);
+CREATE INDEX IF NOT EXISTS pending ON uploads (model, doubt, id) WHERE answer IS NULL;
+CREATE INDEX IF NOT EXISTS unreturned ON uploads (id) WHERE answer IS NOT NULL AND NOT returned;
+"""
+_ANSWERS = "SELECT u.shard, u.answer, m.revision FROM uploads u JOIN models m ON m.id = u.model"
+
+SUPERSEDED = {
+    "reason": "superseded",
+    "detail": "a later model's upload for this shard replaced it in the spool",
+    "next": "nothing: the later model stands",
+}
+_CONFLICT = {
+    "reason": "conflict",
+    "detail": "this model has already submitted other values for this shard",
+    "next": "use a new model for new values",
+}
+
+
+class Spool:
+    def __init__(self, directory: Path, credentials: Credentials) -> None:
+        self.database = Database(directory / "spool.sqlite", notes.SCHEMA + _SCHEMA, durable=True)
+        self.run = secrets.randbits(62)
+        x = credentials.exchange
+        owner = [_FORMAT, credentials.name, x.name, list(x.classes), x.items_per_shard]
+        with self.database.write() as db:
+            if (found := notes.get(db, "owner", owner)) != owner:
+                raise SpoolError(f"{directory} belongs to {found}, not to {owner}; move it away or pass spool=")
+            notes.put(db, "owner", owner)
+            self.identity: int = notes.get(db, "identity", self.run)
+            notes.put(db, "identity", self.identity)
+            notes.put(db, "fault", None)  # it may have been mended; if not, the sender notes it again
+            if notes.get(db, "cluster") != credentials.cluster:
+                notes.put(db, "cluster", credentials.cluster)
+                _begin_history(db, credentials.clock)
+        self.observe(credentials.clock)
+
+    def note(self, name: str) -> Any:
+        with self.database.read() as db:
+            return notes.get(db, name)
+
+    def remember(self, name: str, value: Any) -> None:
+        if self.note(name) != value:
+            with self.database.write() as db:
+                notes.put(db, name, value)
+
+    def observe(self, clock: Mapping[str, Any]) -> None:
+        """Takes in the generation and history of any answer, however late it arrives."""
+        with self.database.write() as db:
+            if clock["history"] > notes.get(db, "history"):
+                _begin_history(db, clock)
+            if clock["history"] == notes.get(db, "history"):
+                notes.put(db, "generation", max(clock["generation"], notes.get(db, "generation")))
+            notes.put(db, "highest_generation", max(clock["generation"], notes.get(db, "highest_generation", 0)))
+            notes.put(
+                db, "highest_revision", max(clock.get("highest_revision", 0), notes.get(db, "highest_revision", 0))
+            )
+
+    def add_model(self, generation: int, evidence: bytes, stride: int, audit: bytes | None) -> sqlite3.Row:
+        with self.database.write() as db:
+            (own,) = db.execute("SELECT coalesce(max(revision), 0) FROM models").fetchone()
+            revision = revisions.after(max(own, notes.get(db, "highest_revision")))
+            cursor = db.execute(
+                "INSERT INTO models (revision, run, generation, evidence, stride, audit) VALUES (?, ?, ?, ?, ?, ?)",
+                (revision, self.run, generation, evidence, stride, audit),
+            )
+            return self.model(cursor.lastrowid or 0)
+
+    def model(self, model: int) -> sqlite3.Row:
+        with self.database.read() as db:
+            row: sqlite3.Row | None = db.execute(
+                "SELECT id, revision, generation, evidence, stride FROM models WHERE id = ?", (model,)
+            ).fetchone()
+        if row is None:
+            raise BadInputError("this model is so old that the spool has forgotten it; make a new one")
+        return row
+
+    def last_model(self) -> sqlite3.Row | None:
+        with self.database.read() as db:
+            (model,) = db.execute("SELECT max(id) FROM models").fetchone()
+            return None if model is None else self.model(model)
+
+    def submitted(self, model: int) -> set[int]:
+        with self.database.read() as db:
+            return {shard for (shard,) in db.execute("SELECT shard FROM uploads WHERE model = ?", (model,))}
+
+    def add(self, model: int, shard: int, digest: bytes, body: bytes) -> None:
+        with self.database.write() as db:
+            generation = self.model(model)["generation"]
+            same = db.execute("SELECT id, digest FROM uploads WHERE model = ? AND shard = ?", (model, shard)).fetchall()
+            if repeat := next((row for row in same if row["digest"] == digest), None):
+                # Like any retry, it changes nothing and gets the same answer.
+                db.execute("UPDATE uploads SET returned = 0 WHERE id = ?", (repeat["id"],))
+                return
+            cursor = db.execute(
+                "INSERT INTO uploads (model, shard, digest, run, answer) VALUES (?, ?, ?, ?, ?)",
+                (model, shard, digest, self.run, json.dumps(_CONFLICT) if same else None),
+            )
+            if same:
+                return
+            db.execute("INSERT INTO bodies VALUES (?, ?)", (cursor.lastrowid, body))
+            if generation <= notes.get(db, "generation"):
+                self._drop_replaced(db, model, shard, generation)
+
+    def _drop_replaced(self, db: sqlite3.Connection, model: int, shard: int, generation: int) -> None:
+        """Only those that the cluster could not accept while refusing the new one. Any in doubt get looked up."""
+        for row in db.execute(
+            """SELECT u.id, u.sent, u.run FROM uploads u INDEXED BY by_shard JOIN models m ON m.id = u.model
+               WHERE u.shard = ? AND u.model < ? AND u.answer IS NULL AND m.generation <= ?""",
+            (shard, model, generation),
+        ).fetchall():
+            db.execute("DELETE FROM bodies WHERE upload = ?", (row["id"],))
+            if not row["sent"] and row["run"] == self.run:
+                db.execute("UPDATE uploads SET answer = ? WHERE id = ?", (json.dumps(SUPERSEDED), row["id"]))
+
+    def pending(self) -> int:
+        with self.database.read() as db:
+            return int(db.execute("SELECT count(*) FROM uploads WHERE answer IS NULL").fetchone()[0])
+
+    def take_answers(self) -> list[Answer]:
+        """Marks them in the same transaction, so that no answer is ever taken twice, by any process."""
+        where = "WHERE answer IS NOT NULL AND NOT returned"
+        with self.database.write() as db:
+            answers = [_answer(row) for row in db.execute(f"{_ANSWERS} {where} ORDER BY u.id")]
+            db.execute(f"UPDATE uploads SET returned = 1 {where}")
+        return answers
+
+    def receipts(self) -> list[Receipt]:
+        with self.database.read() as db:
+            answers = map(_answer, db.execute(f"{_ANSWERS} WHERE answer IS NOT NULL ORDER BY u.id"))
+            return [answer for answer in answers if isinstance(answer, Receipt)]
+
+
+def _begin_history(db: sqlite3.Connection, clock: Mapping[str, Any]) -> None:
+    """The cluster was restored, or is another: whatever it had confirmed has to be asked about again."""
+    notes.put(db, "history", clock["history"])
+    notes.put(db, "generation", clock["generation"])
+    db.execute("UPDATE uploads SET answer = NULL, sent = 1, doubt = 1 WHERE receipt IS NOT NULL")
+    db.execute("UPDATE models SET scored = 0")
+
+
+def _answer(row: sqlite3.Row) -> Answer:
+    body = json.loads(row["answer"])
+    kind = Refusal if "reason" in body else Receipt
+    return kind(shard=row["shard"], revision=row["revision"], **known_fields(kind, body))

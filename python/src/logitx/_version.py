@@ -1,0 +1,83 @@
+"""A consensus version of a shard, and its binary form."""
+
+import struct
+import zlib
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ._errors import LogitxError
+from ._exchange import FORMAT, Exchange
+from ._frames import unpack
+from ._values import FINE, Floats
+
+MEDIA_VERSION = "application/vnd.logitx.version"
+
+_EXACT, _COMPACT = 1, 2
+_HEADER = struct.Struct("<BBBxIQIIIII")
+_LISTED = struct.Struct("<QQIB")
+
+
+@dataclass(frozen=True)
+class Listed:
+    """One receipt of a version, with its weights for each class."""
+
+    id: str
+    site: str
+    version: int
+    revision: int
+    generation: int
+    evidence: tuple[int, ...]
+    audit: tuple[int, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Version:
+    """A shard's consensus, and exactly the receipts that it was made from."""
+
+    shard: int
+    number: int
+    generation: int
+    probabilities: Floats = field(repr=False)
+    """Items x classes; NaN for a class that no site has a voice in."""
+    receipts: list[Listed] = field(repr=False)
+
+
+def parse_version(data: bytes, exchange: Exchange) -> Version:
+    try:
+        return _parse(data, exchange)
+    except (struct.error, zlib.error, ValueError, IndexError) as error:
+        raise LogitxError(f"cannot read a version of {exchange.name}: {error}") from error
+
+
+def _parse(data: bytes, exchange: Exchange) -> Version:
+    format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
+    if format_ != FORMAT or form not in (_EXACT, _COMPACT):
+        raise ValueError(f"format {format_} with labels {form} is unknown to this release")
+    if (items, classes) != (exchange.items_per_shard, len(exchange.classes)):
+        raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
+    at = _HEADER.size + classes
+    present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]
+    if form == _EXACT:
+        p = np.frombuffer(labels, "<u2").reshape(classes, items).T / 65535
+    else:
+        p = 1 / (1 + np.exp(unpack(labels, classes, items).T * -FINE))
+    p[:, present == 0] = np.nan
+    if exchange.single_label:
+        p = np.maximum(p, 1e-12)  # all of an item's labels may have been rounded to 0
+        p /= np.maximum(np.nansum(p, axis=1, keepdims=True), 1e-12)
+
+    at += size
+    receipts = []
+    for _ in range(count if has_list else 0):
+        version, revision, trained, length = _LISTED.unpack_from(data, at)
+        at += _LISTED.size + length
+        site = data[at - length : at].decode()
+        evidence = tuple(1 << code >> 1 for code in data[at : at + classes])
+        audit = tuple(data[at + classes : at + 2 * classes])
+        at += 2 * classes
+        receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
+        receipts.append(Listed(receipt_id, site, version, revision, trained, evidence, audit))
+    if at != len(data):
+        raise ValueError("its length does not match its header")
+    return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts)

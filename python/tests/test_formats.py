@@ -1,0 +1,65 @@
+"""Arrays to bytes, with no cluster."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+import logitx
+from logitx import _frames as frames
+from logitx import _revisions as revisions
+from logitx import _values as values
+
+
+@pytest.mark.parametrize("stride", [1, 2, 4, 8])
+def test_values_survive_packing_and_stay_within_half_a_step(stride: int) -> None:
+    logits = np.random.default_rng(stride).normal([-14, 0, 14], 4, (200, 3))
+    plain = values.from_logits("logits", logits, (200, 3), single_label=False, stride=stride)
+    assert np.array_equal(frames.unpack(frames.pack(plain, stride), 3, 200), plain)
+    assert not (plain % stride).any()
+    assert np.abs(plain.T / 8 - np.clip(logits, -16, 16 - stride / 8)).max() <= stride / 16
+
+
+def test_extremes_saturate() -> None:
+    logits = [[-np.inf, np.inf, 1e300]]
+    assert values.from_logits("", logits, (1, 3), single_label=False, stride=1).T.tolist() == [[-128, 127, 127]]
+    assert values.from_logits("", logits, (1, 3), single_label=True, stride=1).T.tolist() == [[-128, 0, 0]]
+    assert values.from_probabilities([[0, 0.5, 1]], (1, 3), stride=1).T.tolist() == [[-128, 0, 127]]
+
+
+def test_evidence_is_the_nearest_power_of_two_on_a_log_scale() -> None:
+    assert list(values.evidence_codes([0, 0.2, 1, 2, 3, 5, 6, 724, 725, 1e9], 10)) == [0, 1, 1, 2, 3, 3, 4, 10, 11, 11]
+    assert list(values.evidence_codes(None, 2)) == [1, 1]
+
+
+def test_a_tensor_needs_no_torch() -> None:
+    class Tensor:
+        def detach(self) -> Any:
+            return self
+
+        cpu = double = detach
+
+        def numpy(self) -> Any:
+            return np.ones((1, 2))
+
+    assert values.from_logits("", Tensor(), (1, 2), single_label=False, stride=1).tolist() == [[8], [8]]
+
+
+def test_a_shard_is_a_number_with_rows() -> None:
+    shard = logitx.Exchange("x", ("a",), shards=5, items_per_shard=10).shard(np.int64(3))
+    assert (shard, shard.number, shard.rows) == (3, 3, slice(30, 40))
+
+
+@pytest.mark.parametrize(
+    ("provisional", "highest", "used", "fixed"),
+    [
+        ([3_000_111, 4_000_222], 2_000_999, [], [3_000_111, 4_000_222]),
+        ([1_000_111, 2_000_222], 7_000_999, [], [8_000_111, 9_000_222]),
+        ([3_000_111], 3_000_111, [], [4_000_111]),
+        ([3_000_111, 4_000_222], 9_000_999, [6_000_111], [6_000_111, 10_000_222]),
+        ([3_000_111, 4_000_222], 9_000_999, [4_000_222], [3_000_111, 4_000_222]),
+    ],
+    ids=["in step", "re-imaged", "same tag by chance", "one was sent", "an unsent model before a sent one"],
+)
+def test_fixing_revisions(provisional: list[int], highest: int, used: list[int], fixed: list[int]) -> None:
+    assert revisions.fix(provisional, highest, used) == fixed
