@@ -38,7 +38,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		readerCommand(),
 		auditLogCommand(),
 	)
-	group(root, "Measure and test it:")
+	group(root, "Measure and test it:", linkCommand())
 
 	return root
 }

@@ -18,7 +18,7 @@ import (
 
 func listen(t *testing.T) net.Listener {
 	t.Helper()
-	listener, err := Listen()
+	listener, err := listenLoopback()
 	if err != nil {
 		t.Fatal(err)
 	}

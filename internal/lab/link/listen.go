@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// Listen opens a free loopback port for Forward or Proxy.
+// listenLoopback opens a free port for Forward or Proxy.
 //
 // A client's kernel sizes its send buffer by the segments it sends. With loopback's 64 KiB segments it would take
 // megabytes at once, minutes of a slow link, so the port asks for ordinary ones and keeps little itself.
-func Listen() (net.Listener, error) {
+func listenLoopback() (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(fd uintptr) {
 			err = errors.Join(
