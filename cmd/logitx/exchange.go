@@ -50,10 +50,10 @@ func exchangeCreateCommand() *cobra.Command {
 	}
 	duration(&x.GenerationPeriod, "generation", "the least length of a generation (default 30m)")
 	bound := optional("staleness-bound", "how many generations behind a model may be (default 16)")
-	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4)")
+	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
 	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
-	f.Uint32Var(&x.EvidenceCap, "evidence-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024")
-	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept")
+	f.Uint32Var(&x.EvidenceCap, "evidence-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024 (default 1024)")
+	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
 	labels := f.String("audit-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
 	asJSON := jsonFlag(cmd)

@@ -44,14 +44,11 @@ func siteListCommand() *cobra.Command {
 			return printJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
 		}
 		return printTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP", sites, func(s wire.Site) []any {
-			last, limit := "never", "-"
+			last := "never"
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
 			}
-			if s.EvidenceCap > 0 {
-				limit = fmt.Sprint(s.EvidenceCap)
-			}
-			return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last, limit}
+			return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last, s.EvidenceCap}
 		})
 	})
 }
@@ -70,12 +67,9 @@ func standing(revoked, withdrawn bool) string {
 
 func siteCapCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cap NAME --exchange X --evidence N", Short: "Limit the evidence that a site's later uploads may claim"}
-	limit := cmd.Flags().Uint32("evidence", 0, "a power of two up to 1024; 0 lifts the site's own cap")
+	limit := cmd.Flags().Uint32("evidence", 0, "a power of two up to 1024; 0 makes it abstain")
 	cobra.CheckErr(cmd.MarkFlagRequired("evidence"))
 	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
-		if *limit == 0 {
-			return wire.Amendment{EvidenceCap: limit}, "has no cap of its own"
-		}
 		return wire.Amendment{EvidenceCap: limit}, fmt.Sprintf("may claim evidence of at most %d in later uploads", *limit)
 	})
 }

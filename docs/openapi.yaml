@@ -1,0 +1,713 @@
+openapi: 3.0.3
+info:
+  title: logitx
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    The API of a logitx cluster. Any node takes any request, and every read under /v1 but the status is
+    linearizable. docs/api.md has the binary formats, the order of the rules and what a client must do.
+
+    `x-roles` lists who may call a route. A site's or reader's token works only in its own exchange.
+    Answers may gain properties in a later release; a client should ignore those that it does not know.
+servers:
+  - url: https://{node}
+    variables:
+      node: {default: "localhost:7443", description: Any of the addresses in the credentials file.}
+security:
+  - token: []
+tags:
+  - {name: uploading, description: What a site does.}
+  - {name: reading, description: The consensus and its receipts.}
+  - {name: administration, description: "Exchanges, enrolment and the cluster."}
+  - {name: monitoring, description: The node that is asked.}
+
+paths:
+  /v1/exchanges/{exchange}/uploads:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    post:
+      operationId: upload
+      tags: [uploading]
+      x-roles: [site]
+      summary: Send uploads, and get a receipt or a refusal for each
+      description: Whole frames count even if the request is cut after them. A retry gets the same receipt.
+      requestBody:
+        content:
+          application/vnd.logitx.uploads:
+            schema: {$ref: "#/components/schemas/Frames"}
+      responses:
+        "200":
+          description: A line for each frame, in order, sent as soon as it is known. Each line is an Answer.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/lookups:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    post:
+      operationId: lookUp
+      tags: [uploading]
+      x-roles: [site]
+      summary: Ask what became of uploads, without sending them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Lookups"}
+      responses:
+        "200":
+          description: For each, the answer that sending it would get, or `not_received` where it would be accepted.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answers"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/site:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getStanding
+      tags: [uploading]
+      x-roles: [site]
+      summary: The caller's highest revision, and its weights
+      responses:
+        "200":
+          description: The site's standing.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Standing"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/revisions/{revision}/receipts:
+    parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/revision"]
+    get:
+      operationId: listReceipts
+      tags: [uploading]
+      x-roles: [site]
+      summary: The receipts that a revision of the caller already has
+      responses:
+        "200":
+          description: An answer with a receipt for each shard that has one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answers"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/revisions/{revision}/audit:
+    parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/revision"]
+    put:
+      operationId: scoreModel
+      tags: [uploading]
+      x-roles: [site]
+      summary: Score a model on the audit set, before its uploads
+      requestBody:
+        required: true
+        description: One frame for shard 0, whose values cover the exchange's `audit_items`.
+        content:
+          application/vnd.logitx.uploads:
+            schema: {$ref: "#/components/schemas/Frames"}
+      responses:
+        "204": {description: The model is scored.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getExchange
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: The exchange, with its generation
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/generation:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getGeneration
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: The exchange's clock; ask before training
+      responses:
+        "200":
+          description: The clock.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Generation"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/shards:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: listShards
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: Every shard's newest version number, at one instant
+      responses:
+        "200":
+          description: The numbers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Shards"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/shards/{shard}:
+    parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/shard"]
+    get:
+      operationId: getNewestVersion
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: The newest version of a shard
+      description: Refused with `no_version` until the shard has had an upload.
+      parameters:
+        - {name: labels, in: query, schema: {type: string, enum: [exact, compact, none], default: exact}}
+        - {name: list, in: query, description: Whether to list the receipts., schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/ifNoneMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/shards/{shard}/versions/{number}:
+    parameters:
+      - $ref: "#/components/parameters/exchange"
+      - $ref: "#/components/parameters/shard"
+      - {name: number, in: path, required: true, example: 1, schema: {type: integer, format: int64, minimum: 1}}
+    get:
+      operationId: getVersion
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: A version by its number
+      description: |
+        Once it is no longer the newest, its list can be had for the exchange's `horizon` and its labels for
+        the `window`. After that the refusal is `too_old`.
+      parameters:
+        - {name: labels, in: query, schema: {type: string, enum: [exact, compact, none], default: none}}
+        - {name: list, in: query, description: Whether to list the receipts., schema: {type: boolean, default: true}}
+        - $ref: "#/components/parameters/ifNoneMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/receipts/{id}:
+    parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/id"]
+    get:
+      operationId: getFate
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: A receipt, and what became of it
+      description: A site may ask only about its own.
+      responses:
+        "200":
+          description: The receipt and its fate.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Fate"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/receipts/{id}/content:
+    parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/id"]
+    get:
+      operationId: getContent
+      tags: [reading]
+      x-roles: [site, admin]
+      summary: The content of the upload that a receipt is for
+      description: A site may ask only for its own. It can be had while the receipt is live, and for the `window` after.
+      responses:
+        "200":
+          description: The generation (4 bytes), the evidence codes and the plain values. Its SHA-256 is the receipt's digest.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges:
+    get:
+      operationId: listExchanges
+      tags: [administration]
+      x-roles: [admin]
+      summary: List the exchanges
+      responses:
+        "200":
+          description: The exchanges, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [exchanges]
+                properties:
+                  exchanges: {type: array, items: {$ref: "#/components/schemas/Exchange"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+    post:
+      operationId: createExchange
+      tags: [administration]
+      x-roles: [admin]
+      summary: Create an exchange
+      description: Repeating the same request is harmless. The same name with other settings is refused with `exists`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewExchange"}
+            example: {name: ecg, classes: [fibrillation, block], shards: 51, items_per_shard: 500}
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/sites:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: listSites
+      tags: [administration]
+      x-roles: [admin]
+      summary: List an exchange's sites
+      responses:
+        "200":
+          description: The sites, in the order of their enrolment.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+    post:
+      operationId: enrolSites
+      tags: [administration]
+      x-roles: [admin]
+      summary: Enrol sites, all or none
+      requestBody: {$ref: "#/components/requestBodies/Enrolments"}
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/sites/{name}:
+    parameters:
+      - $ref: "#/components/parameters/exchange"
+      - {name: name, in: path, required: true, example: clinic-8, schema: {$ref: "#/components/schemas/Name"}}
+    patch:
+      operationId: amendSite
+      tags: [administration]
+      x-roles: [admin]
+      summary: Revoke or replace a site's token, cap its evidence, or withdraw it
+      requestBody: {$ref: "#/components/requestBodies/Amendment"}
+      responses:
+        "204": {description: "Done, for every node."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/readers:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: listReaders
+      tags: [administration]
+      x-roles: [admin]
+      summary: List an exchange's readers
+      responses:
+        "200":
+          description: The readers, in the order of their enrolment.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [readers]
+                properties:
+                  readers: {type: array, items: {$ref: "#/components/schemas/Reader"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+    post:
+      operationId: enrolReaders
+      tags: [administration]
+      x-roles: [admin]
+      summary: Enrol readers, all or none
+      requestBody: {$ref: "#/components/requestBodies/Enrolments"}
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/readers/{name}:
+    parameters:
+      - $ref: "#/components/parameters/exchange"
+      - {name: name, in: path, required: true, example: auditor, schema: {$ref: "#/components/schemas/Name"}}
+    patch:
+      operationId: amendReader
+      tags: [administration]
+      x-roles: [admin]
+      summary: Revoke or replace a reader's token
+      requestBody: {$ref: "#/components/requestBodies/Amendment"}
+      responses:
+        "204": {description: "Done, for every node."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/audit-log:
+    get:
+      operationId: getAuditLog
+      tags: [administration]
+      x-roles: [admin]
+      summary: Every administrative act that changed something
+      responses:
+        "200":
+          description: The acts, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [acts]
+                properties:
+                  acts: {type: array, items: {$ref: "#/components/schemas/Act"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [administration]
+      x-roles: [admin]
+      summary: The cluster as this node sees it
+      description: A node answers this even while it is waiting or cut off.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The `token` of a credentials file.}
+
+  parameters:
+    exchange: {name: exchange, in: path, required: true, example: xray, schema: {$ref: "#/components/schemas/Name"}}
+    shard: {name: shard, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Uint32"}}
+    revision: {name: revision, in: path, required: true, example: 1, schema: {$ref: "#/components/schemas/Revision"}}
+    id: {name: id, in: path, required: true, example: "xray:0:1:clinic-7", schema: {$ref: "#/components/schemas/ReceiptID"}}
+    ifNoneMatch: {name: If-None-Match, in: header, description: An earlier answer's ETag., schema: {type: string}}
+
+  requestBodies:
+    Enrolments:
+      required: true
+      description: Whoever enrols makes each token and sends its hash, so repeating the same request is harmless.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [enrol]
+            properties:
+              enrol: {type: array, items: {$ref: "#/components/schemas/Enrolment"}}
+          example:
+            enrol: [{name: newcomer, token_hash: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
+    Amendment:
+      required: true
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Amendment"}
+          example: {revoke: true}
+
+  headers:
+    ETag: {description: "The version's number, and the form asked for.", required: true, schema: {type: string}}
+    RetryAfter: {description: "If the refusal is not final, its `retry_after_ms` in seconds, rounded up.", schema: {type: integer}}
+
+  responses:
+    Exchange:
+      description: The exchange, with every default filled in.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Exchange"}
+    Version:
+      description: The version. It is JSON unless `Accept` asks for the binary form.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Version"}
+        application/vnd.logitx.version:
+          schema: {type: string, format: binary, description: See "Versions" in docs/api.md.}
+    NotModified:
+      description: The version is the one that `If-None-Match` names.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+    Refused:
+      description: A refusal (400, 401, 403, 404, 405, 409, 410, 413 or 429), which changed nothing. Go by its `reason` and `final`.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Refusal"}
+    NotNow:
+      description: This node cannot answer now; ask another. What was asked may or may not have been done.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Refusal"}
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Digest: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A SHA-256.}
+    Duration: {type: string, pattern: "^([0-9]+(\\.[0-9]+)?(ns|us|µs|ms|s|m|h))+$", example: 30m}
+    Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    Count: {type: integer, format: int64, minimum: 0}
+    Revision: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    EvidenceCap: {type: integer, enum: [0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024]}
+    ReceiptID: {type: string, pattern: "^[^:/]+:[0-9]+:[0-9]+:[^:/]+$", description: "exchange:shard:version:site"}
+    Frames: {type: string, format: binary, description: See "Uploads" in docs/api.md.}
+
+    Refusal:
+      type: object
+      required: [status, title, reason, final, detail, next]
+      properties:
+        status: {type: integer}
+        title: {type: string}
+        reason:
+          type: string
+          description: Stable; docs/api.md explains each.
+          enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape,
+                 unknown_shard, malformed, too_large, unknown_format, bad_checksum, cut_stream, unknown_exchange,
+                 no_version, not_found, exists, bad_token, forbidden, overloaded, no_quorum, catching_up,
+                 disk_full, unavailable]
+        final: {type: boolean, description: Sending the same thing again is pointless.}
+        detail: {type: string}
+        next: {type: string, description: What to do about it.}
+        numbers: {type: object, additionalProperties: {type: integer, minimum: 0}}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+
+    Receipt:
+      type: object
+      required: [id, version, digest]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer, format: int64, minimum: 1, description: The first that lists the receipt.}
+        digest: {$ref: "#/components/schemas/Digest"}
+    Answer:
+      type: object
+      description: What became of one upload. It has a receipt or a refusal.
+      required: [index, shard, revision]
+      properties:
+        index: {type: integer, minimum: 0, description: The upload's place in the request.}
+        shard: {$ref: "#/components/schemas/Uint32"}
+        revision: {type: integer, minimum: 0, description: As it was sent; 0 if the frame's header was damaged.}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+    Answers:
+      type: object
+      required: [answers]
+      properties:
+        answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+    Lookups:
+      type: object
+      required: [uploads]
+      properties:
+        uploads:
+          type: array
+          maxItems: 4096
+          items:
+            type: object
+            required: [shard, revision, generation, digest]
+            properties:
+              shard: {$ref: "#/components/schemas/Uint32"}
+              revision: {$ref: "#/components/schemas/Revision"}
+              generation: {$ref: "#/components/schemas/Uint32"}
+              digest: {$ref: "#/components/schemas/Digest"}
+      example:
+        uploads: [{shard: 0, revision: 1, generation: 1, digest: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
+    Fate:
+      allOf:
+        - $ref: "#/components/schemas/Receipt"
+        - type: object
+          required: [site, shard, revision, generation, fate]
+          properties:
+            site: {$ref: "#/components/schemas/Name"}
+            shard: {$ref: "#/components/schemas/Uint32"}
+            revision: {$ref: "#/components/schemas/Revision"}
+            generation: {$ref: "#/components/schemas/Uint32"}
+            fate: {type: string, enum: [live, replaced, expired, withdrawn]}
+            end_version: {type: integer, format: int64, description: The first that no longer lists the receipt.}
+
+    Generation:
+      type: object
+      required: [generation, oldest_accepted, history]
+      properties:
+        generation: {$ref: "#/components/schemas/Uint32"}
+        oldest_accepted: {$ref: "#/components/schemas/Uint32"}
+        history: {type: integer, minimum: 0, description: Rises when the cluster is restored from a backup.}
+    Shards:
+      allOf:
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [versions]
+          properties:
+            versions: {type: array, description: By shard; 0 for none., items: {$ref: "#/components/schemas/Count"}}
+    Version:
+      type: object
+      required: [shard, number, generation, receipt_count]
+      properties:
+        shard: {$ref: "#/components/schemas/Uint32"}
+        number: {$ref: "#/components/schemas/Count"}
+        generation: {$ref: "#/components/schemas/Uint32"}
+        receipt_count: {$ref: "#/components/schemas/Count"}
+        labels:
+          type: array
+          description: |
+            By class, then item; null for a class with no weight. Exact labels are probabilities times 65,535.
+            Compact labels are logits times 8. docs/consensus.md defines both.
+          items: {type: array, nullable: true, items: {type: integer, minimum: -128, maximum: 65535}}
+        receipts:
+          type: array
+          items:
+            type: object
+            required: [id, site, version, revision, generation, evidence, audit]
+            properties:
+              id: {$ref: "#/components/schemas/ReceiptID"}
+              site: {$ref: "#/components/schemas/Name"}
+              version: {$ref: "#/components/schemas/Count"}
+              revision: {$ref: "#/components/schemas/Revision"}
+              generation: {$ref: "#/components/schemas/Uint32"}
+              evidence: {type: array, description: "By class, after caps.", items: {type: integer, minimum: 0, maximum: 1024}}
+              audit: {type: array, description: By class., items: {type: integer, minimum: 0, maximum: 255}}
+
+    Settings:
+      type: object
+      required: [name, classes, shards, items_per_shard]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        classes: {type: array, minItems: 1, maxItems: 1024, uniqueItems: true, items: {type: string, minLength: 1, maxLength: 100}}
+        shards: {type: integer, minimum: 1, maximum: 1048576}
+        items_per_shard: {type: integer, minimum: 1, maximum: 1048576, description: "Times the classes, at most 1,048,576."}
+        single_label: {type: boolean, default: false, description: Each item is of exactly one class.}
+        generation_period: {allOf: [$ref: "#/components/schemas/Duration"], description: The least length of a generation; by default 30m.}
+        staleness_bound: {type: integer, minimum: 0, maximum: 1048576, default: 16, description: In generations; at most 8 half-lives.}
+        half_life: {type: integer, minimum: 0, maximum: 1048576, description: "In generations; 0 for no decay. By default 4, or an eighth of the bound if that is more."}
+        participation_percent: {type: integer, minimum: 0, maximum: 100, default: 5, description: "Of the sites (or half of the hospitals) must upload in a generation before it can end."}
+        evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: By default 1024.}
+        horizon: {allOf: [$ref: "#/components/schemas/Duration"], description: How long ended receipts and earlier lists are kept; by default 168h.}
+        window: {allOf: [$ref: "#/components/schemas/Duration"], description: How long the content of an ended receipt is kept; by default one generation.}
+    NewExchange:
+      allOf:
+        - $ref: "#/components/schemas/Settings"
+        - type: object
+          properties:
+            audit_labels: {type: string, format: byte, description: "A byte, 0 or 1, for each class and audit item, class-major."}
+    Exchange:
+      allOf:
+        - $ref: "#/components/schemas/Settings"
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [single_label, generation_period, staleness_bound, half_life, participation_percent, evidence_cap, horizon, window, audit_items]
+          properties:
+            audit_items: {type: integer, minimum: 0, description: 0 if there is no audit set.}
+            manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
+
+    Enrolment:
+      type: object
+      required: [name, token_hash]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        token_hash: {$ref: "#/components/schemas/Digest"}
+        kind: {type: string, enum: [clinic, hospital], default: clinic, description: Sites only.}
+        region: {type: string, maxLength: 100, description: Sites only.}
+    Amendment:
+      type: object
+      properties:
+        revoke: {type: boolean, description: Ends the token. A site's uploads stay.}
+        token_hash: {allOf: [$ref: "#/components/schemas/Digest"], description: "Replaces the token, revoked or not."}
+        evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: Sites only. Bounds the evidence of later uploads; 0 makes them abstain.}
+        withdraw: {type: boolean, description: Sites only. True takes its uploads out of every shard and refuses new ones; false admits new ones again.}
+    Site:
+      type: object
+      required: [name, kind, region, revoked, withdrawn, evidence_cap, highest_revision, model_generation, receipts]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        kind: {type: string, enum: [clinic, hospital]}
+        region: {type: string}
+        revoked: {type: boolean}
+        withdrawn: {type: boolean}
+        evidence_cap: {$ref: "#/components/schemas/EvidenceCap"}
+        highest_revision: {$ref: "#/components/schemas/Count"}
+        model_generation: {allOf: [$ref: "#/components/schemas/Uint32"], description: That of the highest revision.}
+        receipts: {$ref: "#/components/schemas/Count"}
+        idle_s: {type: number, description: The time since its last receipt; absent if it has none.}
+    Standing:
+      allOf:
+        - $ref: "#/components/schemas/Site"
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [weights]
+          properties:
+            weights:
+              type: array
+              description: Those of the site's newest model, by class.
+              items:
+                type: object
+                required: [class, evidence, audit]
+                properties:
+                  class: {type: string}
+                  evidence: {type: integer, minimum: 0, maximum: 1024}
+                  audit: {type: integer, minimum: 0, maximum: 255}
+                  why: {type: string}
+    Reader:
+      type: object
+      required: [name, revoked]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        revoked: {type: boolean}
+    Act:
+      type: object
+      required: [number, time, by, what]
+      properties:
+        number: {$ref: "#/components/schemas/Count"}
+        time: {type: string, format: date-time, description: The wall clock of the node that took the request.}
+        by: {type: string}
+        exchange: {type: string}
+        what: {type: string}
+
+    Status:
+      type: object
+      required: [node, serving, healthy, leader, survives, summary, nodes, exchanges]
+      properties:
+        node: {type: string, description: The one that answered.}
+        serving: {type: boolean, description: A sound majority has a leader.}
+        healthy: {type: boolean, description: "Besides, every node is sound and none has long been missing a payload."}
+        leader: {type: string, description: Empty if there is none.}
+        survives: {type: integer, description: How many more nodes may fail now.}
+        summary: {type: array, description: All this in words., items: {type: string}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        exchanges: {type: array, items: {$ref: "#/components/schemas/Exchange"}}
+    NodeStatus:
+      type: object
+      required: [name, address, state, voter, leads, term, applied, payload_bytes, free_bytes, disk_full, missing_payloads, repair_lag_s, max_repair_lag_s]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        state: {type: string, enum: [sound, waiting, catching_up, unreachable]}
+        why: {type: string, description: Explains any state but sound.}
+        voter: {type: boolean}
+        leads: {type: boolean}
+        term: {$ref: "#/components/schemas/Count"}
+        applied: {$ref: "#/components/schemas/Count"}
+        payload_bytes: {$ref: "#/components/schemas/Count"}
+        free_bytes: {$ref: "#/components/schemas/Count"}
+        disk_full: {type: boolean}
+        missing_payloads: {$ref: "#/components/schemas/Count"}
+        repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}
+        max_repair_lag_s: {type: number, description: The largest `repair_lag_s` since the process started.}

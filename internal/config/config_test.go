@@ -1,0 +1,156 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+var addresses = []Address{
+	{"north", "10.0.0.1:7444", "https://north.example.org:7443"},
+	{"south", "127.0.0.1:7444", "https://127.0.0.1:7443"},
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func setUp(t *testing.T) (dir string, admin wire.Credentials, north, south *Node) {
+	dir = t.TempDir()
+	admin = must(Init(dir, addresses))
+	return dir, admin, must(Load(NodeFile(dir, "north"))), must(Load(NodeFile(dir, "south")))
+}
+
+// handshake returns the serial number that the server showed.
+func handshake(client, server *tls.Config, name string) (string, error) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	served := make(chan error)
+	go func() {
+		c := tls.Server(must(l.Accept()), server)
+		defer c.Close()
+		served <- c.Handshake()
+	}()
+	client = client.Clone()
+	client.ServerName = name
+	c, err := tls.Dial("tcp", l.Addr().String(), client)
+	if err := errors.Join(err, <-served); err != nil {
+		return "", err
+	}
+	defer c.Close()
+	return c.ConnectionState().PeerCertificates[0].SerialNumber.String(), nil
+}
+
+func TestInit(t *testing.T) {
+	dir, admin, north, south := setUp(t)
+	if north.PublicListen != ":7443" || south.PeerListen != "127.0.0.1:7444" || north.DataDir != filepath.Join(dir, "north") {
+		t.Errorf("listens on %s and %s, with data in %s", north.PublicListen, south.PeerListen, north.DataDir)
+	}
+	if north.AdminTokenHash != wire.HashToken(admin.Token) {
+		t.Error("the node does not know the administrator")
+	}
+	for _, path := range must(filepath.Glob(dir + "/*")) {
+		if must(os.Stat(path)).Mode() != 0o600 || strings.Contains(string(must(os.ReadFile(path))), admin.Token) {
+			t.Errorf("%s can be read by others, or has the token", path)
+		}
+	}
+	if _, err := Init(dir, addresses); err == nil || must(Load(NodeFile(dir, "north"))).Cluster != north.Cluster {
+		t.Error("a second Init replaced the first")
+	}
+}
+
+func TestOnlyAClustersNodesAreItsPeers(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	_, _, stranger, _ := setUp(t)
+	later := must(Load(must(AddNode(dir, Address{"east", "10.0.0.3:7444", "https://east:7443"}, addresses))))
+	if later.Founder() {
+		t.Error("a later node could create a disk")
+	}
+	showing := func(c pki.Pair) *tls.Config {
+		return &tls.Config{RootCAs: must(pki.Pool(north.CA)), Certificates: []tls.Certificate{*must(c.TLS())}}
+	}
+	for _, c := range []struct {
+		who    string
+		client *tls.Config
+		calls  string
+		ok     bool
+	}{
+		{"a founder", must(north.PeerTLS()), "south", true},
+		{"a later node", must(later.PeerTLS()), "south", true},
+		{"a node that wanted another", must(north.PeerTLS()), "east", false},
+		{"another cluster's node", showing(stranger.Peer), "south", false},
+		{"a public certificate", showing(north.Public), "south", false},
+		{"a site", &tls.Config{RootCAs: must(pki.Pool(north.CA))}, "south", false},
+	} {
+		if _, err := handshake(c.client, must(south.PeerTLS()), c.calls); (err == nil) != c.ok {
+			t.Errorf("%s: got %v", c.who, err)
+		}
+	}
+}
+
+func TestRenewalNeedsNoRestart(t *testing.T) {
+	rereadEvery = 0
+	dir, admin, north, _ := setUp(t)
+	path := NodeFile(dir, "north")
+	site, server := &tls.Config{RootCAs: must(pki.Pool(admin.CA))}, must(north.PublicTLS())
+	shown := func() string { return must(handshake(site, server, "north.example.org")) }
+	first, whole := shown(), must(os.ReadFile(path))
+
+	must(0, os.WriteFile(path, whole[:len(whole)/2], 0o600))
+	for range 5 {
+		if shown() != first {
+			t.Fatal("a half-copied file changed the certificate")
+		}
+	}
+	must(0, os.WriteFile(path, whole, 0o600))
+	if must(Renew(dir, path)).Founder() {
+		t.Error("a renewed file could create a disk")
+	}
+	for deadline := time.Now().Add(time.Minute); shown() == first; {
+		if time.Now().After(deadline) {
+			t.Fatal("the renewed certificate was never shown")
+		}
+	}
+}
+
+func TestOwnPublicCertificate(t *testing.T) {
+	dir, hospital := t.TempDir(), must(pki.NewAuthority("hospital"))
+	own := must(hospital.Public("own", "north.example.org"))
+	must(0, os.WriteFile(dir+"/cert.pem", []byte(own.Certificate), 0o600))
+	must(0, os.WriteFile(dir+"/key.pem", []byte(own.Key), 0o600))
+	must(Init(dir, addresses, func(n *Node) { n.PublicCertFile, n.PublicKeyFile = "cert.pem", "key.pem" }))
+	server := must(must(Load(NodeFile(dir, "north"))).PublicTLS())
+	if _, err := handshake(&tls.Config{RootCAs: must(pki.Pool(hospital.Certificate))}, server, "north.example.org"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMistakesInAFileAreNamed(t *testing.T) {
+	dir, _, _, _ := setUp(t)
+	good := string(must(os.ReadFile(NodeFile(dir, "north"))))
+	for _, c := range []struct{ old, new, want string }{
+		{`"format": 1`, `"format": 2, "later": true`, "has format 2"},
+		{`"data_dir"`, `"datadir"`, `unknown field "datadir"`},
+		{`"data_dir": "north"`, `"data_dir": "."`, "outside data_dir"},
+		{`"data_dir": "north"`, `"data_dir": "d", "witness_dir": "d/w"`, "outside data_dir"},
+		{`"name": "north"`, `"name": "west"`, "not among its own nodes"},
+		{`https://north`, `http://north`, "must be https"},
+		{`10.0.0.1:7444`, `127.0.0.1:7444`, "two nodes share"},
+	} {
+		must(0, os.WriteFile(dir+"/bad.json", []byte(strings.Replace(good, c.old, c.new, 1)), 0o600))
+		if _, err := Load(dir + "/bad.json"); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %s: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
