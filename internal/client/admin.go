@@ -30,6 +30,11 @@ func (c *Client) Exchange(ctx context.Context, exchange string) (wire.Exchange, 
 	return call[wire.Exchange](ctx, c, http.MethodGet, ExchangePath(exchange), nil)
 }
 
+// Pin pins an exchange to the manifest of a reference set.
+func (c *Client) Pin(ctx context.Context, exchange string, manifest wire.Digest) error {
+	return c.Call(ctx, http.MethodPut, ExchangePath(exchange)+"/manifest", wire.Pin{Digest: manifest}, nil)
+}
+
 // EnrolSites adds sites, all or none.
 func (c *Client) EnrolSites(ctx context.Context, exchange string, sites []wire.Enrolment) (wire.Exchange, error) {
 	return call[wire.Exchange](ctx, c, http.MethodPost, ExchangePath(exchange)+"/sites", wire.Enrolments{Enrol: sites})

@@ -38,6 +38,11 @@ type Exchange struct {
 	Manifest Digest `json:"manifest,omitzero"`
 }
 
+// Pin names the manifest of an exchange's reference set.
+type Pin struct {
+	Digest Digest `json:"digest"`
+}
+
 // Exchanges lists a cluster's exchanges.
 type Exchanges struct {
 	Exchanges []Exchange `json:"exchanges"`

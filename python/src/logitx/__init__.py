@@ -1,10 +1,12 @@
 """The client of a logitx exchange: `Site` hands in predictions, `Reader` fetches the consensus."""
 
 from ._answers import Answer, Fate, Progress, Receipt, Refusal, Standing, Weight
+from ._cache import Dataset
 from ._errors import (
     BadInputError,
     CredentialsError,
     LogitxError,
+    ManifestError,
     ProxyError,
     RefusedError,
     SetupError,
@@ -13,8 +15,8 @@ from ._errors import (
     UnreachableError,
 )
 from ._exchange import Exchange, Shard
-from ._labels import Dataset
 from ._reader import Reader
+from ._reference import Reference
 from ._site import Model, Site
 from ._values import COARSE, FINE
 from ._version import Listed, Version
@@ -30,11 +32,13 @@ __all__ = [
     "Fate",
     "Listed",
     "LogitxError",
+    "ManifestError",
     "Model",
     "Progress",
     "ProxyError",
     "Reader",
     "Receipt",
+    "Reference",
     "Refusal",
     "RefusedError",
     "SetupError",

@@ -16,6 +16,10 @@ class SpoolError(LogitxError):
     """The local files cannot be used: the disk is full or damaged, or they are another site's."""
 
 
+class ManifestError(LogitxError):
+    """The local copy of the reference set is not the one that the exchange is pinned to."""
+
+
 class UnreachableError(LogitxError):
     """No node gave an answer in time. It says nothing about whether the request took effect."""
 

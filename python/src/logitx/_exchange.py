@@ -57,6 +57,8 @@ class Credentials:
     exchange: Exchange
     clock: dict[str, Any]
     """The exchange's generation and history at enrolment."""
+    manifest: str | None
+    """The reference set's digest, if the exchange was pinned by then."""
 
     @property
     def cluster(self) -> str:
@@ -78,6 +80,15 @@ class Credentials:
                 x["name"], tuple(x["classes"]), x["shards"], x["items_per_shard"], x["single_label"], x["audit_items"]
             )
             clock = {key: x[key] for key in ("generation", "history")}
-            return cls(file["role"], file["name"], tuple(file["addresses"]), file["ca"], file["token"], exchange, clock)
+            return cls(
+                file["role"],
+                file["name"],
+                tuple(file["addresses"]),
+                file["ca"],
+                file["token"],
+                exchange,
+                clock,
+                x.get("manifest"),
+            )
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise CredentialsError(f"cannot read credentials from {path}: {error!r}") from error

@@ -13,11 +13,12 @@ from urllib.parse import quote
 import numpy as np
 
 from ._answers import Fate, OnProgress, Progress, Receipt, known_fields
+from ._cache import Cache, Dataset
 from ._errors import UnreachableError
 from ._exchange import Credentials, Exchange, Shard
-from ._labels import Dataset, LabelCache
 from ._link import Link, side_by_side
 from ._progress import Meter
+from ._reference import Reference
 from ._values import Floats
 from ._version import MEDIA_VERSION, Listed, Version, parse_version
 
@@ -86,6 +87,18 @@ class Reader:
         path = "/receipts/" + quote(receipt if isinstance(receipt, str) else receipt.id, safe=":")
         return Fate(**known_fields(Fate, self._link.call("GET", path, timeout_s=timeout_s).json()))
 
+    def reference(self, folder: str | os.PathLike[str], *, timeout_s: float = 30.0) -> Reference:
+        """The local copy of the reference set in this folder, if it is the one that the exchange is pinned to.
+
+        It needs the cluster only the first time, and not at all if the exchange was pinned before enrolment.
+        """
+
+        def fetch() -> str:
+            return str(self._link.call("GET", "/manifest", timeout_s=timeout_s).json()["digest"])
+
+        with closing(Cache(self._directory, self._credentials)) as cache:
+            return Reference(Path(folder), self.exchange, self._credentials.manifest or cache.manifest(fetch))
+
     def refresh(self, shards: Shards = None, *, timeout_s: float = 30.0) -> int:
         """Fetches the labels of those shards that changed into the local cache, and returns how many did.
 
@@ -105,7 +118,7 @@ class Reader:
                 self._refresh(wanted, self._link.ask("GET", "/shards", timeout_s=OFFLINE_S).json(), 30.0)
             except UnreachableError as error:
                 log.warning("using the labels in the cache: %s", error)
-        with closing(LabelCache(self._directory, self._credentials)) as cache:
+        with closing(Cache(self._directory, self._credentials)) as cache:
             return cache.array(wanted)
 
     def dataset(self, items: Any = None, shards: Shards = None, *, refresh: bool = True) -> Dataset:
@@ -117,7 +130,7 @@ class Reader:
         return Dataset(rows[known], labels[known], items)
 
     def _refresh(self, wanted: list[Shard], newest: dict[str, Any], timeout_s: float) -> int:
-        with closing(LabelCache(self._directory, self._credentials)) as cache, self._meter() as report:
+        with closing(Cache(self._directory, self._credentials)) as cache, self._meter() as report:
             cached, changed = cache.numbers(), []
             for shard in dict.fromkeys(wanted):
                 number = newest["versions"][shard]

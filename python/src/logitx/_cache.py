@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,8 +18,8 @@ from ._version import parse_version
 _SCHEMA = "CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);"
 
 
-class LabelCache:
-    """One version of each shard, in the compact form. All of it can be fetched again."""
+class Cache:
+    """One version of each shard, in the compact form, and the manifest's digest. All of it can be fetched again."""
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._exchange = credentials.exchange
@@ -28,10 +28,18 @@ class LabelCache:
         with self._database.write() as db:
             if notes.get(db, "owner") != owner:
                 db.execute("DELETE FROM labels")
+                notes.put(db, "manifest", None)
                 notes.put(db, "owner", owner)
 
     def close(self) -> None:
         self._database.close()
+
+    def manifest(self, fetch: Callable[[], str]) -> str:
+        """A pin never changes, so it is fetched once."""
+        with self._database.read() as db:
+            digest: str = notes.get(db, "manifest") or fetch()
+            notes.put(db, "manifest", digest)
+        return digest
 
     def numbers(self) -> dict[int, int]:
         with self._database.read() as db:
