@@ -39,7 +39,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		readerCommand(),
 		auditLogCommand(),
 	)
-	group(root, "Measure and test it:", linkCommand())
+	group(root, "Measure and test it:", checkCommand(), linkCommand())
 
 	return root
 }

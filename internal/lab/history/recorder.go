@@ -120,7 +120,7 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 	l, s := &r.locks[shard], &r.record.Shards[shard]
 	l.Lock()
 	defer l.Unlock()
-	if read.HasList {
+	if read.Outcome == OK && read.HasList {
 		l.scratch = l.scratch[:0]
 		for i := range v.List {
 			line := &v.List[i]
