@@ -134,7 +134,10 @@ func (c *clients) upload(u history.Upload) {
 }
 
 func (c *clients) readSome() {
-	shard, form, asked := c.shard(), wire.LabelForm(c.IntN(3)), uint64(0)
+	shard, form, asked := c.shard(), wire.LabelForm(c.IntN(2)), uint64(0)
+	if c.IntN(50) == 0 { // packing is slow under the race detector
+		form = wire.CompactLabels
+	}
 	if c.IntN(4) == 0 {
 		asked = uint64(max(1, len(c.versions[shard])+2-c.IntN(2<<c.IntN(8))))
 	}
