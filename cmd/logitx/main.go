@@ -38,6 +38,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		siteCommand(),
 		readerCommand(),
 		auditLogCommand(),
+		doctorCommand(),
 	)
 	group(root, "Measure and test it:", checkCommand(), linkCommand())
 
