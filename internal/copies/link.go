@@ -1,0 +1,231 @@
+package copies
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/peer"
+)
+
+const (
+	maxQueueBytes = 64 << 20
+	// A push that nobody waits for is dropped after staleAfter, so that a peer which falls behind does not
+	// make those that are needed queue behind it. It is less than inFlightFor, after which the peer fetches.
+	staleAfter = 500 * time.Millisecond
+
+	dialTimeout = 5 * time.Second
+	// Dials overlap, so that a slow handshake can finish and yet a healed network is noticed at once.
+	dialEvery   = 500 * time.Millisecond
+	redialAfter = 100 * time.Millisecond
+
+	writeBufferBytes = 256 << 10
+)
+
+// link is this node's way to one peer: a stream of pushes that is kept connected, and connections for fetches.
+type link struct {
+	network *peer.Network
+	to      address
+	ctx     context.Context
+	stop    context.CancelFunc
+	wake    chan struct{}
+	heard   atomic.Pointer[time.Time]
+
+	mu         sync.Mutex
+	queue      []queued
+	queueBytes int
+	unanswered map[uint64]waiter // by number, on the present connection
+	idle       []*fetchConn
+}
+
+type queued struct {
+	push   *push
+	waiter waiter
+}
+
+func newLink(ctx context.Context, network *peer.Network, to address) *link {
+	l := &link{network: network, to: to, wake: make(chan struct{}, 1), unanswered: map[uint64]waiter{}}
+	l.ctx, l.stop = context.WithCancel(ctx)
+	l.hear() // a new peer has the benefit of the doubt
+	return l
+}
+
+func (l *link) hear() { l.heard.Store(new(time.Now())) }
+
+// quiet is for how long the peer has said nothing.
+func (l *link) quiet() time.Duration { return time.Since(*l.heard.Load()) }
+
+// offer queues a push, whether or not the link is connected. If there is no room, it is lost.
+func (l *link) offer(p *push, w waiter) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil || l.queueBytes > 0 && l.queueBytes+len(p.data) > maxQueueBytes {
+		w.tell(0, lost)
+		return
+	}
+	p.users.Add(1)
+	l.queue, l.queueBytes = append(l.queue, queued{p, w}), l.queueBytes+len(p.data)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// prune drops stale pushes, and fetch connections that have been idle for long.
+func (l *link) prune() {
+	l.drop(func(p *push) bool { return p.settled.Load() && time.Since(p.born) > staleAfter })
+	l.closeIdle(maxIdle)
+}
+
+func (l *link) drop(which func(*push) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = slices.DeleteFunc(l.queue, func(q queued) bool {
+		if !which(q.push) {
+			return false
+		}
+		l.queueBytes -= len(q.push.data)
+		q.push.release()
+		q.waiter.tell(0, lost)
+		return true
+	})
+}
+
+// pop returns the next push, or nil. It goes out under the given number.
+func (l *link) pop(number uint64) *push {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) == 0 {
+		return nil
+	}
+	q := l.queue[0]
+	l.queue[0] = queued{}
+	l.queue, l.queueBytes, l.unanswered[number] = l.queue[1:], l.queueBytes-len(q.push.data), q.waiter
+	return q.push
+}
+
+func (l *link) run() {
+	for l.ctx.Err() == nil {
+		if conn := l.connect(); conn != nil {
+			l.stream(conn)
+			l.closeIdle(0) // they went the same way
+		}
+		sleep(l.ctx, redialAfter)
+	}
+	l.drop(func(*push) bool { return true })
+	l.closeIdle(0)
+}
+
+// connect returns nil once every dial that it began has failed.
+func (l *link) connect() (conn net.Conn) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	results := make(chan net.Conn)
+	dial := func() {
+		conn, _ := l.dial(ctx, pushService) // the ledger reports unreachable peers
+		results <- conn
+	}
+	ticker := time.NewTicker(dialEvery)
+	defer ticker.Stop()
+	go dial()
+	for dials := 1; dials > 0; {
+		select {
+		case c := <-results:
+			dials--
+			if conn == nil && c != nil {
+				conn = c
+				cancel()
+			} else if c != nil {
+				_ = c.Close()
+			}
+		case <-ticker.C:
+			if ctx.Err() == nil {
+				dials++
+				go dial()
+			}
+		}
+	}
+	return conn
+}
+
+func (l *link) dial(ctx context.Context, service string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return l.network.Dial(ctx, l.to.name, l.to.peer, service)
+}
+
+// stream uses a connection until it fails or falls silent.
+func (l *link) stream(conn net.Conn) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		defer cancel()
+		l.send(ctx, conn)
+	})
+	l.readAnswers(&impatient{Conn: conn, patience: silence})
+	cancel()
+	sender.Wait()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.unanswered {
+		w.tell(0, lost)
+	}
+	clear(l.unanswered)
+}
+
+// send may block for as long as the peer's disk does: the peer's heartbeats show that it is there.
+func (l *link) send(ctx context.Context, conn net.Conn) {
+	w := bufio.NewWriterSize(conn, writeBufferBytes)
+	idle := time.NewTimer(heartbeat)
+	defer idle.Stop()
+	for number := uint64(1); ; {
+		if p := l.pop(number); p != nil {
+			number++
+			_, err := w.Write(p.data)
+			if p.release(); err != nil {
+				return
+			}
+			continue
+		}
+		if w.Flush() != nil {
+			return
+		}
+		idle.Reset(heartbeat)
+		select {
+		case <-l.wake:
+		case <-idle.C:
+			_, _ = w.Write(make([]byte, pushHeaderBytes)) // Flush reports any error
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) readAnswers(conn net.Conn) {
+	r, b := bufio.NewReader(conn), make([]byte, answerBytes)
+	for {
+		if _, err := io.ReadFull(r, b); err != nil {
+			return
+		}
+		number := le.Uint64(b)
+		if number == 0 {
+			l.hear()
+			continue
+		}
+		l.mu.Lock()
+		w, ok := l.unanswered[number]
+		delete(l.unanswered, number)
+		l.mu.Unlock()
+		if !ok {
+			return
+		}
+		w.tell(le.Uint64(b[8:]), outcome(b[16]))
+	}
+}

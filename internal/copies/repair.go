@@ -1,0 +1,136 @@
+package copies
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/payload"
+)
+
+const (
+	// A record often arrives before its payload does. inFlightFor is how long a sound node takes that to be
+	// the case; a node that is catching up has missed the pushes, and waits only for repairEvery.
+	inFlightFor = time.Second
+	repairEvery = 50 * time.Millisecond
+	// maxRepairPause is the pause between tries at payloads that no peer gives.
+	maxRepairPause = time.Second
+	repairPatience = time.Second
+
+	repairWorkers    = 8
+	repairBatchItems = 256
+)
+
+// repair fetches missing payloads until Close.
+func (c *Copies) repair() {
+	var warned time.Time
+	for pause := repairEvery; sleep(c.ctx, pause); {
+		age := repairEvery
+		if _, sound := c.cluster.Replica(); sound {
+			age = inFlightFor
+		}
+		if stats := c.store.Stats(); stats.Missing == 0 || stats.Full {
+			continue
+		}
+		fetched, err := c.repairAll(c.store.Missing(age))
+		if fetched > 0 || err == nil {
+			pause = repairEvery
+			continue
+		}
+		pause = min(2*pause, maxRepairPause)
+		if pause == maxRepairPause && time.Since(warned) > time.Minute {
+			warned = time.Now()
+			stats := c.store.Stats()
+			c.log.Warn("missing payloads cannot be repaired for now", "missing", stats.Missing, "on_no_node", stats.Lost, "error", err)
+		}
+	}
+}
+
+// repairAll works through items in order, and returns the first reason for which any was not repaired.
+func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
+	var count atomic.Int64
+	var workers errgroup.Group
+	workers.SetLimit(repairWorkers)
+	for batch := range slices.Chunk(items, repairBatchItems) {
+		if c.ctx.Err() != nil || c.store.Stats().Full {
+			break
+		}
+		workers.Go(func() error { return c.repairBatch(batch, &count) })
+	}
+	err = workers.Wait()
+	return count.Load(), err
+}
+
+// repairBatch waits for its writes, which leaves most of the store's backlog to new uploads.
+func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error {
+	var wanted []int
+	for i := range items {
+		if c.store.IsMissing(items[i].Digest) { // still
+			wanted = append(wanted, i)
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	var writes sync.WaitGroup
+	var failure atomic.Pointer[error]
+	written := func(err error) {
+		if err == nil {
+			fetched.Add(1)
+		} else {
+			failure.Store(new(err))
+		}
+		writes.Done()
+	}
+	stamp, members := c.clock(), c.cluster.Membership()
+	rest, err := c.gather(c.ctx, items, wanted, repairPatience, func(i int, data []byte) {
+		writes.Add(1)
+		item := payload.Item{Digest: items[i].Digest, Group: items[i].Group, Data: data}
+		if err := c.store.Append(c.ctx, []payload.Item{item}, stamp, written); err != nil {
+			written(err)
+		}
+	})
+	writes.Wait()
+	if len(rest) > 0 {
+		if errors.Is(err, payload.ErrMissing) && c.cluster.Membership() == members {
+			// Every holder has answered. Mostly this node lags, and will soon learn that they are not needed.
+			for _, i := range rest {
+				c.store.GiveUp(items[i].Digest)
+			}
+		}
+		return err
+	} else if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// RepairLag is for how long the oldest missing payload has been missing while this node was sound,
+// and the most that has been since New.
+func (c *Copies) RepairLag() (now, longest time.Duration) { return c.lag.sample(c.cluster, c.store) }
+
+type lag struct {
+	mu         sync.Mutex
+	soundSince time.Time // zero while not sound
+	longest    time.Duration
+}
+
+func (l *lag) sample(cluster Cluster, store *payload.Store) (now, longest time.Duration) {
+	_, sound := cluster.Replica()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !sound {
+		l.soundSince = time.Time{}
+		return 0, l.longest
+	}
+	if l.soundSince.IsZero() {
+		l.soundSince = time.Now()
+	}
+	now = min(store.LongestMissing(), time.Since(l.soundSince))
+	l.longest = max(l.longest, now)
+	return now, l.longest
+}

@@ -1,0 +1,115 @@
+package copies
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/payload"
+)
+
+// view requires that what View gives is right, and complete unless it fails.
+func view(t *testing.T, n *node, items []payload.Item) error {
+	t.Helper()
+	asked, seen := slices.Clone(items), make([]int, len(items))
+	for i := range asked {
+		asked[i].Data = nil
+	}
+	err := n.View(t.Context(), asked, func(i int, data []byte) {
+		if seen[i]++; seen[i] > 1 || !bytes.Equal(data, items[i].Data) {
+			t.Errorf("item %d came twice, or wrong", i)
+		}
+	})
+	if err == nil && slices.Contains(seen, 0) {
+		t.Error("an item did not come")
+	}
+	return err
+}
+
+func TestViewGathersFromEveryNodeFencedOrNot(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := slices.Concat(newItems(3*maxFetchDigests+10, 20), newItems(1, 0), newItems(1, 4<<20))
+	for i, n := range nodes {
+		n.fenced.Store(true)
+		must(t, n.store.Put(items[i*len(items)/3:(i+1)*len(items)/3], 1))
+	}
+	for _, n := range nodes {
+		eventually(t, "a view", func() bool { return view(t, n, append(items, items[0])) == nil })
+	}
+}
+
+func TestViewSaysWhyItFailed(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := newItems(2, 100)
+	// A wrong copy with a sound checksum, such as bad memory would leave.
+	must(t, nodes[1].store.Put([]payload.Item{items[0], {Digest: items[1].Digest, Data: items[0].Data}}, 1))
+	eventually(t, "missing", func() bool { return errors.Is(view(t, nodes[0], items), payload.ErrMissing) })
+	nodes[2].outages.Add(1)
+	if err := view(t, nodes[0], items); !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+}
+
+func TestViewGoesRoundASilentPeer(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := newItems(5, 100)
+	must(t, nodes[1].store.Put(items, 1))
+	must(t, nodes[2].store.Put(items, 1))
+	for range 4 {
+		eventually(t, "a view", func() bool { return view(t, nodes[0], items) == nil })
+		nodes[2].outages.Store(1)
+	}
+}
+
+func TestRepairMakesAnEmptyNodeWhole(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := newItems(3000, 500)
+	must(t, nodes[1].store.Put(items[:2000], 1))
+	must(t, nodes[2].store.Put(items[1000:], 1))
+	nodes[2].outages.Add(1)
+	nodes[0].hold(items)
+	eventually(t, "what can be had is fetched", func() bool { return nodes[0].store.Whole(2000) })
+	eventually(t, "the peer is taken for silent", func() bool { _, all := nodes[0].sources(0); return !all })
+	if now, _ := nodes[0].RepairLag(); nodes[0].store.Whole(2001) || now < inFlightFor {
+		t.Fatalf("whole while a silent peer has the rest, or a lag of only %v", now)
+	}
+	nodes[2].outages.Add(1)
+	eventually(t, "the rest is fetched", func() bool { return nodes[0].store.Whole(3000) })
+	if now, longest := nodes[0].RepairLag(); !nodes[0].has(items) || now != 0 || longest < inFlightFor {
+		t.Fatalf("wrong items, or a lag of %v and at most %v", now, longest)
+	}
+}
+
+func TestAPayloadThatNoNodeHasDoesNotKeepANodeOut(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := newItems(1, 100)
+	nodes[0].fenced.Store(true)
+	nodes[0].hold(items)
+	eventually(t, "it is given up", func() bool { return nodes[0].store.Whole(1) })
+	if now, _ := nodes[0].RepairLag(); nodes[0].store.Stats().Lost != 1 || now != 0 {
+		t.Fatalf("%+v, and a lag of %v while fenced", nodes[0].store.Stats(), now)
+	}
+	must(t, nodes[1].store.Put(items, 1))
+	eventually(t, "it is fetched after all", func() bool { return nodes[0].has(items) && nodes[0].store.Stats().Lost == 0 })
+}
+
+func FuzzPushReader(f *testing.F) {
+	p, _ := newPush(newItems(3, 10), 5)
+	f.Add(p.data)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		reader := pushReader{r: bytes.NewReader(b)}
+		items, stamp, err := reader.next()
+		if err != nil {
+			return
+		}
+		if again, err := newPush(items, stamp); err != nil || !bytes.HasPrefix(b, again.data) {
+			t.Fatalf("decoded to something else: %v", err)
+		}
+	})
+}

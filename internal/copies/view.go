@@ -1,0 +1,134 @@
+package copies
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/payload"
+)
+
+// ErrUnreachable means that a payload is on none of the nodes that answered, and that some did not.
+var ErrUnreachable = errors.New("a node that may have the payload cannot be reached")
+
+// viewPatience is how long a reader waits for a peer that sends nothing before it also asks the next.
+const viewPatience = 150 * time.Millisecond
+
+// View calls use once with the bytes of each item, checked, from this node or else from its peers. The calls
+// are serial, in any order, and over when View returns. The items' groups must have the same holders.
+//
+// It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
+func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
+	var wanted []int
+	for i := range items {
+		if !c.viewHere(items, i, use) {
+			wanted = append(wanted, i)
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
+	// They may have arrived meanwhile.
+	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
+		return fmt.Errorf("fetching %d payloads, such as %x: %w", len(wanted), items[wanted[0]].Digest[:], err)
+	}
+	return nil
+}
+
+func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
+	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+}
+
+// gathering is the state of one gather.
+type gathering struct {
+	use func(i int, data []byte)
+
+	mu     sync.Mutex
+	wanted []int
+	got    map[int]bool
+}
+
+func (g *gathering) deliver(i int, data []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.got[i] {
+		g.got[i] = true
+		g.use(i, data)
+	}
+}
+
+func (g *gathering) rest() []int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(g.wanted), func(i int) bool { return g.got[i] })
+}
+
+// gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
+// A peer that has sent nothing for patience goes on beside the next.
+func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, patience time.Duration, use func(int, []byte)) (rest []int, why error) {
+	links, all := c.sources(items[wanted[0]].Group)
+	if why = payload.ErrMissing; !all {
+		why = ErrUnreachable
+	}
+	g := gathering{use: use, wanted: wanted, got: make(map[int]bool, len(wanted))}
+	fetchCtx, cancel := context.WithCancel(ctx)
+	var fetches sync.WaitGroup
+	results := make(chan error, len(links))
+	ticker := time.NewTicker(patience)
+	defer ticker.Stop()
+
+	rest = wanted
+	for running, another := 0, true; len(rest) > 0 && ctx.Err() == nil; {
+		if another && len(links) > 0 {
+			l, asked := links[0], rest
+			fetches.Go(func() { results <- l.fetch(fetchCtx, items, asked, g.deliver) })
+			links, running = links[1:], running+1
+		}
+		if running == 0 {
+			break
+		}
+		before := len(rest)
+		select {
+		case err := <-results:
+			if err != nil {
+				why = fmt.Errorf("%w: %w", ErrUnreachable, err)
+			}
+			rest, running, another = g.rest(), running-1, true
+		case <-ticker.C:
+			rest = g.rest()
+			another = len(rest) == before
+		}
+	}
+	cancel()
+	fetches.Wait()
+	if ctx.Err() != nil {
+		why = ctx.Err()
+	}
+	return g.rest(), why
+}
+
+// sources returns the peers that hold a group and have been heard from lately, the likeliest to answer first.
+func (c *Copies) sources(group uint32) (links []*link, all bool) {
+	members, turn := holders(c.cluster.Membership(), group), int(c.turn.Add(1)%(1<<30))
+	var prompt, late []*link
+	all = len(members) > 0
+	for i := range members {
+		if members[i].Name == c.self {
+			continue
+		}
+		switch l := c.linkTo(&members[i]); {
+		case l.quiet() > silence:
+			all = false
+		case l.quiet() > 2*heartbeat || !members[i].Voter:
+			late = append(late, l)
+		default:
+			prompt = append(prompt, l)
+		}
+	}
+	turn %= max(len(prompt), 1)
+	return slices.Concat(prompt[turn:], prompt[:turn], late), all
+}

@@ -1,0 +1,128 @@
+package payload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// maxCommits syncs may be in flight, each on a segment of its own: a disk does more with several, and an
+	// error is reported to the sync that it belongs to.
+	maxCommits     = 4
+	maxCommitBytes = 16 << 20
+	// commitGap is the least time between the starts of two commits, unless a whole chunk is waiting.
+	// A sync costs processor time and half a page of padding, however little it carries.
+	commitGap = 2 * time.Millisecond
+)
+
+// dispatch starts commits until the store closes.
+func (s *Store) dispatch() {
+	q := &s.queue
+	defer func() {
+		q.mu.Lock()
+		q.closed = true
+		q.mu.Unlock()
+		s.finish(q.take(math.MaxInt), ErrClosed)
+	}()
+	slots := make(chan struct{}, maxCommits)
+	gap := time.NewTimer(0)
+	defer gap.Stop()
+	for rested := false; s.ctx.Err() == nil; {
+		if n := q.length(); n > 1 || n == 1 && rested {
+			slots <- struct{}{}
+			taken := q.take(maxCommitBytes)
+			rested = false
+			gap.Reset(commitGap)
+			s.background.Go(func() {
+				s.commit(taken)
+				<-slots
+			})
+			continue
+		}
+		select {
+		case <-q.wake:
+		case <-gap.C:
+			rested = true
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// commit makes chunks durable, then readable, and then says so.
+func (s *Store) commit(taken []*chunk) {
+	g, err := s.segments.popIdle(), s.failed()
+	if g == nil && err == nil {
+		g, err = s.newSegment()
+	}
+	if err == nil {
+		err = s.write(g, taken)
+	}
+	// After a failed write, where the file ends is unknown.
+	spent := g != nil && (err != nil || g.end >= s.options.SegmentBytes)
+	if g != nil && !spent {
+		s.segments.pushIdle(g)
+	}
+	s.finish(taken, err)
+	if spent {
+		s.seal(g)
+	}
+}
+
+func (s *Store) write(g *segment, taken []*chunk) error {
+	records := g.records
+	for _, c := range taken {
+		records = finishRecords(records, c.data, g.mark, uint32(g.end))
+		n, err := g.writer.Write(append(c.data, make([]byte, -len(c.data)&(pageBytes-1))...))
+		g.end += int64(n)
+		s.writtenBytes.Add(int64(n))
+		if grown := g.end - g.fileBytes.Load(); grown > 0 {
+			g.fileBytes.Add(grown)
+			s.space.freeBytes.Add(-grown)
+		}
+		if err != nil {
+			if err = s.noteFull(fmt.Errorf("writing %s: %w", s.path(g.mark, segmentKind), err)); errors.Is(err, ErrDiskFull) {
+				return err
+			}
+			return s.fail(err)
+		}
+	}
+	if err := g.writer.SyncData(); err != nil {
+		return s.fail(fmt.Errorf("syncing %s: %w", s.path(g.mark, segmentKind), err))
+	}
+	if err := s.witness.call(); err != nil {
+		return s.fail(fmt.Errorf("witnessing a sync of payloads: %w", err))
+	}
+	if err := s.failed(); err != nil {
+		return err
+	}
+	fresh := records[len(g.records):]
+	g.records = records
+	g.note(fresh)
+	s.place(g, fresh)
+	return nil
+}
+
+type witness struct {
+	mu   sync.RWMutex
+	note func() error
+}
+
+// SetWitness has note called after each sync, before anyone is told of it. An error from it stops the store
+// as a failed sync does. Once SetWitness returns, the previous function is no longer running. note may be nil.
+func (s *Store) SetWitness(note func() error) {
+	s.witness.mu.Lock()
+	defer s.witness.mu.Unlock()
+	s.witness.note = note
+}
+
+func (w *witness) call() error {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if w.note == nil {
+		return nil
+	}
+	return w.note()
+}

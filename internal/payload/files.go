@@ -1,0 +1,154 @@
+package payload
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const writeCategory vfs.DiskWriteCategory = "payloads"
+
+func (s *Store) path(mark uint64, kind string) string {
+	return s.fs.PathJoin(s.dir, nameOf(mark, kind))
+}
+
+func (s *Store) syncDir(dir string) error {
+	d, err := s.fs.OpenDir(dir)
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", dir, err)
+	}
+	defer d.Close()
+	if err := d.Sync(); err != nil {
+		return s.fail(fmt.Errorf("syncing %s: %w", dir, err))
+	}
+	return nil
+}
+
+// newSegment returns an open segment whose name survives a crash. It writes over a spare if there is one:
+// blocks and cached pages that exist already cost far less than new ones.
+func (s *Store) newSegment() (*segment, error) {
+	var random [markBytes]byte
+	_, _ = rand.Read(random[:]) // never fails
+	mark := le.Uint64(random[:])
+	path := s.path(mark, segmentKind)
+	var writer, reader vfs.File
+	var err error
+	old, reused := s.segments.popSpare()
+	if reused {
+		writer, err = s.fs.ReuseForWrite(s.path(old.mark, spareKind), path, writeCategory)
+	} else {
+		writer, err = s.fs.Create(path, writeCategory)
+	}
+	if err != nil {
+		if reused {
+			s.remove(old.mark, spareKind)
+		}
+		return nil, s.noteFull(fmt.Errorf("creating %s: %w", path, err))
+	}
+	if err = s.syncDir(s.dir); err == nil {
+		reader, err = s.fs.Open(path)
+	}
+	if err != nil {
+		_ = writer.Close()
+		s.remove(mark, segmentKind)
+		return nil, fmt.Errorf("creating %s: %w", path, err)
+	}
+	g := s.segments.add(mark, reader, old.bytes)
+	g.writer, g.inheritedBytes, g.scrubAt = writer, old.bytes, time.Now().Add(firstScrubAfter)
+	return g, nil
+}
+
+// seal ends the writing of a segment, and hands it over to reclaim.
+func (s *Store) seal(g *segment) {
+	if g.writer != nil {
+		_ = g.writer.Close() // all that counts has been synced
+		g.writer = nil
+	}
+	s.writeIndex(g)
+	g.sealed.Store(true)
+}
+
+// writeIndex spares the next start a scan of the segment. If it fails, reclaim tries again.
+func (s *Store) writeIndex(g *segment) {
+	if !g.unindexed || len(g.records) == 0 || s.failed() != nil {
+		return
+	}
+	path := s.path(g.mark, indexKind)
+	f, err := s.fs.Create(path, writeCategory)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	n, err := f.Write(encodeIndex(g.records, g.mark))
+	s.writtenBytes.Add(int64(n))
+	if err != nil {
+		return
+	}
+	if err := f.SyncData(); err != nil {
+		_ = s.fail(fmt.Errorf("syncing %s: %w", path, err))
+	} else if s.syncDir(s.dir) == nil {
+		g.records, g.unindexed = nil, false
+	}
+}
+
+func (s *Store) readIndex(g *segment) ([]record, bool) {
+	f, err := s.fs.Open(s.path(g.mark, indexKind))
+	if err != nil {
+		return nil, false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || info.Size() > 2*g.fileBytes.Load()+pageBytes {
+		return nil, false
+	}
+	b := make([]byte, info.Size())
+	if n, _ := f.ReadAt(b, 0); n < len(b) {
+		return nil, false
+	}
+	return parseIndex(b, g.mark)
+}
+
+// recordsOf returns at least those records of a sealed segment that the table points at.
+func (s *Store) recordsOf(g *segment) []record {
+	if g.unindexed {
+		return g.records
+	}
+	records, ok := s.readIndex(g)
+	if ok {
+		return records
+	}
+	s.options.Log.Warn("an index of payloads is damaged, and will be written again", "file", s.path(g.mark, indexKind))
+	s.table.each(func(p *part) {
+		for d, e := range p.entries {
+			if e.segment == g.id {
+				records = append(records, record{digest: d, stamp: e.stamp, offset: e.offset, size: e.size, group: e.group})
+			}
+		}
+	})
+	g.records, g.unindexed = records, true
+	return records
+}
+
+// drop does away with a segment that the table no longer points at. None of this is synced: a dead segment
+// that a crash brings back is reclaimed again.
+func (s *Store) drop(g *segment, mayReuse bool) {
+	s.segments.remove(g)
+	g.close()
+	size := g.fileBytes.Load()
+	if mayReuse && size >= s.options.SegmentBytes && s.fs.Rename(s.path(g.mark, segmentKind), s.path(g.mark, spareKind)) == nil {
+		s.segments.pushSpare(spare{g.mark, size, time.Now()})
+	} else {
+		s.remove(g.mark, segmentKind)
+	}
+	s.remove(g.mark, indexKind)
+}
+
+func (s *Store) remove(mark uint64, kind string) {
+	if err := s.fs.Remove(s.path(mark, kind)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.options.Log.Warn("a file of dead payloads stays until the next start", "error", err)
+	}
+}

@@ -1,0 +1,118 @@
+package payload
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// load fills the table from the indexes. Only segments that were open at a crash are read themselves.
+func (s *Store) load() error {
+	if err := s.makeDir(); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	marks := map[string][]uint64{}
+	for _, name := range names {
+		mark, kind, err := parseName(name)
+		if err != nil {
+			return err
+		}
+		marks[kind] = append(marks[kind], mark)
+	}
+	for _, mark := range marks[spareKind] {
+		s.remove(mark, spareKind)
+	}
+	for _, mark := range marks[indexKind] {
+		if !slices.Contains(marks[segmentKind], mark) {
+			s.remove(mark, indexKind)
+		}
+	}
+	// A killed process may have left names that a power cut could still take away.
+	if err := s.syncDir(s.dir); err != nil {
+		return err
+	}
+	var loaders errgroup.Group
+	loaders.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	for _, mark := range marks[segmentKind] {
+		loaders.Go(func() error { return s.loadSegment(mark) })
+	}
+	if err := loaders.Wait(); err != nil {
+		return err
+	}
+	return s.failed()
+}
+
+// makeDir creates the directory so that it survives a crash, with any parents that it needs.
+func (s *Store) makeDir() error {
+	parents := []string{s.fs.PathDir(s.dir)}
+	for dir := parents[0]; dir != s.fs.PathDir(dir); dir = s.fs.PathDir(dir) {
+		if _, err := s.fs.Stat(dir); err == nil {
+			break
+		}
+		parents = append(parents, s.fs.PathDir(dir))
+	}
+	if err := s.fs.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	for _, dir := range parents {
+		if err := s.syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) loadSegment(mark uint64) error {
+	reader, err := s.fs.Open(s.path(mark, segmentKind))
+	if err != nil {
+		return err
+	}
+	g := s.segments.add(mark, reader, 0)
+	info, err := reader.Stat()
+	if err != nil {
+		return err
+	}
+	g.fileBytes.Store(info.Size())
+	records, indexed := s.readIndex(g)
+	if indexed {
+		g.unindexed = false
+		records = slices.DeleteFunc(records, func(r record) bool { return int64(r.offset)+int64(r.bytes()) > info.Size() })
+	} else {
+		if records, err = s.salvage(g); err != nil {
+			return err
+		}
+		g.records = records
+	}
+	g.note(records)
+	s.place(g, records)
+	s.seal(g)
+	return nil
+}
+
+// salvage returns the records that are really on the disk, in a segment that has no sound index.
+func (s *Store) salvage(g *segment) ([]record, error) {
+	// A killed process leaves writes that were never synced, and the store is about to vouch for them.
+	path := s.path(g.mark, segmentKind)
+	f, err := s.fs.OpenReadWrite(path, writeCategory)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if err := f.SyncData(); err != nil {
+		return nil, s.fail(fmt.Errorf("syncing %s: %w", path, err))
+	}
+	// After a failed sync, Linux still serves from memory the pages that it could not write.
+	dropCache(f)
+	b := make([]byte, g.fileBytes.Load())
+	const stepBytes = 1 << 20
+	for at := 0; at < len(b); at += stepBytes {
+		_, _ = g.reader.ReadAt(b[at:min(at+stepBytes, len(b))], int64(at)) // what cannot be read stays zero, and is missing
+	}
+	return scanRecords(b, g.mark), nil
+}

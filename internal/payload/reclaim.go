@@ -1,0 +1,151 @@
+package payload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	reclaimInterval = 100 * time.Millisecond
+	// A segment is swept again no sooner than sweepGap. One whose payloads are still being released is
+	// swept each time the cutoff has moved by patienceMs, which is also the least wait before a costly compaction.
+	sweepGap   = time.Second
+	patienceMs = 30_000
+	// A spare that has not been needed for spareLife is removed.
+	spareLife = 5 * time.Second
+)
+
+// reclaim gives space back. Payloads that arrive together mostly expire together, so it prefers waiting for a
+// segment to die to copying what is left in it.
+func (s *Store) reclaim() {
+	s.reclaiming.Lock()
+	defer s.reclaiming.Unlock()
+	tight := s.space.tight()
+	for _, sp := range s.segments.takeSpares(func(sp spare) bool { return tight || time.Since(sp.since) > spareLife }) {
+		s.remove(sp.mark, spareKind)
+	}
+	cutoff := s.safeCutoff()
+	// Under a light load a segment would take hours to fill, with most of it dead.
+	for _, g := range s.segments.takeIdle(func(g *segment) bool { return g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes }) {
+		s.seal(g)
+	}
+
+	var sparsest *segment
+	var totalBytes int64
+	all := s.segments.all()
+	for _, g := range all {
+		totalBytes += g.fileBytes.Load()
+	}
+	crowded := totalBytes > s.space.freeBytes.Load()
+	for _, g := range all {
+		if !g.sealed.Load() || s.ctx.Err() != nil || s.failed() != nil {
+			continue
+		}
+		if g.worthSweeping(cutoff, tight) {
+			s.sweep(g)
+		}
+		if g.placedBytes.Load() == 0 {
+			s.drop(g, !tight && !g.damaged.Load())
+			continue
+		}
+		s.writeIndex(g)
+		if g.worthCompacting(cutoff, crowded, tight) && (sparsest == nil || g.share() < sparsest.share()) {
+			sparsest = g
+		}
+	}
+	// One at a time, so that dead segments and uploads never wait long behind the copying.
+	if sparsest != nil && s.compact(sparsest) {
+		s.drop(sparsest, !tight && !sparsest.damaged.Load())
+	}
+}
+
+// safeCutoff is 0 while the references are incomplete.
+func (s *Store) safeCutoff() uint64 {
+	if !s.counted.Load() {
+		return 0
+	}
+	return s.cutoff.Load()
+}
+
+// share is how much of the segment may still be needed.
+func (g *segment) share() float64 {
+	return float64(g.placedBytes.Load()) / float64(max(g.recordBytes, g.inheritedBytes))
+}
+
+func (g *segment) worthSweeping(cutoff uint64, tight bool) bool {
+	placed := g.placedBytes.Load()
+	if unheld := placed - g.heldBytes.Load(); cutoff <= g.oldest || unheld <= 0 || 8*unheld < placed || time.Since(g.sweptAt) < sweepGap {
+		return false
+	}
+	return tight || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
+}
+
+func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
+	share, sparse := g.share(), 1.0/4
+	if crowded {
+		sparse = 1.0 / 2
+	}
+	switch {
+	case share <= 1.0/16, tight && share <= 3.0/4:
+		return true
+	case share > sparse || cutoff == 0:
+		return false
+	}
+	// What has lasted long is likely to last: the rest gets half its age again in which to die.
+	g.sparseSince = cmp.Or(g.sparseSince, cutoff)
+	ageMs := g.sparseSince - min(g.newest, g.sparseSince)
+	return cutoff >= g.sparseSince+max(patienceMs, ageMs/2)
+}
+
+// sweep takes the segment's dead payloads out of the table.
+func (s *Store) sweep(g *segment) {
+	g.sweptAt, g.sweptCutoff = time.Now(), s.safeCutoff()
+	records := s.recordsOf(g)
+	for i := range records {
+		d := &records[i].digest
+		p := s.table.lock(d)
+		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
+		if e := p.entries[*d]; e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && p.pins[*d] == 0 {
+			g.count(&e, -1)
+			delete(p.entries, *d)
+		}
+		p.mu.Unlock()
+	}
+}
+
+// compact writes again what is still needed of a segment, and says whether the segment is now dead.
+// A crash in between leaves two copies, either of which will do.
+func (s *Store) compact(g *segment) bool {
+	if !s.space.admits(g.placedBytes.Load(), true) {
+		return false
+	}
+	s.sweep(g)
+	var items []Item
+	var stamps []uint64
+	buffer := make([]byte, 0, chunkBytes)
+	flush := func() error {
+		if len(items) == 0 {
+			return nil
+		}
+		s.compactedBytes.Add(int64(len(buffer)))
+		defer func() { items, stamps, buffer = items[:0], stamps[:0], buffer[:0] }()
+		return wait(func(done func(error)) error {
+			return s.enqueue(items, func(i int) uint64 { return stamps[i] }, true, done, s.waitForRoom(s.ctx))
+		})
+	}
+	for _, r := range s.recordsOf(g) {
+		if e := s.table.get(&r.digest); e.segment != g.id || e.offset != r.offset {
+			continue
+		}
+		if len(buffer)+r.bytes() > chunkBytes && flush() != nil {
+			return false
+		}
+		buffer = slices.Grow(buffer, r.bytes())
+		if b := buffer[len(buffer):][:r.bytes()]; s.read(g, r.digest, r.offset, b) {
+			buffer = buffer[:len(buffer)+len(b)]
+			items, stamps = append(items, Item{r.digest, r.group, b[headerBytes:]}), append(stamps, r.stamp)
+		}
+	}
+	return flush() == nil && g.placedBytes.Load() == 0
+}

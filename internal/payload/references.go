@@ -1,0 +1,172 @@
+package payload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Hold adds a reference, on behalf of the ledger entry at index. If the payload is absent it is now missing.
+// Hold, Release and Recount are for one goroutine at a time. The first two do no I/O.
+func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	e := p.entries[d]
+	if e.segment == 0 {
+		old, known := p.missing[d]
+		if !known {
+			old = gap{index: index, since: time.Since(s.table.began), group: group}
+		}
+		old.index, e.group = min(old.index, index), group
+		p.missing[d] = old
+	} else if e.references == 0 {
+		s.segments.get(e.segment).heldBytes.Add(e.bytes())
+	}
+	e.references++
+	p.entries[d] = e
+}
+
+// Release takes a reference away. The payload, if it is here, stays until a cutoff passes keepUntil.
+func (s *Store) Release(d wire.Digest, keepUntil uint64) {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	e := p.entries[d]
+	if e.references == 0 {
+		if s.counted.Load() {
+			// Carrying on with wrong counts would reclaim a payload that is still needed.
+			panic(fmt.Sprintf("payload %x was released more often than it was held", d[:]))
+		}
+		return
+	}
+	e.references--
+	e.keep = max(e.keep, keepUntil)
+	if e.segment != 0 {
+		g := s.segments.get(e.segment)
+		g.raiseKeep(e.keep)
+		if e.references == 0 {
+			g.heldBytes.Add(-e.bytes())
+		}
+	} else if e.references == 0 {
+		delete(p.entries, d)
+		p.closeGap(d)
+		return
+	}
+	p.entries[d] = e
+}
+
+// Recount replaces all references with those that each makes. Everything here stays until a cutoff passes
+// keepUntil. Before the first Recount, and during any, nothing is reclaimed and the store is not whole.
+func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, group uint32, index uint64))) {
+	s.recounts.Add(1)
+	s.counted.Store(false)
+	s.cutoff.Store(0) // it was ordered for the old references
+	s.table.each(func(p *part) {
+		for d, e := range p.entries {
+			if e.segment == 0 {
+				delete(p.entries, d)
+				continue
+			}
+			g := s.segments.get(e.segment)
+			if e.references > 0 {
+				g.heldBytes.Add(-e.bytes())
+			}
+			e.references, e.keep = 0, max(e.keep, keepUntil)
+			g.raiseKeep(e.keep)
+			p.entries[d] = e
+		}
+		p.missing, p.lost, p.bloated = map[wire.Digest]gap{}, 0, false
+	})
+	each(s.Hold)
+	s.counted.Store(true)
+}
+
+// Pin keeps payloads, those that arrive later too, until unpin is called.
+func (s *Store) Pin(ds []wire.Digest) (unpin func()) {
+	ds = slices.Clone(ds)
+	change := func(by int) {
+		for _, d := range ds {
+			p := s.table.lock(&d)
+			if p.pins[d] += by; p.pins[d] == 0 {
+				delete(p.pins, d)
+			}
+			p.mu.Unlock()
+		}
+	}
+	change(+1)
+	return sync.OnceFunc(func() { change(-1) })
+}
+
+// Collect lets the background reclaim the unreferenced payloads whose stamp and keepUntil are below cutoff.
+func (s *Store) Collect(cutoff uint64) { s.cutoff.Store(cutoff) }
+
+// Whole says whether every payload that the ledger's entries up to index still need is here, or lost.
+func (s *Store) Whole(index uint64) bool {
+	recounts := s.recounts.Load()
+	whole := s.counted.Load()
+	s.table.each(func(p *part) {
+		for _, g := range p.missing {
+			if whole = whole && (g.index > index || g.lost); !whole {
+				return
+			}
+		}
+	})
+	return whole && s.recounts.Load() == recounts
+}
+
+// Missing lists the payloads that have been missing for at least age, the earliest in the ledger first.
+// The items have no Data.
+func (s *Store) Missing(age time.Duration) []Item {
+	type wanted struct {
+		digest wire.Digest
+		index  uint64
+		group  uint32
+	}
+	var all []wanted
+	before := time.Since(s.table.began) - age
+	s.table.each(func(p *part) {
+		for d, g := range p.missing {
+			if g.since <= before || g.index == 0 { // a damaged payload is not on its way
+				all = append(all, wanted{d, g.index, g.group})
+			}
+		}
+	})
+	slices.SortFunc(all, func(a, b wanted) int { return cmp.Compare(a.index, b.index) })
+	items := make([]Item, len(all))
+	for i, w := range all {
+		items[i] = Item{Digest: w.digest, Group: w.group}
+	}
+	return items
+}
+
+// GiveUp records that no node has a missing payload, so that Whole does not wait for ever. It stays missing.
+func (s *Store) GiveUp(d wire.Digest) {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	if g, ok := p.missing[d]; ok && !g.lost {
+		g.lost = true
+		p.missing[d] = g
+		p.lost++
+	}
+}
+
+// IsMissing says whether d is referenced and not here.
+func (s *Store) IsMissing(d wire.Digest) bool {
+	e := s.table.get(&d)
+	return e.segment == 0 && e.references > 0
+}
+
+// LongestMissing is for how long the payload that went missing first has been so, or 0.
+func (s *Store) LongestMissing() time.Duration {
+	now := time.Since(s.table.began)
+	first := now
+	s.table.each(func(p *part) {
+		for _, g := range p.missing {
+			first = min(first, g.since)
+		}
+	})
+	return now - first
+}

@@ -1,0 +1,172 @@
+package payload
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// segment is one file of records. While open it belongs to one commit at a time; once sealed, to whoever
+// holds Store.reclaiming. Anyone may read it.
+type segment struct {
+	id   uint32 // in this process only
+	mark uint64
+
+	fileBytes atomic.Int64
+	// placedBytes is the size of the records that the table points at, heldBytes of those that are referenced.
+	placedBytes, heldBytes atomic.Int64
+	keep                   atomic.Uint64 // no entry here has a later one
+	sealed, damaged        atomic.Bool
+
+	readers sync.RWMutex
+	reader  vfs.File // nil once closed
+
+	writer         vfs.File
+	end            int64    // where the next write goes
+	recordBytes    int64    // of all its records, dead ones too
+	inheritedBytes int64    // the file's size when it was taken over from a dead segment
+	oldest, newest uint64   // stamps
+	records        []record // until the index is on disk
+	unindexed      bool
+
+	sweptAt     time.Time
+	sweptCutoff uint64
+	sparseSince uint64 // the cutoff at which it became worth compacting, or 0
+	scrubAt     time.Time
+}
+
+// count adds an entry to the segment's totals, or takes it away.
+func (g *segment) count(e *entry, sign int64) {
+	g.placedBytes.Add(sign * e.bytes())
+	if e.references > 0 {
+		g.heldBytes.Add(sign * e.bytes())
+	}
+	g.raiseKeep(e.keep)
+}
+
+func (g *segment) raiseKeep(keep uint64) {
+	for old := g.keep.Load(); keep > old && !g.keep.CompareAndSwap(old, keep); {
+		old = g.keep.Load()
+	}
+}
+
+// note takes account of records that are in the file.
+func (g *segment) note(records []record) {
+	for i := range records {
+		r := &records[i]
+		g.recordBytes += int64(r.bytes())
+		g.oldest, g.newest = min(g.oldest, r.stamp), max(g.newest, r.stamp)
+	}
+}
+
+// close waits for readers, so that the file can be written over.
+func (g *segment) close() {
+	g.readers.Lock()
+	defer g.readers.Unlock()
+	if g.reader != nil {
+		_ = g.reader.Close() // it was only read
+		g.reader = nil
+	}
+}
+
+// segments is the set of them. A segment stays in it for as long as the table points at it.
+type segments struct {
+	byID atomic.Pointer[map[uint32]*segment] // replaced, never changed
+
+	mu     sync.Mutex
+	lastID uint32
+	idle   []*segment // open, with no commit in progress; the last used is last
+	spares []spare    // the oldest is first
+}
+
+// spare is the file of a dead segment.
+type spare struct {
+	mark  uint64
+	bytes int64
+	since time.Time
+}
+
+func (ss *segments) init() { ss.byID.Store(&map[uint32]*segment{}) }
+
+func (ss *segments) get(id uint32) *segment { return (*ss.byID.Load())[id] }
+
+func (ss *segments) all() []*segment { return slices.Collect(maps.Values(*ss.byID.Load())) }
+
+func (ss *segments) add(mark uint64, reader vfs.File, fileBytes int64) *segment {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.lastID++
+	g := &segment{id: ss.lastID, mark: mark, reader: reader, oldest: math.MaxUint64, unindexed: true}
+	g.fileBytes.Store(fileBytes)
+	next := maps.Clone(*ss.byID.Load())
+	next[g.id] = g
+	ss.byID.Store(&next)
+	return g
+}
+
+func (ss *segments) remove(g *segment) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	next := maps.Clone(*ss.byID.Load())
+	delete(next, g.id)
+	ss.byID.Store(&next)
+}
+
+// popIdle returns the open segment used last, or nil. So a light load fills one file, not several.
+func (ss *segments) popIdle() (g *segment) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if n := len(ss.idle); n > 0 {
+		g, ss.idle = ss.idle[n-1], ss.idle[:n-1]
+	}
+	return g
+}
+
+func (ss *segments) pushIdle(g *segment) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.idle = append(ss.idle, g)
+}
+
+func (ss *segments) takeIdle(wanted func(*segment) bool) []*segment {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return extract(&ss.idle, wanted)
+}
+
+func (ss *segments) popSpare() (sp spare, ok bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if n := len(ss.spares); n > 0 {
+		sp, ok, ss.spares = ss.spares[n-1], true, ss.spares[:n-1]
+	}
+	return sp, ok
+}
+
+func (ss *segments) pushSpare(sp spare) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.spares = append(ss.spares, sp)
+}
+
+func (ss *segments) takeSpares(wanted func(spare) bool) []spare {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return extract(&ss.spares, wanted)
+}
+
+func extract[T any](from *[]T, wanted func(T) bool) (taken []T) {
+	*from = slices.DeleteFunc(*from, func(x T) bool {
+		if !wanted(x) {
+			return false
+		}
+		taken = append(taken, x)
+		return true
+	})
+	return taken
+}

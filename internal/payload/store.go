@@ -1,0 +1,195 @@
+// Package payload keeps uploads' contents on one node's disk, by digest.
+//
+// Payloads are appended to segment files and synced in groups. A table in memory says where each is, and how
+// many references the ledger's state has to it. References are not saved: the state recounts them at every
+// start. A payload that is referenced but absent or damaged is missing, which is no error here: a peer has it.
+//
+// Stamps are the ledger's clock in milliseconds, never a local clock, so a node that lags cannot take a
+// payload for unreferenced merely because it has not yet applied the record that names it.
+package payload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// MaxItemBytes is the size of the largest payload.
+const MaxItemBytes = 16 << 20
+
+var (
+	// ErrMissing means that no sound copy of a payload is here.
+	ErrMissing = errors.New("the payload is missing")
+	// ErrDiskFull means that a write was refused for lack of space. It passes when space returns.
+	ErrDiskFull = errors.New("the disk is full")
+	// ErrBusy means that too much is already waiting for the disk.
+	ErrBusy = errors.New("the disk is behind")
+	// ErrClosed means that the store has been closed.
+	ErrClosed = errors.New("the payload store is closed")
+)
+
+// Item is one payload.
+type Item struct {
+	// Digest is the SHA-256 of Data. The store takes it on trust.
+	Digest wire.Digest
+	// Group is the shard, which decides what nodes hold the payload.
+	Group uint32
+	Data  []byte
+}
+
+// Options may all be left out.
+type Options struct {
+	Log *slog.Logger
+	// Fail is called once if the disk fails a sync, or a write for a reason other than space. What is on the
+	// disk is unknown from then on, and every later write fails too. The default ends the process.
+	Fail func(error)
+	// SegmentBytes is the size at which a segment is sealed. The default is 64 MiB.
+	SegmentBytes int64
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	fs      vfs.FS
+	dir     string
+	options Options
+
+	table    table
+	segments segments
+	queue    queue
+	space    space
+
+	counted  atomic.Bool   // the references are complete
+	recounts atomic.Uint64 // how many have begun
+	cutoff   atomic.Uint64 // of the last Collect
+	witness  witness
+	failure  atomic.Pointer[error]
+
+	writtenBytes, compactedBytes, damaged atomic.Int64
+
+	reclaiming sync.Mutex      // held while sealed segments are examined, changed or dropped
+	ctx        context.Context // ends at Close
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open opens the store in dir, which it creates if need be.
+func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
+	s, err := open(fs, dir, options)
+	if err != nil {
+		return nil, err
+	}
+	s.background.Go(func() { s.every(spaceInterval, s.measureSpace) })
+	s.background.Go(func() { s.every(reclaimInterval, s.reclaim) })
+	s.background.Go(func() { s.every(scrubInterval, s.scrub) })
+	return s, nil
+}
+
+// open returns a store that reads and writes, and does nothing by itself.
+func open(fs vfs.FS, dir string, options Options) (*Store, error) {
+	options.Log = cmp.Or(options.Log, slog.Default())
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, 64<<20)
+	if options.Fail == nil {
+		options.Fail = func(error) { os.Exit(1) }
+	}
+	s := &Store{fs: fs, dir: dir, options: options}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.table.init()
+	s.segments.init()
+	s.queue.init()
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the payloads in %s: %w", dir, err), s.Close())
+	}
+	s.measureSpace()
+	s.background.Go(s.dispatch)
+	return s, nil
+}
+
+func (s *Store) every(interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+// Close waits for the syncs in progress and fails the writes that have not begun.
+func (s *Store) Close() error {
+	s.stop()
+	s.background.Wait()
+	for _, g := range s.segments.takeIdle(func(*segment) bool { return true }) {
+		s.seal(g)
+	}
+	for _, g := range s.segments.all() {
+		g.close()
+	}
+	return s.failed()
+}
+
+// fail stops all writing for good, and returns the first failure.
+func (s *Store) fail(err error) error {
+	if s.failure.CompareAndSwap(nil, &err) {
+		s.options.Log.Error("the disk has failed, so this node stops", "error", err)
+		s.options.Fail(err)
+	}
+	return s.failed()
+}
+
+func (s *Store) failed() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Stats describes a store.
+type Stats struct {
+	// Bytes is the size of the segments, LiveBytes that of the referenced payloads in them.
+	Bytes, LiveBytes int64
+	// FreeBytes is what the file system has left, the ledger's reserve included. It is 0 if that is unknown.
+	FreeBytes int64
+	// Full is true while writes are refused.
+	Full bool
+	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
+	Payloads, Missing, Segments int
+	// Lost counts those of the missing that no node has.
+	Lost int
+	// WrittenBytes, of which CompactedBytes were copies, and Damaged payloads are counted since Open.
+	WrittenBytes, CompactedBytes, Damaged int64
+}
+
+// Stats is cheap, whatever the store's size.
+func (s *Store) Stats() Stats {
+	stats := Stats{
+		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.damaged.Load(),
+		Full: !s.space.admits(0, false),
+	}
+	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
+		stats.FreeBytes = max(free, 0)
+	}
+	for _, g := range s.segments.all() {
+		stats.Segments++
+		stats.Bytes += g.fileBytes.Load()
+		stats.LiveBytes += g.heldBytes.Load()
+	}
+	s.table.each(func(p *part) {
+		stats.Payloads += len(p.entries) - len(p.missing)
+		stats.Missing += len(p.missing)
+		stats.Lost += p.lost
+	})
+	return stats
+}

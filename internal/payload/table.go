@@ -1,0 +1,130 @@
+package payload
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// entry is what is known of a payload that is here, or referenced, or both. It has no pointers, so the
+// garbage collector never looks at the millions of them.
+type entry struct {
+	stamp        uint64 // as on disk
+	keep         uint64 // kept until the cutoff passes this; never below stamp
+	segment      uint32 // 0 if the payload is missing
+	offset, size uint32
+	group        uint32
+	references   uint32
+}
+
+func (e *entry) bytes() int64 { return headerBytes + int64(e.size) }
+
+// gap is what is known besides of a missing payload.
+type gap struct {
+	index uint64        // of the first ledger entry that needs it
+	since time.Duration // after table.began
+	group uint32
+	lost  bool // no node has it
+}
+
+// table is split by a digest's first byte, so that the apply loop seldom waits for a lock.
+type table struct {
+	parts [256]part
+	began time.Time
+}
+
+type part struct {
+	mu      sync.Mutex
+	entries map[wire.Digest]entry
+	missing map[wire.Digest]gap // exactly the entries with no segment
+	pins    map[wire.Digest]int
+	lost    int      // of missing
+	bloated bool     // missing has been large, and maps do not shrink
+	_       [16]byte // fills a cache line
+}
+
+func (t *table) init() {
+	t.began = time.Now()
+	for i := range t.parts {
+		p := &t.parts[i]
+		p.entries, p.missing, p.pins = map[wire.Digest]entry{}, map[wire.Digest]gap{}, map[wire.Digest]int{}
+	}
+}
+
+// lock returns the part for d, locked.
+func (t *table) lock(d *wire.Digest) *part {
+	p := &t.parts[d[0]]
+	p.mu.Lock()
+	return p
+}
+
+// each calls do with each part in turn, locked.
+func (t *table) each(do func(*part)) {
+	for i := range t.parts {
+		p := &t.parts[i]
+		p.mu.Lock()
+		do(p)
+		p.mu.Unlock()
+	}
+}
+
+func (t *table) get(d *wire.Digest) entry {
+	p := t.lock(d)
+	defer p.mu.Unlock()
+	return p.entries[*d]
+}
+
+func (p *part) closeGap(d wire.Digest) {
+	p.bloated = p.bloated || len(p.missing) > 256
+	if p.lost > 0 && p.missing[d].lost {
+		p.lost--
+	}
+	delete(p.missing, d)
+	if p.bloated && len(p.missing) == 0 {
+		p.missing, p.bloated = map[wire.Digest]gap{}, false
+	}
+}
+
+// place points the table at synced records. Of two copies of a payload, that with the later stamp counts:
+// the other may then be dropped, and the stamp still survives a crash.
+func (s *Store) place(g *segment, records []record) {
+	for i := range records {
+		r := &records[i]
+		p := s.table.lock(&r.digest)
+		e, known := p.entries[r.digest]
+		if e.segment == 0 || r.stamp >= e.stamp {
+			if e.segment != 0 {
+				s.segments.get(e.segment).count(&e, -1)
+			} else if known {
+				p.closeGap(r.digest)
+			}
+			e.segment, e.offset, e.size, e.group = g.id, r.offset, r.size, r.group
+			e.stamp, e.keep = r.stamp, max(e.keep, r.stamp)
+			g.count(&e, +1)
+			p.entries[r.digest] = e
+		}
+		p.mu.Unlock()
+	}
+}
+
+// lose forgets the copy of d that was found damaged. It is false if the table no longer pointed at that copy.
+func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	e := p.entries[d]
+	if e.segment != g.id || e.offset != offset {
+		return false
+	}
+	g.count(&e, -1)
+	s.damaged.Add(1)
+	if e.references == 0 {
+		delete(p.entries, d)
+		return true
+	}
+	e.segment = 0
+	p.entries[d] = e
+	// Which entry first needed it is not kept, so the earliest is assumed.
+	p.missing[d] = gap{index: 0, since: time.Since(s.table.began), group: e.group}
+	return true
+}
