@@ -34,7 +34,10 @@ type Client struct {
 	credentials wire.Credentials
 	http        *http.Client
 	patience    time.Duration
-	preferred   atomic.Int32 // the node that answered last
+	tls         *tls.Config
+	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
+	preferred   atomic.Int32                // the node that answered last
+	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 }
 
 // New makes a client. It connects when it is first used.
@@ -55,10 +58,14 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	}
 	c := &Client{
 		credentials: credentials, patience: cmp.Or(options.Patience, time.Second),
+		tls: tlsConfig.Clone(), dial: options.Dial, shunned: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
+	}
+	if c.dial == nil {
+		c.dial = new(net.Dialer).DialContext
 	}
 	c.preferred.Store(rand.Int32N(int32(c.Nodes())))
 	return c, nil
@@ -103,13 +110,18 @@ func (c *Client) Send(r *http.Request) (*http.Response, error) {
 	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
 		return resp, err
 	}
+	return nil, refusalIn(resp, r.URL.Host)
+}
+
+// refusalIn reads and closes a response that is not a success.
+func refusalIn(resp *http.Response, host string) error {
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // a cut body fails to parse below
 	var refusal wire.Refusal
 	if json.Unmarshal(body, &refusal) == nil && refusal.Reason != "" {
-		return nil, &refusal
+		return &refusal
 	}
-	return nil, fmt.Errorf("%s answered %s, and not as a logitx node does: %.100q", r.URL.Host, resp.Status, body)
+	return fmt.Errorf("%s answered %s, and not as a logitx node does: %.100q", host, resp.Status, body)
 }
 
 // CallAt makes one JSON call at one node, once. Either of in and out may be nil.

@@ -5,14 +5,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// redialWait is how long a node is left alone after an error that names no wait of its own.
+// redialWait is about how long a node is left alone after an error that names no wait of its own.
 const redialWait = 200 * time.Millisecond
 
 // NoAnswer says that no node gave a final answer in time, so what was asked may or may not have been done.
@@ -34,16 +36,53 @@ func (e *NoAnswer) Error() string {
 
 var errSilent = errors.New("no reply")
 
-// AtAnyNode calls try until it succeeds, is finally refused, or ctx ends with a *NoAnswer. It starts
-// at the node that answered last. It moves on at once after a failure, and after the client's patience
-// if a node is silent, but then leaves that call running: a slow link needs it, and a paused node costs
-// nothing more. So try may be running at several nodes, though never twice at one.
+// A Route says which nodes a call may ask, and in what order.
+type Route struct {
+	nodes    []int
+	patience time.Duration
+	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
+	notBefore []time.Time
+}
+
+// NoNode stands for no node at all.
+const NoNode = -1
+
+// Route goes through the nodes in turn from first, leaving out except unless it is the only one.
+// Nodes that have lately failed come last, so that only one call in a while pays for finding a node still silent.
+func (c *Client) Route(first, except int) Route {
+	var fit, shunned []int
+	for i := range c.Nodes() {
+		node := (first + i) % c.Nodes()
+		switch until := c.shunned[node].Load(); {
+		case node == except && c.Nodes() > 1:
+		case until == nil || fit == nil && time.Now().After(*until) && c.shunned[node].CompareAndSwap(until, c.shunEnd()):
+			fit = append(fit, node)
+		default:
+			shunned = append(shunned, node)
+		}
+	}
+	return Route{nodes: append(fit, shunned...), patience: c.patience}
+}
+
+func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.patience)) }
+
+// AtAnyNode is Along a route that starts at the node that answered last.
 func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Context, node int) (T, error)) (T, error) {
+	return Along(ctx, c, c.Route(int(c.preferred.Load()), NoNode), try)
+}
+
+// Along calls try until it succeeds, is finally refused, or ctx ends with a *NoAnswer.
+// It moves on at once after a failure, and after the route's patience if a node is silent, but then
+// leaves that call running: a slow link needs it, and a paused node costs nothing more.
+// So try may be running at several nodes, though never twice at one, and never after Along has returned.
+func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx context.Context, node int) (T, error)) (T, error) {
 	type outcome struct {
 		node  int
 		value T
 		err   error
 	}
+	var tries sync.WaitGroup
+	defer tries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -52,20 +91,21 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 		running   = make([]bool, c.Nodes())
 		notBefore = make([]time.Time, c.Nodes())
 		failed    = &NoAnswer{c.credentials.Addresses, make([]error, c.Nodes())}
-		next      = int(c.preferred.Load())
+		next      int
 		moveOn    time.Time
 	)
+	copy(notBefore, route.notBefore)
 	for {
 		// The node to ask is the next in turn of those that are free soonest.
-		node, now := -1, time.Now()
-		for i := range c.Nodes() {
-			n := (next + i) % c.Nodes()
-			if !running[n] && (node < 0 || notBefore[node].After(now) && notBefore[n].Before(notBefore[node])) {
-				node = n
+		node, turn, now := NoNode, 0, time.Now()
+		for i := range route.nodes {
+			n := route.nodes[(next+i)%len(route.nodes)]
+			if !running[n] && (node == NoNode || notBefore[node].After(now) && notBefore[n].Before(notBefore[node])) {
+				node, turn = n, next+i
 			}
 		}
 		var due <-chan time.Time
-		if node >= 0 {
+		if node != NoNode {
 			due = time.After(max(moveOn.Sub(now), notBefore[node].Sub(now)))
 		}
 		select {
@@ -77,15 +117,21 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 			}
 			return none, failed
 		case <-due:
-			running[node], next, moveOn = true, node+1, time.Now().Add(c.patience)
-			go func() {
+			for n, silent := range running {
+				if silent {
+					c.shunned[n].Store(c.shunEnd())
+				}
+			}
+			running[node], next, moveOn = true, turn+1, time.Now().Add(route.patience)
+			tries.Go(func() {
 				value, err := try(ctx, node)
 				outcomes <- outcome{node, value, err}
-			}()
+			})
 		case o := <-outcomes:
 			refusal := wire.AsRefusal(o.err)
 			if o.err == nil || refusal != nil && refusal.Final {
 				c.preferred.Store(int32(o.node))
+				c.shunned[o.node].Store(nil)
 				return o.value, o.err
 			}
 			if ctx.Err() != nil {
@@ -95,15 +141,30 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 			if !slices.ContainsFunc(failed.Errors, mayPass) {
 				return none, failed
 			}
-			moveOn, notBefore[o.node] = time.Time{}, time.Now().Add(redialWait)
-			if refusal != nil {
-				notBefore[o.node] = time.Now().Add(time.Duration(refusal.RetryAfterMs) * time.Millisecond)
-				if refusal.Status != http.StatusServiceUnavailable {
-					moveOn = notBefore[o.node] // the wait is not this node's alone
-				}
+			moveOn, notBefore[o.node] = time.Time{}, time.Now().Add(waitAfter(o.err))
+			if nodeAtFault(o.err) {
+				c.shunned[o.node].Store(c.shunEnd())
+			} else {
+				moveOn = notBefore[o.node]
 			}
 		}
 	}
+}
+
+// waitAfter is how long to leave a node alone after an error. It is never less than a refusal asks for,
+// and is spread so that clients that failed together do not return together.
+func waitAfter(err error) time.Duration {
+	if refusal := wire.AsRefusal(err); refusal != nil {
+		wait := time.Duration(refusal.RetryAfterMs) * time.Millisecond
+		return wait + rand.N(wait/4+time.Millisecond)
+	}
+	return redialWait/2 + rand.N(redialWait)
+}
+
+// nodeAtFault is true of an error that another node may not give; any other wait is the whole cluster's.
+func nodeAtFault(err error) bool {
+	refusal := wire.AsRefusal(err)
+	return refusal == nil || refusal.Status == http.StatusServiceUnavailable
 }
 
 // mayPass is false of an error that waiting will not cure.

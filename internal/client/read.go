@@ -1,0 +1,89 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Garbled is an answer that came whole and made no sense.
+type Garbled struct{ What string }
+
+func (e *Garbled) Error() string { return "a garbled answer: " + e.What }
+
+func garbled(format string, args ...any) error { return &Garbled{fmt.Sprintf(format, args...)} }
+
+// Query names a version and the parts of it that are wanted.
+type Query struct {
+	Shard uint32
+	// Number is 0 for the newest.
+	Number uint64
+	Labels wire.LabelForm
+	List   bool
+}
+
+// Version reads a version at whichever node answers.
+func (c *Client) Version(ctx context.Context, exchange string, q Query) (*wire.Version, error) {
+	return AtAnyNode(ctx, c, func(ctx context.Context, node int) (*wire.Version, error) {
+		return c.VersionAt(ctx, node, exchange, q, new(bytes.Buffer))
+	})
+}
+
+// VersionAt reads a version at one node, once. The result points into buf.
+func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Query, buf *bytes.Buffer) (*wire.Version, error) {
+	path := fmt.Appendf(nil, "%s/shards/%d", ExchangePath(exchange), q.Shard)
+	if q.Number != 0 {
+		path = fmt.Appendf(path, "/versions/%d", q.Number)
+	}
+	path = fmt.Appendf(path, "?labels=%s&list=%t", q.Labels, q.List)
+	r, err := c.NewRequest(ctx, node, http.MethodGet, string(path), nil)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Accept", wire.MediaVersion)
+	resp, err := c.Send(r)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	buf.Reset()
+	if _, err := buf.ReadFrom(resp.Body); err != nil {
+		return nil, err
+	}
+	v, err := wire.ParseVersion(buf.Bytes())
+	if err != nil {
+		return nil, garbled("%s: %v", path, err)
+	}
+	if v.Form != q.Labels || v.HasList != q.List {
+		return nil, garbled("%s gave labels=%s and list=%t", path, v.Form, v.HasList)
+	}
+	return v, nil
+}
+
+// GenerationAt reads an exchange's clock at one node, once.
+func (c *Client) GenerationAt(ctx context.Context, node int, exchange string) (wire.Generation, error) {
+	return getAt[wire.Generation](ctx, c, node, ExchangePath(exchange)+"/generation")
+}
+
+// FateAt asks one node, once, what became of a receipt.
+func (c *Client) FateAt(ctx context.Context, node int, id wire.ReceiptID) (*wire.Fate, error) {
+	return getAt[*wire.Fate](ctx, c, node, ExchangePath(id.Exchange)+"/receipts/"+url.PathEscape(id.String()))
+}
+
+func getAt[T any](ctx context.Context, c *Client, node int, path string) (out T, err error) {
+	answer, err := c.callAt(ctx, node, http.MethodGet, path, nil)
+	if err == nil && json.Unmarshal(answer, &out) != nil {
+		err = garbled("%s gave %.200q", path, answer)
+	}
+	return out, err
+}
+
+// Assignments asks which shards the site should work on.
+func (c *Client) Assignments(ctx context.Context, exchange string, capacity wire.Capacity) (wire.Assignments, error) {
+	return call[wire.Assignments](ctx, c, http.MethodPost, ExchangePath(exchange)+"/assignments", capacity)
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// conn is a connection to one node, on which an Uploader speaks HTTP/1.1 itself. That way a lookup
+// and the stream after it share one handshake, and a frame goes from its buffer to the socket in one step.
+type conn struct {
+	node int
+	host string
+	raw  net.Conn // closing this, unlike tls, never waits for the node
+	tls  *tls.Conn
+	in   *bufio.Reader
+	// lookups holds the answers that showed the node to be well, until they are reported.
+	lookups []lookup
+}
+
+type lookup struct {
+	up *Upload
+	Attempt
+}
+
+func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
+	address, err := url.Parse(c.credentials.Addresses[node])
+	if err != nil {
+		return nil, err
+	}
+	raw, err := c.dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), "443")))
+	if err != nil {
+		return nil, err
+	}
+	config := c.tls.Clone()
+	config.ServerName, config.NextProtos, config.DynamicRecordSizingDisabled = address.Hostname(), []string{"http/1.1"}, true
+	n := &conn{node: node, host: address.Host, raw: raw, tls: tls.Client(raw, config)}
+	n.in = bufio.NewReaderSize(n.tls, 1024)
+	if err := n.tls.HandshakeContext(ctx); err != nil {
+		n.discard()
+		return nil, err
+	}
+	return n, nil
+}
+
+// discard closes a connection that will carry no stream.
+func (n *conn) discard() {
+	_ = n.raw.Close() // nothing more is wanted of it
+	for _, l := range n.lookups {
+		l.up.Body.Tried(l.Attempt)
+	}
+}
+
+// call makes one JSON call. After any error but a refusal the connection is useless.
+func (n *conn) call(ctx context.Context, c *Client, method, path string, body []byte, out any) error {
+	defer context.AfterFunc(ctx, func() { _ = n.raw.Close() })()
+	r, err := c.NewRequest(ctx, n.node, method, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	r.Header.Set("Content-Type", "application/json")
+	if err := r.Write(n.tls); err != nil {
+		return err
+	}
+	resp, err := http.ReadResponse(n.in, r)
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return refusalIn(resp, n.host)
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err == nil && json.Unmarshal(answer, out) != nil {
+		return garbled("%s gave %.200q", path, answer)
+	}
+	return err
+}
+
+// route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
+func (u *Uploader) route(first int) Route {
+	const handshakeBytes, lookupBytes = 4 << 10, 160
+	r := Route{nodes: []int{first}, notBefore: u.notBefore}
+	for _, node := range rand.Perm(u.c.Nodes()) {
+		if node != first {
+			r.nodes = append(r.nodes, node)
+		}
+	}
+	// Asking costs little, so a node gets only a short lead on the next, beyond what the link explains.
+	r.patience = 300*time.Millisecond + 4*u.Path.RTT + u.Path.Time(handshakeBytes+u.maxWindow*lookupBytes+2*u.FrameBytes)
+	return r
+}
+
+// search connects to the first node on a route that can say what became of the doubtful uploads.
+// So nothing is sent twice while the whole cluster is stalled, nor to a node that would only refuse it.
+func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) (*conn, error) {
+	var question wire.Lookups
+	for _, up := range doubtful {
+		question.Uploads = append(question.Uploads, wire.Lookup{Shard: up.Shard, Revision: up.Revision, Generation: up.Generation, Digest: up.Body.Digest()})
+	}
+	body, err := json.Marshal(question)
+	if err != nil {
+		return nil, err
+	}
+	conns := make([]*conn, u.c.Nodes())
+	found, err := Along(ctx, u.c, route, func(ctx context.Context, node int) (n *conn, err error) {
+		if conns[node] == nil {
+			if conns[node], err = u.c.connect(ctx, node); err != nil {
+				return nil, err
+			}
+		}
+		if n = conns[node]; len(doubtful) > 0 {
+			err = u.lookUp(ctx, n, doubtful, body)
+		}
+		if err != nil && wire.AsRefusal(err) == nil {
+			n.discard()
+			conns[node] = nil
+		}
+		return n, err
+	})
+	for _, n := range conns {
+		if n != nil && (n != found || err != nil) {
+			n.discard()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+func (u *Uploader) lookUp(ctx context.Context, n *conn, ups []*Upload, question []byte) error {
+	var reply wire.Answers
+	attempt := Attempt{Node: n.node, Sent: time.Now(), Lookup: true}
+	err := n.call(ctx, u.c, http.MethodPost, ExchangePath(u.Exchange)+"/lookups", question, &reply)
+	if err == nil && len(reply.Answers) != len(ups) {
+		err = garbled("%d answers to %d lookups", len(reply.Answers), len(ups))
+	}
+	for i := 0; i < len(ups) && err == nil; i++ {
+		err = checkAnswer(&reply.Answers[i], i, ups[i])
+	}
+	if attempt.Done, attempt.Err = time.Now(), err; err != nil {
+		ups[0].Body.Tried(attempt) // a lookup changes nothing, so one report of its failure is enough
+		return err
+	}
+	for i, up := range ups {
+		attempt.Answer = &reply.Answers[i]
+		n.lookups = append(n.lookups, lookup{up, attempt})
+	}
+	return nil
+}
+
+// tryHome returns a connection to the home node if that answers promptly, and otherwise nil.
+func (u *Uploader) tryHome(ctx context.Context) *conn {
+	ctx, cancel := context.WithTimeout(ctx, u.route(u.Home).patience)
+	defer cancel()
+	n, err := u.c.connect(ctx, u.Home)
+	if err != nil {
+		return nil
+	}
+	if n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation)) != nil {
+		n.discard()
+		return nil
+	}
+	return n
+}

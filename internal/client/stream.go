@@ -1,0 +1,198 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// stream is one long POST of uploads. One goroutine sends, one receives, and Run's watches them.
+type stream struct {
+	*Uploader
+	conn *conn
+
+	// These are guarded by the Uploader's mu.
+	flight []flying  // sent and unanswered, oldest first
+	heard  time.Time // the last answer, or the end of the last idle spell
+	// interrupt, if not nil, is called when an answer comes.
+	interrupt func()
+}
+
+type flying struct {
+	up   *Upload
+	sent time.Time
+}
+
+var errLeft = errors.New("the client left the stream")
+
+// stream uses a connection until it fails or a better one is found, which it returns.
+// Whatever was unanswered is then back in the queue.
+func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
+	s := &stream{Uploader: u, conn: n, heard: time.Now()}
+	ctx, end := context.WithCancelCause(ctx)
+	var halves sync.WaitGroup
+	halves.Go(func() { s.send(ctx) })
+	halves.Go(func() { end(s.receive()) })
+	next := s.watch(ctx)
+	end(errLeft)
+	_ = n.raw.Close() // the node takes this for the end of the request
+	halves.Wait()
+
+	cause, done := context.Cause(ctx), time.Now()
+	for _, f := range s.flight {
+		err := cause
+		if wire.AsRefusal(cause) != nil {
+			err = fmt.Errorf("the stream ended: %v", cause) //nolint:errorlint // the refusal was not of this upload
+		}
+		f.up.Body.Tried(Attempt{Node: n.node, Sent: f.sent, Done: done, Err: err})
+		if _, once := errors.AsType[*Garbled](cause); once {
+			cause = errLeft
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, f := range s.flight {
+		u.putBack(f.up)
+	}
+	u.window = max(u.window, firstWindow)
+	switch refusal := wire.AsRefusal(cause); {
+	case refusal != nil && refusal.Final && next == nil:
+		return nil, refusal
+	case !nodeAtFault(cause):
+		u.holdOff(cause)
+	case refusal != nil:
+		u.notBefore[n.node], u.window = done.Add(waitAfter(cause)), firstWindow
+	case !errors.Is(cause, errLeft):
+		u.notBefore[n.node] = done.Add(waitAfter(cause))
+	}
+	return next, nil
+}
+
+// batchBytes is about how much is written at once when uploads are waiting.
+const batchBytes = 64 << 10
+
+var batches = sync.Pool{New: func() any { return new([]byte) }}
+
+// send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
+func (s *stream) send(ctx context.Context) {
+	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nTransfer-Encoding: chunked\r\n\r\n",
+		ExchangePath(s.Exchange), s.conn.host, s.c.credentials.Token, wire.MediaUploads)
+	if _, err := io.WriteString(s.conn.tls, head); err != nil {
+		return
+	}
+	limit := batchBytes
+	if s.Path.BytesPerS > 0 {
+		// A node can read none of a TLS record until it has all of it.
+		limit = min(limit, int(s.Path.BytesPerS/20))
+	}
+	var ups []*Upload
+	for ctx.Err() == nil {
+		var pause time.Duration
+		if ups, pause = s.board(ups[:0], limit/s.FrameBytes+1); len(ups) == 0 {
+			s.sleep(ctx.Done(), pause)
+			continue
+		}
+		const sizeLine = "00000000\r\n"
+		buf := batches.Get().(*[]byte)
+		chunk := append((*buf)[:0], sizeLine...)
+		for _, up := range ups {
+			chunk = up.Body.AppendFrame(chunk)
+		}
+		_ = fmt.Appendf(chunk[:0], "%08x", len(chunk)-len(sizeLine))
+		*buf = append(chunk, "\r\n"...)
+		_, err := s.conn.tls.Write(*buf)
+		if batches.Put(buf); err != nil {
+			return
+		}
+	}
+}
+
+// board puts in flight at most limit uploads that may go now, and appends them to ups. If a wait is in force it returns that.
+func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if pause := s.resume.Sub(now); pause > 0 {
+		return ups, pause
+	}
+	for len(ups) < limit && len(s.flight) < s.window {
+		up := s.take()
+		if up == nil {
+			break
+		}
+		if len(s.flight) == 0 {
+			s.heard = now
+		}
+		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
+	}
+	return ups, 0
+}
+
+// receive takes answers until the stream can go no further, and says why.
+func (s *stream) receive() error {
+	resp, err := http.ReadResponse(s.conn.in, nil) //nolint:bodyclose // closing would read to the end; the socket is closed instead
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return refusalIn(resp, s.conn.host)
+	}
+	lines := bufio.NewReaderSize(resp.Body, 2048)
+	for index := 0; ; index++ {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		answer := new(wire.Answer)
+		if json.Unmarshal(line, answer) != nil {
+			return garbled("answer %d is %.200q", index, line)
+		}
+		if err := s.land(answer, index); err != nil {
+			return err
+		}
+	}
+}
+
+// land gives an answer to the oldest upload in flight. An error ends the stream.
+func (s *stream) land(answer *wire.Answer, index int) error {
+	s.mu.Lock()
+	if len(s.flight) == 0 {
+		s.mu.Unlock()
+		return garbled("answer %d came before its frame was sent: %+v", index, answer)
+	}
+	f, now := s.flight[0], time.Now()
+	if err := checkAnswer(answer, index, f.up); err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.flight[0], s.flight, s.heard = flying{}, s.flight[1:], now
+	last := f.up.Verbatim || isFinal(answer)
+	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
+	if last {
+		s.window = min(s.window+1, s.maxWindow)
+	} else if s.putBack(f.up); !leave {
+		s.holdOff(answer.Refusal)
+	}
+	if leave {
+		s.window = 0 // nothing may overtake the refused upload
+	} else if s.interrupt != nil {
+		s.interrupt()
+	}
+	if len(s.queue)+len(s.again) > 0 {
+		s.nudge()
+	}
+	s.mu.Unlock()
+	f.up.Body.Tried(Attempt{Node: s.conn.node, Sent: f.sent, Done: now, Answer: answer, Last: last})
+	if leave {
+		return answer.Refusal
+	}
+	return nil
+}

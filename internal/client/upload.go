@@ -1,0 +1,88 @@
+package client
+
+import (
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Upload is one upload for an Uploader to see through. Its content is asked for only when it is
+// about to be sent, so a long backlog takes little memory.
+type Upload struct {
+	Shard      uint32
+	Revision   uint64
+	Generation uint32
+	// Verbatim is for testing a cluster with bad input: the frame is never looked up, and any answer to it is the last.
+	Verbatim bool
+	Body     Body
+
+	turn uint64 // its place in the order of submission
+}
+
+// Body is the caller's side of an Upload. Its methods may be called from several goroutines at once.
+type Body interface {
+	// AppendFrame appends the upload as wire.AppendFrame does.
+	AppendFrame(dst []byte) []byte
+	Digest() wire.Digest
+	// Tried reports each sending and each lookup once it is over.
+	Tried(Attempt)
+}
+
+// Attempt is one sending or lookup of an upload at one node.
+type Attempt struct {
+	Node       int
+	Sent, Done time.Time
+	Lookup     bool
+	// Answer is nil if none came; then Err says why, and the upload may or may not have counted.
+	Answer *wire.Answer
+	Err    error
+	// Last is set on exactly one attempt, after which the Uploader has done with the upload.
+	Last bool
+}
+
+func isFinal(a *wire.Answer) bool { return a.Receipt != nil || a.Refusal.Final }
+
+// checkAnswer makes sure that a is an answer to up, at this index of its request.
+func checkAnswer(a *wire.Answer, index int, up *Upload) error {
+	if (a.Receipt == nil) == (a.Refusal == nil) {
+		return garbled("answer %d is not exactly one of a receipt and a refusal", index)
+	}
+	// A node that could not read a frame's header cannot say whose it was.
+	anonymous := a.Refusal != nil && a.Revision == 0
+	if a.Index != index || !anonymous && (a.Shard != up.Shard || a.Revision != up.Revision) {
+		return garbled("answer %d, to shard %d of revision %d, names index %d, shard %d and revision %d",
+			index, up.Shard, up.Revision, a.Index, a.Shard, a.Revision)
+	}
+	return nil
+}
+
+// Path is what a site knows of its link. The zero value is a fast one nearby.
+type Path struct {
+	// BytesPerS is 0 for no limit.
+	BytesPerS float64
+	// RTT includes the link's jitter.
+	RTT time.Duration
+}
+
+// Time is how long so many bytes take to enter the link.
+func (p Path) Time(bytes int) time.Duration {
+	if p.BytesPerS == 0 {
+		return 0
+	}
+	return time.Duration(float64(bytes) / p.BytesPerS * float64(time.Second))
+}
+
+// Window is how many frames of this size may be unanswered. On a slow link it is enough to stay busy through
+// a lost packet (a second round trip) and a slow answer, and no more, because a cut wastes what is in flight.
+func (p Path) Window(frameBytes int) int {
+	const (
+		slowAnswer = 250 * time.Millisecond
+		maxBytes   = 4 << 20
+		maxFrames  = 1024
+	)
+	bytes := float64(maxBytes)
+	if p.BytesPerS > 0 {
+		bytes = min(bytes, p.BytesPerS*(2*p.RTT+slowAnswer).Seconds())
+	}
+	return min(int(bytes)/frameBytes+2, maxFrames)
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// UploaderOptions describe a site's place in the network.
+type UploaderOptions struct {
+	Exchange   string
+	FrameBytes int
+	Path       Path
+	// Home is the node to use while it is well. Give sites different ones to spread them evenly.
+	Home int
+	// Linger is how long an idle stream stays open. The default is a little less than a node allows.
+	Linger time.Duration
+}
+
+// An Uploader gets a final answer for each of a site's uploads. It keeps one stream open to one node, reads
+// answers while it sends, and moves to another node when that one fails, refuses or falls silent.
+// Uploads go out in the order of submission, and those that must go again go first.
+type Uploader struct {
+	c *Client
+	UploaderOptions
+	maxWindow int
+	wake      chan struct{} // there may be something to send
+
+	// These belong to Run.
+	node       int         // where the last stream went
+	notBefore  []time.Time // by node
+	impatience int         // how often in a row a silent node was left
+
+	mu     sync.Mutex
+	turns  uint64
+	queue  []*Upload // never sent
+	again  []*Upload // sent, and not finally answered; by turn
+	window int       // how many may be in flight now
+	resume time.Time // the end of the wait that an overloaded cluster asked for
+}
+
+// firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
+const firstWindow = 2
+
+// NewUploader makes an Uploader for a client with a site's credentials. It sends nothing until Run.
+func (c *Client) NewUploader(o UploaderOptions) *Uploader {
+	o.Home %= c.Nodes()
+	o.Linger = cmp.Or(o.Linger, 50*time.Second)
+	u := &Uploader{
+		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes), wake: make(chan struct{}, 1),
+		node: o.Home, notBefore: make([]time.Time, c.Nodes()),
+	}
+	u.window = min(u.maxWindow, 16)
+	return u
+}
+
+// Submit adds an upload to the queue. It never waits.
+func (u *Uploader) Submit(up *Upload) {
+	u.mu.Lock()
+	u.turns++
+	up.turn = u.turns
+	u.queue = append(u.queue, up)
+	u.mu.Unlock()
+	u.nudge()
+}
+
+func (u *Uploader) nudge() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run sends until ctx ends, or until it meets an error that waiting will not cure, such as a bad token.
+// It may be called again afterwards, and goes on where it stopped.
+//
+// If connected is not nil, Run opens a stream without waiting for an upload, and calls connected once it has.
+func (u *Uploader) Run(ctx context.Context, connected func()) error {
+	var next *conn
+	for ctx.Err() == nil {
+		if next == nil {
+			if connected == nil && !u.awaitWork(ctx) {
+				break
+			}
+			var err error
+			if next, err = u.search(ctx, u.route(u.node), u.doubtful(nil)); err != nil {
+				if ctx.Err() != nil {
+					break
+				}
+				return err
+			}
+		}
+		if connected != nil {
+			connected()
+			connected = nil
+		}
+		u.node = next.node
+		u.settle(next.lookups)
+		var err error
+		if next, err = u.stream(ctx, next); err != nil {
+			return err
+		}
+	}
+	if next != nil {
+		next.discard()
+	}
+	return nil
+}
+
+// awaitWork waits until there is something that may be sent; false if ctx ended first.
+func (u *Uploader) awaitWork(ctx context.Context) bool {
+	for {
+		u.mu.Lock()
+		waiting, pause := len(u.queue)+len(u.again), time.Until(u.resume)
+		u.mu.Unlock()
+		if waiting > 0 && pause <= 0 {
+			return true
+		}
+		if !u.sleep(ctx.Done(), pause) {
+			return false
+		}
+	}
+}
+
+// sleep waits out a pause, or with none, until there may be something new to send; false if stop came first.
+func (u *Uploader) sleep(stop <-chan struct{}, pause time.Duration) bool {
+	wake, over := u.wake, (<-chan time.Time)(nil)
+	if pause > 0 {
+		wake, over = nil, time.After(pause)
+	}
+	select {
+	case <-stop:
+		return false
+	case <-wake:
+	case <-over:
+	}
+	return true
+}
+
+// take removes the upload whose turn is next; nil if there is none. The caller holds u.mu.
+func (u *Uploader) take() *Upload {
+	from := &u.queue
+	if len(u.again) > 0 {
+		from = &u.again
+	}
+	if len(*from) == 0 {
+		return nil
+	}
+	up := (*from)[0]
+	(*from)[0], *from = nil, (*from)[1:]
+	return up
+}
+
+func byTurn(a, b *Upload) int { return cmp.Compare(a.turn, b.turn) }
+
+// putBack returns an upload that must go again. The caller holds u.mu.
+func (u *Uploader) putBack(up *Upload) {
+	at, _ := slices.BinarySearchFunc(u.again, up, byTurn)
+	u.again = slices.Insert(u.again, at, up)
+}
+
+// holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
+func (u *Uploader) holdOff(refusal error) {
+	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
+		u.resume, u.window = now.Add(waitAfter(refusal)), firstWindow
+	}
+}
+
+// doubtful picks the uploads to ask about before any is sent again, from those put back and those in flight.
+// Over a fast link sending is as cheap as asking, and the few that are asked about only show that the node answers.
+func (u *Uploader) doubtful(s *stream) []*Upload {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	ups := slices.Clone(u.again)
+	if s != nil {
+		for _, f := range s.flight {
+			ups = append(ups, f.up)
+		}
+	}
+	ups = slices.DeleteFunc(ups, func(up *Upload) bool { return up.Verbatim })
+	if u.Path.BytesPerS == 0 {
+		return ups[:min(len(ups), 8)]
+	}
+	return ups[:min(len(ups), u.maxWindow)]
+}
+
+// settle reports lookups, and ends the uploads that they answer for good and that still wait to go again.
+func (u *Uploader) settle(lookups []lookup) {
+	for _, l := range lookups {
+		if isFinal(l.Answer) {
+			u.mu.Lock()
+			var at int
+			if at, l.Last = slices.BinarySearchFunc(u.again, l.up, byTurn); l.Last {
+				u.again = slices.Delete(u.again, at, at+1)
+			}
+			u.mu.Unlock()
+		}
+		l.up.Body.Tried(l.Attempt)
+	}
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// silence is how long a node may say nothing, beyond what the link explains, before others are asked.
+	silence = time.Second
+	// busyGrace is how much longer a node gets if it still answers lookups, and so is only busy.
+	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
+	busyGrace     = 1500 * time.Millisecond
+	maxImpatience = 4
+	// awayFromHome is about how long a site stays at another node before it looks whether its own is back.
+	awayFromHome = 4 * time.Second
+)
+
+// watch returns once the stream has ended or should be left; then with the next connection, if it has found one.
+func (s *stream) watch(ctx context.Context) *conn {
+	patience := silence + s.Path.RTT + s.Path.Time(2*s.FrameBytes)
+	homeAt := time.Now().Add(awayFromHome/2 + rand.N(awayFromHome))
+	timer := time.NewTimer(min(patience, s.Linger))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		}
+		flying, waiting, heard := s.state()
+		switch quiet := time.Since(heard); {
+		case flying && quiet >= patience:
+			if next := s.lookElsewhere(ctx, heard); next != nil {
+				return next
+			}
+		case !flying && !waiting && quiet >= s.Linger:
+			return nil
+		case flying && s.Path.BytesPerS > 0:
+			// Going home now would waste what is on the link.
+		case s.conn.node != s.Home && time.Now().After(homeAt):
+			if next := s.tryHome(ctx); next != nil {
+				return next
+			}
+			homeAt = time.Now().Add(awayFromHome + rand.N(awayFromHome))
+		default:
+			s.impatience = max(0, s.impatience-1)
+		}
+		if flying, _, heard = s.state(); flying {
+			timer.Reset(max(patience-time.Since(heard), 10*time.Millisecond))
+		} else {
+			timer.Reset(min(patience, s.Linger))
+		}
+	}
+}
+
+func (s *stream) state() (flying, waiting bool, heard time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.flight) > 0, len(s.queue)+len(s.again) > 0, s.heard
+}
+
+// lookElsewhere finds a node to take over from one that has been silent since heard.
+// The stream stays open meanwhile, and if it speaks again the result is nil.
+func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mu.Lock()
+	if s.interrupt = cancel; s.heard != heard {
+		cancel()
+	}
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		s.interrupt = nil
+		s.mu.Unlock()
+	}()
+
+	route := s.route(s.conn.node)
+	next, err := s.search(ctx, route, s.doubtful(s))
+	if err == nil && next.node == s.conn.node {
+		next.discard()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(busyGrace << s.impatience):
+		}
+		s.impatience = min(s.impatience+1, maxImpatience)
+		route.nodes = append(route.nodes[1:], s.conn.node)
+		next, err = s.search(ctx, route, s.doubtful(s))
+	}
+	if err != nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		next.discard()
+		return nil
+	}
+	return next
+}
