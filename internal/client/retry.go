@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// redialWait is about how long a node is left alone after an error that names no wait of its own.
+// redialWait is how long a node is left alone after an error that names no wait of its own.
 const redialWait = 200 * time.Millisecond
 
 // NoAnswer says that no node gave a final answer in time, so what was asked may or may not have been done.
@@ -151,15 +151,16 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 	}
 }
 
-// waitAfter is how long to leave a node alone after an error. It is never less than a refusal asks for,
-// and is spread so that clients that failed together do not return together.
+// waitAfter is how long to leave a node alone after an error.
 func waitAfter(err error) time.Duration {
 	if refusal := wire.AsRefusal(err); refusal != nil {
-		wait := time.Duration(refusal.RetryAfterMs) * time.Millisecond
-		return wait + rand.N(wait/4+time.Millisecond)
+		return time.Duration(refusal.RetryAfterMs) * time.Millisecond
 	}
-	return redialWait/2 + rand.N(redialWait)
+	return redialWait
 }
+
+// jittered lengthens a wait at random, so that sites that failed together do not return together.
+func jittered(wait time.Duration) time.Duration { return wait + rand.N(wait/4+time.Millisecond) }
 
 // nodeAtFault is true of an error that another node may not give; any other wait is the whole cluster's.
 func nodeAtFault(err error) bool {

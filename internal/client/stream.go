@@ -69,9 +69,9 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	case !nodeAtFault(cause):
 		u.holdOff(cause)
 	case refusal != nil:
-		u.notBefore[n.node], u.window = done.Add(waitAfter(cause)), firstWindow
+		u.notBefore[n.node], u.window = done.Add(jittered(waitAfter(cause))), firstWindow
 	case !errors.Is(cause, errLeft):
-		u.notBefore[n.node] = done.Add(waitAfter(cause))
+		u.notBefore[n.node] = done.Add(jittered(waitAfter(cause)))
 	}
 	return next, nil
 }

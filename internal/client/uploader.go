@@ -164,7 +164,7 @@ func (u *Uploader) putBack(up *Upload) {
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
 func (u *Uploader) holdOff(refusal error) {
 	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
-		u.resume, u.window = now.Add(waitAfter(refusal)), firstWindow
+		u.resume, u.window = now.Add(jittered(waitAfter(refusal))), firstWindow
 	}
 }
 

@@ -1,0 +1,87 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// caller makes a client's calls, and records each try at each node.
+type caller struct {
+	l       *Load
+	client  *client.Client
+	limited bool
+}
+
+// call describes a finished call for the record, and records its answer if that was garbled.
+func (c caller) call(node int, sent, done time.Time, err error) history.Call {
+	r := c.l.recorder
+	call := history.Call{Sent: r.At(sent), Done: r.At(done), Node: uint16(node + 1), Limited: c.limited}
+	if garbled, ok := errors.AsType[*client.Garbled](err); ok {
+		r.Garbled(call, "%s", garbled.What)
+	}
+	return call
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// fetched is what the load keeps of a version that it has read.
+type fetched struct {
+	at time.Time
+	// lists is true if the version lists the receipt that was looked for.
+	lists bool
+}
+
+// fetch reads a version, and looks in it for the receipt with the given version.
+func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, receipt uint64) (fetched, error) {
+	return client.Along(ctx, c.client, route, func(ctx context.Context, node int) (fetched, error) {
+		buf := buffers.Get().(*bytes.Buffer)
+		defer buffers.Put(buf)
+		sent := time.Now()
+		v, err := c.client.VersionAt(ctx, node, c.l.Exchange, q, buf)
+		f := fetched{at: time.Now()}
+		record := c.l.recorder.Read
+		if q.Number != 0 && q.Labels == wire.NoLabels {
+			record = c.l.recorder.ReadList
+		}
+		record(c.call(node, sent, f.at, err), q.Shard, q.Number, v, err)
+		for i := 0; err == nil && receipt != 0 && i < len(v.List) && !f.lists; i++ {
+			f.lists = v.List[i].Version == receipt
+		}
+		return f, err
+	})
+}
+
+func (c caller) askGeneration(ctx context.Context, route client.Route) (wire.Generation, error) {
+	return client.Along(ctx, c.client, route, func(ctx context.Context, node int) (wire.Generation, error) {
+		sent := time.Now()
+		g, err := c.client.GenerationAt(ctx, node, c.l.Exchange)
+		c.l.recorder.Generation(c.call(node, sent, time.Now(), err), g, err)
+		return g, err
+	})
+}
+
+func (c caller) askFate(ctx context.Context, route client.Route, r receipt) error {
+	id := wire.ReceiptID{Exchange: c.l.Exchange, Shard: r.Shard, Version: r.version, Site: r.site.client.Credentials().Name}
+	_, err := client.Along(ctx, c.client, route, func(ctx context.Context, node int) (*wire.Fate, error) {
+		sent := time.Now()
+		fate, err := c.client.FateAt(ctx, node, id)
+		c.l.recorder.Fate(c.call(node, sent, time.Now(), err), r.Site, r.Shard, r.version, fate, err)
+		return fate, err
+	})
+	return err
+}
+
+// unanswered returns err unless it is a final refusal, which is an answer for the checker to judge.
+func unanswered(err error) error {
+	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+		return nil
+	}
+	return err
+}

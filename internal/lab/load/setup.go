@@ -1,0 +1,181 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// patienceUntimed bounds each step before and after the timed part.
+const patienceUntimed = 30 * time.Second
+
+// New creates the workload's exchange and enrols its sites and readers.
+func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Options) (*Load, error) {
+	o.Parts = max(o.Parts, 1)
+	l := &Load{
+		Options: o, w: w, seed: uint64(w.Seed), admin: admin, started: make(chan struct{}),
+		shape: wire.Shape{Classes: w.Exchange.Classes, Items: w.Exchange.ItemsPerShard},
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*patienceUntimed)
+	defer cancel()
+	began := time.Now() // before the exchange exists, so the record holds the whole of its life
+	var err error
+	if l.exchange, err = admin.CreateExchange(ctx, l.charter()); err != nil {
+		return nil, fmt.Errorf("creating the exchange: %w", err)
+	}
+	for _, shard := range l.random("ranks", 0).Perm(w.Exchange.Shards) {
+		l.ranks = append(l.ranks, uint32(shard))
+	}
+	names, err := l.enrolSites(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("enrolling the sites: %w", err)
+	}
+	l.recorder = history.NewRecorder(history.Header{Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Start: began})
+	if err := l.enrolReaders(ctx); err != nil {
+		return nil, fmt.Errorf("enrolling the readers: %w", err)
+	}
+	return l, nil
+}
+
+func (l *Load) charter() wire.NewExchange {
+	x := l.w.Exchange
+	s := wire.Settings{
+		Name: l.Exchange, Shards: uint32(x.Shards), ItemsPerShard: uint32(x.ItemsPerShard),
+		GenerationPeriod: wire.Duration(x.Generation), StalenessBound: new(uint32(x.StalenessBound)), Horizon: wire.Duration(x.Horizon),
+	}
+	for c := range x.Classes {
+		s.Classes = append(s.Classes, fmt.Sprintf("class%d", c+1))
+	}
+	return wire.NewExchange{Settings: s}
+}
+
+func (l *Load) mine(index int) bool { return index%l.Parts == l.Part }
+
+// enrolSites makes this machine's sites, and returns the names of every machine's.
+func (l *Load) enrolSites(ctx context.Context) (names []string, err error) {
+	var enrol []wire.Enrolment
+	sockets := socketBudget()
+	add := func(g *group, kind string) error {
+		index := len(names)
+		names = append(names, fmt.Sprintf("site-%d", index+1))
+		if !l.mine(index) {
+			return nil
+		}
+		credentials := l.admin.NewCredentials(wire.RoleSite, names[index], l.exchange)
+		enrol = append(enrol, wire.Enrolment{
+			Name: names[index], TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: fmt.Sprintf("region-%d", index%8+1),
+		})
+		sockets -= g.sockets()
+		s, err := l.newSite(g, index, credentials, sockets < 0)
+		l.sites, g.sites = append(l.sites, s), append(g.sites, s)
+		return err
+	}
+	for _, spec := range l.w.Sites {
+		g, kind := l.newGroup(spec), wire.Clinic
+		if strings.HasPrefix(spec.Name, wire.Hospital) {
+			kind = wire.Hospital
+		}
+		l.groups = append(l.groups, g)
+		for range spec.Count {
+			if err := add(g, kind); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if sockets < 0 {
+		slog.Warn("the limit on open files is too low for every site to stay connected, so some will hang up when idle; raise it or use more load machines")
+	}
+	for extras := l.newGroup(workload.Sites{}); len(names) < l.w.Exchange.Prefill; {
+		if err := add(extras, wire.Clinic); err != nil {
+			return nil, err
+		}
+	}
+	for batch := range slices.Chunk(enrol, 1000) {
+		if _, err := l.admin.EnrolSites(ctx, l.Exchange, batch); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+// socketBudget is how many connections sites may keep open, leaving room for readers and for moves between nodes.
+func socketBudget() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt
+	}
+	return int(min(limit.Cur, 1<<30) * 3 / 4)
+}
+
+// playing returns the sites that take part in the timed run; the extras for the prefill come after them.
+func (l *Load) playing() []*site {
+	n := 0
+	for _, g := range l.groups {
+		n += len(g.sites)
+	}
+	return l.sites[:n]
+}
+
+func (l *Load) enrolReaders(ctx context.Context) error {
+	var enrol []wire.Enrolment
+	add := func(name string) (*client.Client, error) {
+		credentials := l.admin.NewCredentials(wire.RoleReader, name, l.exchange)
+		enrol = append(enrol, wire.Enrolment{Name: name, TokenHash: wire.HashToken(credentials.Token)})
+		return client.New(credentials, client.Options{})
+	}
+	c, err := add(fmt.Sprintf("auditor-%d", l.Part+1))
+	if err != nil {
+		return err
+	}
+	l.auditor = newAuditor(l, c)
+	index := 0
+	for _, spec := range l.w.Readers {
+		curve := newCurve(spec.Pick, len(l.ranks))
+		for range spec.Count {
+			if index++; !l.mine(index) {
+				continue
+			}
+			if c, err = add(fmt.Sprintf("reader-%d", index)); err != nil {
+				return err
+			}
+			l.readers = append(l.readers, l.newReader(caller{l: l, client: c}, spec.Rate, spec.Pick, curve, l.random("reader", index)))
+		}
+	}
+	for batch := range slices.Chunk(enrol, 1000) {
+		if _, err := l.admin.EnrolReaders(ctx, l.Exchange, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Meet waits until every load machine has reached the same stage. Each says so by enrolling a reader.
+func (l *Load) Meet(ctx context.Context, stage string) error {
+	if l.Parts == 1 {
+		return nil
+	}
+	slog.Info("waiting for the other load machines", "stage", stage)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	here := wire.Enrolment{Name: fmt.Sprintf("%s-%d", stage, l.Part+1), TokenHash: wire.HashToken(wire.NewToken())}
+	_, err := l.admin.EnrolReaders(ctx, l.Exchange, []wire.Enrolment{here})
+	for err == nil {
+		var readers []wire.Reader
+		readers, err = l.admin.Readers(ctx, l.Exchange)
+		if len(slices.DeleteFunc(readers, func(r wire.Reader) bool { return !strings.HasPrefix(r.Name, stage+"-") })) == l.Parts {
+			return nil
+		}
+		sleep(ctx, 20*time.Millisecond)
+	}
+	return fmt.Errorf("waiting for the other load machines: %w", err)
+}
