@@ -74,7 +74,7 @@ func TestOnlyAClustersNodesAreItsPeers(t *testing.T) {
 	dir, _, north, south := setUp(t)
 	_, _, stranger, _ := setUp(t)
 	later := must(Load(must(AddNode(dir, Address{"east", "10.0.0.3:7444", "https://east:7443"}, addresses))))
-	if later.Founder() {
+	if later.MayCreate {
 		t.Error("a later node could create a disk")
 	}
 	showing := func(c pki.Pair) *tls.Config {
@@ -114,7 +114,7 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 		}
 	}
 	must(0, os.WriteFile(path, whole, 0o600))
-	if must(Renew(dir, path)).Founder() {
+	if must(Renew(dir, path)).MayCreate {
 		t.Error("a renewed file could create a disk")
 	}
 	for deadline := time.Now().Add(time.Minute); shown() == first; {

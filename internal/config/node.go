@@ -44,7 +44,9 @@ type Node struct {
 
 	// Nodes are the founding nodes, or for a later node those that it may ask, and itself.
 	Nodes []Address `json:"nodes"`
-	// AdminTokenHash is read only when a founding node's disk is created, and removed afterwards.
+	// MayCreate is set in a founding node's file until it has been used to create a disk.
+	MayCreate bool `json:"may_create,omitempty"`
+	// AdminTokenHash is of the first administrator's token. It counts only while the node has no state.
 	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
 
 	// PublicCertFile and PublicKeyFile name the operator's own certificate, shown in place of Public.
@@ -103,9 +105,6 @@ func (n *Node) Self() Address {
 	}
 	return Address{}
 }
-
-// Founder is true of a file that Init wrote, until it is spent. No other may create a disk.
-func (n *Node) Founder() bool { return n.AdminTokenHash != wire.Digest{} }
 
 func (n *Node) check() error {
 	switch {

@@ -19,8 +19,9 @@ import (
 
 // authority is the file that stays with the operator. No node needs it.
 type authority struct {
-	Format  int    `json:"format"`
-	Cluster string `json:"cluster"`
+	Format         int         `json:"format"`
+	Cluster        string      `json:"cluster"`
+	AdminTokenHash wire.Digest `json:"admin_token_hash"`
 	pki.Authority
 }
 
@@ -45,13 +46,14 @@ func Init(dir string, nodes []Address, edits ...func(*Node)) (wire.Credentials, 
 		return wire.Credentials{}, err
 	}
 	admin := wire.Credentials{Format: wire.Format, Role: wire.RoleAdmin, Name: "admin", CA: a.Certificate, Token: wire.NewToken()}
+	a.AdminTokenHash = wire.HashToken(admin.Token)
 	var files []*Node
 	for _, address := range nodes {
 		n, err := a.node(address.Name, nodes, edits)
 		if err != nil {
 			return wire.Credentials{}, err
 		}
-		n.AdminTokenHash = wire.HashToken(admin.Token)
+		n.MayCreate = true
 		files, admin.Addresses = append(files, n), append(admin.Addresses, address.Public)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -92,7 +94,7 @@ func Spend(path string) error {
 	if err != nil {
 		return err
 	}
-	n.AdminTokenHash = wire.Digest{}
+	n.MayCreate = false
 	return n.Save(path)
 }
 
@@ -113,7 +115,7 @@ func Renew(dir, path string) (*Node, error) {
 	if err := a.certify(n); err != nil {
 		return nil, err
 	}
-	n.AdminTokenHash = wire.Digest{}
+	n.MayCreate = false
 	return n, n.Save(path)
 }
 
@@ -126,7 +128,7 @@ func (a authority) node(name string, nodes []Address, edits []func(*Node)) (*Nod
 	if err := checkAddresses(nodes); err != nil {
 		return nil, err
 	}
-	n := &Node{Format: Format, Cluster: a.Cluster, Name: name, DataDir: name, Nodes: slices.Clone(nodes), CA: a.Certificate}
+	n := &Node{Format: Format, Cluster: a.Cluster, Name: name, DataDir: name, Nodes: slices.Clone(nodes), AdminTokenHash: a.AdminTokenHash, CA: a.Certificate}
 	peerHost, peerPort, _ := net.SplitHostPort(n.Self().Peer)
 	n.PeerListen, n.PublicListen = listenOn(peerHost, peerPort), listenOn(n.publicHostPort())
 	for _, edit := range edits {
