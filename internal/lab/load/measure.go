@@ -63,7 +63,7 @@ func (l *Load) Measure(unjustified []history.Upload) Measures {
 		m.Reads, m.ReadsInTime = append(m.Reads, r.waits...), m.ReadsInTime+r.inTime
 	}
 	for _, g := range l.groups {
-		gm := GroupMeasures{Sites: len(g.sites)}
+		gm := GroupMeasures{Sites: len(g.sites), Counts: Counts{Refused: map[wire.Reason]int{}, Retried: map[wire.Reason]int{}}}
 		for _, s := range g.sites {
 			s.measure(&m, &gm, wronged)
 		}

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// testSite runs an Uploader whose home is node 0.
+type testSite struct {
+	*Uploader
+	t         *testing.T
+	revisions uint64
+	last      chan Attempt
+}
+
+func startSite(t *testing.T, c *fakeCluster, path Path) *testSite {
+	s := &testSite{t: t, last: make(chan Attempt, 10_000)}
+	s.Uploader = c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134, Path: path})
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := s.Run(t.Context(), nil); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() {
+		if running.Wait(); len(s.last) > 0 {
+			t.Errorf("%d uploads ended twice", len(s.last))
+		}
+	})
+	return s
+}
+
+// upload submits n revisions, and returns how each ended once all have their receipts.
+func (s *testSite) upload(n int) (ends []Attempt) {
+	s.t.Helper()
+	for range n {
+		s.revisions++
+		s.Submit(&Upload{Revision: s.revisions, Generation: 1, Body: &testBody{s.revisions, s.last}})
+	}
+	for range n {
+		select {
+		case a := <-s.last:
+			if ends = append(ends, a); a.Answer.Receipt == nil {
+				s.t.Fatalf("refused: %v", a.Answer.Refusal)
+			}
+		case <-time.After(time.Minute):
+			s.t.Fatalf("only %d of %d uploads were answered", len(ends), n)
+		}
+	}
+	return ends
+}
+
+func TestUploadsSurviveANodeAndKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(hung <-chan struct{}) *wire.Refusal{
+		"refusing": func(<-chan struct{}) *wire.Refusal { return wire.Refuse(wire.NoQuorum, "") },
+		"dying":    func(<-chan struct{}) *wire.Refusal { panic(http.ErrAbortHandler) },
+		"paused":   func(hung <-chan struct{}) *wire.Refusal { <-hung; panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failed atomic.Bool
+			c := &fakeCluster{
+				onRequest: func(node int, _ *http.Request) *wire.Refusal {
+					if node == 0 && failed.Load() {
+						return fail(t.Context().Done())
+					}
+					return nil
+				},
+				onFrame: func(node int, f wire.Frame) *wire.Refusal {
+					if node == 0 && f.Revision >= 100 {
+						failed.Store(true)
+						return fail(t.Context().Done())
+					}
+					return nil
+				},
+			}
+			startSite(t, c, Path{}).upload(500)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if len(c.accepted) != 500 || !slices.IsSorted(c.accepted) {
+				t.Errorf("accepted %v", c.accepted)
+			}
+		})
+	}
+}
+
+func TestASlowLinkAsksBeforeItSendsAgain(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{afterFrame: func(node int, f wire.Frame, _ *http.Request) {
+		if f.Revision == 5 {
+			panic(http.ErrAbortHandler) // it has counted, and the answer is lost
+		}
+	}}
+	startSite(t, c, Path{BytesPerS: 32_000, RTT: 10 * time.Millisecond}).upload(20)
+	if sendings := c.sendings(5); len(sendings) != 1 {
+		t.Errorf("sent %d times", len(sendings))
+	}
+}
+
+func TestAStalledClusterIsSentNothingTwice(t *testing.T) {
+	t.Parallel()
+	// The stall ends only once the site has turned to every node.
+	asked, over := make(chan int, 100), make(chan struct{})
+	go func() {
+		defer close(over)
+		for nodes := map[int]bool{}; len(nodes) < 3; {
+			nodes[<-asked] = true
+		}
+	}()
+	c := &fakeCluster{
+		onRequest: func(node int, r *http.Request) *wire.Refusal {
+			if strings.HasSuffix(r.URL.Path, "/lookups") {
+				asked <- node
+				<-r.Context().Done()
+			}
+			return nil
+		},
+		afterFrame: func(int, wire.Frame, *http.Request) { <-over },
+	}
+	startSite(t, c, Path{}).upload(10)
+	for revision := range uint64(10) {
+		if sendings := c.sendings(revision + 1); len(sendings) != 1 {
+			t.Errorf("revision %d was sent %d times", revision+1, len(sendings))
+		}
+	}
+}
+
+func TestOverloadIsWaitedOut(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Bool
+	c := &fakeCluster{onFrame: func(int, wire.Frame) *wire.Refusal {
+		if refused.CompareAndSwap(false, true) {
+			return wire.Refuse(wire.Overloaded, "")
+		}
+		return nil
+	}}
+	startSite(t, c, Path{}).upload(1)
+	s := c.sendings(1)
+	if wait := time.Duration(wire.Refuse(wire.Overloaded, "").RetryAfterMs) * time.Millisecond; len(s) != 2 || s[1].at.Sub(s[0].at) < wait {
+		t.Errorf("sendings %v; want a second one after at least %v", s, wait)
+	}
+}
+
+func TestASiteReturnsToItsNode(t *testing.T) {
+	t.Parallel()
+	var back atomic.Bool
+	c := &fakeCluster{onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+		if node == 0 && !back.Load() {
+			return wire.Refuse(wire.CatchingUp, "")
+		}
+		return nil
+	}}
+	s := startSite(t, c, Path{})
+	if s.upload(1)[0].Node == 0 {
+		t.Fatal("the node that refuses gave a receipt")
+	}
+	back.Store(true)
+	for deadline := time.Now().Add(time.Minute); s.upload(1)[0].Node != 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the site stayed away")
+		}
+	}
+}
+
+func TestABadTokenEndsTheRun(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal { return wire.Refuse(wire.BadToken, "") }}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{revision: 1}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if refusal := wire.AsRefusal(u.Run(ctx, nil)); refusal == nil || refusal.Reason != wire.BadToken {
+		t.Errorf("got %v", refusal)
+	}
+}
