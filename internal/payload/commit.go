@@ -27,18 +27,17 @@ func (s *Store) dispatch() {
 		q.mu.Unlock()
 		s.finish(q.take(math.MaxInt), ErrClosed)
 	}()
-	slots := make(chan struct{}, maxCommits)
 	gap := time.NewTimer(0)
 	defer gap.Stop()
 	for rested := false; s.ctx.Err() == nil; {
 		if n := q.length(); n > 1 || n == 1 && rested {
-			slots <- struct{}{}
+			s.commits <- struct{}{}
 			taken := q.take(maxCommitBytes)
 			rested = false
 			gap.Reset(commitGap)
 			s.background.Go(func() {
 				s.commit(taken)
-				<-slots
+				<-s.commits
 			})
 			continue
 		}

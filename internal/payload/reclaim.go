@@ -27,7 +27,10 @@ func (s *Store) reclaim() {
 	}
 	cutoff := s.safeCutoff()
 	// Under a light load a segment would take hours to fill, with most of it dead.
-	for _, g := range s.segments.takeIdle(func(g *segment) bool { return g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes }) {
+	spent := func(g *segment) bool {
+		return g.damaged.Load() || g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes
+	}
+	for _, g := range s.segments.takeIdle(spent) {
 		s.seal(g)
 	}
 
@@ -70,7 +73,7 @@ func (s *Store) safeCutoff() uint64 {
 
 // share is how much of the segment may still be needed.
 func (g *segment) share() float64 {
-	return float64(g.placedBytes.Load()) / float64(max(g.recordBytes, g.inheritedBytes))
+	return float64(g.placedBytes.Load()) / float64(g.recordBytes)
 }
 
 func (g *segment) worthSweeping(cutoff uint64, tight bool) bool {
@@ -87,7 +90,11 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
 		sparse = 1.0 / 2
 	}
 	switch {
-	case share <= 1.0/16, tight && share <= 3.0/4:
+	case share <= 1.0/16:
+		return true
+	case g.damaged.Load(): // else the next start could take the damaged copy for the good one
+		return true
+	case tight && 4*g.placedBytes.Load() <= 3*max(g.recordBytes, g.inheritedBytes):
 		return true
 	case share > sparse || cutoff == 0:
 		return false

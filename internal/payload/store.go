@@ -67,6 +67,7 @@ type Store struct {
 	segments segments
 	queue    queue
 	space    space
+	commits  chan struct{} // a token for each in progress
 
 	counted  atomic.Bool   // the references are complete
 	recounts atomic.Uint64 // how many have begun
@@ -101,7 +102,7 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if options.Fail == nil {
 		options.Fail = func(error) { os.Exit(1) }
 	}
-	s := &Store{fs: fs, dir: dir, options: options}
+	s := &Store{fs: fs, dir: dir, options: options, commits: make(chan struct{}, maxCommits)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.table.init()
 	s.segments.init()

@@ -1,0 +1,65 @@
+package payload
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Each workload runs for long on the ledger's clock. Space is measured against what is referenced, and bytes
+// written against those put.
+func TestDiskAndMemoryLevelOff(t *testing.T) {
+	for _, w := range []struct {
+		name                 string
+		stepMs               uint64
+		batch                int
+		lifeSteps            func(*rand.Rand) int
+		maxSpace, maxWritten float64
+	}{
+		// Half live for 15 s on average and half not at all, and the last must stay for 34 s: 4.5 is the least.
+		{"expiry within seconds", 500, 30, func(r *rand.Rand) int { return r.IntN(2) * (18 + r.IntN(24)) }, 6, 1.0},
+		{"a few outlive the rest", 1000, 30, func(r *rand.Rand) int { return 10 + 1000*(r.IntN(30)/29) }, 4, 1.1},
+		{"replacement at random", 10_000, 30, func(r *rand.Rand) int { return int(30 * r.ExpFloat64()) }, 3.5, 1.2},
+		{"a trickle", 5000, 1, func(*rand.Rand) int { return 4 }, 5, 1.0},
+	} {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			const steps, size = 400, 4096 - headerBytes
+			options := testOptions()
+			options.SegmentBytes = 400 << 10
+			s, err := open(vfs.Default, t.TempDir(), options)
+			must(t, err)
+			defer s.Close()
+			recount(s, 0)
+			random, dying := rand.New(rand.NewPCG(1, 1)), map[int][]Item{}
+			var worstSpace, worstTable float64
+			for step := range steps {
+				clock := 10_000 + uint64(step)*w.stepMs
+				items := newItems(w.batch, size)
+				must(t, s.Put(items, clock))
+				for _, item := range items {
+					s.Hold(item.Digest, 0, 1)
+					at := step + w.lifeSteps(random)
+					dying[at] = append(dying[at], item)
+				}
+				for _, item := range dying[step] {
+					requireHas(t, s, true, item)
+					s.Release(item.Digest, clock+3000)
+				}
+				delete(dying, step)
+				s.Collect(clock - 10_000)
+				s.settle()
+				if stats := s.Stats(); step > steps/2 {
+					worstSpace = max(worstSpace, float64(stats.Bytes)/float64(stats.LiveBytes))
+					worstTable = max(worstTable, float64(stats.Payloads*4096)/float64(stats.LiveBytes))
+				}
+			}
+			written := 1 + float64(s.Stats().CompactedBytes)/float64(steps*w.batch*4096)
+			t.Logf("disk %.2f and table %.2f times what is live; each byte written %.3f times", worstSpace, worstTable, written)
+			if worstSpace > w.maxSpace || worstTable > w.maxSpace || written > w.maxWritten {
+				t.Fail()
+			}
+		})
+	}
+}
