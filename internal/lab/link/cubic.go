@@ -29,7 +29,10 @@ func newCubic(limit float64) cubic {
 
 func (c *cubic) size() int { return int(c.window) }
 
-func (c *cubic) acknowledge(t instant, rtt time.Duration) {
+func (c *cubic) acknowledge(sent, t instant, rtt time.Duration) {
+	if sent <= c.cutAt {
+		return // the window stands still until the loss is repaired
+	}
 	if c.window < c.threshold {
 		c.window = min(c.window+1, c.limit)
 		return

@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -63,7 +64,7 @@ type transmission struct {
 	segment     int
 	sent, known instant
 	lost        bool
-	// waitedOut is true once a time-out has been added to known.
+	// waitedOut is true once known allows for the time that it takes to notice a loss.
 	waitedOut bool
 }
 
@@ -117,10 +118,16 @@ func (f *flow) advance(t instant) {
 // learn is the sender finding out what became of its oldest transmission.
 func (f *flow) learn() {
 	tx := &f.flight[0]
-	if tx.lost && len(f.flight) == 1 && !tx.waitedOut {
-		// No later packet will show the gap, so only a timer does.
+	if tx.lost && !tx.waitedOut {
+		// The gap shows when a later packet is acknowledged, or failing that when a timer runs out.
 		backoff := min(f.segments[tx.segment-f.base].losses-1, 10)
-		tx.known += min((f.spec.RTT+minTimeout)<<backoff, maxTimeout)
+		noticed := tx.known + min((f.spec.RTT+minTimeout)<<backoff, maxTimeout)
+		if i := slices.IndexFunc(f.flight, func(tx transmission) bool { return !tx.lost }); i >= 0 {
+			noticed = min(noticed, f.flight[i].known)
+		}
+		for i := 0; i < len(f.flight) && f.flight[i].known < noticed; i++ {
+			f.flight[i].known, f.flight[i].waitedOut = noticed, true
+		}
 		tx.waitedOut = true
 		return
 	}
@@ -129,7 +136,7 @@ func (f *flow) learn() {
 		f.window.lose(done.sent, done.known)
 		f.transmit(done.known, done.segment)
 	} else if 2*len(f.flight) >= f.window.size() {
-		f.window.acknowledge(done.known, f.spec.RTT)
+		f.window.acknowledge(done.sent, done.known, f.spec.RTT)
 	}
 	f.flight = f.flight[1:]
 	f.send(done.known)
