@@ -108,7 +108,7 @@ func TestAnotherReplicaDoesNotCountAndANewMembershipEndsTheWait(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3, "")
 	m := &ledger.Membership{Epoch: 2, Members: slices.Clone(nodes[0].Membership().Members)}
-	m.Members[1].Replica, m.Members[2].Voter, m.Members[2].Replaces = 7, false, 8
+	m.Members[1].Replica, m.Members[2].Voter, m.Members[2].Heir = 7, false, true
 	nodes[0].membership.Store(m)
 	result := saveLater(t, nodes[0])
 	nodes[0].membership.Store(&ledger.Membership{Epoch: 3, Members: m.Members})

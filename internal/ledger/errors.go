@@ -1,5 +1,3 @@
-// Package ledger orders commands on a majority of nodes, and keeps a node with an
-// old or empty disk from voting or answering. It knows nothing of what commands mean.
 package ledger
 
 import "errors"

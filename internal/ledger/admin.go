@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// Refusal is the reason, in words, why a change of membership was not made.
+type Refusal struct{ error }
+
+// AddNode makes a new machine a member. It gets a vote by itself once it has caught up,
+// payloads included. Like the other changes, it can be asked of any node, and asked again.
+func (l *Ledger) AddNode(ctx context.Context, node Member) error {
+	return l.change(ctx, roster.Change{Verb: roster.Add, Node: node})
+}
+
+// RemoveNode takes a node out, dead or alive, unless too few sound ones would remain.
+func (l *Ledger) RemoveNode(ctx context.Context, name string) error {
+	return l.change(ctx, roster.Change{Verb: roster.Remove, Node: Member{Name: name}})
+}
+
+// ReplaceNode gives a member's name to a new machine at another address. One that has
+// the old address needs no such thing: it rejoins like any node with an empty disk.
+func (l *Ledger) ReplaceNode(ctx context.Context, node Member) error {
+	return l.change(ctx, roster.Change{Verb: roster.Replace, Node: node})
+}
+
+// change returns nil once the change is committed. Only a *Refusal says that it was not made.
+func (l *Ledger) change(ctx context.Context, change roster.Change) error {
+	select {
+	case l.admin <- struct{}{}:
+		defer func() { <-l.admin }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// Or an outdated membership could make the change look done.
+	if err := l.Barrier(ctx); err != nil {
+		return err
+	}
+	l.step(func(r *replica.Replica) { r.Ask(&change) })
+	defer l.step(func(r *replica.Replica) { r.Ask(nil) })
+	for {
+		done, err := false, ErrClosed
+		l.step(func(r *replica.Replica) {
+			if done, err = r.Answer(); err != nil {
+				err = &Refusal{err}
+			} else if !done {
+				err = l.Ready()
+			}
+		})
+		if done || err != nil {
+			return err
+		}
+		if !sleep(ctx, replica.TickInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// PlanOverride says in words what Override may lose, or with a *Refusal why it would not be done.
+func (l *Ledger) PlanOverride() (loss string, err error) {
+	err = ErrClosed
+	l.step(func(r *replica.Replica) {
+		if loss, err = r.PlanOverride(); err != nil {
+			err = &Refusal{err}
+		}
+	})
+	return loss, err
+}
+
+// Override is the last resort when a majority of the disks is lost for good: this node
+// goes on as the only voter. It returns what PlanOverride does, once the node answers again.
+func (l *Ledger) Override(ctx context.Context) (loss string, err error) {
+	err = ErrClosed
+	l.step(func(r *replica.Replica) {
+		if loss, err = r.Override(); err != nil {
+			err = &Refusal{err}
+		}
+	})
+	for err == nil && l.Ready() != nil {
+		if !sleep(ctx, replica.TickInterval) {
+			err = ctx.Err()
+		}
+	}
+	return loss, err
+}

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+)
+
+// maxApplyEntries bounds one call of Apply, so that a long backlog shows progress.
+const maxApplyEntries = 512
+
+// job is committed entries, or something else that must not be concurrent with Apply.
+type job struct {
+	entries []*pb.Entry
+	do      func(*applier)
+}
+
+// applier is the one goroutine that changes the machine.
+type applier struct {
+	l       *Ledger
+	process uint64
+	mark    replica.Mark
+	encoder replica.MarkEncoder
+}
+
+func (a *applier) run() {
+	for jobs := a.l.jobs.take(a.l.ctx); jobs != nil; jobs = a.l.jobs.take(a.l.ctx) {
+		var entries []*pb.Entry
+		for _, j := range jobs {
+			if entries = append(entries, j.entries...); j.do != nil {
+				a.applyAll(entries)
+				entries = nil
+				j.do(a)
+			}
+		}
+		a.applyAll(entries)
+	}
+}
+
+func (a *applier) applyAll(entries []*pb.Entry) {
+	for batch := range slices.Chunk(entries, maxApplyEntries) {
+		if a.l.ctx.Err() == nil {
+			a.apply(batch)
+		}
+	}
+}
+
+func (a *applier) apply(batch []*pb.Entry) {
+	// own pairs a proposal of this node's with its place among the commands.
+	type own struct {
+		number uint64
+		at     int
+	}
+	const skipped = -1
+	var owns []own
+	commands, from := make([]Entry, 0, len(batch)), a.mark.At.Index
+	for _, e := range batch {
+		process, number, command := replica.CommandOf(e)
+		at := skipped
+		if e.GetIndex() > a.mark.At.Index { // or a snapshot has overtaken it
+			if a.mark.Advance(e); command != nil {
+				at, commands = len(commands), append(commands, Entry{Index: e.GetIndex(), Command: command, Membership: a.mark.Membership})
+			}
+		}
+		if process == a.process {
+			owns = append(owns, own{number, at})
+		}
+	}
+	if a.mark.At.Index > from {
+		a.l.cfg.Machine.Apply(commands, Mark{Index: a.mark.At.Index, Opaque: a.encoder.Encode(a.mark)})
+	}
+	a.announce(func(*replica.Replica) {
+		for _, o := range owns {
+			if p := a.l.proposals[o.number]; p != nil && o.at == skipped {
+				p.finish(nil, ErrUnknown)
+			} else if p != nil {
+				p.finish(commands[o.at].Result, nil)
+			}
+			delete(a.l.proposals, o.number)
+		}
+	})
+}
+
+// announce makes known where the machine stands.
+func (a *applier) announce(also func(*replica.Replica)) {
+	a.l.membership.Store(a.mark.Membership)
+	a.l.applied.Store(a.mark.At.Index)
+	a.l.step(func(r *replica.Replica) {
+		r.Applied(a.mark.At.Index)
+		also(r)
+		a.l.releaseBarriers()
+	})
+}
+
+func (a *applier) checkWhole() {
+	var index uint64
+	a.l.step(func(r *replica.Replica) { index = r.WholeWanted() })
+	if index != 0 && a.l.cfg.Machine.Whole(index) {
+		a.l.step(func(r *replica.Replica) { r.Whole(index) })
+	}
+}
+
+func (a *applier) reset() {
+	// A checkpoint of the old machine must not be reported as one of the new.
+	a.l.checkpointing.Lock()
+	defer a.l.checkpointing.Unlock()
+	if err := a.l.cfg.Machine.Reset(); err != nil {
+		a.l.fail(fmt.Errorf("resetting the machine: %w", err))
+		return
+	}
+	a.mark = replica.Origin()
+	a.announce((*replica.Replica).MachineReset)
+}
+
+func (l *Ledger) checkpoint() {
+	for l.checkpoints.take(l.ctx) != nil {
+		l.checkpointing.Lock()
+		if index, err := l.cfg.Machine.Checkpoint(); err != nil {
+			l.fail(fmt.Errorf("making the machine durable: %w", err))
+		} else {
+			l.step(func(r *replica.Replica) { r.Checkpointed(index) })
+		}
+		l.checkpointing.Unlock()
+	}
+}
+
+func decodeMark(m Mark) (replica.Mark, error) {
+	mark, err := replica.DecodeMark(m.Index, m.Opaque)
+	if err != nil {
+		return mark, fmt.Errorf("reading the machine's mark: %w", err)
+	}
+	return mark, nil
+}

@@ -1,0 +1,196 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/logstore"
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// flushInterval is how long proposals and reads gather on a busy node; an idle one sends
+// at once. Every batch costs each node a sync and several messages, whatever its size.
+const flushInterval = 3 * time.Millisecond
+
+// step tells the replica of something, and carries out what follows from it.
+func (l *Ledger) step(event func(r *replica.Replica)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return
+	}
+	event(l.replica)
+	l.carryOut(l.replica.Output())
+	if l.flushTimer == nil && l.replica.Queued() {
+		if wait := flushInterval - time.Since(l.flushedAt); wait > 0 {
+			l.flushTimer = time.AfterFunc(wait, func() { l.step(l.flush) })
+		} else {
+			l.flush(l.replica)
+			l.carryOut(l.replica.Output())
+		}
+	}
+	l.publish()
+}
+
+func (l *Ledger) flush(r *replica.Replica) {
+	l.flushTimer, l.flushedAt = nil, time.Now()
+	r.Flush()
+}
+
+func (l *Ledger) carryOut(out replica.Output) {
+	if len(out.Messages) > 0 {
+		l.transport.Send(out.Messages)
+	}
+	l.writes.push(out.Writes...)
+	if out.ResetMachine {
+		l.jobs.push(job{do: (*applier).reset})
+	}
+	if len(out.Committed) > 0 {
+		l.jobs.push(job{entries: out.Committed})
+	}
+	if out.Checkpoint {
+		l.checkpoints.push(struct{}{})
+	}
+	for _, offer := range out.Snapshots {
+		if !l.offers[offer.To] {
+			l.offers[offer.To] = true
+			l.running.Go(func() { l.sendSnapshot(offer) })
+		}
+	}
+	for _, read := range out.Reads {
+		l.confirm(read)
+	}
+}
+
+type receiver struct{ l *Ledger }
+
+func (r receiver) Receive(from roster.Address, m replica.Message) {
+	r.l.step(func(r *replica.Replica) { r.Receive(from, m) })
+}
+
+func (r receiver) Disconnected(name string) {
+	r.l.step(func(r *replica.Replica) { r.Disconnected(name) })
+}
+
+// every calls f until the ledger stops.
+func (l *Ledger) every(interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			f()
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *Ledger) tick() {
+	l.every(replica.TickInterval, func() {
+		l.step(func(r *replica.Replica) {
+			r.Tick()
+			if r.WholeWanted() != 0 {
+				l.jobs.push(job{do: (*applier).checkWhole})
+			}
+		})
+	})
+}
+
+// write syncs all that has queued up as one record.
+func (l *Ledger) write() {
+	for writes := l.writes.take(l.ctx); writes != nil; writes = l.writes.take(l.ctx) {
+		stamps := l.witness.Next()
+		err := l.store.Save(writes, stamps)
+		if errors.Is(err, logstore.ErrFull) {
+			// To the cluster this is a stalled disk, which it can do without.
+			l.cfg.Log.Error("waiting for space", "error", err)
+			for errors.Is(err, logstore.ErrFull) && sleep(l.ctx, 200*time.Millisecond) {
+				err = l.store.Save(writes, stamps)
+			}
+		}
+		if err == nil {
+			err = l.witness.Logged(stamps, writes[len(writes)-1].Trust)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		l.step(func(r *replica.Replica) { r.Saved(len(writes)) })
+	}
+}
+
+func (l *Ledger) syncTally() {
+	l.every(5*time.Second, func() {
+		if err := l.witness.SyncTally(); err != nil {
+			l.fail(err)
+		}
+	})
+}
+
+// fail stops the ledger for good: after a failed sync nobody knows what the disk holds.
+func (l *Ledger) fail(err error) {
+	l.mu.Lock()
+	closing := l.ctx.Err() != nil
+	l.stop()
+	l.mu.Unlock()
+	if !closing {
+		l.cfg.Log.Error("the ledger's disk has failed; stopping", "error", err)
+		l.cfg.Fail(err)
+	}
+}
+
+// stop needs the lock.
+func (l *Ledger) stop() {
+	l.cancel()
+	l.summary.Store(&summary{err: ErrClosed})
+	l.abandon(ErrClosed)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// queue never blocks those who push. The replica bounds what it hands out.
+type queue[T any] struct {
+	mu    *sync.Mutex
+	items []T
+	wake  chan struct{}
+}
+
+func newQueue[T any]() queue[T] { return queue[T]{mu: new(sync.Mutex), wake: make(chan struct{}, 1)} }
+
+func (q *queue[T]) push(items ...T) {
+	if len(items) == 0 {
+		return
+	}
+	q.mu.Lock()
+	q.items = append(q.items, items...)
+	q.mu.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take waits for items and returns all that there are, or nil once ctx has ended.
+func (q *queue[T]) take(ctx context.Context) (items []T) {
+	for items == nil && ctx.Err() == nil {
+		select {
+		case <-q.wake:
+			q.mu.Lock()
+			items, q.items = q.items, nil
+			q.mu.Unlock()
+		case <-ctx.Done():
+		}
+	}
+	return items
+}

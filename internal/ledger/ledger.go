@@ -1,0 +1,208 @@
+// Package ledger orders commands on a majority of nodes, and keeps a node with an
+// old or empty disk from voting or answering. It knows nothing of what commands mean.
+//
+// All decisions are made by package replica, which is pure. This package gives it a
+// clock, a disk, a network and a machine, none of which can hold up another.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/logstore"
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/transport"
+	"github.com/lanternway/logitx/internal/ledger/witness"
+	"github.com/lanternway/logitx/internal/peer"
+)
+
+type (
+	// Member is one node.
+	Member = roster.Member
+	// Membership lists the nodes. It is never modified.
+	Membership = roster.Membership
+)
+
+// Config is what Open needs.
+type Config struct {
+	FS vfs.FS
+	// WitnessDir is in memory or on another device: no backup may cover it.
+	Dir, WitnessDir string
+	Cluster         string
+	// Self needs only a name and a peer address. So do Seeds, the nodes to ask when the disk knows of none.
+	Self    Member
+	Seeds   []Member
+	Network *peer.Network
+	Machine Machine
+	Log     *slog.Logger
+	// KeepBytes of applied log are kept, in memory too, so that a node that falls
+	// behind by less needs no snapshot. The default is 64 MiB.
+	KeepBytes int
+	// Fail is called when the disk has failed, after which the ledger promises nothing more.
+	// The default ends the process.
+	Fail func(error)
+}
+
+// Ledger is one node's part of the ledger.
+type Ledger struct {
+	cfg       Config
+	store     *logstore.Store
+	witness   *witness.Witness
+	transport *transport.Transport
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+
+	writes        queue[replica.Write]
+	jobs          queue[job]
+	checkpoints   queue[struct{}]
+	checkpointing sync.Mutex
+	// admin lets one change of membership be asked for at a time.
+	admin chan struct{}
+
+	// These are copies, for reading without the lock.
+	summary    atomic.Pointer[summary]
+	membership atomic.Pointer[Membership]
+	applied    atomic.Uint64
+
+	// mu is never held across I/O or a call to the machine.
+	mu        sync.Mutex
+	replica   *replica.Replica
+	proposals map[uint64]*Proposal
+	barriers  []*barrier
+	flushedAt time.Time
+	// flushTimer is nil unless a flush is due.
+	flushTimer *time.Timer
+	// offers has the replicas to which a snapshot is on its way.
+	offers map[uint64]bool
+}
+
+// Create makes the disk of a founding node. Every founder must be given the same
+// founders and genesis, which is the first command applied. A disk with a log is refused.
+func Create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, genesis []byte) (err error) {
+	membership := roster.Found(founders)
+	member, ok := membership.Named(self)
+	if !ok {
+		return fmt.Errorf("%s is not among the founders", self)
+	}
+	store, found, err := logstore.Open(fs, dir, cluster)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if !found.Empty {
+		return fmt.Errorf("%s already has a ledger", dir)
+	}
+	w, verdict, err := witness.Open(fs, witnessDir, dir, cluster, found.Stamps)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, w.Close()) }()
+	if verdict == fence.Lost {
+		return fmt.Errorf("%s has been part of this cluster before; start it without creating anything, and it will rejoin", self)
+	}
+	disk, stamps := replica.Genesis(membership, member.Replica, genesis), w.Next()
+	if err := store.Save([]replica.Write{{State: disk.State, Entries: disk.Entries}}, stamps); err != nil {
+		return err
+	}
+	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Sound))
+}
+
+// Open starts a node, whatever its disk holds. It never creates a cluster. A machine
+// whose store was damaged may simply be replaced by a new one before.
+func Open(cfg Config) (_ *Ledger, err error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if cfg.Fail == nil {
+		cfg.Fail = func(error) { os.Exit(1) }
+	}
+	// The log may be about to lean on the machine, whose state may be in memory only.
+	if _, err := cfg.Machine.Checkpoint(); err != nil {
+		return nil, fmt.Errorf("making the machine durable: %w", err)
+	}
+	mark, err := decodeMark(cfg.Machine.Mark())
+	if err != nil {
+		return nil, err
+	}
+	store, found, err := logstore.Open(cfg.FS, cfg.Dir, cfg.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	w, trust, err := witness.Open(cfg.FS, cfg.WitnessDir, cfg.Dir, cfg.Cluster, found.Stamps)
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	if err := w.Stored(); err != nil { // for payloads that the last process synced, but did not live to report
+		return nil, errors.Join(err, w.Close(), store.Close())
+	}
+	cfg.Log.Info("opened the ledger", "disk", describe(found, trust), "applied", mark.At.Index, "term", found.Term)
+
+	l := &Ledger{
+		cfg: cfg, store: store, witness: w,
+		transport: transport.New(cfg.Self.Address(), cfg.Network),
+		writes:    newQueue[replica.Write](), jobs: newQueue[job](), checkpoints: newQueue[struct{}](),
+		admin:     make(chan struct{}, 1),
+		proposals: map[uint64]*Proposal{}, offers: map[uint64]bool{},
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	config := replica.Config{
+		Self: cfg.Self.Address(), KeepBytes: cmp.Or(cfg.KeepBytes, 64<<20), Log: cfg.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	for _, seed := range cfg.Seeds {
+		config.Seeds = append(config.Seeds, seed.Address())
+	}
+	l.replica = replica.New(config, found.Disk, mark, trust)
+	l.membership.Store(mark.Membership)
+	l.applied.Store(mark.At.Index)
+	applier := &applier{l: l, mark: mark, process: l.replica.Process()}
+	l.step(func(*replica.Replica) {})
+	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, applier.run} {
+		l.running.Go(loop)
+	}
+	l.transport.Listen(receiver{l})
+	l.transport.AcceptStreams(l.takeSnapshot)
+	return l, nil
+}
+
+func describe(found logstore.Found, trust fence.Trust) string {
+	switch {
+	case found.Empty:
+		return "empty"
+	case found.Damaged:
+		return "damaged"
+	case trust == fence.Lost:
+		return "older than its witness"
+	case found.Lost:
+		return "still catching up after a loss"
+	case trust == fence.Doubtful:
+		return "without a witness, as after a reboot"
+	case trust == fence.Voting:
+		return "current, but its payloads are to be checked"
+	}
+	return "current"
+}
+
+// Witness is to be called after each sync of payloads, before any is acknowledged. An error is fatal.
+func (l *Ledger) Witness() error { return l.witness.Stored() }
+
+// Close stops the node. It leaves the network open.
+func (l *Ledger) Close() error {
+	l.mu.Lock()
+	l.stop()
+	l.mu.Unlock()
+	l.transport.Close()
+	l.running.Wait()
+	return errors.Join(l.store.Close(), l.witness.Close())
+}

@@ -1,0 +1,98 @@
+package replica
+
+// Times, in ticks.
+const (
+	// stallTicks without a commit, with entries waiting, mean that a majority cannot write.
+	stallTicks = 50
+	// lagTicks is how far the machine may be behind the leader before the node refuses.
+	lagTicks = 60
+)
+
+// contact is the evidence that this node can get answers. It only tells when to refuse
+// instead of waiting: no answer's correctness depends on it.
+type contact struct {
+	// at is the last tick from which a word of this node's reached a serving leader and came back.
+	at int64
+	// target is a commit index that the leader had at targetAt, until the machine reaches it; then 0.
+	target   uint64
+	targetAt int64
+	// caughtUp says whether the machine has reached a target since contact was last lost.
+	caughtUp bool
+}
+
+// established says whether this node leads and has committed an entry of its own term.
+// Before that its commit index may be behind, which Raft overlooks for a sole voter's reads.
+func (r *Replica) established() bool {
+	return r.leads() && r.log.at(r.log.commit).Term == r.term()
+}
+
+// quorumAt is the last tick by which a majority had answered this leader.
+func (r *Replica) quorumAt() int64 {
+	at := int64(never)
+	for _, pivot := range r.membership.Members {
+		since, count, voters := r.ackedAt(pivot.Name), 0, 0
+		for _, member := range r.membership.Members {
+			if member.Voter {
+				voters++
+				if r.ackedAt(member.Name) >= since {
+					count++
+				}
+			}
+		}
+		if 2*count > voters {
+			at = max(at, since)
+		}
+	}
+	return at
+}
+
+func (r *Replica) ackedAt(name string) int64 {
+	if name == r.Self.Name {
+		return r.now
+	}
+	return r.peer(name).ackedAt
+}
+
+func (r *Replica) serves() bool {
+	return r.established() && r.now-r.quorumAt() < quorumTicks && r.now-r.leading.progressAt < stallTicks
+}
+
+func (r *Replica) noteContact(report *Report) {
+	// An echo of another process's beat is, as good as certainly, out of range.
+	if at := report.Echo - r.process; report.Serves && at <= uint64(r.now) {
+		r.touch(int64(at), report.Commit.Index)
+	}
+}
+
+func (r *Replica) tickContact() {
+	r.drain()
+	if r.serves() {
+		r.touch(r.quorumAt(), r.log.commit)
+	}
+	if !r.inContact() {
+		r.contact.caughtUp, r.contact.target = false, 0
+	}
+	r.checkSound()
+}
+
+func (r *Replica) touch(at int64, commit uint64) {
+	c := &r.contact
+	c.at = max(c.at, at)
+	if c.target == 0 {
+		c.target, c.targetAt = commit, r.now
+		r.noteCaughtUp()
+	}
+}
+
+func (r *Replica) noteCaughtUp() {
+	if c := &r.contact; c.target != 0 && r.machine.applied >= c.target {
+		c.target, c.caughtUp = 0, r.now-c.targetAt < lagTicks
+	}
+}
+
+func (r *Replica) inContact() bool { return r.now-r.contact.at < patienceTicks }
+
+func (r *Replica) behind() bool {
+	c := &r.contact
+	return !c.caughtUp || c.target != 0 && r.now-c.targetAt >= lagTicks
+}

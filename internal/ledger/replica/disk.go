@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// State is what a disk holds besides entries.
+type State struct {
+	Replica uint64
+	// Lost stays set until the node has caught up, so that it is remembered across a reboot.
+	Lost               bool
+	Term, Vote, Commit uint64
+	// Base is the entry before the first that is kept.
+	Base roster.Position
+}
+
+// Disk is the log as it was found.
+type Disk struct {
+	State
+	Entries []*pb.Entry
+}
+
+// Blank is an empty disk, or one that could not be read.
+func Blank() Disk { return Disk{State: State{Lost: true}} }
+
+// Genesis is the disk of each founder of a cluster.
+func Genesis(m *roster.Membership, replica uint64, command []byte) Disk {
+	return Disk{
+		State: State{Replica: replica, Term: 1, Commit: 2},
+		Entries: []*pb.Entry{
+			{Term: new(uint64(1)), Index: new(uint64(1)), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(m)},
+			{Term: new(uint64(1)), Index: new(uint64(2)), Data: encodeCommand(0, 0, command)},
+		},
+	}
+}
+
+// Write is one atomic change to the disk.
+type Write struct {
+	State State
+	// Replace drops every entry first.
+	Replace bool
+	// Entries replace those from their first index on.
+	Entries []*pb.Entry
+	// Trust is what the witness may say of the disk once this is durable.
+	Trust fence.Trust
+}
+
+// Apply changes the disk as the write says.
+func (d *Disk) Apply(w Write) {
+	var kept []*pb.Entry
+	if gone := w.State.Base.Index - d.Base.Index; !w.Replace && gone < uint64(len(d.Entries)) {
+		kept = d.Entries[gone:]
+	}
+	if len(w.Entries) > 0 {
+		kept = append(kept[:w.Entries[0].GetIndex()-w.State.Base.Index-1], w.Entries...)
+	}
+	d.State, d.Entries = w.State, kept
+}
+
+// reconcile makes the log fit the machine, which is synced apart from it, and says
+// whether the entries had to go.
+func (d Disk) reconcile(machine Mark) (Disk, bool) {
+	log := newMemoryLog(d)
+	if log.has(machine.At) {
+		d.Commit = max(d.Commit, machine.At.Index)
+		return d, false
+	}
+	// A machine that is ahead has only committed entries, and stands in for the log.
+	// One that is behind the log's start has lost entries that nothing here replaces.
+	d.Lost = d.Lost || machine.At.Index < d.Base.Index
+	if d.Term < machine.At.Term {
+		d.Term, d.Vote = machine.At.Term, raft.None
+	}
+	d.Base, d.Commit, d.Entries = machine.At, machine.At.Index, nil
+	return d, true
+}
+
+// pendingWrite holds back what may be said only once a write is durable.
+type pendingWrite struct {
+	since    int64
+	last     uint64 // the log's last index
+	messages []*pb.Message
+	then     func()
+}
+
+type writeQueue struct {
+	pending []pendingWrite
+	latest  Write // without entries
+	// durableLast is the last index of the newest durable write.
+	durableLast uint64
+}
+
+func (r *Replica) state() State {
+	return State{
+		Replica: r.id, Lost: r.fence.Trust() == fence.Lost,
+		Term: r.log.term, Vote: r.log.vote, Commit: r.log.commit, Base: r.log.base,
+	}
+}
+
+// save queues a write of the current state. The commit index goes with every write:
+// entries must not be durable without the memberships that were committed before them.
+func (r *Replica) save(w Write) {
+	w.State, w.Trust = r.state(), r.fence.Trust()
+	r.enqueue(w, nil)
+}
+
+func (r *Replica) enqueue(w Write, then func()) {
+	r.out.Writes = append(r.out.Writes, w)
+	r.writes.pending = append(r.writes.pending, pendingWrite{since: r.now, last: r.log.lastIndex(), then: then})
+	r.writes.latest = Write{State: w.State, Trust: w.Trust}
+}
+
+// saveChanges queues a write if more than the commit index has changed.
+func (r *Replica) saveChanges() {
+	state := r.state()
+	state.Commit = r.writes.latest.State.Commit
+	if state != r.writes.latest.State || r.fence.Trust() != r.writes.latest.Trust {
+		r.save(Write{})
+	}
+}
+
+// store takes what Raft wants written.
+func (r *Replica) store(m *pb.Message) {
+	if m.Term != nil {
+		r.log.term, r.log.vote, r.log.commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	w := Write{Entries: m.GetEntries(), Replace: m.GetSnapshot() != nil}
+	if w.Replace {
+		r.adoptSnapshot(m.GetSnapshot())
+	}
+	r.log.append(w.Entries)
+	r.fence.Logged(r.log.last())
+	if w.Replace || len(w.Entries) > 0 {
+		r.save(w)
+	} else {
+		r.saveChanges()
+	}
+	for _, response := range m.GetResponses() {
+		if response.GetType() == pb.MsgStorageAppendResp {
+			r.step(response)
+		} else {
+			r.capAcknowledgement(response)
+			r.afterWrites(response)
+		}
+	}
+	// A candidate could otherwise win, and lead, in a term that a crash makes it forget.
+	for _, request := range r.election.requests {
+		r.afterWrites(request)
+	}
+	r.election.requests = nil
+}
+
+// afterWrites delivers a message once every write queued so far is durable.
+func (r *Replica) afterWrites(m *pb.Message) {
+	if n := len(r.writes.pending); n > 0 {
+		r.writes.pending[n-1].messages = append(r.writes.pending[n-1].messages, m)
+	} else if m.GetTo() == r.id {
+		r.step(m)
+	} else {
+		r.send(m)
+	}
+}
+
+// Saved reports that the n oldest outstanding writes are durable, and witnessed.
+func (r *Replica) Saved(n int) {
+	done := r.writes.pending[:n]
+	r.writes.pending = r.writes.pending[n:]
+	for _, w := range done {
+		r.writes.durableLast = w.last
+		for _, m := range w.messages {
+			if m.GetTo() == r.id {
+				r.step(m)
+			} else {
+				r.send(m)
+			}
+		}
+		if w.then != nil {
+			w.then()
+		}
+	}
+	clear(done)
+}

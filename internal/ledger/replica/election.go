@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Times, in ticks.
+const (
+	// beatTicks lie between heartbeats, and between reports.
+	beatTicks = 2
+	// quorumTicks of silence end a follower's loyalty, and at most twice as many a leader's term.
+	quorumTicks = 14
+	// staggerTicks lie between the turns of two would-be candidates: more than a round trip.
+	staggerTicks = 4
+	// patienceTicks without a working leader turn waiting into refusing.
+	patienceTicks = 40
+)
+
+// election times this node's campaigns. Raft's own timer is not used: it is random over a
+// whole timeout, cannot be seeded, and cannot be told that the leader's process has gone.
+// Thanks to pre-votes, a campaign that is too early does no harm.
+type election struct {
+	leader, term uint64
+	// former is the last leader, which is given no turn ahead of the others.
+	former     uint64
+	leaderAt   int64
+	campaignAt int64
+	// failures counts the terms that this node has started since it last knew a leader.
+	failures int
+	// yielded is set once it has let another candidate go first.
+	yielded bool
+	// requests for votes wait here for the write of their term.
+	requests []*pb.Message
+}
+
+// awaitLeader puts this node's next campaign at its turn after so many ticks.
+func (r *Replica) awaitLeader(ticks int64) {
+	var turn int64
+	for _, member := range r.membership.Members {
+		if member.Replica == r.id {
+			break
+		}
+		if member.Voter && member.Replica != r.election.former {
+			turn++
+		}
+	}
+	r.election.campaignAt = r.now + ticks + turn*staggerTicks + r.Rand.Int64N(2)
+}
+
+func (r *Replica) tickElection() {
+	e := &r.election
+	if e.leader != raft.None && r.now-e.leaderAt >= quorumTicks {
+		r.forgetLeader()
+	}
+	if e.leader != raft.None || r.now < e.campaignAt {
+		return
+	}
+	if r.raft.BasicStatus().RaftState == raft.StateCandidate && len(r.writes.pending) > 0 {
+		r.awaitLeader(quorumTicks << min(e.failures, 3)) // it has not even asked yet
+		return
+	}
+	r.learnCommit()
+	if r.member() && r.membership.Votes(r.id) && r.fence.MayCampaign(r.term(), r.log.last()) {
+		_ = r.raft.Campaign()
+	}
+	r.awaitLeader(2*staggerTicks + r.Rand.Int64N(staggerTicks))
+}
+
+// forgetLeader frees this node's vote, and has it stand itself shortly.
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader()
+	r.drain()
+	r.awaitLeader(1)
+}
+
+// Disconnected reports that a peer's connection was closed from the other end. If that
+// was the leader, its process has most likely died, and there is no need to wait it out.
+func (r *Replica) Disconnected(name string) {
+	if r.frozen == 0 && r.follows(name) {
+		r.forgetLeader()
+	}
+}
+
+func (r *Replica) follows(name string) bool {
+	leader, ok := r.known.Replica(r.election.leader)
+	return ok && leader.Name == name && leader.Replica != r.id
+}
+
+// noteElectionReport spares the wait for a leader that has stepped down or restarted.
+func (r *Replica) noteElectionReport(from string, report *Report) {
+	if !report.Leads && report.Term >= r.term() && r.follows(from) && r.now-r.election.leaderAt > beatTicks {
+		r.forgetLeader()
+	}
+}
+
+func (r *Replica) noteElectionMessage(m *pb.Message) {
+	status, e := r.raft.BasicStatus(), &r.election
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.GetFrom() == status.Lead {
+			e.leaderAt = r.now
+		}
+	case pb.MsgPreVote:
+		// Only once, or a node that can send but not hear would hold up the others for ever.
+		if status.Lead == raft.None && !e.yielded {
+			e.yielded = true
+			e.campaignAt = max(e.campaignAt, r.now+staggerTicks)
+		}
+	}
+}
+
+// noteLeader follows Raft's changes of term, role and leader.
+func (r *Replica) noteLeader() {
+	status, e := r.raft.BasicStatus(), &r.election
+	if status.Lead == e.leader && status.GetTerm() == e.term {
+		return
+	}
+	switch {
+	case status.Lead != raft.None:
+		r.Log.Info("the ledger has a leader", "leader", r.nameOf(status.Lead), "term", status.GetTerm())
+		e.former, e.leaderAt, e.failures, e.yielded = status.Lead, r.now, 0, false
+		r.leading = leading{since: r.now, progressAt: r.now}
+		r.proposals.resend(r.now)
+		r.reads.resend()
+	case status.RaftState == raft.StateCandidate:
+		// Longer each time, so that voters with very slow disks are waited for in the end.
+		r.awaitLeader(2*staggerTicks<<min(e.failures, 4) + r.Rand.Int64N(staggerTicks))
+		e.failures++
+	case status.GetVote() != raft.None && status.GetTerm() != e.term:
+		r.awaitLeader(quorumTicks << min(e.failures, 3)) // for the one that it has just voted for
+		e.failures++
+	case e.leader != raft.None:
+		r.awaitLeader(quorumTicks)
+	}
+	e.leader, e.term = status.Lead, status.GetTerm()
+	r.reportSoon = true
+}
+
+func (r *Replica) nameOf(replica uint64) string {
+	member, _ := r.known.Replica(replica)
+	return member.Name
+}

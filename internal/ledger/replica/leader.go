@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// Times, in ticks.
+const (
+	// slowWriteTicks make a write slow, if a follower has finished it first.
+	slowWriteTicks = 5
+	// unfitTicks of being a worse leader than another node would be end in a handover.
+	unfitTicks = 20
+)
+
+// leading is what a leader keeps for one term.
+type leading struct {
+	since int64
+	// progressAt is when it last committed, or had nothing to commit.
+	progressAt int64
+	// unfit rises while a handover is called for, and falls while not.
+	unfit int
+}
+
+// Request is a change of membership on its way to the leader.
+type Request struct {
+	ID uint64
+	roster.Change
+}
+
+// Refusal is a leader's reason not to make a change.
+type Refusal struct {
+	ID  uint64
+	Why string
+}
+
+// request is the one change that this node is asking for.
+type request struct {
+	open    *Request
+	refused error
+}
+
+func (q *request) hear(refusal *Refusal) {
+	if refusal != nil && q.open != nil && refusal.ID == q.open.ID {
+		*q = request{refused: errors.New(refusal.Why)}
+	}
+}
+
+// Ask has the node ask for a change, in place of any other, until it is done or refused. nil withdraws it.
+func (r *Replica) Ask(change *roster.Change) {
+	r.request, r.reportSoon = request{}, true
+	if change != nil {
+		r.request.open = &Request{ID: r.nonce(), Change: *change}
+	}
+}
+
+// Answer says whether the change asked for is committed, or why the leader refused it.
+func (r *Replica) Answer() (done bool, refusal error) {
+	return r.request.open != nil && r.request.open.Done(r.known), r.request.refused
+}
+
+func (r *Replica) tickLeader() {
+	r.raft.Tick()
+	r.drain()
+	if r.log.commit == r.log.lastIndex() {
+		r.leading.progressAt = r.now
+	}
+	if !r.established() {
+		return
+	}
+	r.considerHandover()
+	if len(r.pendingMemberships()) > 0 {
+		return
+	}
+	if next := r.nextMembership(); next != nil {
+		r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{
+			{Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(next)},
+		}})
+	}
+}
+
+// nextMembership is the one step that the nodes' reports call for, or nil.
+func (r *Replica) nextMembership() *roster.Membership {
+	m, tickets := r.membership, map[string]uint64{}
+	var next *roster.Membership
+	for _, member := range m.Members {
+		report, ok := r.recent(member.Name)
+		switch {
+		case !ok:
+		case report.Ticket != 0 && report.Ticket != member.Ticket:
+			tickets[member.Name] = report.Ticket
+		case next != nil:
+		case !member.Voter && r.current(member):
+			next = m.Promote(member.Name)
+		// A request from a node that has missed a change may have been overtaken by it.
+		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
+			var err error
+			if next, err = r.grant(report.Request.Change); err != nil {
+				r.peer(member.Name).refusal = &Refusal{ID: report.Request.ID, Why: err.Error()}
+				r.request.hear(r.peer(member.Name).refusal)
+			}
+		}
+	}
+	if len(tickets) > 0 {
+		return m.Readmit(tickets)
+	}
+	return next
+}
+
+// current says whether a member is sound, and has every payload from before the last change.
+func (r *Replica) current(member roster.Member) bool {
+	report, ok := r.recent(member.Name)
+	return ok && report.Trust == fence.Sound && report.Whole >= r.membership.At.Index
+}
+
+// grant returns the membership after a change, or neither that nor an error if it has to wait.
+func (r *Replica) grant(change roster.Change) (*roster.Membership, error) {
+	next, err := change.Apply(r.membership)
+	if err != nil || len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() {
+		return next, err
+	}
+	var sound, current []uint64
+	for _, member := range next.Members {
+		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
+			sound = append(sound, member.Replica)
+		}
+		if r.current(member) {
+			current = append(current, member.Replica)
+		}
+	}
+	switch {
+	case !next.IsMajority(sound) && r.now-r.leading.since > quorumTicks:
+		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", change.Node.Name)
+	case !next.IsMajority(current): // or two removals in a row could leave a payload on a minority
+		return nil, nil
+	case !next.Votes(r.id):
+		r.handOver(r.successor(0), "this node is to leave")
+		return nil, nil
+	}
+	return next, nil
+}
+
+// considerHandover passes the lead on if this node's disk is much slower than another's,
+// or if it is still fenced. Neither stops commits, but the leader has other duties.
+func (r *Replica) considerHandover() {
+	var to uint64
+	why := "this node has not caught up"
+	if r.fence.Trust() != fence.Sound || r.behind() {
+		to = r.successor(0)
+	} else if w := r.writes.pending; len(w) > 0 && r.now-w[0].since >= slowWriteTicks {
+		to, why = r.successor(w[len(w)/2].last), "this node's disk is slow"
+	}
+	if l := &r.leading; to == raft.None {
+		l.unfit = max(l.unfit-1, 0)
+	} else if l.unfit += 2; l.unfit >= 2*unfitTicks {
+		l.unfit = 0
+		r.handOver(to, why)
+	}
+}
+
+// successor is the sound voter with the longest durable log, if that reaches index.
+func (r *Replica) successor(index uint64) uint64 {
+	var best uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == r.id || p.IsLearner || p.Match < index || p.State != tracker.StateReplicate {
+			return
+		}
+		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready {
+			best, index = id, p.Match
+		}
+	})
+	return best
+}
+
+func (r *Replica) handOver(to uint64, why string) {
+	if to != raft.None && r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.Log.Info("handing over the lead", "to", r.nameOf(to), "why", why)
+		r.raft.TransferLeader(to)
+	}
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// holdFactor times KeepBytes of log are kept at most, for a peer that is catching up.
+const holdFactor = 8
+
+// machineProgress is how far the host's machine has come.
+type machineProgress struct {
+	applied, durable uint64
+	// whole is an index up to which no needed payload is missing here.
+	whole uint64
+	// checkpointAfter is the tick before which no further checkpoint is asked for.
+	checkpointAfter int64
+}
+
+// commit takes committed entries. Memberships take effect here and now, so that neither
+// elections nor the fence wait for a slow machine.
+func (r *Replica) commit(entries []*pb.Entry) {
+	for _, e := range entries {
+		if m := MembershipOf(e); m != nil {
+			r.reconfigure(m)
+			r.enforce(m)
+		} else if process, number, _ := CommandOf(e); process == r.process {
+			r.proposals.committed(number, r.now)
+		}
+	}
+	r.log.processed = entries[len(entries)-1].GetIndex()
+	r.leading.progressAt = r.now
+	if r.out.Committed == nil {
+		r.out.Committed = slices.Clip(entries)
+	} else {
+		r.out.Committed = append(r.out.Committed, entries...)
+	}
+}
+
+// Applied reports how far the machine has come, by entries or by a snapshot.
+func (r *Replica) Applied(index uint64) {
+	r.machine.applied = index
+	r.noteCaughtUp()
+}
+
+// WholeWanted is the index about which the host should ask its machine, or 0.
+func (r *Replica) WholeWanted() uint64 {
+	if index := r.membership.At.Index; index > r.machine.whole && index <= r.machine.applied && r.frozen == 0 {
+		return index
+	}
+	return 0
+}
+
+// Whole reports that the node holds every payload that entries up to index need.
+func (r *Replica) Whole(index uint64) {
+	if r.frozen == 0 {
+		r.machine.whole, r.reportSoon = index, true
+		r.checkSound()
+	}
+}
+
+func (r *Replica) checkSound() {
+	if r.fence.Trust() != fence.Voting {
+		return
+	}
+	r.fence.Whole(r.machine.whole)
+	// The only voter has nobody to fetch from: what it lacks is lost, and waiting cures nothing.
+	if len(r.membership.Voters()) == 1 && r.membership.Votes(r.id) {
+		r.fence.Whole(r.machine.applied)
+	}
+	if r.fence.Trust() == fence.Sound {
+		r.Log.Info("this node has caught up, and is sound", "index", r.machine.applied)
+		r.reportSoon = true
+		r.saveChanges()
+	}
+}
+
+// Checkpointed reports how far the machine is durable.
+func (r *Replica) Checkpointed(index uint64) {
+	if r.frozen == 0 {
+		r.machine.durable = max(r.machine.durable, index)
+	}
+}
+
+// trim drops the oldest entries once the log is half as long again as it should be.
+func (r *Replica) trim() {
+	if r.log.bytes < r.KeepBytes*3/2 {
+		return
+	}
+	limit := r.log.processed
+	if r.log.bytes < r.KeepBytes*holdFactor {
+		limit = min(limit, r.neededByPeers())
+	}
+	index, bytes := r.log.base.Index, r.log.bytes
+	for ; index < limit && bytes > r.KeepBytes; index++ {
+		bytes -= entryBytes(r.log.entries[index-r.log.base.Index])
+	}
+	switch {
+	case r.log.bytes-bytes < r.KeepBytes/4: // not worth a checkpoint
+	case index <= r.machine.durable:
+		r.log.trim(index)
+		r.saveChanges()
+	case index <= r.machine.applied && r.now >= r.machine.checkpointAfter:
+		r.machine.checkpointAfter = r.now + 20
+		r.out.Checkpoint = true
+	}
+}
+
+// neededByPeers is the lowest commit index among the peers within reach. Followers heed
+// it too: any of them may be leading by the time that a snapshot has arrived.
+func (r *Replica) neededByPeers() uint64 {
+	needed := r.log.lastIndex()
+	for name, p := range r.peers {
+		if _, ok := r.known.Named(name); ok && r.now-p.heardAt < patienceTicks {
+			needed = min(needed, p.Commit.Index)
+		}
+	}
+	return needed
+}
+
+// overfull says whether the machine is so far behind that the log must stop growing.
+func (r *Replica) overfull() bool {
+	return r.log.bytes > 2*holdFactor*r.KeepBytes && r.machine.applied < r.log.processed
+}
+
+// Offer is a leader's offer of its machine's snapshot to a peer that the log cannot serve.
+type Offer struct {
+	Address                 roster.Address `json:"-"` // of the other end
+	From, To, Term, Lineage uint64
+}
+
+func (o Offer) message(mark Mark) Message {
+	return Message{Lineage: o.Lineage, Raft: &pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(o.From), To: new(o.To), Term: new(o.Term),
+		Snapshot: &pb.Snapshot{Data: mark.Encode(), Metadata: &pb.SnapshotMetadata{
+			Index: new(mark.At.Index), Term: new(mark.At.Term), ConfState: confState(mark.Membership),
+		}},
+	}}
+}
+
+// SnapshotSent reports the end of an offer. Raft sends that peer nothing until it hears.
+func (r *Replica) SnapshotSent(o Offer, ok bool) {
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(o.To, status)
+}
+
+// WantsSnapshot says whether an offered snapshot is worth restoring.
+func (r *Replica) WantsSnapshot(o Offer, mark Mark) bool {
+	_, listed := mark.Membership.Replica(r.id)
+	return listed && o.Term >= r.term() && r.admits(o.Address, o.message(mark))
+}
+
+// Restored reports that the machine is durable at the mark of an offer, or beyond it.
+// That is harmless even if the offer has lapsed meanwhile: it holds only what is committed.
+func (r *Replica) Restored(o Offer, mark Mark) {
+	if r.frozen == 0 && o.Lineage == r.known.Lineage {
+		r.Checkpointed(mark.At.Index)
+		r.Receive(o.Address, o.message(mark))
+	}
+}
+
+func (r *Replica) adoptSnapshot(s *pb.Snapshot) {
+	mark, err := DecodeMark(s.GetMetadata().GetIndex(), s.GetData())
+	if err != nil {
+		panic(err) // Offer.message encoded it
+	}
+	r.log.base, r.log.entries, r.log.bytes, r.log.processed = mark.At, nil, 0, mark.At.Index
+	r.membership = mark.Membership
+	r.noteMembership()
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+)
+
+// PlanOverride says what may be lost if this node goes on as the only voter, or why it should not.
+func (r *Replica) PlanOverride() (string, error) {
+	r.drain()
+	last := r.log.last()
+	switch {
+	case r.frozen > 0:
+		return "", errors.New("this node is busy with an override")
+	case r.now < patienceTicks:
+		return "", errors.New("this node has only just started, and has yet to hear from the others; try again in a few seconds")
+	case last.Index == 0:
+		return "", errors.New("this node's disk is empty; use a node that has data")
+	case !r.member():
+		return "", errors.New(r.why())
+	}
+	var sound []uint64
+	var absent []string
+	for _, member := range r.known.Members {
+		report, ok := r.recent(member.Name)
+		switch {
+		case !ok:
+			absent = append(absent, member.Name)
+		case report.Ready:
+			sound = append(sound, member.Replica)
+		case last.Before(report.Last):
+			return "", fmt.Errorf("%s has a newer ledger (up to entry %d, against %d here); use that node", member.Name, report.Last.Index, last.Index)
+		}
+	}
+	if r.known.IsMajority(sound) {
+		return "", errors.New("a majority is sound and serving, so there is nothing to override")
+	}
+	risk := "Every node answers, and none has a newer ledger; but disks that were lost or rolled back may have had one."
+	if len(absent) > 0 {
+		risk = fmt.Sprintf("%s did not answer, and may hold later entries; if still running out of reach, they may even be adding more.", strings.Join(absent, " and "))
+	}
+	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
+		"Receipts, versions and administrative acts after that entry are given up, and their numbers will be used again. "+
+		"Earlier uploads whose content is on no remaining node are lost too. "+
+		"The other nodes discard their ledgers and rejoin as they come within reach.",
+		r.Self.Name, last.Index, last.Term, risk), nil
+}
+
+// Override carries out PlanOverride. Nothing of it is acted on before it is durable.
+func (r *Replica) Override() (string, error) {
+	loss, err := r.PlanOverride()
+	if err != nil {
+		return "", err
+	}
+	r.Log.Warn("the operator overrides a lost majority", "consequence", loss)
+	next := r.known.Override(r.Self.Name, r.log.last(), r.Rand.Uint32())
+	self, _ := next.Named(r.Self.Name)
+	term, index := r.term()+1, r.log.lastIndex()+1
+	entries := []*pb.Entry{{Term: new(term), Index: new(index), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(next)}}
+	r.frozen++
+	r.enqueue(Write{
+		State:   State{Replica: self.Replica, Term: term, Commit: index, Base: r.log.base},
+		Entries: entries,
+		Trust:   fence.Voting,
+	}, func() {
+		r.log.append(entries)
+		r.log.term, r.log.vote, r.log.commit = term, 0, index
+		r.known = MembershipOf(entries[0])
+		r.id, r.fence = self.Replica, fence.New(fence.Voting, r.nonce())
+		r.thaw()
+	})
+	return loss, nil
+}
+
+// meetLineage takes a report from a lineage that has overridden this node's. Only its
+// leader's word counts, which shows that the override is durable and in use.
+func (r *Replica) meetLineage(report *Report) {
+	m := report.Membership
+	switch {
+	case m == nil:
+	case r.log.lastIndex() == 0:
+		r.known = m
+	case !report.Leads:
+	case m.Fork.Before(r.log.at(r.log.commit)):
+		if !r.stranded {
+			r.stranded = true
+			r.Log.Error(r.why())
+			r.startRaft() // as a follower
+			r.noteLeader()
+		}
+	default:
+		r.Log.Warn("an operator has overridden this node's ledger; discarding it to rejoin")
+		r.frozen += 2
+		r.out.Committed, r.out.ResetMachine = nil, true
+		r.log, r.known, r.membership = newMemoryLog(Blank()), m, Origin().Membership
+		r.id, r.fence = nobody, fence.New(fence.Lost, r.nonce())
+		r.enqueue(Write{State: r.state(), Replace: true}, r.thaw)
+	}
+}
+
+// MachineReset reports that the machine is new, as Output asked.
+func (r *Replica) MachineReset() {
+	r.machine = machineProgress{}
+	r.thaw()
+}
+
+func (r *Replica) thaw() {
+	if r.frozen--; r.frozen == 0 {
+		r.peers, r.contact = map[string]*peer{}, contact{at: never}
+		r.Abandon()
+		r.startRaft()
+		r.noteLeader()
+	}
+}

@@ -1,0 +1,220 @@
+// Package replica is one node's part in the ledger: Raft, the fence around it, and the
+// leader's care of the membership. It has no I/O, no clock and no goroutine. Its host
+// calls in with what happened, then carries out the Output; so does the simulation.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// TickInterval is how often the host calls Tick. A host that stalls skips ticks, so
+// that a busy machine does not take its own stall for its peers' silence.
+const TickInterval = 50 * time.Millisecond
+
+// Ids that Raft accepts and no member has.
+const (
+	phantom = 1 // see forgetProgress
+	nobody  = 2 // a node that has yet to learn its id
+)
+
+// Config is what a replica needs to know besides its disk.
+type Config struct {
+	Self roster.Address
+	// Seeds are asked for the membership when the disk has none.
+	Seeds []roster.Address
+	// KeepBytes of applied log are kept for peers that fall behind.
+	KeepBytes int
+	// Rand must never repeat itself from one start to the next.
+	Rand *rand.Rand
+	Log  *slog.Logger
+}
+
+// Replica is not safe for concurrent use.
+type Replica struct {
+	Config
+	now   int64 // in ticks
+	raft  *raft.RawNode
+	fence *fence.Fence
+	id    uint64
+	// awaitedID is the id that the node is to take, in place of an outdated one, at its readmission.
+	awaitedID uint64
+	// process tells this process's proposals, reads and beats from those of earlier ones.
+	process uint64
+
+	log    memoryLog
+	writes writeQueue
+	// frozen stops everything while the disk is being rewritten under Raft.
+	frozen int
+
+	// membership is in force at the commit index. known is the newest that any node
+	// has reported committed, and says whom to talk to. Neither is ever nil.
+	membership, known *roster.Membership
+	peers             map[string]*peer
+	// stranded is set when this node has committed entries that an override gave up.
+	stranded bool
+
+	machine   machineProgress
+	election  election
+	leading   leading
+	contact   contact
+	proposals proposals
+	reads     reads
+	request   request
+
+	reportSoon bool
+	out        Output
+}
+
+// Output is what the host has to do, in the order given within each field.
+type Output struct {
+	Messages []Envelope
+	// Writes are to be made durable, and then reported by Saved.
+	Writes []Write
+	// ResetMachine asks for a new machine once all earlier entries are applied. MachineReset reports it.
+	ResetMachine bool
+	// Committed are to be applied, and then reported by Applied. They may not be on this
+	// node's disk yet, so that a slow disk delays nobody: a majority has them.
+	Committed []*pb.Entry
+	// Checkpoint asks for the machine to be made durable. Checkpointed reports it.
+	Checkpoint bool
+	// Snapshots are to be streamed, and reported by SnapshotSent.
+	Snapshots []Offer
+	Reads     []ReadIndex
+}
+
+// New starts a replica from what the disk holds and where the machine durably stands.
+// trust is the witness's verdict. The first Output has a Write, which must be durable
+// before the node claims anything.
+func New(cfg Config, disk Disk, machine Mark, trust fence.Trust) *Replica {
+	disk, replaced := disk.reconcile(machine)
+	if disk.Lost {
+		trust = fence.Lost
+	}
+	r := &Replica{
+		Config:     cfg,
+		id:         max(disk.Replica, nobody),
+		log:        newMemoryLog(disk),
+		membership: machine.Membership,
+		known:      machine.Membership,
+		peers:      map[string]*peer{},
+		machine:    machineProgress{applied: machine.At.Index, durable: machine.At.Index},
+		contact:    contact{at: never},
+		reads:      reads{next: 1},
+	}
+	r.process = r.nonce()
+	r.fence = fence.New(trust, r.nonce())
+	r.log.processed = machine.At.Index
+	r.startRaft()
+	r.save(Write{Replace: replaced})
+	r.drain()
+	r.awaitLeader(0)
+	return r
+}
+
+func (r *Replica) nonce() uint64 { return r.Rand.Uint64()>>1 | 1 }
+
+func (r *Replica) startRaft() {
+	r.log.conf = confState(r.membership)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                       r.id,
+		ElectionTick:             quorumTicks,
+		HeartbeatTick:            beatTicks,
+		Storage:                  &r.log,
+		Applied:                  r.log.processed,
+		AsyncStorageWrites:       true,
+		MaxSizePerMsg:            1 << 20,
+		MaxCommittedSizePerReady: 8 << 20,
+		// A follower whose every sync takes half a second still keeps up.
+		MaxInflightMsgs:           4096,
+		MaxInflightBytes:          32 << 20,
+		MaxUncommittedEntriesSize: 64 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{r.Log},
+	})
+	if err != nil {
+		panic(err)
+	}
+	r.raft = node
+}
+
+// Tick moves time on by TickInterval.
+func (r *Replica) Tick() {
+	r.now++
+	if r.frozen > 0 {
+		return
+	}
+	r.drain()
+	if r.leads() {
+		r.tickLeader()
+	} else {
+		r.tickElection()
+	}
+	r.tickContact()
+	r.tickRequests()
+	r.trim()
+	if r.now%beatTicks == 0 {
+		r.callRoll()
+		r.reportSoon = true
+	}
+}
+
+// Output returns what has become due since it was last called. It is to be called after
+// every other method, and the result is valid until the next.
+func (r *Replica) Output() Output {
+	r.drain()
+	if r.reportSoon && r.frozen == 0 {
+		r.reportSoon = false
+		r.sendReports()
+	}
+	out := r.out
+	r.out = Output{Messages: out.Messages[:0], Writes: out.Writes[:0], Reads: out.Reads[:0]}
+	return out
+}
+
+// drain takes from Raft all that it has ready. Entries count as stored and applied at
+// once, so far as Raft's own bookkeeping goes; only promises wait for the disk.
+func (r *Replica) drain() {
+	for r.frozen == 0 && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.store(m)
+			case raft.LocalApplyThread:
+				r.commit(m.GetEntries())
+				r.step(m.GetResponses()[0])
+			default:
+				r.dispatch(m)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			r.confirmRead(state)
+		}
+		if ready.SoftState != nil || ready.HardState != nil {
+			r.noteLeader()
+		}
+	}
+}
+
+// step ignores Raft's errors: each means a dropped message, which its sender repeats.
+func (r *Replica) step(m *pb.Message) { _ = r.raft.Step(m) }
+
+func (r *Replica) leads() bool { return r.raft.BasicStatus().RaftState == raft.StateLeader }
+
+func (r *Replica) term() uint64 { return r.log.term }
+
+// member says whether this very process is the one that the cluster knows by its name.
+func (r *Replica) member() bool {
+	self, ok := r.known.Named(r.Self.Name)
+	return ok && self.Peer == r.Self.Peer && !r.stranded
+}

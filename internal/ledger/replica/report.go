@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// never is a tick long before the first.
+const never = math.MinInt32
+
+// Report is what every node tells every other ten times a second, fenced or not. It
+// states how things stand, so a lost one needs no repeating. The fence and the changes
+// of membership have no other messages.
+type Report struct {
+	fence.Answer
+	Trust fence.Trust
+	// Epoch is that of the newest membership that the sender knows to be committed.
+	// Membership is that one, unless the receiver is known to have it.
+	Epoch      uint64
+	Membership *roster.Membership `json:",omitempty"`
+	// Ready says that the sender answers clients.
+	Ready bool `json:",omitzero"`
+	// Whole is an index up to which the sender misses no payload.
+	Whole uint64
+
+	// Ticket asks the leader for readmission.
+	Ticket uint64 `json:",omitzero"`
+	// Question is the sender's roll call, and Answering the receiver's that it heard last.
+	Question  uint64 `json:",omitzero"`
+	Answering uint64 `json:",omitzero"`
+
+	// Beat is the sender's tick, offset by its process. Echo is the receiver's that it heard last.
+	Beat, Echo uint64
+
+	// Leads says that the sender is the leader of its term, and Serves that it is getting things committed.
+	Leads  bool `json:",omitzero"`
+	Serves bool `json:",omitzero"`
+	// Readmits is the receiver's ticket in the membership that this leader works by.
+	Readmits uint64 `json:",omitzero"`
+
+	// Request is a change that an operator has asked the sender for, and Refusal the leader's answer to the receiver's.
+	Request *Request `json:",omitempty"`
+	Refusal *Refusal `json:",omitempty"`
+}
+
+// peer is what was last heard from a node.
+type peer struct {
+	Report
+	heardAt int64
+	// ackedAt is when it last answered this leader's heartbeat.
+	ackedAt int64
+	refusal *Refusal
+}
+
+func (r *Replica) peer(name string) *peer {
+	p := r.peers[name]
+	if p == nil {
+		p = &peer{heardAt: never, ackedAt: never}
+		r.peers[name] = p
+	}
+	return p
+}
+
+// recent returns a member's latest report, this node's included, unless it has gone quiet.
+func (r *Replica) recent(name string) (Report, bool) {
+	if name == r.Self.Name {
+		return r.report(), true
+	}
+	p := r.peer(name)
+	return p.Report, r.now-p.heardAt < quorumTicks
+}
+
+func (r *Replica) report() Report {
+	return Report{
+		Answer:   r.answer(),
+		Trust:    r.fence.Trust(),
+		Epoch:    r.known.Epoch,
+		Whole:    r.machine.whole,
+		Ready:    r.Condition() == Ready,
+		Ticket:   r.fence.Ticket(),
+		Question: r.fence.Question(),
+		Beat:     r.process + uint64(r.now),
+		Leads:    r.leads(),
+		Serves:   r.serves(),
+		Request:  r.request.open,
+	}
+}
+
+func (r *Replica) answer() fence.Answer {
+	a := fence.Answer{Term: r.term(), Last: r.log.last(), Commit: r.log.at(r.log.commit)}
+	if r.membership.Votes(r.id) && r.fence.Trust() != fence.Lost {
+		a.Voter = r.id
+	}
+	for _, m := range r.pendingMemberships() {
+		if m.Epoch > r.known.Epoch {
+			a.Pending = append(a.Pending, m.Voters()...)
+		}
+	}
+	return a
+}
+
+func (r *Replica) sendReports() {
+	common := r.report()
+	to := func(address roster.Address) {
+		if address.Name == r.Self.Name {
+			return
+		}
+		report, p := common, r.peer(address.Name)
+		report.Answering, report.Echo, report.Refusal = p.Question, p.Beat, p.refusal
+		if p.Epoch < r.known.Epoch {
+			report.Membership = r.known
+		}
+		if member, _ := r.membership.Named(address.Name); report.Leads && r.membership.Epoch == r.known.Epoch {
+			report.Readmits = member.Ticket
+		}
+		r.out.Messages = append(r.out.Messages, Envelope{address, Message{Lineage: r.known.Lineage, Report: &report}})
+	}
+	for _, member := range r.known.Members {
+		to(member.Address())
+	}
+	// An old disk may know only nodes that have since moved or gone.
+	for _, seed := range r.Seeds {
+		if member, _ := r.known.Named(seed.Name); member.Peer != seed.Peer && r.fence.Silent() {
+			to(seed)
+		}
+	}
+}
+
+func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
+	if r.frozen > 0 {
+		return
+	}
+	if lineage > r.known.Lineage {
+		r.meetLineage(report)
+		return
+	}
+	if lineage == r.known.Lineage && report.Membership != nil {
+		r.learn(report.Membership)
+	}
+	if sender, _ := r.known.Named(from.Name); sender.Address() != from || lineage < r.known.Lineage {
+		r.correct(from, lineage, report)
+		return
+	}
+	p := r.peer(from.Name)
+	p.Report, p.heardAt = *report, r.now
+	if report.Epoch > r.known.Epoch { // its membership is still to come
+		return
+	}
+	r.fence.Hear(from.Name, report.Answering, report.Answer)
+	if report.Leads && report.Readmits != 0 && report.Readmits == r.fence.Ticket() && report.Epoch == r.known.Epoch {
+		r.readmitted(report.Term)
+	}
+	r.noteContact(report)
+	r.noteElectionReport(from.Name, report)
+	r.request.hear(report.Refusal)
+}
+
+// correct tells a node that is no member, or no longer the one by its name, how things stand.
+func (r *Replica) correct(to roster.Address, lineage uint64, theirs *Report) {
+	if lineage < r.known.Lineage || theirs.Epoch < r.known.Epoch {
+		report := &Report{Epoch: r.known.Epoch, Membership: r.known, Leads: r.leads() && lineage < r.known.Lineage}
+		r.out.Messages = append(r.out.Messages, Envelope{to, Message{Lineage: r.known.Lineage, Report: report}})
+	}
+}
+
+// readmitted takes a leader's word that the ticket is committed, by r.known at the latest.
+func (r *Replica) readmitted(term uint64) {
+	self, _ := r.known.Named(r.Self.Name)
+	if !r.member() || r.fence.Trust() >= fence.Voting {
+		return
+	}
+	if r.fence.Silent() {
+		r.Log.Info("readmitted by the leader; catching up", "term", term, "index", r.known.At.Index)
+	}
+	r.fence.Readmit(term, r.known.At)
+	if self.Replica != r.id {
+		r.id = self.Replica
+		r.startRaft()
+		r.saveChanges()
+	}
+}
+
+func (r *Replica) callRoll() {
+	if r.fence.Question() == 0 || !r.member() {
+		return
+	}
+	r.fence.Hear(r.Self.Name, r.fence.Question(), r.answer())
+	if term := r.fence.Count(r.known); term > r.term() {
+		// Raft moves to the term of any message, and has nothing else to do for this one.
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+		r.drain()
+	}
+}

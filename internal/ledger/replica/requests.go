@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Times, in ticks, after which a proposal or a read is taken to have vanished.
+const (
+	reproposeTicks = 30
+	rereadTicks    = 10
+)
+
+// maxBatchBytes bounds one message of proposals.
+const maxBatchBytes = 1 << 20
+
+type proposal struct {
+	number uint64
+	entry  *pb.Entry
+}
+
+// proposals are this node's commands that have not been seen committed.
+type proposals struct {
+	last uint64
+	open []proposal // by number
+	// sent of them have gone to the current leader.
+	sent int
+	// progressAt is when the oldest became the oldest, or was last sent again.
+	progressAt int64
+	// forwarded came from other nodes, and wait for this leader's next batch.
+	forwarded []*pb.Entry
+}
+
+func (p *proposals) committed(number uint64, now int64) {
+	i, ok := slices.BinarySearchFunc(p.open, number, func(p proposal, n uint64) int { return cmp.Compare(p.number, n) })
+	if !ok {
+		return
+	}
+	copy(p.open[1:], p.open[:i])
+	p.open[0] = proposal{}
+	p.open = p.open[1:]
+	if i < p.sent {
+		p.sent--
+	}
+	if i == 0 {
+		p.progressAt = now
+	}
+}
+
+func (p *proposals) resend(now int64) { p.sent, p.progressAt = 0, now }
+
+// reads are confirmed in rounds. The confirmation of a round serves every read that
+// began before the round did, so a retry is simply a new round.
+type reads struct {
+	next      uint64 // the round that a read beginning now has to wait for
+	wanted    bool
+	confirmed uint64
+	askedAt   int64
+}
+
+func (rd *reads) outstanding() bool { return rd.confirmed < rd.next-1 }
+func (rd *reads) resend()           { rd.wanted = rd.wanted || rd.outstanding() }
+
+// ReadIndex says that reads of all rounds up to Round may go on once Index is applied.
+type ReadIndex struct{ Round, Index uint64 }
+
+// Process is what CommandOf returns for this replica's proposals.
+func (r *Replica) Process() uint64 { return r.process }
+
+// Propose queues a command for the next Flush, and returns its number. It is proposed
+// again and again until it is seen committed, or abandoned.
+func (r *Replica) Propose(command []byte) uint64 {
+	p := &r.proposals
+	if len(p.open) == 0 {
+		p.progressAt = r.now
+	}
+	p.last++
+	p.open = append(p.open, proposal{p.last, &pb.Entry{Data: encodeCommand(r.process, p.last, command)}})
+	return p.last
+}
+
+// Read queues a linearizable read for the next Flush, and returns its round.
+func (r *Replica) Read() uint64 {
+	r.reads.wanted = true
+	return r.reads.next
+}
+
+// Abandon gives up every open proposal and read.
+func (r *Replica) Abandon() {
+	r.proposals.open, r.proposals.sent = nil, 0
+	r.reads.wanted, r.reads.confirmed = false, r.reads.next-1
+}
+
+// Queued says whether a Flush would do anything. The host decides how long batches gather.
+func (r *Replica) Queued() bool {
+	p := &r.proposals
+	return r.election.leader != raft.None && r.frozen == 0 && (p.sent < len(p.open) || len(p.forwarded) > 0 || r.reads.wanted)
+}
+
+// Flush sends the queued proposals and reads on their way.
+func (r *Replica) Flush() {
+	r.drain()
+	if !r.Queued() {
+		return
+	}
+	p := &r.proposals
+	entries := p.forwarded
+	if !r.leads() {
+		entries = nil // their proposers will notice the new leader
+	}
+	for _, open := range p.open[p.sent:] {
+		entries = append(entries, open.entry)
+	}
+	p.forwarded, p.sent = nil, len(p.open)
+	for len(entries) > 0 && !(r.leads() && r.overfull()) {
+		n := 1
+		for bytes := 0; n < len(entries) && bytes < maxBatchBytes; n++ {
+			bytes += entryBytes(entries[n])
+		}
+		r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: entries[:n:n]})
+		entries = entries[n:]
+	}
+	if rd := &r.reads; rd.wanted && (r.established() || !r.leads()) {
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.process), rd.next))
+		rd.wanted, rd.askedAt = false, r.now
+		rd.next++
+	}
+}
+
+func (r *Replica) confirmRead(state raft.ReadState) {
+	process, round := binary.LittleEndian.Uint64(state.RequestCtx), binary.LittleEndian.Uint64(state.RequestCtx[8:])
+	if process == r.process && round > r.reads.confirmed {
+		r.reads.confirmed = round
+		r.out.Reads = append(r.out.Reads, ReadIndex{Round: round, Index: state.Index})
+	}
+}
+
+func (r *Replica) tickRequests() {
+	if r.now-r.proposals.progressAt >= reproposeTicks {
+		r.proposals.resend(r.now)
+	}
+	if r.now-r.reads.askedAt >= rereadTicks {
+		r.reads.resend()
+	}
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// Condition says whether a node can answer clients.
+type Condition uint8
+
+// The conditions.
+const (
+	// Waiting is a node that can do nothing until others, or an operator, do something.
+	Waiting Condition = iota
+	// CatchingUp is a node that is on its way.
+	CatchingUp
+	// NoQuorum is a sound node that is out of touch with a working majority.
+	NoQuorum
+	Ready
+)
+
+// Condition is cheap.
+func (r *Replica) Condition() Condition {
+	switch sound := r.fence.Trust() == fence.Sound; {
+	case r.frozen > 0 || !r.member() || !sound && !r.inContact():
+		return Waiting
+	case !r.inContact():
+		return NoQuorum
+	case !sound || r.behind():
+		return CatchingUp
+	}
+	return Ready
+}
+
+// Sound returns the node's replica id, and whether its claims on payloads may be counted.
+func (r *Replica) Sound() (uint64, bool) {
+	return r.id, r.fence.Trust() == fence.Sound && r.frozen == 0
+}
+
+// Leads says whether this node believes that it is the leader.
+func (r *Replica) Leads() bool { return r.election.leader == r.id }
+
+// Status describes the node.
+type Status struct {
+	Condition Condition
+	// Why explains any condition but Ready.
+	Why    string
+	Leader string
+	Term   uint64
+	Voter  bool
+	// Members are the newest known to be committed.
+	Members []roster.Member
+}
+
+// Status is for people.
+func (r *Replica) Status() Status {
+	s := Status{Condition: r.Condition(), Term: r.term(), Voter: r.membership.Votes(r.id), Members: r.known.Members}
+	if r.inContact() {
+		s.Leader = r.nameOf(r.election.leader)
+	}
+	if s.Condition != Ready {
+		s.Why = r.why()
+	}
+	return s
+}
+
+func (r *Replica) why() string {
+	self, listed := r.known.Named(r.Self.Name)
+	switch trust := r.fence.Trust(); {
+	case r.stranded:
+		return "this node holds entries that an operator's override gave up; keep a copy of its data if they matter, then empty it and it will rejoin"
+	case r.frozen > 0:
+		return "this node is carrying out an operator's override"
+	case r.known.Epoch == 0:
+		return "this node's disk is empty, and no other node has answered yet"
+	case !listed:
+		return "this node is not a member of the cluster; `logitx node add` makes it one"
+	case !r.member():
+		return fmt.Sprintf("the cluster knows %s at %s, not at %s; `logitx node replace` moves it", self.Name, self.Peer, r.Self.Peer)
+	case r.inContact() && r.fence.Silent():
+		return "this node cannot show that its disk is current, and is asking the leader to readmit it"
+	case r.inContact() && trust == fence.Voting && r.fence.Admitted() && r.machine.applied >= r.membership.At.Index:
+		return "this node is fetching the uploads that it lacks"
+	case r.inContact():
+		return fmt.Sprintf("this node is catching up with the ledger: it has applied entry %d of %d", r.machine.applied, max(r.contact.target, r.log.commit))
+	case trust == fence.Lost:
+		return "this node's disk was empty, old or damaged, so it cannot vote until a majority of the others has a leader" + r.hindrances()
+	case trust == fence.Doubtful && len(r.fence.Absent()) > 0 && r.fence.Silent():
+		return "after a reboot this node cannot tell whether its disk is current, so it waits for a leader or for every voter to answer" + r.hindrances()
+	}
+	return "this node is out of touch with a leader that has a majority" + r.hindrances()
+}
+
+// hindrances names the voters that cannot help.
+func (r *Replica) hindrances() string {
+	var absent, lost []string
+	for _, name := range r.known.Voters() {
+		if report, ok := r.recent(name); !ok {
+			absent = append(absent, name)
+		} else if report.Trust == fence.Lost {
+			lost = append(lost, name)
+		}
+	}
+	var words string
+	if len(absent) > 0 {
+		words = "; no word from " + strings.Join(absent, ", ")
+	}
+	if 2*len(lost) >= len(r.known.Voters()) {
+		words += "; too many disks were lost (" + strings.Join(lost, ", ") + "): put them back, or see `logitx node override`"
+	}
+	return words
+}

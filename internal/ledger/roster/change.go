@@ -1,0 +1,110 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// maxMembers keeps the replica ids of one epoch apart from those of the next.
+const maxMembers = FirstReplica
+
+// Verb is what a Change does.
+type Verb string
+
+// The changes that an operator can ask for.
+const (
+	Add     Verb = "add"
+	Remove  Verb = "remove"
+	Replace Verb = "replace"
+)
+
+// Change is an operator's request. It states a goal, so it is safe to repeat.
+type Change struct {
+	Verb Verb
+	// Node has a name, and unless it is to be removed, its addresses.
+	Node Member
+}
+
+// Done says whether m is what the change asks for.
+func (c Change) Done(m *Membership) bool {
+	member, ok := m.Named(c.Node.Name)
+	if c.Verb == Remove {
+		return !ok
+	}
+	return ok && member.Peer == c.Node.Peer && member.Public == c.Node.Public
+}
+
+// Apply returns the membership after a change that is not Done. At most one voter differs.
+func (c Change) Apply(m *Membership) (*Membership, error) {
+	next, name := m.next(), c.Node.Name
+	i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Name == name })
+	fresh := Member{Name: name, Peer: c.Node.Peer, Public: c.Node.Public, Replica: next.newReplica(0)}
+	other, taken := m.find(func(member Member) bool { return member.Peer == fresh.Peer && member.Name != name })
+	heir, replacing := m.find(func(member Member) bool { return member.Heir && member.Name != name })
+	switch {
+	case taken:
+		return nil, fmt.Errorf("%s already has the address %s", other.Name, other.Peer)
+	case c.Verb == Add && i >= 0:
+		return nil, fmt.Errorf("%s is already a member, at %s; replace it to move it", name, m.Members[i].Peer)
+	case c.Verb == Add && len(m.Members) == maxMembers:
+		return nil, errors.New("the cluster has as many nodes as it can have")
+	case c.Verb == Add:
+		next.Members = append(next.Members, fresh)
+	case i < 0:
+		return nil, fmt.Errorf("%s is not a member", name)
+	case m.Members[i].Voter && len(m.Voters()) == 1:
+		return nil, fmt.Errorf("%s is the only voter; add another node first", name)
+	case m.Members[i].Voter && replacing:
+		return nil, fmt.Errorf("the new %s has not caught up yet; wait for it, or remove it", heir.Name)
+	case c.Verb == Remove:
+		next.Members = slices.Delete(next.Members, i, i+1)
+	case m.Members[i].Peer == fresh.Peer:
+		next.Members[i].Public = fresh.Public
+	default:
+		fresh.Heir = m.Members[i].Voter || m.Members[i].Heir
+		next.Members[i] = fresh
+	}
+	return next, nil
+}
+
+// Readmit returns the membership in which the named nodes have these tickets.
+func (m *Membership) Readmit(tickets map[string]uint64) *Membership {
+	next := m.next()
+	for i, member := range next.Members {
+		if ticket, ok := tickets[member.Name]; ok {
+			next.Members[i].Ticket = ticket
+		}
+	}
+	return next
+}
+
+// Promote returns the membership in which the named node votes.
+func (m *Membership) Promote(name string) *Membership {
+	next := m.next()
+	for i, member := range next.Members {
+		if member.Name == name {
+			next.Members[i].Voter, next.Members[i].Heir = true, false
+		}
+	}
+	return next
+}
+
+// Override starts a lineage in which the survivor alone votes. The others become
+// new machines, which are promoted as they catch up. The salt tells apart two
+// overrides that knew nothing of each other.
+func (m *Membership) Override(survivor string, fork Position, salt uint32) *Membership {
+	next := m.next()
+	next.Lineage, next.Fork = (m.Lineage>>32+1)<<32|uint64(salt), fork
+	for i, member := range next.Members {
+		next.Members[i] = Member{
+			Name: member.Name, Peer: member.Peer, Public: member.Public,
+			Replica: next.newReplica(i), Voter: member.Name == survivor,
+		}
+	}
+	return next
+}
+
+func (m *Membership) next() *Membership {
+	return &Membership{Epoch: m.Epoch + 1, Members: slices.Clone(m.Members), Lineage: m.Lineage, Fork: m.Fork}
+}

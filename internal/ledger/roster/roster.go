@@ -1,0 +1,131 @@
+// Package roster says which nodes make up a cluster, and how that may change.
+package roster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Position names an entry of the log.
+type Position struct{ Term, Index uint64 }
+
+// Before says whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Later returns the more up to date of two positions.
+func Later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
+// Address is where a node listens for its peers.
+type Address struct{ Name, Peer string }
+
+// Member is one node.
+type Member struct {
+	Name   string
+	Peer   string // host:port for other nodes
+	Public string // https://host:port for clients
+	// Replica is the node's id in Raft. No other machine ever gets the same one.
+	Replica uint64
+	// Voter is false for a new machine until it has caught up.
+	Voter bool `json:",omitzero"`
+	// Heir is set on a new machine that replaces a voter. Its seat counts towards
+	// the size of a majority at once, so that payloads get no fewer copies meanwhile.
+	Heir bool `json:",omitzero"`
+	// Ticket is the random number with which the node last asked to be readmitted.
+	Ticket uint64 `json:",omitzero"`
+}
+
+// Address is where the member listens for its peers.
+func (m Member) Address() Address { return Address{m.Name, m.Peer} }
+
+// Membership lists the nodes, each name once. It is never modified.
+type Membership struct {
+	// Epoch rises with every change of members, and with every readmission of a
+	// node that could not show its disk to be current.
+	Epoch   uint64
+	Members []Member
+	// At is the entry that put this membership in force.
+	At Position
+	// Lineage rises when an operator overrides a lost majority. Logs of different
+	// lineages may disagree, so nodes of different lineages exchange no entries.
+	Lineage uint64 `json:",omitzero"`
+	// Fork is the last entry that this lineage took over from the one before.
+	Fork Position `json:",omitzero"`
+}
+
+// Found returns the first membership of a cluster. The order of the founders does not matter.
+func Found(founders []Member) *Membership {
+	m := &Membership{Epoch: 1, Members: slices.Clone(founders)}
+	slices.SortFunc(m.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	for i, f := range m.Members {
+		m.Members[i] = Member{Name: f.Name, Peer: f.Peer, Public: f.Public, Replica: m.newReplica(i), Voter: true}
+	}
+	return m
+}
+
+// FirstReplica is the lowest replica id of any member.
+const FirstReplica = 1 << 8
+
+func (m *Membership) newReplica(i int) uint64 { return m.Epoch*FirstReplica + uint64(i) }
+
+// IsMajority says whether the replicas are a majority of the voters.
+func (m *Membership) IsMajority(replicas []uint64) bool {
+	held := 0
+	for _, member := range m.Members {
+		if member.Voter && slices.Contains(replicas, member.Replica) {
+			held++
+		}
+	}
+	return 2*held > m.Seats()
+}
+
+// Seats is the number of voters, counting those that are being replaced.
+func (m *Membership) Seats() int {
+	seats := 0
+	for _, member := range m.Members {
+		if member.Voter || member.Heir {
+			seats++
+		}
+	}
+	return seats
+}
+
+// Named finds a member by name.
+func (m *Membership) Named(name string) (Member, bool) {
+	return m.find(func(member Member) bool { return member.Name == name })
+}
+
+// Replica finds a member by replica id.
+func (m *Membership) Replica(id uint64) (Member, bool) {
+	return m.find(func(member Member) bool { return member.Replica == id })
+}
+
+// Votes says whether the replica is a voter.
+func (m *Membership) Votes(id uint64) bool {
+	member, _ := m.Replica(id)
+	return member.Voter
+}
+
+func (m *Membership) find(match func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(m.Members, match); i >= 0 {
+		return m.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Voters names the voters.
+func (m *Membership) Voters() []string {
+	var names []string
+	for _, member := range m.Members {
+		if member.Voter {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"github.com/lanternway/logitx/internal/ledger/replica"
+)
+
+// summary is what is asked too often to take the lock for.
+type summary struct {
+	err          error
+	replica      uint64
+	sound, leads bool
+}
+
+// publish needs the lock.
+func (l *Ledger) publish() {
+	now := summary{leads: l.replica.Leads()}
+	now.replica, now.sound = l.replica.Sound()
+	switch l.replica.Condition() {
+	case replica.Waiting, replica.CatchingUp:
+		now.err = ErrFenced
+	case replica.NoQuorum:
+		now.err = ErrNoQuorum
+	}
+	if before := l.summary.Load(); before == nil || *before != now {
+		l.summary.Store(new(now))
+		if now.err != nil {
+			l.abandon(now.err)
+		}
+		if before != nil && before.err != now.err && now.err == nil {
+			l.cfg.Log.Info("answering")
+		} else if before != nil && before.err != now.err {
+			l.cfg.Log.Warn("not answering", "why", l.replica.Status().Why)
+		}
+	}
+}
+
+// Ready is cheap. It returns nil, or the error that Propose and Barrier would give at once.
+func (l *Ledger) Ready() error { return l.summary.Load().err }
+
+// Leads is cheap. It says whether this node believes that it is the leader.
+func (l *Ledger) Leads() bool { return l.summary.Load().leads }
+
+// Replica is cheap. It returns the node's id, and whether its copies of payloads may be counted.
+func (l *Ledger) Replica() (id uint64, sound bool) {
+	s := l.summary.Load()
+	return s.replica, s.sound
+}
+
+// Membership is cheap. It returns the one applied here, which is empty on an empty disk.
+func (l *Ledger) Membership() *Membership { return l.membership.Load() }
+
+// State is a word for how a node is doing.
+type State string
+
+// The states. Only a sound node answers clients.
+const (
+	Sound      State = "sound"
+	Waiting    State = "waiting"
+	CatchingUp State = "catching_up"
+)
+
+// Status is a node's account of itself.
+type Status struct {
+	State State
+	// Why explains any state but Sound.
+	Why string
+	// Leader is empty unless the node is in touch with one that has a majority.
+	Leader        string
+	Leads, Voter  bool
+	Term, Applied uint64
+	// Members are the newest that the node has heard of, applied or not; failing that, its seeds.
+	Members []Member
+}
+
+// Status is for people.
+func (l *Ledger) Status() Status {
+	s := Status{State: Waiting, Why: "this node is stopping", Applied: l.applied.Load(), Members: l.cfg.Seeds}
+	l.step(func(r *replica.Replica) {
+		status := r.Status()
+		s.Why, s.Leader, s.Voter, s.Term = status.Why, status.Leader, status.Voter, status.Term
+		s.Leads = status.Leader == l.cfg.Self.Name
+		if len(status.Members) > 0 {
+			s.Members = status.Members
+		}
+		switch status.Condition {
+		case replica.Ready:
+			s.State = Sound
+		case replica.CatchingUp:
+			s.State = CatchingUp
+		}
+	})
+	return s
+}

@@ -1,0 +1,145 @@
+// Package witness shows whether a disk is the one that a node last wrote to. After each
+// sync, and before any reply, a random stamp that went to the disk is copied to a place
+// that no backup covers: memory, or another device.
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+)
+
+// Stamps go to the disk with each write. They are random, not counted: a count on a
+// restored disk could catch up with the witness's.
+type Stamps struct {
+	Now uint64
+	// Before is the stamp that the witness held at the time, and still holds after a crash between the two.
+	Before uint64
+}
+
+func (s Stamps) cover(witnessed uint64) bool { return s.Now == witnessed || s.Before == witnessed }
+
+// Witness is safe for concurrent use, but only one goroutine may stamp the log.
+type Witness struct {
+	cluster string
+	// tally stands in for payload files, which carry no stamps. It need not be synced: if it
+	// is found stale, the node merely checks that it has its payloads.
+	file, tally vfs.File
+
+	mu            sync.Mutex
+	log, payloads uint64
+	trust         fence.Trust
+}
+
+// Open returns the witness, and its verdict on a disk whose log ends with these stamps.
+func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
+	w := &Witness{cluster: cluster, trust: fence.Doubtful}
+	var err error
+	if w.file, err = open(fs, dir, "witness"); err != nil {
+		return nil, 0, fmt.Errorf("opening the witness: %w", err)
+	}
+	if w.tally, err = open(fs, diskDir, "tally"); err != nil {
+		return nil, 0, errors.Join(fmt.Errorf("opening the tally: %w", err), w.file.Close())
+	}
+	if words := w.read(w.file, 3); words != nil {
+		w.log, w.payloads, w.trust = words[0], words[1], fence.Trust(words[2])
+	}
+	if tally := w.read(w.tally, 2); tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
+		w.trust = min(w.trust, fence.Voting)
+	}
+	switch {
+	case w.trust < fence.Voting:
+		return w, fence.Doubtful, nil
+	case !log.cover(w.log):
+		return w, fence.Lost, nil
+	}
+	return w, w.trust, nil
+}
+
+func open(fs vfs.FS, dir, name string) (vfs.File, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+}
+
+// Next returns the stamps for the next write to the log.
+func (w *Witness) Next() Stamps {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return Stamps{Now: rand.Uint64(), Before: w.log}
+}
+
+// Logged records that the write with these stamps is durable, and what the node had shown by then.
+func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.log, w.trust = s.Now, trust
+	return w.testify()
+}
+
+// Stored records that payloads have been synced.
+func (w *Witness) Stored() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := rand.Uint64()
+	if err := w.write(w.tally, now, w.payloads); err != nil {
+		return fmt.Errorf("writing the tally: %w", err)
+	}
+	w.payloads = now
+	return w.testify()
+}
+
+// testify syncs, which costs nothing in memory and is needed on a device: an outdated
+// witness would vouch for an outdated disk.
+func (w *Witness) testify() error {
+	err := w.write(w.file, w.log, w.payloads, uint64(w.trust))
+	if err == nil {
+		err = w.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("writing the witness: %w", err)
+	}
+	return nil
+}
+
+// SyncTally is for calling now and then. It makes the check of payloads after a power cut rarer.
+func (w *Witness) SyncTally() error { return w.tally.SyncData() }
+
+// Close leaves the witness as a crash would.
+func (w *Witness) Close() error { return errors.Join(w.file.Close(), w.tally.Close()) }
+
+var table = crc64.MakeTable(crc64.ECMA)
+
+// checksum covers the cluster, so that what another has left behind counts for nothing.
+func (w *Witness) checksum(data []byte) uint64 {
+	return crc64.Update(crc64.Checksum([]byte(w.cluster), table), table, data)
+}
+
+func (w *Witness) write(f vfs.File, words ...uint64) error {
+	data := make([]byte, 0, 32)
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	_, err := f.WriteAt(binary.LittleEndian.AppendUint64(data, w.checksum(data)), 0)
+	return err
+}
+
+// read returns nil unless the file holds n words of this cluster's.
+func (w *Witness) read(f vfs.File, n int) []uint64 {
+	data, words := make([]byte, 8*n+8), make([]uint64, n)
+	if got, _ := f.ReadAt(data, 0); got < len(data) || binary.LittleEndian.Uint64(data[8*n:]) != w.checksum(data[:8*n]) {
+		return nil
+	}
+	for i := range words {
+		words[i] = binary.LittleEndian.Uint64(data[8*i:])
+	}
+	return words
+}
