@@ -52,13 +52,13 @@ type Progress struct {
 }
 
 // Shape is that of one upload.
-func (e *Exchange) Shape() wire.Shape {
-	return wire.Shape{Classes: len(e.Classes), Items: int(e.ItemsPerShard)}
+func (c *Charter) Shape() wire.Shape {
+	return wire.Shape{Classes: len(c.Classes), Items: int(c.ItemsPerShard)}
 }
 
 // AuditShape is that of a model's predictions for the audit set; it has no items if there is none.
-func (e *Exchange) AuditShape() wire.Shape {
-	return wire.Shape{Classes: len(e.Classes), Items: len(e.AuditLabels) / len(e.Classes)}
+func (c *Charter) AuditShape() wire.Shape {
+	return wire.Shape{Classes: len(c.Classes), Items: len(c.AuditLabels) / len(c.Classes)}
 }
 
 // Describe gives what any participant may know. The audit labels are not part of it.

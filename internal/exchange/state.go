@@ -73,20 +73,28 @@ func (s *State) Principal(tokenHash wire.Digest) (Principal, bool) {
 
 // Recognise refuses a principal whose token has since been revoked or replaced.
 func (s *State) Recognise(p Principal) *wire.Refusal {
-	if s.account(p).Serial != p.Serial {
-		return refuseToken()
+	if a := s.account(p); a == nil {
+		// Only a node that has gone back to an empty disk since it knew p can be asked this.
+		return wire.Refuse(wire.CatchingUp, "this node has not caught up")
+	} else if a.Serial != p.Serial {
+		return wire.Refuse(wire.BadToken, "the token has been revoked or replaced")
 	}
 	return nil
 }
 
 func (s *State) account(p Principal) *Account {
-	switch p.Role {
-	case wire.RoleSite:
-		return &s.Exchanges[p.Exchange].Sites[p.ID].Account
-	case wire.RoleReader:
-		return &s.Exchanges[p.Exchange].Readers[p.ID]
+	if p.Role == wire.RoleAdmin {
+		return &s.Admin
 	}
-	return &s.Admin
+	if int(p.Exchange) < len(s.Exchanges) {
+		switch e := s.Exchanges[p.Exchange]; {
+		case p.Role == wire.RoleSite && int(p.ID) < len(e.Sites):
+			return &e.Sites[p.ID].Account
+		case p.Role == wire.RoleReader && int(p.ID) < len(e.Readers):
+			return &e.Readers[p.ID]
+		}
+	}
+	return nil
 }
 
 // register makes a's token stand for p, unless it is revoked.
@@ -95,8 +103,4 @@ func (s *State) register(p Principal, a *Account) {
 		p.Name, p.Serial = a.Name, a.Serial
 		s.tokens[a.TokenHash] = p
 	}
-}
-
-func refuseToken() *wire.Refusal {
-	return wire.Refuse(wire.BadToken, "the token has been revoked or replaced")
 }

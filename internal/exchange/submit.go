@@ -29,11 +29,11 @@ type Verdict struct {
 
 // Judge gives the verdict on an upload without changing anything.
 func (s *State) Judge(u *Upload) Verdict {
+	if refusal := s.Recognise(Principal{Role: wire.RoleSite, Exchange: u.Exchange, ID: u.Site, Serial: u.Serial}); refusal != nil {
+		return Verdict{Refusal: refusal}
+	}
 	e := s.Exchanges[u.Exchange]
 	site := e.Sites[u.Site]
-	if site.Serial != u.Serial {
-		return Verdict{Refusal: refuseToken()}
-	}
 	if refusal := e.CheckShard(u.Shard); refusal != nil {
 		return Verdict{Refusal: refusal}
 	}

@@ -134,8 +134,8 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	return d, nil
 }
 
-// Flush starts to make all that has been saved durable. The channel closes when it is.
-func (s *Store) Flush() (<-chan struct{}, error) { return s.db.AsyncFlush() }
+// Flush makes all that has been saved durable.
+func (s *Store) Flush() error { return s.db.Flush() }
 
 // Close loses what has not been flushed.
 func (s *Store) Close() error {

@@ -65,8 +65,13 @@ type ReceiptID struct {
 	Site     string
 }
 
-func (id ReceiptID) String() string {
-	return id.Exchange + ":" + strconv.FormatUint(uint64(id.Shard), 10) + ":" + strconv.FormatUint(id.Version, 10) + ":" + id.Site
+func (id ReceiptID) String() string { return string(id.Append(make([]byte, 0, 64))) }
+
+// Append appends the id as String gives it.
+func (id ReceiptID) Append(b []byte) []byte {
+	b = strconv.AppendUint(append(append(b, id.Exchange...), ':'), uint64(id.Shard), 10)
+	b = strconv.AppendUint(append(b, ':'), id.Version, 10)
+	return append(append(b, ':'), id.Site...)
 }
 
 // ParseReceiptID is the inverse of String.

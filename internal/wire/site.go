@@ -13,7 +13,8 @@ type Answer struct {
 type Receipt struct {
 	ID      string `json:"id"`
 	Version uint64 `json:"version"`
-	Digest  Digest `json:"digest"`
+	// Digest is left out for a reader.
+	Digest Digest `json:"digest,omitzero"`
 }
 
 // Answers is the response to Lookups, and the receipts of a revision.

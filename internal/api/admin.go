@@ -1,0 +1,94 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) status(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+	return reply(w, a.node.Status(r.Context()), nil)
+}
+
+func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	log, err := a.node.AuditLog(c)
+	return reply(w, log, err)
+}
+
+func (a *API) rotateAdmin(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var body struct {
+		TokenHash wire.Digest `json:"token_hash"`
+	}
+	if err := readJSON(w, r, maxAdminBody, &body); err != nil {
+		return err
+	}
+	return noContent(w, a.node.Administer(c, exchange.Act{AdminTokenHash: &body.TokenHash}))
+}
+
+func (a *API) exchanges(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	list := wire.Exchanges{Exchanges: []wire.Exchange{}}
+	err := a.node.ReadCluster(c, func(s *exchange.State) {
+		for _, e := range s.Exchanges {
+			list.Exchanges = append(list.Exchanges, e.Describe())
+		}
+	})
+	return reply(w, list, err)
+}
+
+func (a *API) createExchange(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var n wire.NewExchange
+	if err := readJSON(w, r, maxAdminBody, &n); err != nil {
+		return err
+	}
+	// The ledger records the defaults, so a release that changes one cannot make nodes disagree.
+	n.Settings, c.Of = exchange.WithDefaults(n.Settings), n.Name
+	if err := a.node.Administer(c, exchange.Act{Create: &n}); err != nil {
+		return err
+	}
+	return a.exchange(w, r, c)
+}
+
+func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return describe(a, w, c, func(e *exchange.Exchange) wire.Sites {
+		sites := make([]wire.Site, len(e.Sites))
+		for id := range sites {
+			sites[id] = e.DescribeSite(uint32(id))
+		}
+		return wire.Sites{Sites: sites}
+	})
+}
+
+func (a *API) readers(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return describe(a, w, c, func(e *exchange.Exchange) wire.Readers {
+		readers := make([]wire.Reader, len(e.Readers))
+		for id, r := range e.Readers {
+			readers[id] = wire.Reader{Name: r.Name, Revoked: r.Revoked}
+		}
+		return wire.Readers{Readers: readers}
+	})
+}
+
+func (a *API) enrol(role wire.Role) handler {
+	return func(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+		var e wire.Enrolments
+		if err := readJSON(w, r, maxAdminBody, &e); err != nil {
+			return err
+		}
+		if err := a.node.Administer(c, exchange.Act{Enrol: &exchange.Enrol{Role: role, List: e.Enrol}}); err != nil {
+			return err
+		}
+		return a.exchange(w, r, c)
+	}
+}
+
+func (a *API) amend(role wire.Role) handler {
+	return func(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+		amend := exchange.Amend{Role: role, Name: r.PathValue("name")}
+		if err := readJSON(w, r, maxAdminBody, &amend.Amendment); err != nil {
+			return err
+		}
+		return noContent(w, a.node.Administer(c, exchange.Act{Amend: &amend}))
+	}
+}

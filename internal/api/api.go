@@ -1,0 +1,112 @@
+// Package api is a node's HTTP face, as docs/openapi.yaml describes it: routes, credentials and roles.
+package api
+
+import (
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/lanternway/logitx/internal/admit"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// API serves one node.
+type API struct {
+	node *node.Node
+	gate *admit.Gate
+	log  *slog.Logger
+	mux  *http.ServeMux
+	// contents has a *sync.Pool of upload buffers for each size.
+	contents sync.Map
+}
+
+// A handler returns a refusal only before it has written anything.
+type handler func(w http.ResponseWriter, r *http.Request, c node.Caller) error
+
+type route struct {
+	pattern string
+	roles   []wire.Role
+	handle  handler
+}
+
+const statusRoute = "GET /v1/status"
+
+func (a *API) routes() []route {
+	const x = "/v1/exchanges/{exchange}"
+	site, admin := []wire.Role{wire.RoleSite}, []wire.Role{wire.RoleAdmin}
+	all := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin}
+	return []route{
+		{"GET " + x, all, a.exchange},
+		{"GET " + x + "/generation", all, a.generation},
+		{"GET " + x + "/shards", all, a.shards},
+		{"GET " + x + "/shards/{shard}", all, a.version},
+		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
+		{"GET " + x + "/receipts/{id}", all, a.fate},
+		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.content},
+
+		{"POST " + x + "/uploads", site, a.uploads},
+		{"POST " + x + "/lookups", site, a.lookups},
+		{"GET " + x + "/site", site, a.standing},
+		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
+		{"PUT " + x + "/revisions/{revision}/audit", site, a.audit},
+
+		{statusRoute, admin, a.status},
+		{"GET /v1/audit-log", admin, a.auditLog},
+		{"PUT /v1/admin/token", admin, a.rotateAdmin},
+		{"GET /v1/exchanges", admin, a.exchanges},
+		{"POST /v1/exchanges", admin, a.createExchange},
+		{"GET " + x + "/sites", admin, a.sites},
+		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
+		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},
+		{"GET " + x + "/readers", admin, a.readers},
+		{"POST " + x + "/readers", admin, a.enrol(wire.RoleReader)},
+		{"PATCH " + x + "/readers/{name}", admin, a.amend(wire.RoleReader)},
+	}
+}
+
+// New makes the handler of a node's public port.
+func New(n *node.Node, log *slog.Logger) *API {
+	a := &API{node: n, log: log, mux: http.NewServeMux()}
+	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak.
+	a.gate = admit.New(admit.Limits{Bytes: 32 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	for _, rt := range a.routes() {
+		a.mux.HandleFunc(rt.pattern, func(w http.ResponseWriter, r *http.Request) {
+			if err := a.serve(rt, w, r); err != nil {
+				a.refuse(w, r, err)
+			}
+		})
+	}
+	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		a.refuse(w, r, wire.Refuse(wire.NotFound, "there is no route %s %.200q", r.Method, r.URL.Path))
+	})
+	return a
+}
+
+func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A cache between us and a reader would make versions go back.
+	w.Header()["Cache-Control"] = noCache
+	a.mux.ServeHTTP(w, r)
+}
+
+var noCache = []string{"private, no-cache"}
+
+func (a *API) serve(rt route, w http.ResponseWriter, r *http.Request) error {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return wire.Refuse(wire.BadToken, "the request has no bearer token")
+	}
+	if rt.pattern == statusRoute && a.node.IsFoundingAdmin(token) {
+		return rt.handle(w, r, node.Caller{})
+	}
+	p, err := a.node.Authenticate(token)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(rt.roles, p.Role) {
+		return wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
+	}
+	return rt.handle(w, r, node.Caller{Principal: p, Of: r.PathValue("exchange")})
+}

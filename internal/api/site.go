@@ -1,0 +1,64 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) standing(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return describe(a, w, c, func(e *exchange.Exchange) wire.Standing { return e.Standing(c.ID) })
+}
+
+func (a *API) lookups(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var l wire.Lookups
+	if err := readJSON(w, r, maxSiteBody, &l); err != nil {
+		return err
+	}
+	if len(l.Uploads) > wire.MaxLookups {
+		return wire.Refuse(wire.TooLarge, "%d lookups; the limit is %d", len(l.Uploads), wire.MaxLookups).With("limit", wire.MaxLookups)
+	}
+	answers, err := a.node.Lookup(c, l.Uploads)
+	return reply(w, wire.Answers{Answers: answers}, err)
+}
+
+func (a *API) revisionReceipts(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	revision, err := pathNumber(r, "revision", 53)
+	if err != nil {
+		return err
+	}
+	answers, err := a.node.RevisionReceipts(c, revision)
+	return reply(w, wire.Answers{Answers: answers}, err)
+}
+
+func (a *API) audit(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	revision, err := pathNumber(r, "revision", 53)
+	if err != nil {
+		return err
+	}
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
+	}
+	shape := charter.AuditShape()
+	if shape.Items == 0 {
+		return wire.Refuse(wire.NotFound, "exchange %s has no audit set", c.Of)
+	}
+	frames := wire.NewFrameReader(patiently(w, r), shape)
+	if !frames.Next() {
+		return wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
+	}
+	f, refusal := frames.Read(make([]byte, shape.ContentBytes()))
+	if refusal != nil {
+		return refusal
+	}
+	if frames.Next() || f.Shard != 0 || f.Revision != revision {
+		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
+	}
+	if err := a.node.Score(c, charter, f); err != nil {
+		return err
+	}
+	return a.standing(w, r, c)
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/admit"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// maxUnanswered is how far a request may run ahead of the answers that its client has taken.
+const maxUnanswered = 512
+
+// pending is one frame between its arrival and its answer. It is the upload's node.Sink.
+type pending struct {
+	upload   node.Upload
+	stream   *uploadStream
+	content  *[]byte
+	shard    uint32
+	revision uint64
+	digest   wire.Digest
+
+	version  uint64
+	refusal  *wire.Refusal
+	answered atomic.Bool
+}
+
+func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
+	p.version, p.refusal = version, refusal
+	p.answered.Store(true)
+	select {
+	case p.stream.answered <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pending) Released() {
+	p.stream.api.gate.Free(len(*p.content))
+	p.stream.buffers.Put(p.content)
+}
+
+// uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
+type uploadStream struct {
+	api      *API
+	caller   node.Caller
+	shape    wire.Shape
+	buffers  *sync.Pool
+	order    chan *pending
+	answered chan struct{}
+}
+
+func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	if err := a.node.Ready(); err != nil {
+		return err
+	}
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
+	}
+	admitted, refusal := a.gate.Open(uint64(c.Exchange)<<32 | uint64(c.ID))
+	if refusal != nil {
+		return refusal
+	}
+	defer admitted.Close()
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 always is
+	w.Header().Set("Content-Type", wire.MediaAnswers)
+	w.Header().Set("X-Accel-Buffering", "no")
+
+	s := &uploadStream{
+		api: a, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
+		order: make(chan *pending, maxUnanswered), answered: make(chan struct{}, 1),
+	}
+	var writing sync.WaitGroup
+	writing.Go(func() { s.writeAnswers(w) })
+	whole := s.readFrames(wire.NewFrameReader(patiently(w, r), s.shape), admitted)
+	close(s.order)
+	writing.Wait()
+	if !whole {
+		drain(w, r)
+	}
+	return nil
+}
+
+func (a *API) buffers(size int) *sync.Pool {
+	pool, ok := a.contents.Load(size)
+	if !ok {
+		pool, _ = a.contents.LoadOrStore(size, &sync.Pool{New: func() any { return new(make([]byte, size)) }})
+	}
+	return pool.(*sync.Pool)
+}
+
+// readFrames is false if the last frame was refused, when there may be more behind it that cannot be read.
+func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stream) (whole bool) {
+	whole = true
+	for frames.Next() {
+		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
+		f, refusal := frames.Read(*p.content)
+		p.shard, p.revision, whole = f.Shard, f.Revision, refusal == nil
+		s.order <- p
+		if refusal != nil {
+			s.buffers.Put(p.content)
+			p.Answered(0, refusal)
+			continue
+		}
+		// What arrived whole counts even if the client has gone, and room always comes: every upload
+		// that holds some is answered within the node's patience.
+		admitted.Take(len(f.Content))
+		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
+		s.api.node.Submit(&p.upload)
+	}
+	return whole
+}
+
+func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
+	rc := http.NewResponseController(w)
+	var lines []byte
+	var renewed time.Time
+	flush := func() {
+		if len(lines) == 0 {
+			return
+		}
+		if time.Since(renewed) > silence/16 {
+			renewed = time.Now()
+			_ = rc.SetWriteDeadline(renewed.Add(2 * silence)) // it must outlast a silent request, to end it cleanly
+		}
+		if _, err := w.Write(lines); err != nil || rc.Flush() != nil {
+			_ = rc.SetReadDeadline(time.Now()) // nobody is listening, so stop reading too
+		}
+		lines = lines[:0]
+	}
+	for index := 0; ; index++ {
+		if len(s.order) == 0 || len(lines) > 8<<10 {
+			flush()
+		}
+		p, ok := <-s.order
+		if !ok {
+			return
+		}
+		for !p.answered.Load() {
+			flush()
+			<-s.answered
+		}
+		lines = s.appendAnswer(lines, index, p)
+	}
+}
+
+// appendAnswer writes a wire.Answer. Receipts are written by hand, being one for every upload;
+// names need no escaping.
+func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
+	if p.refusal != nil {
+		line, _ := json.Marshal(wire.Answer{Index: index, Shard: p.shard, Revision: p.revision, Refusal: p.refusal.Jittered()})
+		return append(append(b, line...), '\n')
+	}
+	number := func(before string, n uint64) { b = strconv.AppendUint(append(b, before...), n, 10) }
+	number(`{"index":`, uint64(index))
+	number(`,"shard":`, uint64(p.shard))
+	number(`,"revision":`, p.revision)
+	b = wire.ReceiptID{Exchange: s.caller.Of, Shard: p.shard, Version: p.version, Site: s.caller.Name}.Append(append(b, `,"receipt":{"id":"`...))
+	number(`","version":`, p.version)
+	b = hex.AppendEncode(append(b, `,"digest":"`...), p.digest[:])
+	return append(b, "\"}}\n"...)
+}

@@ -1,0 +1,222 @@
+// Package machine is what the ledger applies commands to. It runs the exchange's rules under a lock,
+// saves their rows behind them, and tells the payload store which payloads are in use.
+package machine
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	saveEvery = 100 * time.Millisecond
+	// maxUnsaved makes Apply wait for the store when the log is replayed faster than rows can be saved.
+	maxUnsaved = 400_000
+)
+
+// Clock is a reading of the ledger's clock.
+type Clock struct {
+	Ms uint64
+	// Since is when this node first saw that reading, on its monotonic clock.
+	Since time.Time
+}
+
+// Machine implements ledger.Machine. Its locks are taken in the order of their fields.
+type Machine struct {
+	payloads *payload.Store
+
+	storeMu sync.RWMutex // written only to swap the store's contents
+	store   *state.Store
+
+	saveMu sync.Mutex
+	saved  uint64
+	spent  *exchange.Changes
+
+	mu    sync.RWMutex
+	state *exchange.State
+	mark  ledger.Mark
+
+	clock  atomic.Pointer[Clock]
+	resets atomic.Uint64
+}
+
+// New loads the saved state.
+func New(store *state.Store, payloads *payload.Store) (*Machine, error) {
+	m := &Machine{store: store, payloads: payloads}
+	return m, m.load()
+}
+
+func (m *Machine) load() error {
+	st, at, err := m.store.Load()
+	if err != nil {
+		return err
+	}
+	m.payloads.Recount(st.KeptUntilMs(), func(hold func(wire.Digest, uint32, uint64)) {
+		st.EachUse(func(u exchange.Use) { hold(u.Digest, u.Shard, at.Index) })
+	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state, m.mark, m.saved = st, ledger.Mark(at), at.Index
+	m.clock.Store(&Clock{st.ClockMs, time.Now()})
+	return nil
+}
+
+// Run saves rows until ctx ends.
+func (m *Machine) Run(ctx context.Context) {
+	tick := time.NewTicker(saveEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			m.Saved(func(*state.Store) {})
+		}
+	}
+}
+
+// View runs f on the state as applied here. It must be brief, and keep nothing that can change.
+func (m *Machine) View(f func(*exchange.State)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	f(m.state)
+}
+
+// Saved runs f on the store, once that has every row applied before the call.
+func (m *Machine) Saved(f func(*state.Store)) {
+	m.storeMu.RLock()
+	defer m.storeMu.RUnlock()
+	m.save()
+	f(m.store)
+}
+
+func (m *Machine) save() (index uint64) {
+	m.saveMu.Lock()
+	defer m.saveMu.Unlock()
+	m.mu.Lock()
+	mark := m.mark
+	if mark.Index == m.saved {
+		m.mu.Unlock()
+		return m.saved
+	}
+	changes := m.state.TakeChanges(m.spent)
+	m.mu.Unlock()
+	if err := m.store.Save(changes, state.Position(mark)); err != nil {
+		panic(fmt.Errorf("saving the state at index %d: %w", mark.Index, err))
+	}
+	m.saved, m.spent = mark.Index, changes
+	return m.saved
+}
+
+// Clock reads the ledger's clock as applied here.
+func (m *Machine) Clock() Clock { return *m.clock.Load() }
+
+// Resets counts the times that the state has gone back to nothing, which voids a barrier passed before.
+func (m *Machine) Resets() uint64 { return m.resets.Load() }
+
+// Mark implements ledger.Machine.
+func (m *Machine) Mark() ledger.Mark {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.mark
+}
+
+// Apply implements ledger.Machine. An entry's result is an exchange.Outcome.
+func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
+	commands := make([]exchange.Command, len(entries))
+	for i, e := range entries {
+		c, err := exchange.Decode(e.Command)
+		if err != nil {
+			// Skipping it would make this node's answers differ from the others'.
+			panic(fmt.Errorf("entry %d of the ledger: %w", e.Index, err))
+		}
+		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
+		if r := c.Record; r == nil || r.Epoch == e.Membership.Epoch && e.Membership.IsMajority(r.Holders) {
+			commands[i] = c
+		}
+	}
+	first := mark.Index
+	if len(entries) > 0 {
+		first = entries[0].Index
+	}
+
+	m.mu.Lock()
+	st := m.state
+	for i, c := range commands {
+		entries[i].Result = st.Apply(c)
+	}
+	m.mark = mark
+	uses, unsaved := st.TakeUses(), st.Unsaved()
+	m.mu.Unlock()
+
+	for _, u := range uses {
+		if u.UntilMs == 0 {
+			m.payloads.Hold(u.Digest, u.Shard, first)
+		} else {
+			m.payloads.Release(u.Digest, u.UntilMs)
+		}
+	}
+	// Only now, with every use up to this entry counted, is an unused payload known to be unused.
+	if st.ClockMs != m.Clock().Ms {
+		m.clock.Store(&Clock{st.ClockMs, time.Now()})
+		m.payloads.Collect(st.CutoffMs())
+	}
+	if unsaved > maxUnsaved {
+		m.Saved(func(*state.Store) {})
+	}
+}
+
+// Checkpoint implements ledger.Machine.
+func (m *Machine) Checkpoint() (uint64, error) {
+	m.storeMu.RLock()
+	defer m.storeMu.RUnlock()
+	index := m.save()
+	return index, m.store.Flush()
+}
+
+// Snapshot implements ledger.Machine.
+func (m *Machine) Snapshot() (mark ledger.Mark, rows io.ReadCloser, err error) {
+	m.Saved(func(s *state.Store) {
+		var at state.Position
+		at, rows, err = s.Snapshot()
+		mark = ledger.Mark(at)
+	})
+	return mark, rows, err
+}
+
+// Restore implements ledger.Machine.
+func (m *Machine) Restore(r io.Reader) (ledger.Mark, error) {
+	m.storeMu.Lock()
+	defer m.storeMu.Unlock()
+	if err := m.store.Restore(r); err != nil {
+		return ledger.Mark{}, err
+	}
+	if err := m.load(); err != nil {
+		panic(fmt.Errorf("loading a restored state: %w", err)) // memory and disk now disagree
+	}
+	return m.Mark(), nil
+}
+
+// Reset implements ledger.Machine.
+func (m *Machine) Reset() error {
+	m.storeMu.Lock()
+	defer m.storeMu.Unlock()
+	m.resets.Add(1)
+	defer m.resets.Add(1)
+	if err := m.store.Reset(); err != nil {
+		return err
+	}
+	return m.load()
+}
+
+// Whole implements ledger.Machine.
+func (m *Machine) Whole(index uint64) bool { return m.payloads.Whole(index) }

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// retryAfter spaces out the tries of a batch whose record was void.
+const retryAfter = 10 * time.Millisecond
+
+// batch takes uploads from the queue to their answers.
+type batch struct {
+	n       *Node
+	uploads []*Upload
+	// turn closes when the batch before has been proposed, and next when this one has.
+	turn     <-chan struct{}
+	next     chan struct{}
+	passTurn func()
+	// users counts who still reads the contents: run, and each save that is still sending them to a peer.
+	users atomic.Int32
+}
+
+func newBatch(n *Node, uploads []*Upload, turn <-chan struct{}) *batch {
+	b := &batch{n: n, uploads: uploads, turn: turn, next: make(chan struct{})}
+	b.passTurn = sync.OnceFunc(func() { <-b.turn; close(b.next) })
+	b.users.Store(1)
+	return b
+}
+
+func (b *batch) release() {
+	if b.users.Add(-1) == 0 {
+		for _, u := range b.uploads {
+			u.sink.Released()
+		}
+	}
+}
+
+func (b *batch) run() {
+	defer b.release()
+	defer b.passTurn()
+	ctx, cancel := b.n.inContact()
+	defer cancel()
+	open, err := b.uploads, ctx.Err()
+	for err == nil {
+		if open, err = b.try(ctx, open); len(open) == 0 {
+			return
+		}
+		if err == nil && !sleep(ctx, retryAfter) {
+			err = ctx.Err()
+		}
+	}
+	refusal := wire.AsRefusal(b.n.refusal(err))
+	for _, u := range open {
+		u.sink.Answered(0, refusal)
+	}
+}
+
+// try answers what it can, and returns the uploads that are still open.
+func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err error) {
+	// This node's state may lag, so here it only spares the disks what looks like a retry or a refusal.
+	var fresh, known []*Upload
+	b.n.Machine.View(func(s *exchange.State) {
+		for _, u := range uploads {
+			if v := s.Judge(&u.record); v == (exchange.Verdict{}) || aheadOfUs(v) {
+				fresh = append(fresh, u)
+			} else {
+				known = append(known, u)
+			}
+		}
+	})
+	if len(fresh) > 0 {
+		if err = b.record(ctx, fresh); err != nil {
+			open = fresh
+		} else {
+			b.n.answer(fresh)
+		}
+	}
+	if errors.Is(err, errVoid) || errors.Is(err, ledger.ErrUnknown) {
+		err = nil
+	}
+	if len(known) == 0 {
+		return open, err
+	}
+	b.passTurn()
+	var judged []*Upload
+	readErr := b.n.current(func(s *exchange.State) error {
+		for _, u := range known {
+			if u.verdict = s.Judge(&u.record); u.verdict == (exchange.Verdict{}) {
+				open = append(open, u)
+			} else {
+				judged = append(judged, u)
+			}
+		}
+		return nil
+	})
+	if readErr != nil {
+		return append(open, known...), readErr
+	}
+	b.n.answer(judged)
+	return open, err
+}
+
+// aheadOfUs is true of a model from the next generation, which the site may have seen at a faster node.
+// Setting it aside would let the site's later uploads overtake it.
+func aheadOfUs(v exchange.Verdict) bool {
+	r := v.Refusal
+	return r != nil && r.Reason == wire.FutureGeneration && r.Numbers["generation"] == r.Numbers["current"]+1
+}
+
+var errVoid = errors.New("the nodes changed, or too long passed, between saving the payloads and recording them")
+
+// record syncs the payloads on a majority, and only then has the ledger judge the uploads.
+func (b *batch) record(ctx context.Context, uploads []*Upload) error {
+	items, records := make([]payload.Item, len(uploads)), make([]exchange.Upload, len(uploads))
+	for i, u := range uploads {
+		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
+	}
+	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
+	b.users.Add(1)
+	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, b.release)
+	if err != nil {
+		return err
+	}
+	command := exchange.Command{Record: &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Holders: holders, Uploads: records}}.Encode()
+	<-b.turn
+	proposal := b.n.Ledger.Propose(command)
+	b.passTurn()
+	o, err := outcome(ctx, proposal)
+	if err != nil {
+		return err
+	}
+	if o.Verdicts == nil {
+		return errVoid
+	}
+	for i, u := range uploads {
+		u.verdict = o.Verdicts[i]
+	}
+	return nil
+}
+
+// answer delivers verdicts, those that need the archive last.
+func (n *Node) answer(uploads []*Upload) {
+	var doubted []*Upload
+	for _, u := range uploads {
+		if u.verdict.InDoubt {
+			doubted = append(doubted, u)
+		} else {
+			u.sink.Answered(u.verdict.Version, u.verdict.Refusal)
+		}
+	}
+	if len(doubted) > 0 {
+		n.Machine.Saved(func(archive *state.Store) {
+			for _, u := range doubted {
+				v := n.resolve(archive, &u.record, u.verdict)
+				u.sink.Answered(v.Version, v.Refusal)
+			}
+		})
+	}
+}
+
+func (n *Node) resolve(archive exchange.Archive, u *exchange.Upload, v exchange.Verdict) exchange.Verdict {
+	v, err := exchange.Resolve(archive, u, v)
+	if err != nil {
+		return exchange.Verdict{Refusal: wire.AsRefusal(n.refusal(err))}
+	}
+	return v
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Caller is who asks, and of which exchange. The API has already checked that the role may ask.
+type Caller struct {
+	exchange.Principal
+	// Of names the exchange; it is empty for a request about the cluster.
+	Of string
+}
+
+// current runs f on a state that has everything committed before the call.
+func (n *Node) current(f func(*exchange.State) error) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	resets := n.Machine.Resets()
+	err := n.Ledger.Barrier(ctx)
+	if err == nil {
+		n.Machine.View(func(s *exchange.State) {
+			if err = errReset; n.Machine.Resets() == resets {
+				err = f(s)
+			}
+		})
+	}
+	return n.refusal(err)
+}
+
+var errReset = errors.New("it is starting again from an empty disk")
+
+// Read runs f on the caller's exchange as it is now, under the terms of Machine.View.
+func (n *Node) Read(c Caller, f func(*exchange.Exchange) error) error {
+	return n.current(func(s *exchange.State) error {
+		e, refusal := c.enter(s)
+		if refusal != nil {
+			return refusal
+		}
+		return f(e)
+	})
+}
+
+// ReadCluster is Read for a request about no one exchange.
+func (n *Node) ReadCluster(c Caller, f func(*exchange.State)) error {
+	return n.current(func(s *exchange.State) error {
+		if refusal := s.Recognise(c.Principal); refusal != nil {
+			return refusal
+		}
+		f(s)
+		return nil
+	})
+}
+
+func (c Caller) enter(s *exchange.State) (*exchange.Exchange, *wire.Refusal) {
+	if refusal := s.Recognise(c.Principal); refusal != nil {
+		return nil, refusal
+	}
+	e, refusal := s.Exchange(c.Of)
+	if refusal == nil && c.Role != wire.RoleAdmin && c.Exchange != e.ID {
+		return nil, wire.Refuse(wire.Forbidden, "these credentials are not for exchange %s", e.Name)
+	}
+	return e, refusal
+}
+
+// Authenticate finds a token's owner. A yes may be out of date, so every read and command checks again;
+// a no is final, so it must come from the current state.
+func (n *Node) Authenticate(token string) (p exchange.Principal, err error) {
+	hash, known := wire.HashToken(token), false
+	n.Machine.View(func(s *exchange.State) { p, known = s.Principal(hash) })
+	if known {
+		return p, nil
+	}
+	err = n.current(func(s *exchange.State) error {
+		if p, known = s.Principal(hash); !known {
+			return wire.Refuse(wire.BadToken, "the token is unknown, revoked or replaced")
+		}
+		return nil
+	})
+	return p, err
+}
+
+// IsFoundingAdmin is true for the token in the node's file, while the node has no state to know better.
+func (n *Node) IsFoundingAdmin(token string) (is bool) {
+	n.Machine.View(func(s *exchange.State) { is = s.Admin.Name == "" && wire.HashToken(token) == n.AdminTokenHash })
+	return is
+}
+
+// Charter gives what never changes of the caller's exchange, with no barrier unless it is to refuse.
+func (n *Node) Charter(c Caller) (charter *exchange.Charter, err error) {
+	n.Machine.View(func(s *exchange.State) {
+		if e, refusal := c.enter(s); refusal == nil {
+			charter = &e.Charter
+		}
+	})
+	if charter == nil {
+		err = n.Read(c, func(e *exchange.Exchange) error { charter = &e.Charter; return nil })
+	}
+	return charter, err
+}

@@ -1,0 +1,173 @@
+// Package node joins the ledger, the payload copies and the blend into what a client can ask for.
+// Whatever it refuses comes back as a *wire.Refusal; it knows nothing of HTTP.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// patience bounds one request on a node that is in touch with a majority. Losing touch ends it sooner.
+	patience        = 8 * time.Second
+	watchEvery      = 25 * time.Millisecond
+	blendCacheBytes = 384 << 20
+)
+
+// Parts is what a node is made of.
+type Parts struct {
+	Self     ledger.Member
+	Ledger   *ledger.Ledger
+	Machine  *machine.Machine
+	Payloads *payload.Store
+	Copies   *copies.Copies
+	Network  *peer.Network
+	// Seeds are the nodes to report on while this one knows no membership.
+	Seeds []ledger.Member
+	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
+	AdminTokenHash wire.Digest
+	// WallClock only dates the audit log.
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+// Node serves one node's clients.
+type Node struct {
+	Parts
+	blends  *blend.Cache
+	queue   uploadQueue
+	contact atomic.Pointer[contact]
+}
+
+// contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
+type contact struct {
+	ctx context.Context
+	end context.CancelCauseFunc
+}
+
+// New makes a node. It answers nothing until Run.
+func New(p Parts) *Node {
+	n := &Node{Parts: p, blends: blend.NewCache(blendCacheBytes)}
+	n.queue.arrived = make(chan struct{}, 1)
+	n.beginContact().end(ledger.ErrFenced)
+	p.Network.Handle(statusService, n.serveStatus)
+	return n
+}
+
+// Run does the node's background work until ctx ends, and then refuses everything.
+func (n *Node) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { n.watch(ctx) })
+	wg.Go(func() { n.keepTime(ctx) })
+	wg.Go(func() { n.gather(ctx) })
+	wg.Wait()
+}
+
+func (n *Node) beginContact() *contact {
+	c := &contact{}
+	c.ctx, c.end = context.WithCancelCause(context.Background())
+	n.contact.Store(c)
+	return c
+}
+
+// watch turns the loss of a majority into the end of every request's context: hanging is not refusing.
+func (n *Node) watch(ctx context.Context) {
+	for sleep(ctx, watchEvery) {
+		c := n.contact.Load()
+		if err := n.Ledger.Ready(); err != nil {
+			c.end(err)
+		} else if c.ctx.Err() != nil {
+			n.beginContact()
+		}
+	}
+	n.contact.Load().end(ledger.ErrClosed)
+}
+
+// Ready refuses if this node cannot serve now.
+func (n *Node) Ready() error { return n.refusal(n.Ledger.Ready()) }
+
+// inContact gives the context for one request.
+func (n *Node) inContact() (context.Context, context.CancelFunc) {
+	c := n.contact.Load()
+	if c.ctx.Err() != nil && n.Ledger.Ready() == nil {
+		time.Sleep(2 * watchEvery) // status already says that we serve: let watch notice
+		c = n.contact.Load()
+	}
+	return context.WithTimeout(c.ctx, patience)
+}
+
+// refusal turns any failure into an answer that claims nothing about the outcome.
+func (n *Node) refusal(err error) error {
+	if err == nil || wire.AsRefusal(err) != nil {
+		return err
+	}
+	why := errors.Join(err, n.Ledger.Ready())
+	switch {
+	case errors.Is(why, ledger.ErrFenced):
+		return wire.Refuse(wire.CatchingUp, "node %s has not shown that its disk is current", n.Self.Name)
+	case errors.Is(why, ledger.ErrNoQuorum):
+		return wire.Refuse(wire.NoQuorum, "node %s cannot reach a majority of the nodes", n.Self.Name)
+	case errors.Is(err, payload.ErrDiskFull):
+		return wire.Refuse(wire.DiskFull, "too few nodes have room for more uploads")
+	}
+	return wire.Refuse(wire.Unavailable, "node %s could not finish: %v", n.Self.Name, err)
+}
+
+// propose returns the outcome of a command, which is then applied here.
+func (n *Node) propose(ctx context.Context, c exchange.Command) (exchange.Outcome, error) {
+	return outcome(ctx, n.Ledger.Propose(c.Encode()))
+}
+
+func outcome(ctx context.Context, p *ledger.Proposal) (exchange.Outcome, error) {
+	result, err := p.Wait(ctx)
+	o, _ := result.(exchange.Outcome)
+	return o, err
+}
+
+// command proposes c until its outcome is known, and gives its refusal as an error.
+func (n *Node) command(c exchange.Command) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	for {
+		o, err := n.propose(ctx, c)
+		if errors.Is(err, ledger.ErrUnknown) && ctx.Err() == nil {
+			continue
+		}
+		if err != nil {
+			return n.refusal(err)
+		}
+		return asError(o.Refusal)
+	}
+}
+
+// asError keeps a nil refusal from becoming a non-nil error.
+func asError(r *wire.Refusal) error {
+	if r == nil {
+		return nil
+	}
+	return r
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

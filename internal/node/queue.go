@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// batchEvery spaces batches out under load. Each costs two syncs on every node whatever its size,
+	// so a few milliseconds of waiting buy most of the throughput. An upload to an idle node does not wait.
+	batchEvery    = 5 * time.Millisecond
+	maxBatchBytes = 2 << 20
+)
+
+// Upload is one upload on its way through the node.
+type Upload struct {
+	record  exchange.Upload
+	content wire.Content
+	sink    Sink
+	verdict exchange.Verdict
+}
+
+// Sink hears what becomes of one upload. Each method is called once, and must not block.
+type Sink interface {
+	// Answered gives the version that names the receipt, or a refusal.
+	Answered(version uint64, refusal *wire.Refusal)
+	// Released comes later, when the node no longer uses the upload's content.
+	Released()
+}
+
+// Init prepares a site's frame for Submit. It returns the upload's digest.
+func (u *Upload) Init(site exchange.Principal, classes int, f wire.Frame, sink Sink) wire.Digest {
+	*u = Upload{content: f.Content, sink: sink, record: exchange.Upload{
+		Exchange: site.Exchange, Site: site.ID, Serial: site.Serial, Shard: f.Shard, Revision: f.Revision,
+		Generation: f.Content.Generation(), Digest: f.Content.Digest(), Evidence: f.Content.Evidence(classes),
+	}}
+	return u.record.Digest
+}
+
+// uploadQueue has no bound of its own: the API admits only so many bytes.
+type uploadQueue struct {
+	mu      sync.Mutex
+	uploads []*Upload
+	closed  bool
+	arrived chan struct{}
+}
+
+// Submit starts an upload on its way, and does not block. Barring faults, uploads reach the ledger in the
+// order of these calls.
+func (n *Node) Submit(u *Upload) {
+	q := &n.queue
+	q.mu.Lock()
+	closed, first := q.closed, len(q.uploads) == 0
+	if !closed {
+		q.uploads = append(q.uploads, u)
+	}
+	q.mu.Unlock()
+	if closed {
+		u.sink.Answered(0, wire.AsRefusal(n.refusal(ledger.ErrClosed)))
+		u.sink.Released()
+	} else if first {
+		select {
+		case q.arrived <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// gather cuts the queue into batches, which are saved side by side and proposed in order.
+func (n *Node) gather(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	q, turn := &n.queue, make(chan struct{})
+	close(turn)
+	for closed := false; !closed; {
+		select {
+		case <-q.arrived:
+		case <-ctx.Done():
+			closed = true
+		}
+		q.mu.Lock()
+		uploads := q.uploads
+		q.uploads, q.closed = make([]*Upload, 0, len(uploads)), closed
+		q.mu.Unlock()
+		for len(uploads) > 0 {
+			count, bytes := 0, 0
+			for ; count < len(uploads) && bytes < maxBatchBytes; count++ {
+				bytes += len(uploads[count].content)
+			}
+			b := newBatch(n, uploads[:count], turn)
+			uploads, turn = uploads[count:], b.next
+			batches.Go(b.run)
+		}
+		sleep(ctx, batchEvery)
+	}
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Receipt is the one that a site's upload has, if it is named by this version.
+func (c Caller) Receipt(shard uint32, version uint64, digest wire.Digest) *wire.Receipt {
+	return &wire.Receipt{ID: wire.ReceiptID{Exchange: c.Of, Shard: shard, Version: version, Site: c.Name}.String(), Version: version, Digest: digest}
+}
+
+// Lookup gives the answers that a site's uploads would get, without accepting any.
+func (n *Node) Lookup(c Caller, lookups []wire.Lookup) ([]wire.Answer, error) {
+	uploads, verdicts := make([]exchange.Upload, len(lookups)), make([]exchange.Verdict, len(lookups))
+	err := n.current(func(s *exchange.State) error {
+		if _, refusal := c.enter(s); refusal != nil {
+			return refusal
+		}
+		for i, l := range lookups {
+			uploads[i] = exchange.Upload{
+				Exchange: c.Exchange, Site: c.ID, Serial: c.Serial,
+				Shard: l.Shard, Revision: l.Revision, Generation: l.Generation, Digest: l.Digest,
+			}
+			if verdicts[i].Refusal = wire.CheckModel(l.Revision, l.Generation); verdicts[i].Refusal == nil {
+				verdicts[i] = s.Judge(&uploads[i])
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]wire.Answer, len(lookups))
+	n.Machine.Saved(func(archive *state.Store) {
+		for i, v := range verdicts {
+			if v.InDoubt {
+				v = n.resolve(archive, &uploads[i], v)
+			}
+			l := lookups[i]
+			answers[i] = wire.Answer{Index: i, Shard: l.Shard, Revision: l.Revision, Refusal: v.Refusal}
+			if v.Version != 0 {
+				answers[i].Receipt = c.Receipt(l.Shard, v.Version, l.Digest)
+			} else if v.Refusal == nil {
+				answers[i].Refusal = wire.Refuse(wire.NotReceived, "revision %d of shard %d has no receipt", l.Revision, l.Shard)
+			}
+		}
+	})
+	return answers, nil
+}
+
+// RevisionReceipts gives the receipts that one of a site's revisions has, less any past the horizon.
+func (n *Node) RevisionReceipts(c Caller, revision uint64) ([]wire.Answer, error) {
+	var trails []exchange.Trail
+	err := n.Read(c, func(e *exchange.Exchange) error {
+		for shard := range e.Shards {
+			if t, ok := e.Trail(shard, c.ID); ok && t.Revision >= revision {
+				trails = append(trails, t)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers := []wire.Answer{}
+	n.Machine.Saved(func(archive *state.Store) {
+		for i := 0; i < len(trails) && err == nil; i++ {
+			var r *exchange.Row
+			if r, err = trails[i].AtRevision(archive, revision); r != nil {
+				answers = append(answers, wire.Answer{Index: len(answers), Shard: r.Shard, Revision: revision, Receipt: c.Receipt(r.Shard, r.Version, r.Digest)})
+			}
+		}
+	})
+	return answers, n.refusal(err)
+}
+
+// find gives a receipt, and whether its content is past the window.
+func (n *Node) find(c Caller, id wire.ReceiptID) (r *exchange.Row, pastWindow bool, err error) {
+	notFound := wire.Refuse(wire.NotFound, "exchange %s never issued receipt %.200s", c.Of, id)
+	var trail exchange.Trail
+	var isPastWindow func(*exchange.Receipt) bool
+	err = n.Read(c, func(e *exchange.Exchange) error {
+		if c.Role == wire.RoleSite && id.Site != c.Name {
+			return wire.Refuse(wire.Forbidden, "a site may ask only about its own receipts")
+		}
+		site, noSite := e.SiteID(id.Site)
+		if noSite != nil || id.Exchange != e.Name || id.Shard >= e.Shards {
+			return notFound
+		}
+		var ok bool
+		if trail, ok = e.Trail(id.Shard, site); !ok {
+			return notFound
+		}
+		isPastWindow = e.PastWindow()
+		return nil
+	})
+	if err == nil {
+		n.Machine.Saved(func(archive *state.Store) { r, err = trail.AtVersion(archive, id.Version) })
+	}
+	if err != nil {
+		return nil, false, n.refusal(err)
+	}
+	if r == nil || r.Version != id.Version {
+		return nil, false, notFound
+	}
+	return r, isPastWindow(&r.Receipt), nil
+}
+
+// Fate says what became of a receipt.
+func (n *Node) Fate(c Caller, id wire.ReceiptID) (wire.Fate, error) {
+	r, _, err := n.find(c, id)
+	if err != nil {
+		return wire.Fate{}, err
+	}
+	fate := wire.Fate{
+		Receipt: wire.Receipt{ID: id.String(), Version: r.Version, Digest: r.Digest},
+		Site:    id.Site, Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
+		Fate: r.Fate.String(), EndVersion: r.End,
+	}
+	if c.Role == wire.RoleReader {
+		fate.Digest = wire.Digest{} // it would let a reader confirm a guess at the upload
+	}
+	return fate, nil
+}
+
+// Content gives what was uploaded for a receipt.
+func (n *Node) Content(c Caller, id wire.ReceiptID) (content wire.Content, err error) {
+	r, pastWindow, err := n.find(c, id)
+	if err != nil {
+		return nil, err
+	}
+	if pastWindow {
+		return nil, wire.Refuse(wire.TooOld, "the content of receipt %s is past the window", id)
+	}
+	err = n.contents(r.Shard, []wire.Digest{r.Digest}, func(_ int, c wire.Content) { content = slices.Clone(c) })
+	return content, n.refusal(err)
+}

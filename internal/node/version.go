@@ -1,0 +1,134 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Query asks for a version of a shard.
+type Query struct {
+	Shard uint32
+	// Number is 0 for the newest.
+	Number uint64
+	Labels wire.LabelForm
+	List   bool
+	// Has, if set, says whether the caller already has a version, which is then given with its number alone.
+	Has func(number uint64) bool
+}
+
+// reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
+type reading struct {
+	version exchange.Version
+	voices  []blend.Voice
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+// Version passes the version asked for to use, which must not keep it.
+func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
+	r := readings.Get().(*reading)
+	defer readings.Put(r)
+	var charter *exchange.Charter
+	var past *exchange.Past
+	var had uint64
+	v := &r.version
+	err := n.Read(c, func(e *exchange.Exchange) error {
+		refusal := e.CheckShard(q.Shard)
+		if refusal != nil {
+			return refusal
+		}
+		charter = &e.Charter
+		switch newest := e.NewestNumber(q.Shard); {
+		case q.Number != 0 && q.Number != newest:
+			past, refusal = e.Past(q.Shard)
+		case q.Has != nil && newest != 0 && q.Has(newest):
+			had = newest
+		default:
+			refusal = e.Newest(q.Shard, v)
+		}
+		return asError(refusal)
+	})
+	if err == nil && past != nil {
+		n.Machine.Saved(func(archive *state.Store) { v, err = past.Version(archive, q.Number) })
+	}
+	if err != nil {
+		return n.refusal(err)
+	}
+	if had != 0 {
+		use(&wire.Version{Shard: q.Shard, Number: had})
+		return nil
+	}
+
+	out := &wire.Version{
+		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(),
+		Receipts: len(v.List), Form: q.Labels, HasList: q.List,
+	}
+	if q.List {
+		out.List = v.List
+	}
+	if q.Labels == wire.NoLabels {
+		out.Present = present(v, len(charter.Classes))
+	} else if labels, err := n.labels(charter, v, r, past == nil); err != nil {
+		return n.refusal(err)
+	} else if out.Present, out.Labels = labels.Present, labels.Exact; q.Labels == wire.CompactLabels {
+		out.Labels = labels.Compact()
+	}
+	use(out)
+	return nil
+}
+
+// present says which classes have weight, without the cost of blending.
+func present(v *exchange.Version, classes int) []byte {
+	p := make([]byte, classes)
+	for _, r := range v.List {
+		for c := range p {
+			if r.Evidence[c] != 0 && r.Audit[c] != 0 {
+				p[c] = 1
+			}
+		}
+	}
+	return p
+}
+
+func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, newest bool) (*blend.Labels, error) {
+	if v.PastWindow {
+		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window; its list can still be had", v.Number)
+	}
+	r.voices = r.voices[:0]
+	for i, l := range v.List {
+		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Evidence: l.Evidence, Audit: l.Audit})
+	}
+	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error { return n.contents(v.Shard, digests, use) }
+	if !newest { // an old version must not displace the sums that the next reader needs
+		return blend.Blend(charter.Shape(), *charter.HalfLife, r.voices, fetch)
+	}
+	return n.blends.Blend(uint64(charter.ID)<<32|uint64(v.Shard), v.Number, charter.Shape(), *charter.HalfLife, r.voices, fetch)
+}
+
+// contents reads payloads of one shard, from peers if need be.
+func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	items := make([]payload.Item, len(digests))
+	for i, d := range digests {
+		items[i] = payload.Item{Digest: d, Group: shard}
+	}
+	return n.Copies.View(ctx, items, func(i int, data []byte) { use(i, data) })
+}
+
+// Shards gives every shard's newest number, at one instant.
+func (n *Node) Shards(c Caller) (shards wire.Shards, err error) {
+	err = n.Read(c, func(e *exchange.Exchange) error {
+		shards = wire.Shards{Generation: e.Clock(), Versions: make([]uint64, e.Shards)}
+		for shard := range e.Shards {
+			shards.Versions[shard] = e.NewestNumber(shard)
+		}
+		return nil
+	})
+	return shards, err
+}
