@@ -1,0 +1,151 @@
+package exchange_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	gocmp "github.com/google/go-cmp/cmp"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// harness drives a State through encoded commands, and keeps its rows as a store would.
+type harness struct {
+	t     *testing.T
+	state *exchange.State
+	nonce uint64
+
+	saved    exchange.Changes
+	slots    map[[3]uint32]exchange.Row
+	archived []exchange.Archived
+	// uses counts the references to each payload, as the payload store would.
+	uses map[wire.Digest]int
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{t: t, state: exchange.New(), slots: map[[3]uint32]exchange.Row{}, uses: map[wire.Digest]int{}}
+	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
+	return h
+}
+
+func (h *harness) apply(c exchange.Command) exchange.Outcome {
+	h.t.Helper()
+	decoded, err := exchange.Decode(c.Encode())
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	o := h.state.Apply(decoded)
+	for _, u := range h.state.TakeUses() {
+		if u.UntilMs == 0 {
+			h.uses[u.Digest]++
+		} else if h.uses[u.Digest]--; h.uses[u.Digest] == 0 {
+			delete(h.uses, u.Digest)
+		}
+	}
+	h.save(h.state.TakeChanges(nil))
+	return o
+}
+
+func (h *harness) save(c *exchange.Changes) {
+	s := &h.saved
+	s.Meta, s.Charters, s.Acts = c.Meta, append(s.Charters, c.Charters...), append(s.Acts, c.Acts...)
+	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
+	for _, r := range c.Slots {
+		h.slots[[3]uint32{r.Exchange, r.Shard, r.Site}] = r
+	}
+	h.archived = append(h.archived, c.Archived...)
+	for _, f := range c.Forgotten {
+		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Era < f.FirstEra })
+	}
+}
+
+func upsert[T any](rows, changed []exchange.Keyed[T]) []exchange.Keyed[T] {
+	for _, r := range changed {
+		i, found := slices.BinarySearchFunc(rows, r, func(a, b exchange.Keyed[T]) int {
+			return cmp.Or(cmp.Compare(a.Exchange, b.Exchange), cmp.Compare(a.ID, b.ID))
+		})
+		if found {
+			rows[i] = r
+		} else {
+			rows = slices.Insert(rows, i, r)
+		}
+	}
+	return rows
+}
+
+// restart goes on from the saved rows alone.
+func (h *harness) restart() {
+	h.t.Helper()
+	loaded := exchange.Load(&h.saved)
+	for r := range maps.Values(h.slots) {
+		if err := loaded.LoadSlot(r); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	for i, e := range h.state.Exchanges {
+		for id := range uint32(len(e.Sites)) {
+			if diff := gocmp.Diff(e.Standing(id), loaded.Exchanges[i].Standing(id)); diff != "" {
+				h.t.Fatalf("a restart changed a site's standing:\n%s", diff)
+			}
+		}
+	}
+	recounted := map[wire.Digest]int{}
+	loaded.EachUse(func(u exchange.Use) { recounted[u.Digest]++ })
+	if !maps.Equal(recounted, h.uses) {
+		h.t.Fatalf("%d payloads are in use after a restart, and %d before", len(recounted), len(h.uses))
+	}
+	h.state = loaded
+}
+
+func (h *harness) Back(ex, shard, site uint32, maxRevision uint64, visit func(exchange.Row) bool) error {
+	for _, a := range slices.Backward(h.archived) {
+		if a.Exchange == ex && a.Shard == shard && a.Site == site && a.Revision <= maxRevision && !visit(a.Row) {
+			break
+		}
+	}
+	return nil
+}
+
+func (h *harness) act(ex string, a exchange.Act) exchange.Command {
+	h.nonce++
+	a.By, _ = h.state.Principal(wire.HashToken("admin"))
+	a.Exchange, a.ActID = ex, exchange.ActID{StampMs: h.state.ClockMs, Nonce: h.nonce}
+	return exchange.Command{Act: &a}
+}
+
+func (h *harness) step(ms uint64) {
+	h.apply(exchange.Command{Step: &exchange.Step{FromMs: h.state.ClockMs, StepMs: ms}})
+}
+
+// submit gives the settled verdict, or false if the record was void.
+func (h *harness) submit(stampMs uint64, u exchange.Upload) (exchange.Verdict, bool) {
+	o := h.apply(exchange.Command{Record: &exchange.Record{StampMs: stampMs, Uploads: []exchange.Upload{u}}})
+	if o.Verdicts == nil {
+		return exchange.Verdict{}, false
+	}
+	v := o.Verdicts[0]
+	if v.InDoubt {
+		v, _ = exchange.Resolve(h, &u, v)
+	}
+	return v, true
+}
+
+// version gives the newest version for number 0.
+func (h *harness) version(e *exchange.Exchange, shard uint32, number uint64) (*exchange.Version, *wire.Refusal) {
+	if number == 0 {
+		v := new(exchange.Version)
+		return v, e.Newest(shard, v)
+	}
+	past, refusal := e.Past(shard)
+	if refusal != nil {
+		return nil, refusal
+	}
+	v, err := past.Version(h, number)
+	return v, wire.AsRefusal(err)
+}
+
+func digestOf(parts ...any) wire.Digest { return wire.HashToken(fmt.Sprint(parts...)) }

@@ -1,0 +1,193 @@
+package exchange_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// TestTranscripts runs each file of testdata twice: straight through, and with a restart after every line.
+func TestTranscripts(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+			if strings.Contains(path, "fuzz") {
+				return
+			}
+			s := &script{harness: newHarness(t), tokens: map[string]exchange.Principal{}}
+			datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+				if s.d = d; restarts {
+					s.restart()
+				}
+				return s.run()
+			})
+		})
+	}
+}
+
+type script struct {
+	*harness
+	d *datadriven.TestData
+	// current is the exchange created last; tokens is who each token was when first used.
+	current string
+	tokens  map[string]exchange.Principal
+	acts    []exchange.Command
+}
+
+func arg[T any](s *script, key string, otherwise T) T {
+	s.d.MaybeScanArgs(s.t, key, &otherwise)
+	return otherwise
+}
+
+func (s *script) duration(key string, otherwise time.Duration) wire.Duration {
+	return wire.Duration(arg(s, key, otherwise))
+}
+
+func (s *script) number(key string, otherwise int) uint32 { return uint32(arg(s, key, otherwise)) }
+
+func (s *script) run() string {
+	name := arg(s, "exchange", s.current)
+	e, _ := s.state.Exchange(name)
+	site, shard := arg(s, "site", ""), s.number("shard", 0)
+	switch s.d.Cmd {
+	case "create":
+		s.current = name
+		n := wire.NewExchange{Settings: wire.Settings{
+			Name: name, Classes: arg(s, "classes", []string{"a", "b"}), Shards: s.number("shards", 2), ItemsPerShard: 4,
+			GenerationPeriod: s.duration("period", time.Second), Horizon: s.duration("horizon", time.Hour),
+			StalenessBound: new(s.number("bound", 2)), ParticipationPercent: new(s.number("participation", 0)),
+		}}
+		if s.d.HasArg("audit") {
+			n.AuditLabels = []byte{0, 1, 1, 0}
+		}
+		defer s.step(1)
+		return s.administer(name, exchange.Act{Create: &n})
+	case "enrol":
+		en := &exchange.Enrol{Role: wire.RoleSite}
+		for _, n := range arg(s, "sites", []string{}) {
+			en.List = append(en.List, wire.Enrolment{Name: n, Kind: arg(s, "kind", ""), TokenHash: wire.HashToken(name + arg(s, "token", n))})
+		}
+		return s.administer(name, exchange.Act{Enrol: en})
+	case "amend":
+		a := &exchange.Amend{Role: wire.RoleSite, Name: site, Amendment: wire.Amendment{Revoke: s.d.HasArg("revoke")}}
+		if s.d.HasArg("token") {
+			a.TokenHash = wire.HashToken(name + arg(s, "token", ""))
+		}
+		if s.d.HasArg("cap") {
+			a.EvidenceCap = new(s.number("cap", 0))
+		}
+		if s.d.HasArg("withdraw") {
+			a.Withdraw = new(arg(s, "withdraw", true))
+		}
+		return s.administer(name, exchange.Act{Amend: a})
+	case "repeat-act":
+		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)
+	case "audit-log":
+		return lines(s.saved.Acts, func(a wire.Act) string { return a.What })
+	case "wait":
+		for left := arg(s, "for", time.Second); left > 0; left -= 250 * time.Millisecond {
+			s.step(250)
+		}
+		return fmt.Sprintf("generation %d, oldest accepted %d", e.Generation, e.Clock().OldestAccepted)
+	case "step":
+		s.apply(exchange.Command{Step: &exchange.Step{FromMs: arg(s, "from", uint64(0)), StepMs: arg(s, "by", uint64(0))}})
+		return fmt.Sprintf("clock %d, generation %d", s.state.ClockMs, e.Generation)
+	case "restore":
+		s.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.number("history", 1)}})
+		return "ok"
+	case "submit":
+		return s.submitLine(e, shard)
+	case "score":
+		score := exchange.Score{Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation))}
+		for _, loss := range arg(s, "losses", []int{}) {
+			score.Losses = append(score.Losses, uint32(loss))
+		}
+		return outcome(s.apply(exchange.Command{Scored: &exchange.Scored{By: s.principal(e), Score: score}}).Refusal)
+	case "standing":
+		return lines(e.Standing(s.principal(e).ID).Weights, func(w wire.Weight) string {
+			return strings.TrimSpace(fmt.Sprintf("%s: evidence %d, audit %d %s", w.Class, w.Evidence, w.Audit, w.Why))
+		})
+	case "read":
+		return s.readLine(e, shard)
+	case "fate":
+		trail, _ := e.Trail(shard, s.principal(e).ID)
+		r, err := trail.AtVersion(s, arg(s, "version", uint64(0)))
+		if err != nil {
+			return outcome(wire.AsRefusal(err))
+		} else if r.Fate == exchange.Live {
+			return "live"
+		}
+		return fmt.Sprintf("%s in version %d", r.Fate, r.End)
+	}
+	return "unknown command"
+}
+
+func (s *script) principal(e *exchange.Exchange) exchange.Principal {
+	token := e.Name + arg(s, "token", arg(s, "site", ""))
+	if p, ok := s.state.Principal(wire.HashToken(token)); ok {
+		s.tokens[token] = p
+	}
+	return s.tokens[token]
+}
+
+func (s *script) administer(ex string, a exchange.Act) string {
+	s.acts = append(s.acts, s.act(ex, a))
+	return outcome(s.apply(s.acts[len(s.acts)-1]).Refusal)
+}
+
+func (s *script) submitLine(e *exchange.Exchange, shard uint32) string {
+	p := s.principal(e)
+	u := exchange.Upload{
+		Exchange: p.Exchange, Site: p.ID, Serial: p.Serial, Shard: shard,
+		Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation)),
+		Evidence: slices.Repeat([]byte{1}, len(e.Classes)),
+	}
+	for c, code := range arg(s, "evidence", []int{}) {
+		u.Evidence[c] = byte(code)
+	}
+	u.Digest = digestOf(u.Generation, u.Evidence, arg(s, "values", ""))
+	v, recorded := s.submit(arg(s, "stamp", s.state.ClockMs), u)
+	if !recorded {
+		return "void"
+	} else if v.Refusal != nil {
+		return outcome(v.Refusal)
+	}
+	return fmt.Sprintf("receipt %d", v.Version)
+}
+
+func (s *script) readLine(e *exchange.Exchange, shard uint32) string {
+	v, refusal := s.version(e, shard, arg(s, "version", uint64(0)))
+	if refusal != nil {
+		return outcome(refusal)
+	}
+	out := fmt.Sprintf("version %d of generation %d:", v.Number, v.Generation)
+	for _, r := range v.List {
+		if out += fmt.Sprintf(" %s/%d", r.Site, r.Version); s.d.HasArg("weights") {
+			out += fmt.Sprint(r.Evidence, r.Audit)
+		}
+	}
+	if v.PastWindow {
+		out += " (list only)"
+	}
+	return out
+}
+
+func outcome(r *wire.Refusal) string {
+	if r == nil {
+		return "ok"
+	}
+	return r.Error()
+}
+
+func lines[T any](items []T, line func(T) string) (out string) {
+	for _, item := range items {
+		out += line(item) + "\n"
+	}
+	return out
+}
