@@ -1,0 +1,49 @@
+package admit
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Limits{Bytes: 1, Streams: 100, SiteStreams: 10, Waiting: 2})
+		var streams []*Stream
+		for _, site := range []uint64{1, 1, 1, 1, 2} {
+			s, _ := g.Open(site)
+			streams = append(streams, s)
+		}
+		served := make(chan uint64, len(streams))
+		for i, s := range streams {
+			go func() { s.Take(1); served <- s.key }()
+			synctest.Wait()
+			if _, refusal := g.Open(1); i > 0 && (refusal == nil || refusal.Final) {
+				t.Fatalf("a site that is waiting for room opened another request: %v", refusal)
+			}
+		}
+		if _, refusal := g.Open(3); refusal == nil {
+			t.Error("a request was admitted behind a full queue")
+		}
+		var order []uint64
+		for range streams {
+			order = append(order, <-served)
+			g.Free(1)
+		}
+		if want := []uint64{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
+			t.Errorf("served %v, want %v", order, want)
+		}
+	})
+}
+
+func TestRequestsAreBounded(t *testing.T) {
+	g := New(Limits{Bytes: 1, Streams: 3, SiteStreams: 2, Waiting: 1})
+	opens := func(site uint64) bool { _, refusal := g.Open(site); return refusal == nil }
+	first, _ := g.Open(1)
+	if got := []bool{opens(1), opens(1), opens(2), opens(3)}; !slices.Equal(got, []bool{true, false, true, false}) {
+		t.Errorf("got %v", got)
+	}
+	if first.Close(); !opens(3) {
+		t.Error("a closed request still counts")
+	}
+}
