@@ -32,17 +32,18 @@ type pending struct {
 }
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
+	p.stream.api.gate.Free(len(*p.content))
+	p.settle(version, refusal)
+}
+
+func (p *pending) settle(version uint64, refusal *wire.Refusal) {
+	p.stream.buffers.Put(p.content)
 	p.version, p.refusal = version, refusal
 	p.answered.Store(true)
 	select {
 	case p.stream.answered <- struct{}{}:
 	default:
 	}
-}
-
-func (p *pending) Released() {
-	p.stream.api.gate.Free(len(*p.content))
-	p.stream.buffers.Put(p.content)
 }
 
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
@@ -104,8 +105,7 @@ func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stre
 		p.shard, p.revision, whole = f.Shard, f.Revision, refusal == nil
 		s.order <- p
 		if refusal != nil {
-			s.buffers.Put(p.content)
-			p.Answered(0, refusal)
+			p.settle(0, refusal)
 			continue
 		}
 		// What arrived whole counts even if the client has gone, and room always comes: every upload

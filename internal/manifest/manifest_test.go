@@ -35,7 +35,9 @@ func TestTheDigestCoversEveryItemInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	row := func(content, name string) string { return fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(content)), name) }
+	row := func(content, name string) string {
+		return fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(content)), name)
+	}
 	index := row(row("a.png", "a.png")+row("b.png", "b.png"), "logitx-manifest/0000000.sha256") +
 		row(row("b/1.png", "b/1.png")+row("c d.png", "c d.png"), "logitx-manifest/0000001.sha256")
 	want := Summary{sha256.Sum256([]byte(index)), 2, 2}

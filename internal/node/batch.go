@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
@@ -25,27 +25,15 @@ type batch struct {
 	turn     <-chan struct{}
 	next     chan struct{}
 	passTurn func()
-	// users counts who still reads the contents: run, and each save that is still sending them to a peer.
-	users atomic.Int32
 }
 
 func newBatch(n *Node, uploads []*Upload, turn <-chan struct{}) *batch {
 	b := &batch{n: n, uploads: uploads, turn: turn, next: make(chan struct{})}
 	b.passTurn = sync.OnceFunc(func() { <-b.turn; close(b.next) })
-	b.users.Store(1)
 	return b
 }
 
-func (b *batch) release() {
-	if b.users.Add(-1) == 0 {
-		for _, u := range b.uploads {
-			u.sink.Released()
-		}
-	}
-}
-
 func (b *batch) run() {
-	defer b.release()
 	defer b.passTurn()
 	ctx, cancel := b.n.inContact()
 	defer cancel()
@@ -84,7 +72,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 			b.n.answer(fresh)
 		}
 	}
-	if errors.Is(err, errVoid) || errors.Is(err, ledger.ErrUnknown) {
+	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, ledger.ErrUnknown) {
 		err = nil
 	}
 	if len(known) == 0 {
@@ -125,8 +113,7 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
-	b.users.Add(1)
-	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, b.release)
+	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
 	if err != nil {
 		return err
 	}

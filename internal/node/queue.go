@@ -25,12 +25,11 @@ type Upload struct {
 	verdict exchange.Verdict
 }
 
-// Sink hears what becomes of one upload. Each method is called once, and must not block.
+// Sink hears what becomes of one upload.
 type Sink interface {
-	// Answered gives the version that names the receipt, or a refusal.
+	// Answered gives the version that names the receipt, or a refusal. It is called once, when the node
+	// no longer uses the upload's content, and must not block.
 	Answered(version uint64, refusal *wire.Refusal)
-	// Released comes later, when the node no longer uses the upload's content.
-	Released()
 }
 
 // Init prepares a site's frame for Submit. It returns the upload's digest.
@@ -62,7 +61,6 @@ func (n *Node) Submit(u *Upload) {
 	q.mu.Unlock()
 	if closed {
 		u.sink.Answered(0, wire.AsRefusal(n.refusal(ledger.ErrClosed)))
-		u.sink.Released()
 	} else if first {
 		select {
 		case q.arrived <- struct{}{}:

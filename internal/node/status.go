@@ -29,7 +29,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	return wire.NodeStatus{
 		Name: n.Self.Name, Address: n.Self.Public, State: string(l.State), Why: l.Why,
 		Voter: l.Voter, Leads: l.Leads, Term: l.Term, Applied: l.Applied,
-		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.Full, MissingPayloads: p.Missing,
+		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.Full, MissingPayloads: p.Missing, LostPayloads: p.Lost,
 		RepairLagS: lag.Seconds(), MaxRepairLagS: maxLag.Seconds(),
 	}
 }
@@ -126,6 +126,9 @@ func troublesOf(n wire.NodeStatus) (troubles []string) {
 	}
 	if n.MissingPayloads > 0 && (n.RepairLagS > healthyLagS || n.State != wire.NodeSound) {
 		troubles = append(troubles, fmt.Sprintf("%d uploads are under-replicated: %s lacks them and is fetching them.", n.MissingPayloads, n.Name))
+	}
+	if n.LostPayloads > 0 {
+		troubles = append(troubles, fmt.Sprintf("%s found %d uploads on no node at all; their shards have no labels until they are replaced or expire.", n.Name, n.LostPayloads))
 	}
 	return troubles
 }

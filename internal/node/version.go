@@ -103,7 +103,9 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 	for i, l := range v.List {
 		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Evidence: l.Evidence, Audit: l.Audit})
 	}
-	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error { return n.contents(v.Shard, digests, use) }
+	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error {
+		return n.contents(v.Shard, digests, use)
+	}
 	if !newest { // an old version must not displace the sums that the next reader needs
 		return blend.Blend(charter.Shape(), *charter.HalfLife, r.voices, fetch)
 	}

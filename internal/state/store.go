@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
-// ErrDamaged means that the saved state cannot be trusted. Peers have it too: Reset, and catch up.
+// ErrDamaged means that the saved state cannot be trusted. Peers have it too: SetAside, and catch up.
 var ErrDamaged = errors.New("the saved state is damaged")
 
 const (
@@ -32,6 +32,7 @@ type Store struct {
 	dir     string
 	log     *slog.Logger
 	current *atomicfs.Marker
+	name    string // of the current database
 	db      *database
 	damage  chan error
 }
@@ -49,7 +50,7 @@ func (s *Store) noteDamage(name string, cause error) {
 	}
 }
 
-// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be Reset.
+// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -61,7 +62,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("finding the current state: %w", err)
 	}
-	s := &Store{fs: fs, dir: dir, log: log, current: marker, damage: make(chan error, 1)}
+	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name, damage: make(chan error, 1)}
 	if name == "" {
 		return s, s.Reset()
 	}
@@ -79,6 +80,19 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 
 // Reset empties the store.
 func (s *Store) Reset() error { return s.replace(func(*pebble.DB) error { return nil }) }
+
+// SetAside empties a damaged store, but keeps its files: on a lone node they are all that there is.
+func (s *Store) SetAside() error {
+	aside := s.fs.PathJoin(s.dir, "damaged-"+s.name)
+	if err := s.fs.MkdirAll(aside, 0o700); err != nil {
+		return err
+	}
+	names, _ := s.fs.List(s.fs.PathJoin(s.dir, s.name)) // what cannot be listed cannot be kept
+	for _, name := range names {
+		_ = s.fs.Link(s.fs.PathJoin(s.dir, s.name, name), s.fs.PathJoin(aside, name))
+	}
+	return s.Reset()
+}
 
 // replace fills a new database and then makes it current. A crash before that leaves the old one.
 func (s *Store) replace(fill func(*pebble.DB) error) error {
@@ -100,7 +114,7 @@ func (s *Store) replace(fill func(*pebble.DB) error) error {
 		return errors.Join(err, db.close())
 	}
 	old := s.db
-	if s.db = db; old != nil {
+	if s.db, s.name = db, name; old != nil {
 		err = old.close()
 	}
 	return errors.Join(err, s.removeAllBut(name))

@@ -115,7 +115,7 @@ func TestRestoreIsAllOrNothing(t *testing.T) {
 	wantAt(t, to, 0)
 }
 
-func TestDamageIsFoundAndResetMendsIt(t *testing.T) {
+func TestDamageIsFoundAndSetAside(t *testing.T) {
 	fs := newFS()
 	s := open(t, fs)
 	saveAt(s, 5)
@@ -132,8 +132,11 @@ func TestDamageIsFoundAndResetMendsIt(t *testing.T) {
 	if _, _, err := s.Load(); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
-	check(s.Reset())
+	check(s.SetAside())
 	wantAt(t, s, 0)
+	if len(must(fs.List("data/state/damaged-db-1"))) == 0 {
+		t.Error("the damaged files were not kept")
+	}
 }
 
 func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {

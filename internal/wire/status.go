@@ -41,6 +41,8 @@ type NodeStatus struct {
 	FreeBytes       int64 `json:"free_bytes"`
 	DiskFull        bool  `json:"disk_full"`
 	MissingPayloads int   `json:"missing_payloads"`
+	// LostPayloads are those that every node has said it lacks.
+	LostPayloads int `json:"lost_payloads"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound.
 	RepairLagS float64 `json:"repair_lag_s"`
 	// MaxRepairLagS is the largest RepairLagS since the process started.

@@ -1,0 +1,188 @@
+// Package server puts a node together from its file, and runs it.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/api"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/state"
+)
+
+// The parts of a data directory.
+const (
+	ledgerDir  = "ledger"
+	stateDir   = "state"
+	payloadDir = "payloads"
+)
+
+// Env is the world around a node. What is left out is the real thing.
+type Env struct {
+	FS vfs.FS
+	// Dial reaches other nodes.
+	Dial      func(ctx context.Context, node, addr string) (net.Conn, error)
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+func (env Env) withDefaults() Env {
+	env.FS, env.Log = cmp.Or(env.FS, vfs.Default), cmp.Or(env.Log, slog.Default())
+	if env.WallClock == nil {
+		env.WallClock = time.Now
+	}
+	return env
+}
+
+func member(a config.Address) ledger.Member {
+	return ledger.Member{Name: a.Name, Peer: a.Peer, Public: a.Public}
+}
+
+func members(cfg *config.Node) []ledger.Member {
+	list := make([]ledger.Member, len(cfg.Nodes))
+	for i, a := range cfg.Nodes {
+		list[i] = member(a)
+	}
+	return list
+}
+
+// makeDir makes a directory that a power cut will not take away again.
+func makeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); err != nil && fs.PathDir(dir) != dir {
+		if err := errors.Join(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
+			return err
+		}
+	}
+	parent, err := fs.OpenDir(fs.PathDir(dir))
+	if err != nil {
+		return nil // a service may not read the directory above its own, and then did not write there either
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Create makes a founding node's disk. Nothing else ever starts a cluster: an empty disk alone might be
+// one that was wiped.
+func Create(cfg *config.Node, env Env) error {
+	env = env.withDefaults()
+	if !cfg.Founder() {
+		return fmt.Errorf("%s is not a founding node: it gets its data from the others", cfg.Name)
+	}
+	if err := makeDir(env.FS, cfg.DataDir); err != nil {
+		return err
+	}
+	for _, part := range []string{stateDir, payloadDir} {
+		if names, _ := env.FS.List(env.FS.PathJoin(cfg.DataDir, part)); len(names) > 0 {
+			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
+		}
+	}
+	// Every founder makes the same first entry, so it cannot carry a time.
+	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
+	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, ledgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, cfg *config.Node, env Env) error {
+	env = env.withDefaults()
+	env.Log = env.Log.With("node", cfg.Name)
+	if err := makeDir(env.FS, cfg.DataDir); err != nil {
+		return err
+	}
+	lock, err := env.FS.Lock(env.FS.PathJoin(cfg.DataDir, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("locking %s (is the node running already?): %w", cfg.DataDir, err)
+	}
+	defer lock.Close()
+	for {
+		if err := runOnce(ctx, cfg, env); !errors.Is(err, state.ErrDamaged) || ctx.Err() != nil {
+			return err
+		}
+		env.Log.Error("the saved state is damaged; starting again to fetch it from the other nodes")
+	}
+}
+
+func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
+	fs, log := env.FS, env.Log
+	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, payloadDir), payload.Options{Log: log})
+	if err != nil {
+		return fmt.Errorf("opening the payloads: %w", err)
+	}
+	defer payloads.Close()
+	store, m, err := openMachine(cfg, env, payloads)
+	if err != nil {
+		return fmt.Errorf("opening the state: %w", err)
+	}
+	defer store.Close()
+
+	peerTLS, err := cfg.PeerTLS()
+	if err != nil {
+		return err
+	}
+	peerTLS.Time = env.WallClock
+	network, err := peer.Listen(cfg.Name, cfg.PeerListen, peerTLS, env.Dial)
+	if err != nil {
+		return fmt.Errorf("opening the port for other nodes: %w", err)
+	}
+	defer network.Close()
+	l, err := ledger.Open(ledger.Config{
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, ledgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
+		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the ledger: %w", err)
+	}
+	defer l.Close()
+	c := copies.New(cfg.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
+	defer c.Close()
+	n := node.New(node.Parts{
+		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
+		Seeds: members(cfg), AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+	})
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { m.Run(ctx); return nil })
+	group.Go(func() error { n.Run(ctx); return nil })
+	group.Go(func() error { return servePublic(ctx, cfg, env, api.New(n, log)) })
+	group.Go(func() error {
+		select {
+		case err := <-store.Damage():
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return group.Wait()
+}
+
+// openMachine gives a new machine in place of a damaged one. The ledger notices, and catches it up.
+func openMachine(cfg *config.Node, env Env, payloads *payload.Store) (*state.Store, *machine.Machine, error) {
+	var m *machine.Machine
+	store, err := state.Open(env.FS, env.FS.PathJoin(cfg.DataDir, stateDir), env.Log)
+	if err == nil {
+		m, err = machine.New(store, payloads)
+	}
+	if errors.Is(err, state.ErrDamaged) {
+		env.Log.Error("setting the saved state aside", "error", err)
+		if err = store.SetAside(); err == nil {
+			m, err = machine.New(store, payloads)
+		}
+	}
+	if err != nil && store != nil {
+		err = errors.Join(err, store.Close())
+	}
+	return store, m, err
+}
