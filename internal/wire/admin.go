@@ -124,8 +124,8 @@ type Readers struct {
 // Act is one line of the audit log.
 type Act struct {
 	Number uint64 `json:"number"`
-	// Time is the wall clock of the node that took the request.
-	Time     time.Time `json:"time"`
+	// Time is the wall clock of the node that took the request. The first act of a cluster has none.
+	Time     time.Time `json:"time,omitzero"`
 	By       string    `json:"by"`
 	Exchange string    `json:"exchange,omitempty"`
 	What     string    `json:"what"`
