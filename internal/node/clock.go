@@ -16,7 +16,7 @@ const (
 // keepTime moves the ledger's clock while this node leads. Any node could: Advance ignores all but the first.
 func (n *Node) keepTime(ctx context.Context) {
 	for wait := time.Duration(0); sleep(ctx, wait); {
-		if wait = clockRetry; n.Ledger.Ready() != nil || !n.Ledger.Status().Leads {
+		if wait = clockRetry; n.Ledger.Ready() != nil || !n.Ledger.Leads() {
 			continue
 		}
 		clock := n.Machine.Clock()

@@ -35,8 +35,6 @@ type Parts struct {
 	Payloads *payload.Store
 	Copies   *copies.Copies
 	Network  *peer.Network
-	// Seeds are the nodes to report on while this one knows no membership.
-	Seeds []ledger.Member
 	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
 	AdminTokenHash wire.Digest
 	// WallClock only dates the audit log.

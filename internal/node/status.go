@@ -64,10 +64,7 @@ func (n *Node) statusOf(ctx context.Context, m ledger.Member) wire.NodeStatus {
 
 // Status asks every node how it is. It needs no majority, so its exchanges may be out of date.
 func (n *Node) Status(ctx context.Context) wire.Status {
-	members := n.Seeds
-	if m := n.Ledger.Membership(); m != nil && len(m.Members) > 0 {
-		members = m.Members
-	}
+	members := n.Ledger.Status().Members
 	s := wire.Status{Node: n.Self.Name, Nodes: make([]wire.NodeStatus, len(members)), Exchanges: []wire.Exchange{}}
 	var asking sync.WaitGroup
 	for i, m := range members {
@@ -80,7 +77,7 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 		}
 	})
 	// A node that is being replaced still has a seat, which counts as failed.
-	seats := len(slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return !m.Voter && m.Replaces == 0 }))
+	seats := len(slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return !m.Voter && !m.Heir }))
 	summarise(&s, seats)
 	return s
 }

@@ -39,6 +39,8 @@ type Env struct {
 	Dial      func(ctx context.Context, node, addr string) (net.Conn, error)
 	WallClock func() time.Time
 	Log       *slog.Logger
+	// KeepLogBytes is how far a node may fall behind before it needs a snapshot.
+	KeepLogBytes int
 }
 
 func (env Env) withDefaults() Env {
@@ -79,8 +81,8 @@ func makeDir(fs vfs.FS, dir string) error {
 // one that was wiped.
 func Create(cfg *config.Node, env Env) error {
 	env = env.withDefaults()
-	if !cfg.Founder() {
-		return fmt.Errorf("%s is not a founding node: it gets its data from the others", cfg.Name)
+	if !cfg.MayCreate {
+		return fmt.Errorf("%s is not a founding node, or has been created before: it gets its data from the others", cfg.Name)
 	}
 	if err := makeDir(env.FS, cfg.DataDir); err != nil {
 		return err
@@ -140,7 +142,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	defer network.Close()
 	l, err := ledger.Open(ledger.Config{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, ledgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
-		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log,
+		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log, KeepBytes: env.KeepLogBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
@@ -150,7 +152,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	defer c.Close()
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
-		Seeds: members(cfg), AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+		AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
