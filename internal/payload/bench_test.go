@@ -47,10 +47,11 @@ func feed(b *testing.B, s *Store, from, count, size int, stamp func() uint64, af
 	synced.Wait()
 }
 
-func cpuTime() time.Duration {
+// spent is the process's processor time, and the bytes that the kernel says it has written.
+func spent() (cpuNs, writtenBytes int64) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return usage.Utime.Nano() + usage.Stime.Nano(), 512 * int64(usage.Oublock)
 }
 
 // BenchmarkChurn is a payload's whole life, with 60,000 live at a time. Use -benchtime 250000x.
@@ -72,12 +73,13 @@ func BenchmarkChurn(b *testing.B) {
 				}
 			}
 			feed(b, s, 0, 2*live, uploadBytes, clock, age)
-			cpu, written := cpuTime(), s.Stats().WrittenBytes
+			cpu, written := spent()
 			b.ResetTimer()
 			feed(b, s, 2*live, b.N, uploadBytes, clock, age)
 			b.StopTimer()
-			b.ReportMetric(float64(cpuTime()-cpu)/float64(b.N), "cpu-ns/op")
-			b.ReportMetric(float64(s.Stats().WrittenBytes-written)/float64(b.N*uploadBytes), "written/byte")
+			cpuAfter, writtenAfter := spent()
+			b.ReportMetric(float64(cpuAfter-cpu)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(writtenAfter-written)/float64(b.N*uploadBytes), "written/byte")
 		})
 	}
 }
