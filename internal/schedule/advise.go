@@ -39,11 +39,12 @@ func (b *Board) Advise(site Site, ask Request, generation uint32) Plan {
 	}
 	// A returning site first shows that it is back: until then it is not counted, so neither would its moves be.
 	settled := old.Changed == generation || !site.Present
-	if old.First != 0 && settled && plan.Equal(old) {
+	asBefore := old.First != 0 && plan.Equal(old)
+	if settled && asBefore {
 		return old
 	}
 	plan.First = cmp.Or(old.First, generation)
-	plan.Shards = b.choose(&site, plan, settled)
+	plan.Shards = b.choose(&site, plan, settled, asBefore)
 	if !bytes.Equal(plan.Shards, old.Shards) {
 		plan.Changed = generation
 		plan.Past = union(b.shards, old.Past, plan.Shards)
@@ -66,7 +67,7 @@ func (b *Board) capacity(hospital bool, plan Plan) int {
 }
 
 // choose takes the shards that are worth most, within what the site can run and may be asked to fetch.
-func (b *Board) choose(site *Site, plan Plan, settled bool) Set {
+func (b *Board) choose(site *Site, plan Plan, settled, asBefore bool) Set {
 	room := b.capacity(site.Hospital, plan)
 	beyondHeld, atHand := room, plan.Past
 	if plan.Held != nil {
@@ -77,8 +78,12 @@ func (b *Board) choose(site *Site, plan Plan, settled bool) Set {
 		fetches += max(1, room/moveShare)
 	}
 
+	least := int32(0)
+	if asBefore { // its shards fill its room, so those worth less need not be sorted
+		least = worthAdvised
+	}
 	chosen := NewSet(b.shards)
-	for _, c := range b.rank(site, atHand) {
+	for _, c := range b.rank(site, atHand, least) {
 		held, fetch := plan.Held.Has(c.shard), !atHand.Has(c.shard)
 		if !held && beyondHeld == 0 || fetch && fetches == 0 {
 			continue
@@ -97,11 +102,11 @@ func (b *Board) choose(site *Site, plan Plan, settled bool) Set {
 	return chosen
 }
 
-// rank lists every shard, the one worth most to the site first. Among equals it prefers little company, above all of the
-// site's own kind and region, since those fail together; that alone never moves a site.
-func (b *Board) rank(site *Site, atHand Set) []candidate {
+// rank lists the shards of at least some worth to the site, the most first. Among equals it prefers little company,
+// above all of the site's own kind and region, since those fail together; that alone never moves a site.
+func (b *Board) rank(site *Site, atHand Set, least int32) []candidate {
 	region := b.region(site.Region)
-	ranked := make([]candidate, b.shards)
+	var ranked []candidate
 	for shard := range b.shards {
 		c := b.companyOf(site, region, shard)
 		worth, crowd := int32(0), c.sites+c.neighbours
@@ -122,7 +127,9 @@ func (b *Board) rank(site *Site, atHand Set) []candidate {
 		} else if atHand.Has(shard) {
 			worth += worthAtHand
 		}
-		ranked[shard] = candidate{uint64(255-worth)<<56 | uint64(crowd)<<32 | uint64(draw(site.ID, shard)), shard}
+		if worth >= least {
+			ranked = append(ranked, candidate{uint64(255-worth)<<56 | uint64(crowd)<<32 | uint64(draw(site.ID, shard)), shard})
+		}
 	}
 	sortCandidates(ranked)
 	return ranked
