@@ -15,6 +15,7 @@ type Command struct {
 	Record  *Record  `json:"-"`
 	Step    *Step    `json:",omitempty"`
 	Scored  *Scored  `json:",omitempty"`
+	Planned *Planned `json:",omitempty"`
 	Act     *Act     `json:",omitempty"`
 	Genesis *Genesis `json:",omitempty"`
 }
@@ -36,6 +37,14 @@ type Step struct{ FromMs, StepMs uint64 }
 type Scored struct {
 	By    Principal
 	Score Score
+}
+
+// Planned is the argument of SetPlan.
+type Planned struct {
+	By Principal
+	// After is how many plans the site had when this one was made.
+	After uint64
+	Plan  []byte
 }
 
 // Genesis is the argument of Found.
@@ -61,6 +70,8 @@ func (s *State) Apply(c Command) (o Outcome) {
 		s.Advance(c.Step.FromMs, c.Step.StepMs)
 	case c.Scored != nil:
 		o.Refusal = s.AddScore(c.Scored.By, c.Scored.Score)
+	case c.Planned != nil:
+		o.Refusal = s.SetPlan(*c.Planned)
 	case c.Act != nil:
 		o.Refusal = s.Administer(c.Act)
 	case c.Genesis != nil:

@@ -18,6 +18,9 @@ type Profile struct {
 	EvidenceCap  uint32
 	// Scores holds the audit results of its latest models, by rising revision.
 	Scores []Score
+	// Plan is the advice that it was last given, and Plans counts them: see SetPlan.
+	Plan  []byte
+	Plans uint64
 }
 
 // Activity follows from a site's slots, so it is not saved apart.
