@@ -16,14 +16,37 @@ import (
 
 // credentialsFlag gives cmd the flag --credentials, and returns what loads them.
 func credentialsFlag(cmd *cobra.Command) func() (wire.Credentials, error) {
-	flag := cmd.Flags().String("credentials", "", "the credentials `FILE` (default $LOGITX_CREDENTIALS)")
+	cmd.Flags().String("credentials", "", "the credentials `FILE` (default $LOGITX_CREDENTIALS)")
 	return func() (wire.Credentials, error) {
-		path := cmp.Or(*flag, os.Getenv("LOGITX_CREDENTIALS"))
+		path := credentialsFile(cmd)
 		if path == "" {
 			return wire.Credentials{}, errors.New("no credentials: pass --credentials FILE, or export LOGITX_CREDENTIALS=DIR/admin.json")
 		}
 		return config.LoadCredentials(path)
 	}
+}
+
+func credentialsFile(cmd *cobra.Command) string {
+	return cmp.Or(cmd.Flag("credentials").Value.String(), os.Getenv("LOGITX_CREDENTIALS"))
+}
+
+// tryToken is nil if the cluster accepts the credentials in a file.
+func tryToken(ctx context.Context, path string) error {
+	credentials, err := config.LoadCredentials(path)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(credentials, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if credentials.Exchange == nil {
+		_, err = c.Exchanges(ctx)
+	} else {
+		_, err = c.Exchange(ctx, credentials.Exchange.Name)
+	}
+	return err
 }
 
 // withClient makes cmd run against a cluster, within a time limit.

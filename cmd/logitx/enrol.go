@@ -41,6 +41,9 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 		if err := r.add(ctx, c, *exchange, []wire.Enrolment{*e}, func(string) string { return *out }); err != nil {
 			return err
 		}
+		if err := tryToken(ctx, *out); wire.AsRefusal(err) != nil {
+			return fmt.Errorf("%s %s was enrolled earlier, and has been revoked\nNext: \"logitx %[1]s rotate\" gives it a new token", r.name, e.Name)
+		}
 		cmd.Printf("%s %s is enrolled in %s; its credentials are in %s\n", r.name, e.Name, *exchange, *out)
 		return nil
 	})
@@ -134,6 +137,10 @@ func (r role) rotateCommand() *cobra.Command {
 		if err := r.amend(c, ctx, *exchange, args[0], wire.Amendment{TokenHash: hash}); err != nil {
 			discardIfRefused(err, pending)
 			return err
+		}
+		if err := tryToken(ctx, pending); wire.AsRefusal(err) != nil {
+			discardIfRefused(err, pending)
+			return errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command")
 		}
 		if err := os.Rename(pending, *out); err != nil {
 			return err

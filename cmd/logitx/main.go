@@ -28,7 +28,10 @@ The exit status is 0 on success and 1 otherwise.`,
 	}
 	root.SetFlagErrorFunc(misuse)
 	group(root, "Run a cluster:",
+		devCommand(),
 		initCommand(),
+		createCommand(),
+		serveCommand(),
 		renewCommand(),
 	)
 	group(root, "Administer it:",
@@ -37,6 +40,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		manifestCommand(),
 		siteCommand(),
 		readerCommand(),
+		adminCommand(),
 		auditLogCommand(),
 		doctorCommand(),
 	)

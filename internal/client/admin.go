@@ -75,6 +75,11 @@ func (c *Client) AmendReader(ctx context.Context, exchange, name string, a wire.
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/readers/"+url.PathEscape(name), a, nil)
 }
 
+// RotateAdmin replaces the caller's own token. It may take effect and still end in bad_token, from a repeat.
+func (c *Client) RotateAdmin(ctx context.Context, hash wire.Digest) error {
+	return c.Call(ctx, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": hash}, nil)
+}
+
 // AuditLog lists every administrative act, oldest first.
 func (c *Client) AuditLog(ctx context.Context) ([]wire.Act, error) {
 	log, err := call[wire.AuditLog](ctx, c, http.MethodGet, "/v1/audit-log", nil)

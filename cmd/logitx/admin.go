@@ -1,0 +1,45 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func adminCommand() *cobra.Command {
+	rotate := &cobra.Command{
+		Use: "rotate", Short: "Replace the administrator's token, in the cluster and in its credentials file", Args: arguments(0),
+		Long: `Replace the administrator's token, in the cluster and in its credentials file. Every other copy ends at once.
+If the command is interrupted, repeat it: the new token waits in FILE.pending.`,
+	}
+	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
+		path, next := credentialsFile(rotate), c.Credentials()
+		pending := path + ".pending"
+		next.Token = wire.NewToken()
+		if err := config.CreateJSON(pending, next); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		next, err := config.LoadCredentials(pending)
+		if err != nil {
+			return err
+		}
+		// Once the act has taken effect, a repeat of it is refused. Only the new token can tell.
+		refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
+		if err := tryToken(ctx, pending); err != nil {
+			return cmp.Or(refused, err)
+		}
+		if err := os.Rename(pending, path); err != nil {
+			return err
+		}
+		rotate.Printf("the administrator has a new token, in %s\n", path)
+		return nil
+	}))
+}

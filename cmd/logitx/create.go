@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const justServe = `Next: run "logitx serve"; a node with an empty disk catches up from the others`
+
+func createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create [--config FILE]", Short: "Create a founding node's disk: once, by hand", Args: arguments(0),
+		Long: `Create the disk of one of a new cluster's nodes. Run it once on each host, as the user that will serve.
+
+Never run it again, nor from a service or start-up script: it declares that this node has never promised
+anything. A node that has lost its disk needs only "logitx serve". To prevent that mistake it marks the
+node's file as used, and refuses while another node of the cluster is serving.`,
+	}
+	path := configFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		if !cfg.MayCreate {
+			return fmt.Errorf("%s has been used to create a disk already, or is for a node that joins later\n%s", *path, justServe)
+		}
+		if err := refuseIfServing(cmd.Context(), cfg); err != nil {
+			return err
+		}
+		if err := server.Create(cfg, server.Env{Log: slog.New(slog.DiscardHandler)}); err != nil {
+			return err
+		}
+		if err := config.Spend(*path); err != nil {
+			cmd.PrintErrf("logitx: %v\nNext: delete may_create from %s by hand, so that it cannot create a disk again\n", err, *path)
+		}
+		cmd.Printf("created the disk of %s in %s; start it with \"logitx serve\"\n", cfg.Name, cfg.DataDir)
+		return nil
+	}
+	return cmd
+}
+
+// refuseIfServing catches an unused copy of the node's file. It is a guard, not a proof: silence shows nothing.
+func refuseIfServing(ctx context.Context, cfg *config.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var asked errgroup.Group
+	for _, other := range cfg.Nodes {
+		asked.Go(func() error {
+			anyone := wire.Credentials{Addresses: []string{other.Public}, CA: cfg.CA}
+			if cfg.PublicCertFile != "" {
+				anyone.CA = ""
+			}
+			c, err := client.New(anyone, client.Options{})
+			if err == nil && c.CallAt(ctx, 0, http.MethodGet, "/readyz", nil, nil) == nil {
+				err = fmt.Errorf("the cluster exists already: %s is serving\n%s", other.Name, justServe)
+			}
+			return err
+		})
+	}
+	return asked.Wait()
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/server"
+)
+
+func configFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("config", "/etc/logitx/node.json", "the node's `FILE`, from \"logitx init\"")
+}
+
+func serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "serve [--config FILE]", Short: "Run one node", Args: arguments(0),
+		Long: `Run one node until SIGINT or SIGTERM, logging to stderr.
+
+It never creates a cluster. With an empty or old disk it catches up from the other nodes, and waits for them if it must.`,
+	}
+	path := configFlag(cmd)
+	format := cmd.Flags().String("log-format", "json", "json or text")
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options := &slog.HandlerOptions{Level: level}
+		switch *format {
+		case "json":
+			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)))
+		case "text":
+			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)))
+		default:
+			return misuse(cmd, fmt.Errorf("--log-format %q is neither json nor text", *format))
+		}
+		cfg, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		return server.Run(cmd.Context(), cfg, server.Env{})
+	}
+	return cmd
+}
