@@ -64,6 +64,27 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/assignments:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    post:
+      operationId: getAssignments
+      tags: [uploading]
+      x-roles: [site]
+      summary: The shards that the caller should work on, neediest first
+      description: They are advice, and an upload of any other shard counts too. docs/api.md has the rules.
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Capacity"}
+      responses:
+        "200":
+          description: The site's shards.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Assignments"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/site:
     parameters: [$ref: "#/components/parameters/exchange"]
     get:
@@ -647,6 +668,26 @@ components:
         model_generation: {allOf: [$ref: "#/components/schemas/Uint32"], description: That of the highest revision.}
         receipts: {$ref: "#/components/schemas/Count"}
         idle_s: {type: number, description: The time since its last receipt; absent if it has none.}
+    Capacity:
+      type: object
+      additionalProperties: false
+      properties:
+        shards:
+          type: integer
+          minimum: 0
+          description: How many shards the site can keep current. 0 repeats what it said last, or takes the default.
+        held:
+          type: array
+          nullable: true
+          description: The shards whose images it has. Left out or null, it repeats what it said last.
+          items: {$ref: "#/components/schemas/Uint32"}
+    Assignments:
+      allOf:
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [shards]
+          properties:
+            shards: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Uint32"}}
     Standing:
       allOf:
         - $ref: "#/components/schemas/Site"

@@ -12,6 +12,17 @@ func (a *API) standing(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return describe(a, w, c, func(e *exchange.Exchange) wire.Standing { return e.Standing(c.ID) })
 }
 
+func (a *API) assignments(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var stated wire.Capacity
+	if r.ContentLength != 0 {
+		if err := readJSON(w, r, maxSiteBody, &stated); err != nil {
+			return err
+		}
+	}
+	assignments, err := a.node.Assign(c, stated)
+	return reply(w, assignments, err)
+}
+
 func (a *API) lookups(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var l wire.Lookups
 	if err := readJSON(w, r, maxSiteBody, &l); err != nil {

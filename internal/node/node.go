@@ -48,6 +48,7 @@ type Node struct {
 	blends  *blend.Cache
 	queue   uploadQueue
 	contact atomic.Pointer[contact]
+	boards  sync.Map // a *board for each exchange's ID
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
