@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -59,6 +60,7 @@ func group(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 func main() {
+	cluster.RunIfNode()
 	// The first signal ends cmd.Context(); a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -27,9 +27,9 @@ import (
 
 // The parts of a data directory.
 const (
-	ledgerDir  = "ledger"
-	stateDir   = "state"
-	payloadDir = "payloads"
+	LedgerDir  = "ledger"
+	StateDir   = "state"
+	PayloadDir = "payloads"
 )
 
 // Env is the world around a node. What is left out is the real thing.
@@ -87,14 +87,14 @@ func Create(cfg *config.Node, env Env) error {
 	if err := makeDir(env.FS, cfg.DataDir); err != nil {
 		return err
 	}
-	for _, part := range []string{stateDir, payloadDir} {
+	for _, part := range []string{StateDir, PayloadDir} {
 		if names, _ := env.FS.List(env.FS.PathJoin(cfg.DataDir, part)); len(names) > 0 {
 			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
 		}
 	}
 	// Every founder makes the same first entry, so it cannot carry a time.
 	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
-	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, ledgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
+	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
 }
 
 // Run serves until ctx ends.
@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 
 func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	fs, log := env.FS, env.Log
-	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, payloadDir), payload.Options{Log: log})
+	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log})
 	if err != nil {
 		return fmt.Errorf("opening the payloads: %w", err)
 	}
@@ -141,7 +141,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	}
 	defer network.Close()
 	l, err := ledger.Open(ledger.Config{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, ledgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, LedgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
 		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log, KeepBytes: env.KeepLogBytes,
 	})
 	if err != nil {
@@ -173,7 +173,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 // openMachine gives a new machine in place of a damaged one. The ledger notices, and catches it up.
 func openMachine(cfg *config.Node, env Env, payloads *payload.Store) (*state.Store, *machine.Machine, error) {
 	var m *machine.Machine
-	store, err := state.Open(env.FS, env.FS.PathJoin(cfg.DataDir, stateDir), env.Log)
+	store, err := state.Open(env.FS, env.FS.PathJoin(cfg.DataDir, StateDir), env.Log)
 	if err == nil {
 		m, err = machine.New(store, payloads)
 	}

@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/pprof"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/lab/disk"
+	"github.com/lanternway/logitx/internal/lab/link"
+	"github.com/lanternway/logitx/internal/server"
+)
+
+const nodeCommand = "lab-node"
+
+// hooks says which parts of a node's world can be made to fail.
+type hooks struct {
+	Record, Trouble, Silence, Clock bool
+	MaxAge                          time.Duration
+}
+
+// launch is all that a node's process is told.
+type launch struct {
+	hooks
+	ConfigFile, SwitchesFile, UndoDir string
+	ProfileDir, SkipSyncsIn           string
+	Link                              link.Spec
+	KeepLogBytes                      int
+	Seed                              uint64
+}
+
+// RunIfNode never returns in a process that a Cluster started. Call it first in main, or in TestMain.
+func RunIfNode() {
+	if len(os.Args) != 3 || os.Args[1] != nodeCommand {
+		return
+	}
+	var l launch
+	err := json.Unmarshal([]byte(os.Args[2]), &l)
+	if err == nil {
+		err = l.run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "logitx:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func (l launch) run() error {
+	cfg, err := config.Load(l.ConfigFile)
+	if err != nil {
+		return err
+	}
+	switches, err := mapSwitches(l.SwitchesFile)
+	if err != nil {
+		return err
+	}
+	if l.ProfileDir != "" {
+		if err := profileUntilTerminated(filepath.Join(l.ProfileDir, cfg.Name)); err != nil {
+			return err
+		}
+	}
+	go printStacksOn(syscall.SIGUSR1)
+	return server.Run(context.Background(), cfg, l.env(cfg, switches))
+}
+
+func (l launch) env(cfg *config.Node, s *switches) server.Env {
+	self := numberOf(cfg.Name)
+	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes}
+	if l.Record {
+		env.FS = disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
+	}
+	if l.Trouble {
+		troubled := disk.Troubled{FS: env.FS, Root: cfg.DataDir, Trouble: &s.trouble[self]}
+		if l.SkipSyncsIn != "" {
+			troubled.SkipSyncsIn = filepath.Join(cfg.DataDir, l.SkipSyncsIn)
+		}
+		env.FS = troubled
+	}
+	if l.Clock {
+		env.WallClock = func() time.Time {
+			// Round drops the monotonic reading, which would hide a shift from whoever subtracts two times.
+			return time.Now().Round(0).Add(time.Duration(s.skewNanos[self].Load()))
+		}
+	}
+	if l.Silence || l.Link != (link.Spec{}) {
+		// Every connection between nodes is dialled by one of them, so shaping those covers all, both ways.
+		var links [maxNodes + 1]*link.Link
+		for peer := range links {
+			silences := [2]*atomic.Int32{link.Out: &s.silences[self][peer], link.In: &s.silences[peer][self]}
+			links[peer] = link.New(l.Link, l.Seed+uint64(self<<8+peer))
+			links[peer].Silent = func(d link.Direction) bool { return silences[d].Load() > 0 }
+			links[peer].BusyUntil = [2]*atomic.Int64{link.Out: &s.busyUntil[self][peer], link.In: &s.busyUntil[peer][self]}
+		}
+		env.Dial = func(ctx context.Context, node, addr string) (net.Conn, error) {
+			return links[numberOf(node)].Dial(ctx, "tcp", addr)
+		}
+	}
+	return env
+}
+
+func profileUntilTerminated(prefix string) error {
+	if err := os.MkdirAll(filepath.Dir(prefix), 0o755); err != nil {
+		return err
+	}
+	cpu, err := os.Create(prefix + ".cpu.pprof")
+	if err != nil {
+		return err
+	}
+	terminated := make(chan os.Signal, 1)
+	signal.Notify(terminated, syscall.SIGTERM)
+	go func() {
+		<-terminated
+		pprof.StopCPUProfile()
+		if heap, err := os.Create(prefix + ".heap.pprof"); err == nil {
+			pprof.WriteHeapProfile(heap)
+		}
+		os.Exit(0)
+	}()
+	return pprof.StartCPUProfile(cpu)
+}
+
+const stacksEnd = "end of stacks"
+
+func printStacksOn(s os.Signal) {
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, s)
+	for range asked {
+		pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
+		fmt.Fprintln(os.Stderr, stacksEnd)
+	}
+}

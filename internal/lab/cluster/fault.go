@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Kind is what a fault does.
+type Kind string
+
+const (
+	// Kill is SIGKILL, and a restart when the fault ends. What was written stays, synced or not.
+	Kill Kind = "kill"
+	// PowerCut is a Kill that loses what was not synced, and the witness.
+	PowerCut Kind = "powercut"
+	// Wipe is a Kill that empties the disk, and Rollback one that puts it back as it was Age ago.
+	Wipe     Kind = "wipe"
+	Rollback Kind = "rollback"
+	// Pause is SIGSTOP.
+	Pause Kind = "pause"
+	// Isolate silently drops all between its nodes and the others. A minority still reach each other.
+	Isolate Kind = "isolate"
+	// Cut silently drops what Peer sends to its nodes.
+	Cut Kind = "cut"
+	// Slow makes each sync take By longer, and Skew shifts the wall clock By that much.
+	Slow Kind = "slow"
+	Skew Kind = "skew"
+	// FailSync fails every sync. A node that stops is started again when the fault ends.
+	FailSync Kind = "failsync"
+	// FullDisk leaves only FreeBytes on the disk: by default 256 MiB, which is less than a node keeps in reserve.
+	FullDisk Kind = "fulldisk"
+	// FlipBit damages one bit of a file below In, for good.
+	FlipBit Kind = "flipbit"
+)
+
+// The targets that are not a node's number.
+const (
+	// Leader is the live node that leads, or a random live one if none does within leaderPatience.
+	Leader = "leader"
+	Random = "random"
+	// Minority is as many random nodes as the cluster can lose.
+	Minority = "minority"
+	All      = "all"
+)
+
+const leaderPatience = 5 * time.Second
+
+// Fault is something that befalls nodes.
+type Fault struct {
+	// At and For place the fault in a plan.
+	At     time.Duration `json:"at"`
+	For    time.Duration `json:"for"`
+	Do     Kind          `json:"do"`
+	Target string        `json:"target"`
+
+	// Peer is All or a number.
+	Peer string        `json:"peer,omitempty"`
+	By   time.Duration `json:"by,omitempty"`
+	Age  time.Duration `json:"age,omitempty"`
+	// Reboot makes a Kill, Wipe or Rollback lose the witness, as a machine does that is restarted.
+	Reboot    bool  `json:"reboot,omitempty"`
+	FreeBytes int64 `json:"free_bytes,omitempty"`
+	// In is a subdirectory of the node's data. The default is that of the payloads.
+	In string `json:"in,omitempty"`
+}
+
+// hooksFor returns the hooks that a cluster's plan needs.
+func hooksFor(o Options) hooks {
+	h := hooks{Record: o.AllFaults, Trouble: o.AllFaults || o.SkipSyncsIn != "", Silence: o.AllFaults, Clock: o.AllFaults}
+	for _, f := range o.Plan {
+		h.MaxAge = max(h.MaxAge, f.Age)
+		if hook := h.of(f.Do); hook != nil {
+			*hook = true
+		}
+	}
+	return h
+}
+
+// of returns the hook that a kind needs, if any.
+func (h *hooks) of(kind Kind) *bool {
+	switch kind {
+	case PowerCut, Rollback:
+		return &h.Record
+	case Slow, FailSync, FullDisk:
+		return &h.Trouble
+	case Isolate, Cut:
+		return &h.Silence
+	case Skew:
+		return &h.Clock
+	}
+	return nil
+}
+
+// pick turns a target into nodes.
+func (c *Cluster) pick(ctx context.Context, target string, random *rand.Rand) ([]*node, error) {
+	nodes := c.all()
+	if number, err := strconv.Atoi(target); err == nil && number >= 1 && number <= len(nodes) {
+		return nodes[number-1 : number], nil
+	}
+	shuffled := slices.Clone(nodes)
+	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	switch target {
+	case All:
+		return nodes, nil
+	case Random:
+		return shuffled[:1], nil
+	case Minority:
+		return shuffled[:(len(nodes)-1)/2], nil
+	case Leader:
+		asking, cancel := context.WithTimeout(ctx, leaderPatience)
+		defer cancel()
+		if leader, err := c.Leader(asking); err == nil {
+			return c.all()[leader-1 : leader], nil
+		}
+		if i := slices.IndexFunc(shuffled, (*node).live); i >= 0 {
+			return shuffled[i : i+1], ctx.Err()
+		}
+		return nil, ctx.Err()
+	}
+	return nil, fmt.Errorf("%q is not leader, random, minority, all, or a number from 1 to %d", target, len(nodes))
+}

@@ -1,0 +1,100 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/lab/disk"
+	"github.com/lanternway/logitx/internal/server"
+)
+
+// apply puts a fault in force on one node with step 1, and lifts it with step -1.
+func (a *Active) apply(n *node, step int) error {
+	f, s := a.Fault, n.cluster.switches
+	trouble := &s.trouble[n.number]
+	switch f.Do {
+	case Kill, PowerCut, Wipe, Rollback:
+		return n.change(func() { n.downs += step })
+	case Pause:
+		return n.change(func() { n.pauses += step })
+	case Isolate:
+		for _, peer := range a.peers {
+			s.silences[n.number][peer.number].Add(int32(step))
+		}
+		fallthrough
+	case Cut:
+		for _, peer := range a.peers {
+			s.silences[peer.number][n.number].Add(int32(step))
+		}
+	case Slow:
+		trouble.SyncDelayNanos.Add(int64(step) * int64(f.By))
+	case Skew:
+		s.skewNanos[n.number].Add(int64(step) * int64(f.By))
+	case FailSync:
+		return n.change(func() {
+			trouble.FailingSyncs.Add(int32(step))
+			n.mayStop += step
+		})
+	case FullDisk:
+		if step > 0 {
+			trouble.FreeBytes.Store(cmp.Or(f.FreeBytes, 256<<20))
+		}
+		trouble.Filled.Add(int32(step))
+	case FlipBit:
+	default:
+		return fmt.Errorf("%q is not a kind of fault", f.Do)
+	}
+	return nil
+}
+
+// findPeers settles whose packets an Isolate or a Cut drops.
+func (a *Active) findPeers(all []*node) error {
+	switch f := a.Fault; {
+	case f.Do == Isolate && f.Target != All:
+		a.peers = slices.DeleteFunc(all, func(n *node) bool { return slices.Contains(a.nodes, n) })
+	case f.Do == Isolate, f.Do == Cut && f.Peer == All:
+		a.peers = all
+	case f.Do == Cut:
+		a.peers = slices.DeleteFunc(all, func(n *node) bool { return fmt.Sprint(n.number) != f.Peer })
+		if len(a.peers) == 0 {
+			return fmt.Errorf("a cut's peer is all or a node's number, not %q", f.Peer)
+		}
+	}
+	return nil
+}
+
+// damage does what a fault does to a node's files. All but FlipBit have killed the node by now.
+func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
+	n.disk.Lock()
+	defer n.disk.Unlock()
+	c := n.cluster
+	recorder := disk.NewRecorder(n.dataDir(), n.undoDir(), c.hooks.MaxAge)
+	defer recorder.Close()
+	switch {
+	case f.Do == PowerCut:
+		err = recorder.PowerCut(random)
+	case f.Do == Rollback:
+		err = recorder.Rollback(began.Add(-f.Age))
+	case f.Do == Wipe && c.hooks.Record:
+		err = recorder.Wipe()
+	case f.Do == Wipe:
+		err = errors.Join(os.RemoveAll(n.dataDir()), os.Mkdir(n.dataDir(), 0o700))
+	case f.Do == FlipBit:
+		// A node that has no data yet has none to damage, which is no failure of the plan.
+		path, offset, err := disk.FlipBit(filepath.Join(n.dataDir(), cmp.Or(f.In, server.PayloadDir)), random)
+		n.note("flipped %s at %d, error %v", path, offset, err)
+		return nil
+	case f.Do != Kill:
+		return nil
+	}
+	if f.Do == PowerCut || f.Reboot {
+		err = errors.Join(err, os.RemoveAll(c.witnessDir(n.address.Name)))
+	}
+	return err
+}
