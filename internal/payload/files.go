@@ -29,7 +29,7 @@ func (s *Store) syncDir(dir string) error {
 }
 
 // newSegment returns an open segment whose name survives a crash. It writes over a spare if there is one:
-// blocks and cached pages that exist already cost far less than new ones.
+// with its blocks and size already settled, a sync has no metadata to write.
 func (s *Store) newSegment() (*segment, error) {
 	var random [markBytes]byte
 	_, _ = rand.Read(random[:]) // never fails
@@ -137,6 +137,8 @@ func (s *Store) recordsOf(g *segment) []record {
 // that a crash brings back is reclaimed again.
 func (s *Store) drop(g *segment, mayReuse bool) {
 	s.segments.remove(g)
+	// Cached pages come in runs shaped by the old writes, and Linux counts a whole run as written if any of it is.
+	dropCache(g.reader)
 	g.close()
 	size := g.fileBytes.Load()
 	if mayReuse && size >= s.options.SegmentBytes && s.fs.Rename(s.path(g.mark, segmentKind), s.path(g.mark, spareKind)) == nil {
