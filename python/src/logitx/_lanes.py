@@ -10,7 +10,7 @@ from typing import Any
 from ._backlog import Upload
 from ._errors import UnreachableError
 from ._frames import frame
-from ._link import Link
+from ._link import Link, is_verdict
 
 Answered = tuple[Upload, dict[str, Any]]
 
@@ -53,10 +53,10 @@ class Lanes:
         frames = b"".join(frame(self._classes, u.shard, u.revision, u.generation, u.body) for u in uploads)
         unanswered, wait_s, why = dict(enumerate(uploads)), 0.0, "the response ended early"
         for line in self._link.upload(frames):
-            answer, upload = line.get("receipt") or line["refusal"], unanswered.get(line["index"])
+            answer, upload = line.get("receipt") or line.get("refusal", {}), unanswered.get(line.get("index", -1))
             if upload is None or (line["shard"], line["revision"]) != (upload.shard, upload.revision):
                 why = f"an answer does not match its frame: {line}"
-            elif answer.get("final", True):
+            elif is_verdict(answer):
                 self._events.put((unanswered.pop(line["index"]), answer))
             else:
                 wait_s, why = max(wait_s, answer.get("retry_after_ms", 0) / 1000), answer["reason"]

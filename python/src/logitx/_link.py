@@ -9,7 +9,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -161,6 +161,13 @@ class _Overloaded(UnreachableError):
     """Asking the other nodes at once would triple a storm."""
 
 
+def is_verdict(answer: Mapping[str, Any]) -> bool:
+    """True of a receipt or a final refusal. One that is about the credentials says nothing of an upload, and raises."""
+    if answer.get("reason") in ("bad_token", "forbidden", "unknown_exchange"):
+        raise CredentialsError(str(RefusedError(answer)))
+    return bool(answer.get("final", "id" in answer))
+
+
 def _check(response: httpx.Response) -> None:
     media = response.headers.get("content-type", "")
     if response.is_success and "text/html" not in media:
@@ -173,9 +180,7 @@ def _check(response: httpx.Response) -> None:
         raise UnreachableError(f"{host}: HTTP {response.status_code} from something that is not a node")
     problem = json.loads(response.read())
     refused = RefusedError(problem)
-    if refused.reason in ("bad_token", "forbidden", "unknown_exchange"):
-        raise CredentialsError(str(refused))
-    if problem["final"]:
+    if is_verdict(problem):
         raise refused
     kind = _Overloaded if refused.reason == "overloaded" else UnreachableError
     raise kind(f"{host}: {refused.reason}: {refused.detail}", problem.get("retry_after_ms", 0) / 1000)

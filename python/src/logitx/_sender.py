@@ -16,7 +16,7 @@ from ._database import Turn
 from ._errors import LogitxError, RefusedError, SetupError, UnreachableError
 from ._frames import MEDIA_UPLOADS, frame
 from ._lanes import Lanes
-from ._link import Link, SilenceError, side_by_side
+from ._link import Link, SilenceError, is_verdict, side_by_side
 from ._pace import backoff_s
 from ._spool import SUPERSEDED, Spool
 
@@ -25,6 +25,7 @@ log = logging.getLogger("logitx")
 _LOOKUPS = 128
 _POLL_S = 0.2
 """How soon the sender notices what another process has spooled, and saves the answers of a slow request."""
+_TRIM_S = 60.0
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
 
@@ -69,6 +70,9 @@ class Sender:
     def _step(self) -> bool:
         """Does the next thing that the backlog needs. False if there is nothing to do for now."""
         self._collect()
+        if time.monotonic() - self._trimmed_at > _TRIM_S:
+            self._backlog.trim()
+            self._trimmed_at = time.monotonic()
         models = self._backlog.models()
         age_s = time.monotonic() - self._standing_at
         if age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S) or not all(m["fixed"] for m in models):
@@ -79,9 +83,6 @@ class Sender:
             return True
         if self._lanes.open < self._link.pace.lanes() and any(self._send(model) for model in models):
             return True
-        if time.monotonic() - self._trimmed_at > 60:
-            self._backlog.trim()
-            self._trimmed_at = time.monotonic()
         if not models:
             self._failures = 0
         return False
@@ -141,7 +142,7 @@ class Sender:
         not_received = []
         for upload, line in zip(uploads, lines, strict=True):
             answer = line.get("receipt") or line["refusal"]
-            if answer.get("final", True):
+            if is_verdict(answer):
                 answers.append((upload, answer))
             elif answer["reason"] not in ("not_received", "future_generation"):
                 raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)

@@ -1,0 +1,109 @@
+"""`logitx dev` and `logitx link`, driven from Python."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+BINARY = os.environ.get("LOGITX_BIN") or str(Path(__file__).parents[2] / "bin" / "logitx")
+
+
+def wait_for(what: str, condition: Callable[[], object], timeout_s: float = 120) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+
+
+def rewrite(credentials: Path, **changes: Any) -> None:
+    credentials.write_text(json.dumps({**json.loads(credentials.read_text()), **changes}))
+
+
+class Cluster:
+    def __init__(self, directory: Path, nodes: int) -> None:
+        self.directory = directory
+        directory.mkdir(exist_ok=True)
+        self._processes = [self._start("dev", "--nodes", nodes, "--dir", directory)]
+        self.admin = directory / "admin.json"
+        wait_for("the cluster", lambda: self.admin.exists() or self._processes[0].poll() is not None)
+        self.credentials = json.loads(self.admin.read_text())
+        self._pids = {f"node{n}": int((directory / f"node{n}.pid").read_text()) for n in range(1, nodes + 1)}
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.terminate()
+        for process in self._processes:
+            process.wait()
+        for node in self._pids:
+            shutil.rmtree(json.loads((self.directory / f"{node}.json").read_text())["witness_dir"], ignore_errors=True)
+
+    def run(self, *args: object) -> str:
+        env = {**os.environ, "LOGITX_CREDENTIALS": str(self.admin)}
+        done = subprocess.run([BINARY, *map(str, args)], env=env, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(done.stderr)
+        return done.stdout
+
+    def exchange(self, *flags: object, name: str = "", shards: int = 8, items: int = 20, classes: int = 3) -> str:
+        name, names = name or "x" + secrets.token_hex(3), ",".join(f"c{c}" for c in range(classes))
+        self.run("exchange", "create", name, "--classes", names, "--shards", shards, "--items-per-shard", items, *flags)
+        return name
+
+    def enrol(self, exchange: str, out: Path, role: str = "site") -> Path:
+        self.run(role, "add", out.stem, "--exchange", exchange, "--out", out)
+        return out
+
+    def healthy_leader(self) -> str:
+        status: dict[str, Any] = {}
+
+        def healthy() -> bool:
+            with contextlib.suppress(RuntimeError):
+                status.update(json.loads(self.run("status", "--json")))
+            return bool(status.get("healthy"))
+
+        wait_for("every node to be sound", healthy)
+        return str(status["leader"])
+
+    def signal(self, node: str, number: int) -> None:
+        os.kill(self._pids[node], number)
+
+    def restart(self, node: str) -> None:
+        self._processes.append(self._start("serve", "--config", self.directory / f"{node}.json"))
+        self._pids[node] = self._processes[-1].pid
+
+    def _start(self, *args: object) -> subprocess.Popen[bytes]:
+        with (self.directory.parent / f"{self.directory.name}.log").open("ab") as log:
+            return subprocess.Popen([BINARY, *map(str, args)], stdout=log, stderr=log)
+
+
+class Link:
+    """Puts a link in front of a credentials file, which it rewrites."""
+
+    def __init__(self, credentials: Path, **spec: Any) -> None:
+        self._process = subprocess.Popen([BINARY, "link", "--script"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.do("add", credentials=str(credentials), out=str(credentials), **spec)
+
+    def do(self, what: str, **details: Any) -> dict[str, Any]:
+        assert self._process.stdin
+        assert self._process.stdout
+        self._process.stdin.write(json.dumps({"do": what, "name": "link", **details}).encode() + b"\n")
+        self._process.stdin.flush()
+        report: dict[str, Any] = json.loads(self._process.stdout.readline())
+        assert "error" not in report, report
+        return report
+
+    def bytes(self) -> tuple[int, int]:
+        """Sent and received so far, TLS and HTTP included."""
+        report = self.do("stats")
+        return report["sent_bytes"], report["received_bytes"]
+
+    def close(self) -> None:
+        self._process.communicate()

@@ -1,0 +1,35 @@
+"""What many tests do."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+import logitx
+from lab.clinic import predictions
+
+
+def submit(site: logitx.Site, seed: int, shards: Iterable[int], model: logitx.Model | None = None) -> logitx.Model:
+    """With a new model of generation 1, unless one is given."""
+    model = model or site.new_model(1)
+    for shard in shards:
+        site.submit(model, shard, logits=predictions(site.exchange, seed, shard))
+    return model
+
+
+def drain(site: logitx.Site) -> list[logitx.Answer]:
+    answers = site.flush(timeout_s=120)
+    assert site.pending == 0
+    return answers
+
+
+def outcomes(answers: Iterable[logitx.Answer]) -> list[tuple[int, int | str]]:
+    """Each shard, with the version of its receipt or the reason for its refusal."""
+    return [(a.shard, a.version if isinstance(a, logitx.Receipt) else a.reason) for a in answers]
+
+
+def assert_holds(reader: logitx.Reader, shard: int, seed: int, number: int) -> None:
+    """The shard's newest version has this number, and only these predictions in it."""
+    version = reader.version(shard)
+    assert (version.number, len(version.receipts)) == (number, 1)
+    expected = 1 / (1 + np.exp(-predictions(reader.exchange, seed, shard)))
+    np.testing.assert_allclose(version.probabilities, expected, atol=1e-5)

@@ -1,0 +1,116 @@
+"""Proxies, credentials that do not work, overload, and nodes that do not answer."""
+
+import itertools
+import signal
+import time
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import pytest
+from steps import assert_holds, drain, outcomes, submit
+
+import logitx
+from lab.cluster import Cluster, rewrite
+from lab.proxy import Forward, Proxy
+
+
+def test_a_proxy_that_inspects_tls(file: Path, proxy: Proxy, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("LOGITX_CA_BUNDLE")
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        with pytest.raises(logitx.TrustError, match="ca_bundle"):
+            site.flush(timeout_s=120)
+    with logitx.Site(file, ca_bundle=proxy.bundle) as site:
+        assert outcomes(drain(site)) == [(shard, 1) for shard in range(8)]
+        assert_holds(site, 7, seed=1, number=1)
+    assert proxy.bodies("/uploads")
+
+
+def test_a_proxy_s_password(file: Path, proxy: Proxy, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("https_proxy")
+    monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("secret", "guess"))
+    with logitx.Site(file) as site, pytest.raises(logitx.ProxyError, match="407"):
+        site.generation()
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1,localhost")
+    with logitx.Site(file) as site:
+        assert site.standing().name == "clinic"
+
+
+def test_a_revoked_token_is_an_error_and_loses_nothing(cluster: Cluster, exchange: str, file: Path) -> None:
+    cluster.run("site", "revoke", "clinic", "--exchange", exchange)
+    with logitx.Site(file) as sending, logitx.Site(file) as waiting:
+        submit(sending, 1, [0])
+        for site in (sending, waiting):
+            with pytest.raises(logitx.CredentialsError, match="bad_token"):
+                site.flush(timeout_s=120)
+    cluster.run("site", "rotate", "clinic", "--exchange", exchange, "--out", file)
+    with logitx.Site(file) as site:
+        assert outcomes(drain(site)) == [(0, 1)]
+
+
+def test_a_token_revoked_during_a_request_is_no_verdict_on_its_uploads(file: Path, proxy: Proxy) -> None:
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        response = forward()
+        if request.url.path.endswith("/uploads"):
+            refusal = {"reason": "bad_token", "final": True}
+            return httpx.Response(200, json={**response.json(), "receipt": None, "refusal": refusal})
+        return response
+
+    proxy.meddle = meddle
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        while site.pending:
+            try:
+                assert outcomes(site.flush(timeout_s=120)) == [(0, 1)]
+            except logitx.CredentialsError:
+                continue
+
+
+def test_a_withdrawn_site_is_told(cluster: Cluster, exchange: str, file: Path) -> None:
+    cluster.run("site", "withdraw", "clinic", "--exchange", exchange)
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        assert outcomes(drain(site)) == [(0, "withdrawn")]
+
+
+def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: Path, proxy: Proxy) -> None:
+    overloaded = {"reason": "overloaded", "final": False, "retry_after_ms": 700}
+    canned = [
+        httpx.Response(429, json=overloaded, headers={"Content-Type": "application/problem+json"}),
+        httpx.Response(200, html="<p>Please log in"),
+        httpx.Response(413, text="too large"),
+        httpx.Response(200, json={"ok": True}),
+    ]
+    times: list[tuple[float, bool]] = []
+
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        times.append((time.monotonic(), request.url.path.endswith("/uploads")))
+        return canned.pop(0) if canned and times[-1][1] else forward()
+
+    proxy.meddle = meddle
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        assert outcomes(drain(site)) == [(0, 1)]
+    assert next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) >= 0.7
+
+
+def test_an_address_that_leads_nowhere(cluster: Cluster, file: Path) -> None:
+    rewrite(file, addresses=["https://127.0.0.1:1", cluster.credentials["addresses"][0], "https://127.0.0.1:2"])
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        assert len(drain(site)) == 8
+
+
+def test_each_node_is_paused_in_turn(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        with logitx.Site(cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")) as site:
+            for round_, node in enumerate(["node1", "node2", "node3"], 1):
+                cluster.healthy_leader()
+                cluster.signal(node, signal.SIGSTOP)
+                try:
+                    submit(site, round_, range(8))
+                    assert outcomes(drain(site)) == [(shard, round_) for shard in range(8)]
+                    assert_holds(site, 0, seed=round_, number=round_)
+                finally:
+                    cluster.signal(node, signal.SIGCONT)

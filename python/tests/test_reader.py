@@ -1,0 +1,75 @@
+"""Labels, their cache, and the reference set."""
+
+import pickle
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from steps import drain, submit
+
+import logitx
+from lab.cluster import Cluster, Link
+
+
+def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path, link: Link) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [1, 2, 5])
+        drain(site)
+        assert (site.refresh(), site.refresh()) == (3, 0)
+        submit(site, 2, [2])
+        drain(site)
+        assert site.refresh() == 1
+        exact = np.concatenate([site.version(shard).probabilities for shard in (1, 2, 5)])
+        with pytest.raises(logitx.RefusedError, match="no_version"):
+            site.version(0)
+
+    link.do("down")
+    with logitx.Reader(file) as reader:
+        np.testing.assert_allclose(reader.labels([1, 2, 5]), exact, atol=1e-5)
+        assert reader.labels().shape == (160, 3)
+        assert np.isnan(reader.labels([0])).all()
+        dataset = pickle.loads(pickle.dumps(reader.dataset(np.arange(160) * 10)))
+        with pytest.raises(logitx.UnreachableError):
+            reader.version(1, timeout_s=0.1)
+    assert [item for item, _ in dataset] == [row * 10 for row in [*range(20, 60), *range(100, 120)]]
+    np.testing.assert_allclose(dataset[59][1], exact[59], atol=1e-5)
+
+
+def test_a_clinic_s_part_of_the_reference_set(
+    cluster: Cluster, exchange: str, file: Path, link: Link, tmp_path: Path
+) -> None:
+    whole, local = tmp_path / "whole", tmp_path / "local"
+    names = [f"scan é {159 - row}.png" for row in range(160)]
+    whole.mkdir()
+    for name in names:
+        (whole / name).write_bytes(name.encode())
+    (tmp_path / "items.csv").write_text("\n".join(["path", *names]), encoding="utf-8")
+    cluster.run("manifest", "build", whole, "--items-per-shard", 20, "--csv", tmp_path / "items.csv")
+    (local / "logitx-manifest").mkdir(parents=True)
+    for name in ["logitx-manifest/index.sha256", "logitx-manifest/0000002.sha256", *names[40:60]]:
+        shutil.copy(whole / name, local / name)
+
+    with logitx.Site(file) as site:
+        with pytest.raises(logitx.RefusedError, match="not_found"):
+            site.reference(local)
+        with pytest.raises(RuntimeError, match="8 shards of 20"):
+            cluster.run("manifest", "pin", whole, "--exchange", cluster.exchange(shards=9))
+        cluster.run("manifest", "pin", whole, "--exchange", exchange)
+        assert site.assignments(capacity=1, held=site.reference(local).held()) == [2]
+
+        link.do("down")
+        assert site.reference(local).paths(2) == [local / name for name in names[40:60]]
+        with pytest.raises(logitx.ManifestError, match="cannot read"):
+            site.reference(local).paths(3)
+        (local / names[45]).write_bytes(b"another image")
+        with pytest.raises(logitx.ManifestError, match=names[45]):
+            site.reference(local).paths(2)
+
+        # A copy that agrees with its own manifest is still not the pinned one.
+        shutil.rmtree(whole / "logitx-manifest")
+        cluster.run("manifest", "build", whole, "--items-per-shard", 20)
+        with pytest.raises(logitx.ManifestError, match="index"):
+            site.reference(whole)
+        with pytest.raises(RuntimeError, match="is pinned"):
+            cluster.run("manifest", "pin", whole, "--exchange", exchange)
