@@ -104,7 +104,8 @@ def test_an_address_that_leads_nowhere(cluster: Cluster, file: Path) -> None:
 
 def test_each_node_is_paused_in_turn(tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
-        with logitx.Site(cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")) as site:
+        file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
+        with logitx.Site(file) as site:
             for round_, node in enumerate(["node1", "node2", "node3"], 1):
                 cluster.healthy_leader()
                 cluster.signal(node, signal.SIGSTOP)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import sqlite3
 import subprocess
 import sys
 from contextlib import closing
@@ -211,6 +212,14 @@ def test_receipts_that_a_cluster_has_lost_are_reported_and_earned_again(cluster:
     # Shard 1 got the very same receipt again, which is not news.
     assert outcomes(answers) == [(0, "superseded"), (0, 1)]
     assert [answer.replaces for answer in answers] == [lost[0].id, lost[2].id]
+
+
+def test_values_that_the_disk_has_damaged_are_not_sent(box: Box, file: Path) -> None:
+    box.offline(1, [0, 1])
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db, db:
+        (body,) = db.execute("SELECT body FROM bodies WHERE upload = 1").fetchone()
+        db.execute("UPDATE bodies SET body = ? WHERE upload = 1", (b"\x07" + body[1:],))
+    assert box.online() == [(0, "not_received"), (1, 1)]
 
 
 def test_a_spool_levels_off(file: Path, monkeypatch: pytest.MonkeyPatch) -> None:

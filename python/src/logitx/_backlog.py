@@ -11,6 +11,7 @@ from typing import Any
 
 from ._database import Database
 from ._errors import SpoolError
+from ._frames import is_intact
 
 log = logging.getLogger("logitx")
 
@@ -34,7 +35,7 @@ class Upload:
     generation: int
     digest: bytes
     earlier_receipt: str | None
-    replaced: bool
+    bodiless: bool
     body: bytes
 
 
@@ -46,7 +47,7 @@ class Backlog:
         """Those with pending uploads, oldest first."""
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, refusal, audit IS NOT NULL AND NOT scored AS unscored
+                """SELECT id, revision, fixed, generation, audit IS NOT NULL AND NOT scored AS unscored
                    FROM models m
                    WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
                    ORDER BY id"""
@@ -55,17 +56,14 @@ class Backlog:
     def unfixed(self) -> list[sqlite3.Row]:
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, run, generation, id = (SELECT max(id) FROM models)
+                """SELECT id, revision, run, id = (SELECT max(id) FROM models)
                        OR EXISTS (SELECT 1 FROM uploads u JOIN bodies ON upload = u.id WHERE model = m.id) AS may_send
                    FROM models m WHERE NOT fixed ORDER BY id"""
             ).fetchall()
 
-    def fix(self, model: int, revision: int, refusal: Mapping[str, Any] | None, *, was_sent: bool) -> None:
+    def fix(self, model: int, revision: int, *, was_sent: bool) -> None:
         with self._database.write() as db:
-            db.execute(
-                "UPDATE models SET revision = ?, fixed = 1, refusal = ? WHERE id = ?",
-                (revision, refusal and json.dumps(refusal), model),
-            )
+            db.execute("UPDATE models SET revision = ?, fixed = 1 WHERE id = ?", (revision, model))
             if was_sent:
                 db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
 
@@ -77,28 +75,27 @@ class Backlog:
         with self._database.write() as db:
             db.execute("UPDATE models SET scored = 1 WHERE id = ?", (model,))
 
-    def refuse(self, model: int, refusal: str) -> None:
-        with self._database.write() as db:
-            db.execute("UPDATE uploads SET answer = ? WHERE model = ? AND answer IS NULL", (refusal, model))
-
     def take(self, model: int, limit: int) -> list[Upload]:
         """The next uploads to send. From here until their answers are saved they are in doubt, crash or not."""
         query = _UPLOADS.format(body="b.body") + " AND u.doubt = 0 AND b.upload IS NOT NULL ORDER BY u.id LIMIT :limit"
         with self._database.write() as db:
             uploads = [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit})]
             db.executemany("UPDATE uploads SET sent = 1, doubt = 1 WHERE id = ?", [(u.id,) for u in uploads])
-        return uploads
+            # One that the disk has damaged is left without a body, for a lookup to settle.
+            damaged = [u for u in uploads if not is_intact(u.body)]
+            db.executemany("DELETE FROM bodies WHERE upload = ?", [(u.id,) for u in damaged])
+        return [u for u in uploads if u not in damaged]
 
-    def to_look_up(self, model: int, limit: int, *, stale: bool) -> list[Upload]:
+    def to_look_up(self, model: int, limit: int, *, hopeless: bool) -> list[Upload]:
         """A replaced upload waits for its successor's answer: until then a delayed copy of it could still count."""
         query = (
             _UPLOADS.format(body="x''")
-            + """ AND (:stale OR CASE WHEN b.upload IS NOT NULL THEN u.doubt ELSE NOT EXISTS (
+            + """ AND (:hopeless OR CASE WHEN b.upload IS NOT NULL THEN u.doubt ELSE NOT EXISTS (
                   SELECT 1 FROM uploads n INDEXED BY by_shard JOIN bodies ON upload = n.id
                   WHERE n.shard = u.shard AND n.model > u.model AND n.answer IS NULL) END) LIMIT :limit"""
         )
         with self._database.read() as db:
-            return [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit, "stale": stale})]
+            return [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit, "hopeless": hopeless})]
 
     def save(self, answers: Iterable[tuple[Upload, Mapping[str, Any]]], not_received: Sequence[Upload] = ()) -> None:
         """Each answer is a receipt or a final refusal, as on the wire."""
@@ -128,8 +125,8 @@ def _save(db: sqlite3.Connection, upload: Upload, answer: dict[str, Any]) -> Non
     if receipt and answer["digest"] != upload.digest.hex():
         raise SpoolError(f"receipt {receipt} is for other values than were submitted: the spool is damaged")
     if upload.earlier_receipt and answer.get("reason") == "too_old":
-        db.execute("DELETE FROM uploads WHERE id = ?", (upload.id,))  # it ended long ago; that is not news
-        return
+        # It ended long ago, which is not news.
+        db.execute("DELETE FROM uploads WHERE id = ? AND returned", (upload.id,))
     is_news = receipt is None or receipt != upload.earlier_receipt
     if is_news and upload.earlier_receipt:
         answer["replaces"] = upload.earlier_receipt

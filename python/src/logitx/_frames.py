@@ -32,7 +32,15 @@ def unpack(packed: bytes, classes: int, items: int) -> Values:
     return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
 
 
-def frame(classes: int, shard: int, revision: int, generation: int, body: bytes) -> bytes:
-    """`body` is the evidence codes and the packed values."""
-    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(body))
-    return b"".join((header, _U32.pack(zlib.crc32(header)), body, _U32.pack(zlib.crc32(body))))
+def seal(evidence: bytes, packed: bytes) -> bytes:
+    """A frame's body and checksum. Made before spooling, so that the checksum covers the disk as well as the link."""
+    return evidence + packed + _U32.pack(zlib.crc32(evidence + packed))
+
+
+def is_intact(sealed: bytes) -> bool:
+    return sealed[-4:] == _U32.pack(zlib.crc32(sealed[:-4]))
+
+
+def frame(classes: int, shard: int, revision: int, generation: int, sealed: bytes) -> bytes:
+    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(sealed) - 4)
+    return header + _U32.pack(zlib.crc32(header)) + sealed

@@ -9,6 +9,7 @@ import random
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -20,7 +21,7 @@ import httpx
 from ._errors import CredentialsError, LogitxError, ProxyError, RefusedError, SetupError, TrustError, UnreachableError
 from ._exchange import Credentials
 from ._frames import MEDIA_UPLOADS
-from ._pace import MAX_PATIENCE_S, Pace, backoff_s
+from ._pace import Pace, backoff_s
 
 _BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
 _SMALL_BYTES = 4096
@@ -64,29 +65,26 @@ class Link:
                 if time.monotonic() + wait_s >= deadline or self._closed.wait(wait_s):
                     raise
 
-    def ask(self, method: str, path: str, *, timeout_s: float = MAX_PATIENCE_S, **request: Any) -> httpx.Response:
-        """Tries each node once. A silent node is not dropped, as the link may be to blame: the next is asked too."""
+    def ask(self, method: str, path: str, *, timeout_s: float | None = None, **request: Any) -> httpx.Response:
+        """Gives up once every node has failed. A silent one may only be far away, so it stays while others are asked."""
+        limit_s = max(10.0, 4 * self.pace.patience_s()) if timeout_s is None else max(timeout_s, 0.001)
         outcomes: queue.SimpleQueue[tuple[int, httpx.Response | Exception]] = queue.SimpleQueue()
 
         def attempt(node: int) -> None:
             try:
-                outcomes.put((node, self._request(node, method, path, max(timeout_s, 0.001), request)))
+                outcomes.put((node, self._request(node, method, path, limit_s, request)))
             except Exception as error:
                 outcomes.put((node, error))
 
-        first, count = self._node, len(self._bases)
-        started, errors, next_start = 0, list[LogitxError](), 0.0
-        deadline = time.monotonic() + timeout_s
+        count, errors = len(self._bases), dict[int, LogitxError]()
+        idle = deque((self._node + i) % count for i in range(count))
+        deadline, next_start = time.monotonic() + limit_s, 0.0
         while len(errors) < count and (now := time.monotonic()) < deadline and not self._closed.is_set():
-            if now >= next_start:
-                if started < count:
-                    threading.Thread(target=attempt, args=((first + started) % count,), daemon=True).start()
-                elif errors:
-                    break  # the nodes that refused may be ready by now; do not wait for a silent one
-                started = min(started + 1, count)
+            if idle and now >= next_start:
+                threading.Thread(target=attempt, args=(idle.popleft(),), daemon=True).start()
                 next_start = now + self.pace.patience_s()
             try:
-                node, outcome = outcomes.get(timeout=min(next_start - now, deadline - now, 0.1))
+                node, outcome = outcomes.get(timeout=min(deadline - now, 0.05))
             except queue.Empty:
                 continue
             if isinstance(outcome, httpx.Response):
@@ -94,13 +92,13 @@ class Link:
                 return outcome
             if not isinstance(outcome, UnreachableError | TrustError | ProxyError) or isinstance(outcome, _Overloaded):
                 raise outcome
-            errors.append(outcome)
-            if started < count:
-                next_start = now
-        if len(errors) == count and all(isinstance(e, SetupError) for e in errors):
-            raise errors[0]
-        wait_s = min((e.wait_s for e in errors if isinstance(e, UnreachableError) and e.wait_s), default=0.0)
-        raise UnreachableError("no node answered: " + ("; ".join(map(str, errors)) or "timed out"), wait_s)
+            errors[node] = outcome
+            idle.append(node)
+            next_start = max(next_start, now + _wait_s(errors.values())) if idle[0] in errors else now
+        if len(errors) == count and all(isinstance(e, SetupError) for e in errors.values()):
+            raise errors[self._node]
+        why = "; ".join(map(str, errors.values())) or "timed out"
+        raise UnreachableError(f"no node answered: {why}", _wait_s(errors.values()))
 
     def upload(self, frames: bytes) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""
@@ -150,7 +148,7 @@ class Link:
 
 def side_by_side(request: Callable[[T], R], subjects: Iterable[T]) -> Iterator[R]:
     """Like `map`, with enough requests at once to fill a link that has a long round trip."""
-    pool = ThreadPoolExecutor(6, "logitx")
+    pool = ThreadPoolExecutor(8, "logitx")
     try:
         yield from pool.map(request, subjects)
     finally:
@@ -159,6 +157,11 @@ def side_by_side(request: Callable[[T], R], subjects: Iterable[T]) -> Iterator[R
 
 class _Overloaded(UnreachableError):
     """Asking the other nodes at once would triple a storm."""
+
+
+def _wait_s(errors: Iterable[LogitxError]) -> float:
+    """The wait of the node that will be ready first."""
+    return min((e.wait_s for e in errors if isinstance(e, UnreachableError) and e.wait_s), default=0.0)
 
 
 def is_verdict(answer: Mapping[str, Any]) -> bool:

@@ -50,12 +50,13 @@ class Pace:
     def delivered(self, frames: int, took_s: float) -> None:
         """Aims at requests of several round trips: their headers and turn-round are then a small share."""
         with self._lock:
-            self._timeouts = 0
+            if frames > 1 or took_s < SLACK_S / 2:  # one frame alone says little about a slow link
+                self._timeouts = 0
             aim_s = max(0.25, 6 * self._round_trip_s())
             if took_s < aim_s and 2 * frames > self._batch:
                 self._batch = min(2 * self._batch, MAX_BATCH)
             elif took_s > 2 * aim_s or self._batch == 1:
-                self._batch = max(self._batch * 2 // 3, 6)
+                self._batch = max(self._batch * 2 // 3, 2)
 
     def cut(self, *, timed_out: bool) -> None:
         with self._lock:

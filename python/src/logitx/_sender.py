@@ -18,7 +18,7 @@ from ._frames import MEDIA_UPLOADS, frame
 from ._lanes import Lanes
 from ._link import Link, SilenceError, is_verdict, side_by_side
 from ._pace import backoff_s
-from ._spool import SUPERSEDED, Spool
+from ._spool import Spool
 
 log = logging.getLogger("logitx")
 
@@ -28,6 +28,11 @@ _POLL_S = 0.2
 _TRIM_S = 60.0
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
+_NOT_IN_SPOOL = {
+    "reason": "not_received",
+    "detail": "the cluster does not have this upload, and the spool's copy was damaged or had been replaced",
+    "next": "submit the shard with a new model",
+}
 
 
 class Sender:
@@ -103,12 +108,10 @@ class Sender:
         provisional, highest = [m["revision"] for m in unfixed], standing["highest_revision"]
         inherited = [m["revision"] for m in unfixed if m["may_send"] and m["run"] != self._spool.run]
         used = self._with_receipts([c for revision in inherited for c in revisions.candidates(revision, highest)])
-        known = self._spool.note("highest_generation")
         for model, revision in zip(unfixed, revisions.fix(provisional, highest, used), strict=True):
-            refusal = _from_the_future(model["generation"], known) if model["generation"] > known else None
-            self._backlog.fix(model["id"], revision, refusal, was_sent=revision in used)
-        self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
+            self._backlog.fix(model["id"], revision, was_sent=revision in used)
         self._spool.remember("fault", None)
+        self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
 
     def _with_receipts(self, candidates: list[int]) -> set[int]:
         """Only a box that was re-imaged or restored has any to ask about. A cut does not start the search again."""
@@ -121,16 +124,13 @@ class Sender:
         return {c for c in candidates if self._searched[c]}
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
-        return bool(self._standing["withdrawn"] or model["generation"] < self._standing["oldest_accepted"])
+        s = self._standing
+        return s["withdrawn"] or not s["oldest_accepted"] <= model["generation"] <= s["generation"]
 
     def _look_up(self, model: sqlite3.Row) -> bool:
         """Settles uploads without sending them: a lookup is a thirtieth of the bytes."""
-        if model["refusal"]:
-            self._backlog.refuse(model["id"], model["refusal"])
-            self.saved.set()
-            return True
         hopeless = self._is_hopeless(model)
-        uploads = self._backlog.to_look_up(model["id"], _LOOKUPS, stale=hopeless)
+        uploads = self._backlog.to_look_up(model["id"], _LOOKUPS, hopeless=hopeless)
         if not uploads:
             return False
         asked = [
@@ -142,23 +142,23 @@ class Sender:
         not_received = []
         for upload, line in zip(uploads, lines, strict=True):
             answer = line.get("receipt") or line["refusal"]
-            if is_verdict(answer):
+            # future_generation is final here: the model is not sent, and claims a consensus that does not exist.
+            if is_verdict(answer) or answer["reason"] == "future_generation":
                 answers.append((upload, answer))
-            elif answer["reason"] not in ("not_received", "future_generation"):
+            elif answer["reason"] != "not_received":
                 raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)
-            elif upload.replaced:
-                answers.append((upload, SUPERSEDED))
+            elif upload.bodiless:
+                answers.append((upload, _NOT_IN_SPOOL))
             else:
                 not_received.append(upload)
         self._backlog.save(answers, not_received)
         self.saved.set()
         if hopeless and not_received:
-            self._standing_at = -math.inf  # the site was admitted again, or the cluster restored
+            self._standing_at = -math.inf  # it has changed
         return True
 
     def _send(self, model: sqlite3.Row) -> bool:
-        # A restored cluster may be behind a generation that it had already reached; such a model waits.
-        if model["refusal"] or self._is_hopeless(model) or model["generation"] > self._standing["generation"]:
+        if self._is_hopeless(model):
             return False
         if model["unscored"]:
             self._send_audit(model)
@@ -180,9 +180,10 @@ class Sender:
     def _recover(self, error: Exception) -> None:
         """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""
         errors = [error]
+        if isinstance(error, SilenceError):  # the other lanes lead to the same node
+            self._lanes = Lanes(self._link, self._classes, self.wake)
         try:
             while self._lanes.open and not self._closed.is_set():
-                self._link.pace.cut(timed_out=False)
                 self.wake.wait(_POLL_S)
                 self.wake.clear()
                 answers, failures = self._lanes.collect()
@@ -190,6 +191,8 @@ class Sender:
                 self._backlog.save(answers)
             if isinstance(error, SetupError):
                 self._spool.remember("fault", [type(error).__name__, str(error)])  # for other processes
+            else:
+                self._spool.remember("fault", None)
         except LogitxError as another:
             error = another
         if self._closed.is_set():
@@ -213,13 +216,3 @@ class Sender:
             left_s = began + least_s + backoff_s(self._failures, cap_s, draw) - now
             if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
                 return
-
-
-def _from_the_future(generation: int, known: int) -> dict[str, Any]:
-    """Final here, unlike on the wire: nothing of the model was sent, and it claims a consensus that never was."""
-    return {
-        "reason": "future_generation",
-        "detail": f"model is from generation {generation}; the exchange has reached {known}",
-        "next": "give new_model what site.generation() returned before training",
-        "numbers": {"generation": generation, "current": known},
-    }

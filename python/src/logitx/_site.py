@@ -131,7 +131,7 @@ class Site(Reader):
             # Always fine: ties between coarse values would lower the model's score.
             shape = (x.audit_items, len(x.classes))
             scored = values.from_logits("audit_logits", audit_logits, shape, single_label=x.single_label, stride=1)
-            audit = evidence + frames.pack(scored, 1)
+            audit = frames.seal(evidence, frames.pack(scored, 1))
         return Model(self._spool, self._spool.add_model(operator.index(generation), evidence, self._stride, audit))
 
     def last_model(self) -> Model | None:
@@ -157,7 +157,7 @@ class Site(Reader):
         else:
             plain = values.from_probabilities(probabilities, shape, stride=model._stride)
         digest = frames.digest(model.generation, model._evidence, plain)
-        self._spool.add(model_id, number, digest, model._evidence + frames.pack(plain, model._stride))
+        self._spool.add(model_id, number, digest, frames.seal(model._evidence, frames.pack(plain, model._stride)))
         self._sender.wake.set()
 
     def flush(self, timeout_s: float | None = 30.0) -> list[Answer]:
@@ -168,9 +168,9 @@ class Site(Reader):
         """
         deadline = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
         left = total = self.pending
-        fault = None
+        earlier = self._sender.fault  # it may have been mended, so wait for another attempt
         with self._meter() as report:
-            while left and not (fault := self._fault()) and (now := time.monotonic()) < deadline:
+            while left and self._fault() in (None, earlier) and (now := time.monotonic()) < deadline:
                 self._sender.attended_until = now + 1
                 self._sender.saved.wait(min(deadline - now, 0.2))
                 self._sender.saved.clear()
@@ -178,7 +178,7 @@ class Site(Reader):
                 total = max(total, done + left)
                 report(Progress("uploads", total - left, total))
         answers = self._spool.take_answers()
-        if fault and not answers:
+        if left and not answers and (fault := self._fault()):
             raise fault
         return answers
 

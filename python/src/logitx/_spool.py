@@ -27,7 +27,6 @@ CREATE TABLE IF NOT EXISTS models (
     evidence BLOB NOT NULL,
     stride INTEGER NOT NULL,
     scored INTEGER NOT NULL DEFAULT 0,
-    refusal TEXT,                        -- the answer to every upload of a model that can never be sent
     audit BLOB
 );
 CREATE TABLE IF NOT EXISTS uploads (
@@ -51,7 +50,7 @@ CREATE INDEX IF NOT EXISTS unreturned ON uploads (id) WHERE answer IS NOT NULL A
 """
 _ANSWERS = "SELECT u.shard, u.answer, m.revision FROM uploads u JOIN models m ON m.id = u.model"
 
-SUPERSEDED = {
+_SUPERSEDED = {
     "reason": "superseded",
     "detail": "a later model's upload for this shard replaced it in the spool",
     "next": "nothing: the later model stands",
@@ -97,7 +96,6 @@ class Spool:
                 _begin_history(db, clock)
             if clock["history"] == notes.get(db, "history"):
                 notes.put(db, "generation", max(clock["generation"], notes.get(db, "generation")))
-            notes.put(db, "highest_generation", max(clock["generation"], notes.get(db, "highest_generation", 0)))
             notes.put(
                 db, "highest_revision", max(clock.get("highest_revision", 0), notes.get(db, "highest_revision", 0))
             )
@@ -157,7 +155,7 @@ class Spool:
         ).fetchall():
             db.execute("DELETE FROM bodies WHERE upload = ?", (row["id"],))
             if not row["sent"] and row["run"] == self.run:
-                db.execute("UPDATE uploads SET answer = ? WHERE id = ?", (json.dumps(SUPERSEDED), row["id"]))
+                db.execute("UPDATE uploads SET answer = ? WHERE id = ?", (json.dumps(_SUPERSEDED), row["id"]))
 
     def pending(self) -> int:
         with self.database.read() as db:
