@@ -66,7 +66,7 @@ class Link:
                     raise
 
     def ask(self, method: str, path: str, *, timeout_s: float | None = None, **request: Any) -> httpx.Response:
-        """Gives up once every node has failed. A silent one may only be far away, so it stays while others are asked."""
+        """Gives up once every node has failed. A silent one may only be far away, so it stays in the race."""
         limit_s = max(10.0, 4 * self.pace.patience_s()) if timeout_s is None else max(timeout_s, 0.001)
         outcomes: queue.SimpleQueue[tuple[int, httpx.Response | Exception]] = queue.SimpleQueue()
 
