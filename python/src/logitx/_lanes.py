@@ -49,10 +49,10 @@ class Lanes:
         self._wake.set()
 
     def _deliver(self, uploads: list[Upload]) -> None:
-        began = time.monotonic()
+        began, node = time.monotonic(), self._link.node
         frames = b"".join(frame(self._classes, u.shard, u.revision, u.generation, u.body) for u in uploads)
         unanswered, wait_s, why = dict(enumerate(uploads)), 0.0, "the response ended early"
-        for line in self._link.upload(frames):
+        for line in self._link.upload(node, frames):
             answer, upload = line.get("receipt") or line.get("refusal", {}), unanswered.get(line.get("index", -1))
             if upload is None or (line["shard"], line["revision"]) != (upload.shard, upload.revision):
                 why = f"an answer does not match its frame: {line}"
@@ -61,6 +61,6 @@ class Lanes:
             else:
                 wait_s, why = max(wait_s, answer.get("retry_after_ms", 0) / 1000), answer["reason"]
         if unanswered:
-            self._link.move_on()
+            self._link.move_on(node)
             raise UnreachableError(f"{len(unanswered)} uploads have no answer yet: {why}", wait_s)
         self._link.pace.delivered(len(uploads), time.monotonic() - began)

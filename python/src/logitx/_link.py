@@ -40,7 +40,7 @@ class Link:
     def __init__(self, credentials: Credentials, ca_bundle: str | os.PathLike[str] | None) -> None:
         self.pace = Pace()
         self._bases = [f"{a.rstrip('/')}/v1/exchanges/{credentials.exchange.name}" for a in credentials.addresses]
-        self._node = random.randrange(len(self._bases))
+        self.node = random.randrange(len(self._bases))
         self._closed = threading.Event()
         self._http = httpx.Client(
             verify=_trust(credentials.ca, ca_bundle), limits=httpx.Limits(max_connections=None, keepalive_expiry=50)
@@ -77,7 +77,7 @@ class Link:
                 outcomes.put((node, error))
 
         count, errors = len(self._bases), dict[int, LogitxError]()
-        idle = deque((self._node + i) % count for i in range(count))
+        idle = deque((self.node + i) % count for i in range(count))
         deadline, next_start = time.monotonic() + limit_s, 0.0
         while len(errors) < count and (now := time.monotonic()) < deadline and not self._closed.is_set():
             if idle and now >= next_start:
@@ -88,7 +88,7 @@ class Link:
             except queue.Empty:
                 continue
             if isinstance(outcome, httpx.Response):
-                self._node = node
+                self.node = node
                 return outcome
             if not isinstance(outcome, UnreachableError | TrustError | ProxyError) or isinstance(outcome, _Overloaded):
                 raise outcome
@@ -96,13 +96,12 @@ class Link:
             idle.append(node)
             next_start = max(next_start, now + _wait_s(errors.values())) if idle[0] in errors else now
         if len(errors) == count and all(isinstance(e, SetupError) for e in errors.values()):
-            raise errors[self._node]
+            raise errors[self.node]
         why = "; ".join(map(str, errors.values())) or "timed out"
         raise UnreachableError(f"no node answered: {why}", _wait_s(errors.values()))
 
-    def upload(self, frames: bytes) -> Iterator[dict[str, Any]]:
+    def upload(self, node: int, frames: bytes) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""
-        node = self._node
         url, headers = self._bases[node] + "/uploads", {"Content-Type": MEDIA_UPLOADS}
         last, longest_s = time.monotonic(), 0.0
         with (
@@ -116,9 +115,10 @@ class Link:
                 yield json.loads(line)
         self.pace.heard(longest_s)
 
-    def move_on(self, node: int | None = None) -> None:
-        """Leaves this node, or by default the current one."""
-        self._node = ((self._node if node is None else node) + 1) % len(self._bases)
+    def move_on(self, node: int) -> None:
+        """Leaves this node, unless another request already has."""
+        if self.node == node:
+            self.node = (node + 1) % len(self._bases)
 
     def _request(self, node: int, method: str, path: str, timeout_s: float, request: dict[str, Any]) -> httpx.Response:
         began = time.monotonic()
@@ -141,8 +141,7 @@ class Link:
                     raise
                 raise UnreachableError("the client is closed") from error
         except UnreachableError:
-            if self._node == node:
-                self.move_on(node)
+            self.move_on(node)
             raise
 
 
