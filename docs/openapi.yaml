@@ -163,6 +163,36 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/manifest:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getManifest
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: The reference set that the exchange is pinned to; not_found if none
+      responses:
+        "200":
+          description: The manifest's digest.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Pin"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+    put:
+      operationId: pinManifest
+      tags: [administration]
+      x-roles: [admin]
+      summary: Pin the exchange to a reference set, for good
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Pin"}
+      responses:
+        "204": {description: "Pinned, now or before."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/shards:
     parameters: [$ref: "#/components/parameters/exchange"]
     get:
@@ -492,6 +522,12 @@ components:
     Revision: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
     EvidenceCap: {type: integer, enum: [0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024]}
     ReceiptID: {type: string, pattern: "^[^:/]+:[0-9]+:[0-9]+:[^:/]+$", description: "exchange:shard:version:site"}
+    Pin:
+      type: object
+      description: See "The reference set" in docs/api.md.
+      required: [digest]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
     Frames: {type: string, format: binary, description: See "Uploads" in docs/api.md.}
 
     Refusal:

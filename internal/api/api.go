@@ -41,6 +41,7 @@ func (a *API) routes() []route {
 	return []route{
 		{"GET " + x, all, a.exchange},
 		{"GET " + x + "/generation", all, a.generation},
+		{"GET " + x + "/manifest", all, a.manifest},
 		{"GET " + x + "/shards", all, a.shards},
 		{"GET " + x + "/shards/{shard}", all, a.version},
 		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
@@ -59,6 +60,7 @@ func (a *API) routes() []route {
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
 		{"GET /v1/exchanges", admin, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
+		{"PUT " + x + "/manifest", admin, a.pin},
 		{"GET " + x + "/sites", admin, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
 		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},
