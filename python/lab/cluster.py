@@ -42,8 +42,9 @@ class Cluster:
             process.terminate()
         for process in self._processes:
             process.wait()
-        for node in self._pids:
-            shutil.rmtree(json.loads((self.directory / f"{node}.json").read_text())["witness_dir"], ignore_errors=True)
+        cluster = json.loads((self.directory / "node1.json").read_text())["cluster"]
+        for witness in Path("/dev/shm").glob(f"logitx-{cluster}-*"):
+            shutil.rmtree(witness)
 
     def run(self, *args: object) -> str:
         env = {**os.environ, "LOGITX_CREDENTIALS": str(self.admin)}

@@ -57,7 +57,7 @@ class Backlog:
         with self._database.read() as db:
             return db.execute(
                 """SELECT id, revision, run, id = (SELECT max(id) FROM models)
-                       OR EXISTS (SELECT 1 FROM uploads u JOIN bodies ON upload = u.id WHERE model = m.id) AS may_send
+                       OR EXISTS (SELECT 1 FROM uploads WHERE model = m.id AND answer IS NULL) AS matters
                    FROM models m WHERE NOT fixed ORDER BY id"""
             ).fetchall()
 

@@ -106,7 +106,7 @@ class Sender:
         standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
         provisional, highest = [m["revision"] for m in unfixed], standing["highest_revision"]
-        inherited = [m["revision"] for m in unfixed if m["may_send"] and m["run"] != self._spool.run]
+        inherited = [m["revision"] for m in unfixed if m["matters"] and m["run"] != self._spool.run]
         used = self._with_receipts([c for revision in inherited for c in revisions.candidates(revision, highest)])
         for model, revision in zip(unfixed, revisions.fix(provisional, highest, used), strict=True):
             self._backlog.fix(model["id"], revision, was_sent=revision in used)
