@@ -37,7 +37,7 @@ class Model:
     @property
     def revision(self) -> int:
         """Until the model's first upload is sent it may still rise, if the cluster knows of later ones."""
-        return int(self._spool.model(self._id)["revision"])
+        return self._spool.revision(self._id)
 
 
 class Site(Reader):
@@ -74,7 +74,7 @@ class Site(Reader):
 
     def close(self) -> None:
         self._sender.stop()
-        self._spool.database.close()
+        self._spool.close()
 
     def generation(self, *, timeout_s: float = OFFLINE_S) -> int:
         """The generation to give `new_model`. Ask before training. Offline, it is the last one known."""

@@ -6,6 +6,7 @@ import json
 import secrets
 import sqlite3
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -66,6 +67,7 @@ class Spool:
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self.database = Database(directory / "spool.sqlite", notes.SCHEMA + _SCHEMA, durable=True)
         self.run = secrets.randbits(62)
+        self._last_revisions: dict[int, int] = {}
         x = credentials.exchange
         owner = [_FORMAT, credentials.name, x.name, list(x.classes), x.items_per_shard]
         with self.database.write() as db:
@@ -79,6 +81,12 @@ class Spool:
                 notes.put(db, "cluster", credentials.cluster)
                 _begin_history(db, credentials.clock)
         self.observe(credentials.clock)
+
+    def close(self) -> None:
+        """A model's revision can still be read afterwards."""
+        with suppress(SpoolError), self.database.read() as db:
+            self._last_revisions = {row["id"]: row["revision"] for row in db.execute("SELECT id, revision FROM models")}
+        self.database.close()
 
     def note(self, name: str) -> Any:
         with self.database.read() as db:
@@ -118,6 +126,9 @@ class Spool:
         if row is None:
             raise BadInputError("this model is so old that the spool has forgotten it; make a new one")
         return row
+
+    def revision(self, model: int) -> int:
+        return self._last_revisions.get(model) or int(self.model(model)["revision"])
 
     def last_model(self) -> sqlite3.Row | None:
         with self.database.read() as db:
