@@ -27,7 +27,7 @@ lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
 
 test-python: bin/logitx .venv/installed-test
-	cd python && $(VENV)/pytest
+	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
 
 # Static binaries for the machines that nodes run on.
 dist:
