@@ -1,0 +1,129 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/lab/bench"
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/lab/workload"
+)
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "bench FILE", Short: "Run a workload against real nodes, measure it, and check every answer",
+		Long: `Run a workload file against real node processes, record what every client sent and got, and check that
+record against the four promises. docs/workloads.md describes the file and every figure of the result.
+
+The nodes keep their data under TMPDIR, and it is removed afterwards. The exit status is 1 on any violation.`,
+		Example: `  logitx bench workloads/headline.toml --scale 0.2
+  logitx bench workloads/headline.toml --find-max --json
+  logitx bench workloads/headline.toml --cluster admin.json --exchange run7 --part 1/2 --history 1.zst`,
+		Args: arguments(1),
+	}
+	var o bench.Options
+	flags := cmd.Flags()
+	flags.Float64Var(&o.Scale, "scale", 1, "multiply every site's rate by `X`")
+	findMax := flags.Bool("find-max", false, "search for the largest scale that keeps p99 within 1 s, and report a full run at it")
+	duration := flags.Duration("duration", 0, "override the file's duration")
+	seed := flags.Int64("seed", 0, "override the file's seed")
+	historyFile := flags.String("history", "", "keep the record in `FILE` for \"logitx check\"; compressed if it ends in .zst")
+	asJSON := flags.Bool("json", false, "print one JSON object")
+	running := flags.String("cluster", "", "drive a running cluster, with the administrator's credentials in `FILE`")
+	flags.StringVar(&o.Load.Exchange, "exchange", "", "the `NAME` of the exchange to create (default a new one)")
+	part := flags.String("part", "", "play share `I/N` of the clients, as one of N load machines; needs --cluster, --exchange and --history")
+	profiles := flags.String("profile", "", "write a CPU profile of each node, and of the generator, into `DIR`")
+	logs := flags.String("logs", "", "keep the nodes' logs in `DIR`")
+	cmd.MarkFlagsMutuallyExclusive("find-max", "exchange")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		w, err := workload.Load(args[0])
+		if err != nil {
+			return err
+		}
+		if flags.Changed("duration") {
+			w.Duration = *duration
+		}
+		if flags.Changed("seed") {
+			w.Seed = *seed
+		}
+		if !(o.Scale > 0) || math.IsInf(o.Scale, 0) {
+			return misuse(cmd, errors.New("--scale must be a number above 0"))
+		}
+		if *part != "" {
+			_, err := fmt.Sscanf(*part, "%d/%d", &o.Load.Part, &o.Load.Parts)
+			if o.Load.Part--; err != nil || o.Load.Part < 0 || o.Load.Part >= o.Load.Parts || *running == "" || o.Load.Exchange == "" || *historyFile == "" {
+				return misuse(cmd, errors.New("--part takes 1/N to N/N, and needs --cluster, --exchange and --history"))
+			}
+		}
+		if *running != "" {
+			credentials, err := config.LoadCredentials(*running)
+			if err != nil {
+				return err
+			}
+			o.Running = &credentials
+		}
+		if *profiles != "" {
+			stop, err := profileInto(*profiles)
+			if err != nil {
+				return err
+			}
+			defer stop()
+			o.Configure = func(c *cluster.Options) { c.ProfileDir = *profiles }
+		}
+		if *logs != "" {
+			o.Finally = func(c *cluster.Cluster, _ *bench.Result) {
+				if err := c.SaveLogs(*logs); err != nil {
+					explain(cmd.ErrOrStderr(), err)
+				}
+			}
+		}
+
+		// The generator shares its machine with the nodes, and memory is cheaper there than collecting it.
+		debug.SetGCPercent(300)
+		run := bench.Run
+		if *findMax {
+			run = bench.FindMax
+		}
+		result, err := run(cmd.Context(), w, o)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd.OutOrStdout(), result)
+		} else {
+			err = printResult(cmd.OutOrStdout(), result)
+		}
+		if *historyFile != "" {
+			err = errors.Join(err, history.Save(*historyFile, result.Record))
+		}
+		if len(result.Violations) > 0 {
+			err = errors.Join(err, fmt.Errorf("a promise was broken, with seed %d: %s", w.Seed, result.Violations[0]))
+		}
+		return err
+	}
+	return cmd
+}
+
+func profileInto(dir string) (stop func(), err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	f, err := os.Create(filepath.Join(dir, "generator.pprof"))
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		f.Close()
+	}, pprof.StartCPUProfile(f)
+}

@@ -1,0 +1,129 @@
+package bench
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/lab/check"
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/lab/load"
+	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunIfNode()
+	os.Exit(m.Run())
+}
+
+func loadFile(t *testing.T, name string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Load(filepath.Join("testdata", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// runClean runs a workload that must lose and miss nothing. No figure that depends on speed is looked at.
+func runClean(t *testing.T, name string) *Result {
+	t.Helper()
+	r, err := Run(t.Context(), loadFile(t, name), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := json.Marshal(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%s", text)
+	if len(r.Violations) > 0 || r.Missed > 0 || r.VersionsChecked == 0 || r.Followed*100 < r.Counted || math.IsInf(float64(r.MaxMs), 0) {
+		t.Error("want every upload answered, every sample read back, versions checked and no violation")
+	}
+	return r
+}
+
+func TestEveryKindOfClient(t *testing.T) {
+	r := runClean(t, "mixed.toml")
+	if g := r.Groups["hospitals"]; g.Offered != 2*20*4 || g.Counted == 0 {
+		t.Errorf("hospitals: %+v", g)
+	}
+	if g := r.Groups["careless"]; g.Refused[wire.Malformed] == 0 || g.Refused[wire.WrongShape] == 0 || g.Resent == 0 {
+		t.Errorf("careless: %+v", g)
+	}
+	if g := r.Groups["satellite"]; g.Offered != 3*40 || g.DrainS < g.LinkS || g.SentBytes < g.PayloadBytes {
+		t.Errorf("satellite: %+v", g)
+	}
+}
+
+func TestOneNodeAndTheSmallestShape(t *testing.T) {
+	if r := runClean(t, "tiny.toml"); r.Counted == 0 {
+		t.Error("nothing was counted")
+	}
+}
+
+func TestTwoLoadMachinesShareAnExchange(t *testing.T) {
+	c, w := cluster.StartTest(t, cluster.Options{Nodes: 1}), loadFile(t, "mixed.toml")
+	w.Duration, w.Events = time.Second, nil
+	paths, results := make([]string, 2), make([]*Result, 2)
+	parts, ctx := errgroup.WithContext(t.Context())
+	for part := range paths {
+		paths[part] = filepath.Join(t.TempDir(), "record")
+		parts.Go(func() (err error) {
+			o := Options{Running: new(c.Admin()), Load: load.Options{Exchange: "shared", Part: part, Parts: len(paths)}}
+			if results[part], err = Run(ctx, w, o); err != nil {
+				return err
+			}
+			return history.Save(paths[part], results[part].Record)
+		})
+	}
+	if err := parts.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	record, err := history.Load(paths...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict := check.Check(record)
+	if counted := results[0].Counted + results[1].Counted; len(verdict.Violations) > 0 || verdict.VersionsUnchecked > 0 || verdict.Receipts <= counted {
+		t.Errorf("%d counted; %+v", counted, verdict)
+	}
+}
+
+func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
+	start := time.Now()
+	span := func(do cluster.Kind, node int, from, to time.Duration) cluster.Span {
+		return cluster.Span{Fault: cluster.Fault{Do: do}, Nodes: []int{node}, Began: start.Add(from * time.Second), Ended: start.Add(to * time.Second)}
+	}
+	excused := withoutMajority(3, []cluster.Span{
+		span(cluster.Kill, 1, 0, 5), span(cluster.Pause, 1, 2, 3), span(cluster.Slow, 3, 0, 50), span(cluster.Wipe, 2, 12, 13),
+	}, start)
+	if diff := cmp.Diff([]load.Span{{From: 12 * time.Second, To: 15 * time.Second}}, excused); diff != "" {
+		t.Error(diff)
+	}
+	if gap := longestGap([]load.Span{{From: 11 * time.Second, To: 17 * time.Second}}, excused); gap.Length() != 2*time.Second {
+		t.Errorf("the gap is %v", gap)
+	}
+}
+
+func TestTheSearchEndsOnAFullRunNearTheLimit(t *testing.T) {
+	for _, c := range []struct{ short, full, least float64 }{{2.7, 2.7, 2.55}, {0.3, 0.3, 0.28}, {3, 2, 1.6}, {0, 0, 0}} {
+		var last float64
+		var lastKind trial
+		_ = searchScale(1, func(scale float64, kind trial) (bool, error) {
+			last, lastKind = scale, kind
+			return scale <= c.full || kind == shortTrial && scale <= c.short, nil
+		})
+		if lastKind == shortTrial || last < c.least || last > c.full && lastKind != lastTrial {
+			t.Errorf("%+v: ended at %v, in a trial of kind %d", c, last, lastKind)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/lab/link"
+	"github.com/lanternway/logitx/internal/lab/load"
+)
+
+func (r *run) plan() (plan []cluster.Fault) {
+	for _, e := range r.w.NodeEvents() {
+		plan = append(plan, cluster.Fault{
+			At: e.At, For: e.For, Do: cluster.Kind(e.Do), Target: string(e.Target), Peer: string(e.Peer), By: e.By, Age: e.Age,
+		})
+	}
+	return plan
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	o := cluster.Options{Nodes: r.w.Cluster.Nodes, Link: link.Spec(r.w.Cluster.Link), Plan: r.plan(), Seed: uint64(r.w.Seed)}
+	if r.Configure != nil {
+		r.Configure(&o)
+	}
+	r.cluster, err = cluster.Start(ctx, o)
+	return err
+}
+
+// playFaults plays the node events, and adds them to the record.
+func (r *run) playFaults(ctx context.Context) (err error) {
+	if r.Faults != nil {
+		r.spans, err = r.Faults(ctx, r.cluster, r.start)
+	} else {
+		r.spans, err = r.cluster.Play(ctx, r.start, r.plan())
+	}
+	recorder := r.load.Recorder()
+	for _, s := range r.spans {
+		for _, node := range s.Nodes {
+			recorder.Fault(history.Fault{
+				Do: string(s.Fault.Do), Node: uint16(node), Note: s.Fault.Peer, From: recorder.At(s.InForce), To: recorder.At(s.Lifting),
+			})
+		}
+	}
+	if ctx.Err() != nil {
+		return nil // the drain is over, and what was left of the plan with it
+	}
+	return err
+}
+
+// returnTime is how long a node may take to be sound again once a fault is lifted.
+const returnTime = 10 * time.Second
+
+// withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been sound.
+func withoutMajority(nodes int, spans []cluster.Span, start time.Time) []load.Span {
+	out := make([][]load.Span, nodes+1) // by node, from 1
+	var edges []time.Duration
+	for _, s := range spans {
+		if s.Fault.Do == cluster.Slow || s.Fault.Do == cluster.Skew {
+			continue
+		}
+		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start) + returnTime}
+		for _, node := range s.Nodes {
+			out[node] = append(out[node], span)
+		}
+		edges = append(edges, span.From, span.To)
+	}
+	slices.Sort(edges)
+	var excused []load.Span
+	for i := 1; i < len(edges); i++ {
+		at, sound := edges[i-1], nodes
+		for _, spans := range out {
+			if slices.ContainsFunc(spans, func(s load.Span) bool { return s.From <= at && at < s.To }) {
+				sound--
+			}
+		}
+		if 2*sound <= nodes {
+			excused = append(excused, load.Span{From: at, To: edges[i]})
+		}
+	}
+	return load.Merged(excused)
+}
+
+// longestGap returns the longest stretch of a silence that is not excused.
+func longestGap(silences, excused []load.Span) (longest load.Span) {
+	for _, silence := range silences {
+		for _, piece := range silence.Without(excused) {
+			if piece.Length() > longest.Length() {
+				longest = piece
+			}
+		}
+	}
+	return longest
+}
