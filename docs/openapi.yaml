@@ -55,6 +55,8 @@ paths:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/Lookups"}
+            example:
+              uploads: [{shard: 0, revision: 1, generation: 1, digest: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
       responses:
         "200":
           description: For each, the answer that sending it would get, or `not_received` where it would be accepted.
@@ -131,7 +133,11 @@ paths:
           application/vnd.logitx.uploads:
             schema: {$ref: "#/components/schemas/Frames"}
       responses:
-        "204": {description: The model is scored.}
+        "200":
+          description: The site's standing, with the weights that the model has earned.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Standing"}
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
@@ -343,7 +349,14 @@ paths:
       tags: [administration]
       x-roles: [admin]
       summary: Enrol sites, all or none
-      requestBody: {$ref: "#/components/requestBodies/Enrolments"}
+      description: Whoever enrols makes each token and sends its hash, so repeating the same request is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Enrolments"}
+            example:
+              enrol: [{name: general, kind: hospital, region: north, token_hash: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
       responses:
         "200": {$ref: "#/components/responses/Exchange"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -388,7 +401,13 @@ paths:
       tags: [administration]
       x-roles: [admin]
       summary: Enrol readers, all or none
-      requestBody: {$ref: "#/components/requestBodies/Enrolments"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Enrolments"}
+            example:
+              enrol: [{name: ministry, token_hash: 60303ae22b998861bce3b28f33eec1be758a213c86c93c076dbe9f558c11c752}]
       responses:
         "200": {$ref: "#/components/responses/Exchange"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -404,6 +423,28 @@ paths:
       x-roles: [admin]
       summary: Revoke or replace a reader's token
       requestBody: {$ref: "#/components/requestBodies/Amendment"}
+      responses:
+        "204": {description: "Done, for every node."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/admin/token:
+    put:
+      operationId: rotateAdminToken
+      tags: [administration]
+      x-roles: [admin]
+      summary: Replace the caller's own token
+      description: Once it has taken effect, a repeat is refused with `bad_token`. Try the new token to find out.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token_hash]
+              properties:
+                token_hash: {$ref: "#/components/schemas/Digest"}
+            example: {token_hash: fd61a03af4f77d870fc21e05e7e80678095c92d808cfb3b5c279ee04c74aca13}
       responses:
         "204": {description: "Done, for every node."}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -444,6 +485,43 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /healthz:
+    get:
+      operationId: isAlive
+      tags: [monitoring]
+      x-roles: []
+      security: []
+      summary: Whether the process is running, even if it is waiting for other nodes
+      responses:
+        "200": {$ref: "#/components/responses/OK"}
+
+  /readyz:
+    get:
+      operationId: isReady
+      tags: [monitoring]
+      x-roles: []
+      security: []
+      summary: Whether this node is sound and in touch with a majority
+      responses:
+        "200": {$ref: "#/components/responses/OK"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [monitoring]
+      x-roles: [admin]
+      summary: This node's metrics, for Prometheus
+      description: A node with `monitor_listen` also serves this and the two checks there, with no token.
+      responses:
+        "200":
+          description: The metrics, each with its help.
+          content:
+            text/plain:
+              schema: {type: string}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The `token` of a credentials file.}
@@ -456,18 +534,6 @@ components:
     ifNoneMatch: {name: If-None-Match, in: header, description: An earlier answer's ETag., schema: {type: string}}
 
   requestBodies:
-    Enrolments:
-      required: true
-      description: Whoever enrols makes each token and sends its hash, so repeating the same request is harmless.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [enrol]
-            properties:
-              enrol: {type: array, items: {$ref: "#/components/schemas/Enrolment"}}
-          example:
-            enrol: [{name: newcomer, token_hash: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
     Amendment:
       required: true
       content:
@@ -480,6 +546,11 @@ components:
     RetryAfter: {description: "If the refusal is not final, its `retry_after_ms` in seconds, rounded up.", schema: {type: integer}}
 
   responses:
+    OK:
+      description: It is.
+      content:
+        text/plain:
+          schema: {type: string}
     Exchange:
       description: The exchange, with every default filled in.
       content:
@@ -499,7 +570,7 @@ components:
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
     Refused:
-      description: A refusal (400, 401, 403, 404, 405, 409, 410, 413 or 429), which changed nothing. Go by its `reason` and `final`.
+      description: A refusal (400, 401, 403, 404, 409, 410, 413 or 429), which changed nothing. Go by its `reason` and `final`.
       headers:
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content:
@@ -586,20 +657,19 @@ components:
               revision: {$ref: "#/components/schemas/Revision"}
               generation: {$ref: "#/components/schemas/Uint32"}
               digest: {$ref: "#/components/schemas/Digest"}
-      example:
-        uploads: [{shard: 0, revision: 1, generation: 1, digest: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08}]
     Fate:
-      allOf:
-        - $ref: "#/components/schemas/Receipt"
-        - type: object
-          required: [site, shard, revision, generation, fate]
-          properties:
-            site: {$ref: "#/components/schemas/Name"}
-            shard: {$ref: "#/components/schemas/Uint32"}
-            revision: {$ref: "#/components/schemas/Revision"}
-            generation: {$ref: "#/components/schemas/Uint32"}
-            fate: {type: string, enum: [live, replaced, expired, withdrawn]}
-            end_version: {type: integer, format: int64, description: The first that no longer lists the receipt.}
+      type: object
+      required: [id, version, site, shard, revision, generation, fate]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer, format: int64, minimum: 1, description: The first that lists the receipt.}
+        digest: {allOf: [$ref: "#/components/schemas/Digest"], description: A reader is not told this.}
+        site: {$ref: "#/components/schemas/Name"}
+        shard: {$ref: "#/components/schemas/Uint32"}
+        revision: {$ref: "#/components/schemas/Revision"}
+        generation: {$ref: "#/components/schemas/Uint32"}
+        fate: {type: string, enum: [live, replaced, expired, withdrawn]}
+        end_version: {type: integer, format: int64, description: The first that no longer lists the receipt.}
 
     Generation:
       type: object
@@ -675,6 +745,11 @@ components:
             audit_items: {type: integer, minimum: 0, description: 0 if there is no audit set.}
             manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
 
+    Enrolments:
+      type: object
+      required: [enrol]
+      properties:
+        enrol: {type: array, items: {$ref: "#/components/schemas/Enrolment"}}
     Enrolment:
       type: object
       required: [name, token_hash]
@@ -750,10 +825,10 @@ components:
         revoked: {type: boolean}
     Act:
       type: object
-      required: [number, time, by, what]
+      required: [number, by, what]
       properties:
         number: {$ref: "#/components/schemas/Count"}
-        time: {type: string, format: date-time, description: The wall clock of the node that took the request.}
+        time: {type: string, format: date-time, description: The wall clock of the node that took the request. The founding of a cluster has none.}
         by: {type: string}
         exchange: {type: string}
         what: {type: string}
@@ -786,5 +861,6 @@ components:
         free_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean}
         missing_payloads: {$ref: "#/components/schemas/Count"}
+        lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that no node has.}
         repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}
         max_repair_lag_s: {type: number, description: The largest `repair_lag_s` since the process started.}

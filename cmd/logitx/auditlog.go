@@ -23,7 +23,11 @@ func auditLogCommand() *cobra.Command {
 			return printJSON(cmd.OutOrStdout(), wire.AuditLog{Acts: acts})
 		}
 		return printTable(cmd.OutOrStdout(), "NUMBER,TIME,BY,EXCHANGE,WHAT", acts, func(a wire.Act) []any {
-			return []any{a.Number, a.Time.UTC().Format(time.RFC3339), a.By, cmp.Or(a.Exchange, "-"), a.What}
+			when := "-"
+			if !a.Time.IsZero() {
+				when = a.Time.UTC().Format(time.RFC3339)
+			}
+			return []any{a.Number, when, a.By, cmp.Or(a.Exchange, "-"), a.What}
 		})
 	})
 }

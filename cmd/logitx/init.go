@@ -70,10 +70,12 @@ DIR gets NAME.json for each host, admin.json, and authority.json, which no node 
 func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	f := cmd.Flags()
 	data := f.String("data-dir", "/var/lib/logitx/data", "a node's data `DIR` on its host; {name} stands for its name")
+	monitor := f.String("monitor-listen", "", "an `ADDRESS` such as :7445 for health and metrics, in plain HTTP with no token")
 	cert := f.String("public-cert", "", "the `FILE` on each host with your own certificate chain for the public port")
 	key := f.String("public-key", "", "the `FILE` on each host with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("public-cert", "public-key")
 	return func(n *config.Node) {
+		n.MonitorListen = *monitor
 		name := strings.NewReplacer("{name}", n.Name)
 		n.DataDir, n.PublicCertFile, n.PublicKeyFile = name.Replace(*data), name.Replace(*cert), name.Replace(*key)
 	}

@@ -4,21 +4,25 @@ package api
 import (
 	"log/slog"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"github.com/lanternway/logitx/internal/admit"
+	"github.com/lanternway/logitx/internal/guard"
+	"github.com/lanternway/logitx/internal/metrics"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // API serves one node.
 type API struct {
-	node *node.Node
-	gate *admit.Gate
-	log  *slog.Logger
-	mux  *http.ServeMux
+	Metrics *metrics.Metrics
+
+	node   *node.Node
+	gate   *admit.Gate
+	logins *guard.Logins
+	log    *slog.Logger
+	mux    *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
 }
@@ -28,7 +32,7 @@ type handler func(w http.ResponseWriter, r *http.Request, c node.Caller) error
 
 type route struct {
 	pattern string
-	roles   []wire.Role
+	roles   []wire.Role // nil for a route that needs no token
 	handle  handler
 }
 
@@ -67,20 +71,21 @@ func (a *API) routes() []route {
 		{"GET " + x + "/readers", admin, a.readers},
 		{"POST " + x + "/readers", admin, a.enrol(wire.RoleReader)},
 		{"PATCH " + x + "/readers/{name}", admin, a.amend(wire.RoleReader)},
+
+		{"GET /healthz", nil, a.alive},
+		{"GET /readyz", nil, a.ready},
+		{metricsRoute, admin, a.scrape},
 	}
 }
 
 // New makes the handler of a node's public port.
 func New(n *node.Node, log *slog.Logger) *API {
-	a := &API{node: n, log: log, mux: http.NewServeMux()}
+	a := &API{Metrics: metrics.New(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak.
 	a.gate = admit.New(admit.Limits{Bytes: 32 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	a.Metrics.Watch(a.report)
 	for _, rt := range a.routes() {
-		a.mux.HandleFunc(rt.pattern, func(w http.ResponseWriter, r *http.Request) {
-			if err := a.serve(rt, w, r); err != nil {
-				a.refuse(w, r, err)
-			}
-		})
+		a.mux.Handle(rt.pattern, a.handler(rt))
 	}
 	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		a.refuse(w, r, wire.Refuse(wire.NotFound, "there is no route %s %.200q", r.Method, r.URL.Path))
@@ -96,20 +101,18 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 var noCache = []string{"private, no-cache"}
 
-func (a *API) serve(rt route, w http.ResponseWriter, r *http.Request) error {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return wire.Refuse(wire.BadToken, "the request has no bearer token")
+func (a *API) handler(rt route) http.HandlerFunc {
+	served := a.Metrics.Route(rt.pattern)
+	return func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		c, err := a.caller(rt, r)
+		if err == nil {
+			err = rt.handle(w, r, c)
+		}
+		if err != nil {
+			a.refuse(w, r, err)
+			return
+		}
+		served(began)
 	}
-	if rt.pattern == statusRoute && a.node.IsFoundingAdmin(token) {
-		return rt.handle(w, r, node.Caller{})
-	}
-	p, err := a.node.Authenticate(token)
-	if err != nil {
-		return err
-	}
-	if !slices.Contains(rt.roles, p.Role) {
-		return wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
-	}
-	return rt.handle(w, r, node.Caller{Principal: p, Of: r.PathValue("exchange")})
 }

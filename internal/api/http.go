@@ -26,6 +26,7 @@ func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		a.log.Error("request failed", "route", r.Pattern, "error", err)
 		refusal = wire.Refuse(wire.Unavailable, "the node could not answer")
 	}
+	a.Metrics.Refused(refusal.Reason)
 	h := w.Header()
 	if !refusal.Final {
 		refusal = refusal.Jittered()

@@ -25,6 +25,7 @@ type pending struct {
 	shard    uint32
 	revision uint64
 	digest   wire.Digest
+	arrived  time.Time
 
 	version  uint64
 	refusal  *wire.Refusal
@@ -103,6 +104,7 @@ func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stre
 		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
 		f, refusal := frames.Read(*p.content)
 		p.shard, p.revision, whole = f.Shard, f.Revision, refusal == nil
+		p.arrived = time.Now()
 		s.order <- p
 		if refusal != nil {
 			p.settle(0, refusal)
@@ -146,6 +148,7 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 			flush()
 			<-s.answered
 		}
+		s.api.Metrics.Upload(p.arrived, p.refusal)
 		lines = s.appendAnswer(lines, index, p)
 	}
 }

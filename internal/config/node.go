@@ -41,6 +41,8 @@ type Node struct {
 
 	PeerListen   string `json:"peer_listen"`
 	PublicListen string `json:"public_listen"`
+	// MonitorListen, if set, serves health and metrics over plain HTTP with no token.
+	MonitorListen string `json:"monitor_listen,omitempty"`
 
 	// Nodes are the founding nodes, or for a later node those that it may ask, and itself.
 	Nodes []Address `json:"nodes"`

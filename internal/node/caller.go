@@ -65,14 +65,16 @@ func (c Caller) enter(s *exchange.State) (*exchange.Exchange, *wire.Refusal) {
 	return e, refusal
 }
 
-// Authenticate finds a token's owner. A yes may be out of date, so every read and command checks again;
-// a no is final, so it must come from the current state.
-func (n *Node) Authenticate(token string) (p exchange.Principal, err error) {
-	hash, known := wire.HashToken(token), false
+// Known finds a token's owner in this node's own state. A yes may be out of date, so every read and
+// command checks again; a no means only that Authenticate must be asked.
+func (n *Node) Known(hash wire.Digest) (p exchange.Principal, known bool) {
 	n.Machine.View(func(s *exchange.State) { p, known = s.Principal(hash) })
-	if known {
-		return p, nil
-	}
+	return p, known
+}
+
+// Authenticate finds a token's owner in the current state, so its no is final.
+func (n *Node) Authenticate(hash wire.Digest) (p exchange.Principal, err error) {
+	var known bool
 	err = n.current(func(s *exchange.State) error {
 		if p, known = s.Principal(hash); !known {
 			return wire.Refuse(wire.BadToken, "the token is unknown, revoked or replaced")

@@ -9,13 +9,26 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/guard"
+	"github.com/lanternway/logitx/internal/metrics"
 )
 
+// maxConnections leaves a quarter of the process's files for its disk and its peers.
+func maxConnections() int {
+	const most = 1 << 16
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return most
+	}
+	return int(min(most, files.Cur/4*3))
+}
+
 // servePublic serves clients until ctx ends, and returns once no request is being handled.
-func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Handler) error {
+func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Handler, m *metrics.Metrics) error {
 	tlsConfig, err := cfg.PublicTLS()
 	if err != nil {
 		return err
@@ -41,6 +54,13 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Ha
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
 	}
+	connections := guard.LimitConnections(server, maxConnections())
+	m.Watch(func(r metrics.Report) {
+		open, evicted := connections.Count()
+		r.Gauge("connections", "Open on the public port.", float64(open))
+		r.Counter("connections_evicted_total", "Closed to stay within the limit.", float64(evicted))
+		reportExpiry(r, "public", tlsConfig)
+	})
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	env.Log.Info("listening", "address", cfg.Self().Public)
 	err = server.Serve(tls.NewListener(listener, tlsConfig))

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/metrics"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
@@ -154,11 +155,14 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
 		AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 	})
+	face := api.New(n, log)
+	face.Metrics.Watch(func(r metrics.Report) { reportExpiry(r, "peer", peerTLS) })
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.Run(ctx); return nil })
 	group.Go(func() error { n.Run(ctx); return nil })
-	group.Go(func() error { return servePublic(ctx, cfg, env, api.New(n, log)) })
+	group.Go(func() error { return servePublic(ctx, cfg, env, face, face.Metrics) })
+	group.Go(func() error { return serveMonitor(ctx, cfg, face.Monitor()) })
 	group.Go(func() error {
 		select {
 		case err := <-store.Damage():

@@ -3,8 +3,10 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -73,6 +75,9 @@ var reasons = map[Reason]struct {
 	DiskFull:         {503, 2 * time.Second, tryElsewhere},
 	Unavailable:      {503, 200 * time.Millisecond, tryElsewhere},
 }
+
+// Reasons lists them all.
+func Reasons() []Reason { return slices.Sorted(maps.Keys(reasons)) }
 
 // Refusal is an answer that says no. It is also an error, so it travels up through ordinary returns.
 type Refusal struct {

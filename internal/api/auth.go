@@ -1,0 +1,66 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/guard"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// caller says who is asking, if the route is for their role.
+func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
+	if rt.roles == nil {
+		return node.Caller{}, nil
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return node.Caller{}, wire.Refuse(wire.BadToken, "the request has no bearer token")
+	}
+	if (rt.pattern == statusRoute || rt.pattern == metricsRoute) && a.node.IsFoundingAdmin(token) {
+		return node.Caller{}, nil
+	}
+	p, err := a.authenticate(r, wire.HashToken(token))
+	if err != nil {
+		return node.Caller{}, err
+	}
+	if !slices.Contains(rt.roles, p.Role) {
+		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
+	}
+	return node.Caller{Principal: p, Of: r.PathValue("exchange")}, nil
+}
+
+// authenticate looks at the address only once a token is unknown here, so failures never count against a valid one.
+func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principal, error) {
+	p, known := a.node.Known(hash)
+	if !known {
+		if a.logins.Flooding(r.RemoteAddr) {
+			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
+		}
+		var err error
+		if p, err = a.node.Authenticate(hash); err != nil {
+			if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.BadToken {
+				a.failed(r)
+			}
+			return p, err
+		}
+	}
+	guard.Vouch(r.Context(), hash)
+	return p, nil
+}
+
+func (a *API) failed(r *http.Request) {
+	delay, report := a.logins.Failed(r.RemoteAddr)
+	if report {
+		// Nothing that the caller wrote is logged: a token may be anywhere in it.
+		a.log.Warn("unknown token; more from this address go unlogged for a minute", "from", r.RemoteAddr, "route", r.Pattern)
+	}
+	select {
+	case <-time.After(delay):
+	case <-r.Context().Done():
+	}
+}

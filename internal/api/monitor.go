@@ -1,0 +1,78 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/metrics"
+	"github.com/lanternway/logitx/internal/node"
+)
+
+const metricsRoute = "GET /metrics"
+
+// Monitor serves health and metrics with no token, for a port that only monitoring can reach.
+func (a *API) Monitor() http.Handler {
+	mux := http.NewServeMux()
+	for _, rt := range []route{{"GET /healthz", nil, a.alive}, {"GET /readyz", nil, a.ready}, {metricsRoute, nil, a.scrape}} {
+		mux.Handle(rt.pattern, a.handler(rt))
+	}
+	return mux
+}
+
+// alive asks nothing of the cluster: restarting a node that is waiting for the others would not help.
+func (a *API) alive(w http.ResponseWriter, _ *http.Request, _ node.Caller) error {
+	send(w, http.StatusOK, "text/plain", []byte("ok\n"))
+	return nil
+}
+
+func (a *API) ready(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	if err := a.node.Ready(); err != nil {
+		return err
+	}
+	return a.alive(w, r, c)
+}
+
+func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence))
+	a.Metrics.ServeHTTP(w, r)
+	return nil
+}
+
+// report gives what this node knows without asking another.
+func (a *API) report(r metrics.Report) {
+	own, payloads := a.node.OwnStatus(), a.node.Payloads.Stats()
+	r.Flag("ready", "1 while this node is sound and in touch with a majority.", a.node.Ready() == nil)
+	r.Flag("leader", "1 while this node leads the ledger.", own.Leads)
+	r.Gauge("ledger_term", "Rises with every election.", float64(own.Term))
+	r.Gauge("ledger_applied", "The last entry that this node has applied.", float64(own.Applied))
+
+	r.Gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(own.FreeBytes))
+	r.Flag("disk_full", "1 while this node stores no new uploads.", own.DiskFull)
+	r.Gauge("payload_bytes", "The size of the payload files.", float64(payloads.Bytes))
+	r.Gauge("payload_live_bytes", "The part of that which live receipts need.", float64(payloads.LiveBytes))
+	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))
+	r.Gauge("payloads_lost", "Missing payloads that no node has.", float64(payloads.Lost))
+	r.Counter("payloads_damaged_total", "Payloads that did not match their digests.", float64(payloads.Damaged))
+	r.Gauge("repair_lag_seconds", "How long the oldest missing payload has been missing.", own.RepairLagS)
+
+	streams, waiting := a.gate.Load()
+	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
+	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 only under overload.", float64(waiting))
+
+	type summary struct {
+		name              string
+		generation, sites int
+	}
+	var exchanges []summary
+	a.node.Machine.View(func(s *exchange.State) {
+		for _, e := range s.Exchanges {
+			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites)})
+		}
+	})
+	for _, e := range exchanges {
+		r := r.With("exchange", e.name)
+		r.Gauge("generation", "The exchange's clock.", float64(e.generation))
+		r.Gauge("sites", "Sites ever enrolled.", float64(e.sites))
+	}
+}

@@ -1,0 +1,119 @@
+// Package metrics is what a node tells Prometheus. No label names a site, so the number of series stays small
+// and monitoring learns nothing about who takes part.
+package metrics
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const namespace = "logitx"
+
+// waits has a bound at 1 s, the target, and at 3 s, the longest that a failover may take.
+var waits = []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 3, 10}
+
+// Metrics counts one node's work, and serves it over HTTP.
+type Metrics struct {
+	http.Handler
+	registry *prometheus.Registry
+
+	receipts       prometheus.Histogram
+	uploadRefusals *prometheus.CounterVec
+	requests       *prometheus.HistogramVec
+	refusals       *prometheus.CounterVec
+}
+
+// New starts every count at zero.
+func New() *Metrics {
+	r := prometheus.NewRegistry()
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	auto := promauto.With(r)
+	m := &Metrics{
+		Handler: promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: 8}), registry: r,
+		receipts: auto.NewHistogram(prometheus.HistogramOpts{
+			Namespace: namespace, Name: "receipt_wait_seconds", Buckets: waits,
+			Help: "From an upload's arrival to its receipt, retries included.",
+		}),
+		uploadRefusals: auto.NewCounterVec(prometheus.CounterOpts{
+			Namespace: namespace, Name: "upload_refusals_total", Help: "Uploads that were answered with a refusal.",
+		}, []string{"reason"}),
+		requests: auto.NewHistogramVec(prometheus.HistogramOpts{
+			Namespace: namespace, Name: "request_seconds", Buckets: waits,
+			Help: "Requests that were not refused. One for uploads lasts as long as its site keeps it open.",
+		}, []string{"route"}),
+		refusals: auto.NewCounterVec(prometheus.CounterOpts{
+			Namespace: namespace, Name: "request_refusals_total", Help: "Requests that were refused as a whole.",
+		}, []string{"reason"}),
+	}
+	// A series that first appears with its first burst has no rate, and so raises no alert.
+	for _, reason := range wire.Reasons() {
+		m.refusals.WithLabelValues(string(reason))
+		m.uploadRefusals.WithLabelValues(string(reason))
+	}
+	return m
+}
+
+// Upload counts the answer to one upload.
+func (m *Metrics) Upload(arrived time.Time, refusal *wire.Refusal) {
+	if refusal == nil {
+		m.receipts.Observe(time.Since(arrived).Seconds())
+	} else {
+		m.uploadRefusals.WithLabelValues(string(refusal.Reason)).Inc()
+	}
+}
+
+// Route returns what counts a request to this route, so that no request pays for finding its series.
+func (m *Metrics) Route(pattern string) func(began time.Time) {
+	series := m.requests.WithLabelValues(pattern)
+	return func(began time.Time) { series.Observe(time.Since(began).Seconds()) }
+}
+
+// Refused counts a request that was refused as a whole.
+func (m *Metrics) Refused(reason wire.Reason) { m.refusals.WithLabelValues(string(reason)).Inc() }
+
+// Watch adds values that are read at each scrape.
+func (m *Metrics) Watch(read func(Report)) { m.registry.MustRegister(watcher(read)) }
+
+type watcher func(Report)
+
+// Describe names nothing in advance, since which series exist depends on the exchanges.
+func (w watcher) Describe(chan<- *prometheus.Desc) {}
+
+func (w watcher) Collect(out chan<- prometheus.Metric) { w(Report{out: out}) }
+
+// Report takes the values of one scrape.
+type Report struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+// With labels the values that follow.
+func (r Report) With(label, value string) Report {
+	return Report{r.out, prometheus.Labels{label: value}}
+}
+
+// Gauge reports a value that can fall.
+func (r Report) Gauge(name, help string, value float64) {
+	r.report(name, help, prometheus.GaugeValue, value)
+}
+
+// Flag reports 1 or 0.
+func (r Report) Flag(name, help string, value bool) {
+	r.Gauge(name, help, map[bool]float64{true: 1}[value])
+}
+
+// Counter reports a value that only rises while the process lives.
+func (r Report) Counter(name, help string, value float64) {
+	r.report(name, help, prometheus.CounterValue, value)
+}
+
+func (r Report) report(name, help string, kind prometheus.ValueType, value float64) {
+	r.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+name, help, nil, r.labels), kind, value)
+}
