@@ -1,0 +1,19 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t logitx .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG TARGETARCH
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY internal internal
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/logitx ./cmd/logitx && mkdir /out/empty
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /out/logitx /usr/local/bin/logitx
+# A new volume takes its owner from the directory that it covers.
+COPY --from=build --chown=65532:65532 /out/empty /var/lib/logitx
+USER 65532:65532
+EXPOSE 7443 7444
+ENTRYPOINT ["/usr/local/bin/logitx"]
+CMD ["serve"]

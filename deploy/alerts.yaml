@@ -1,0 +1,47 @@
+# Prometheus rules for one cluster, scraped as job "logitx". docs/operations.md says what to do about each.
+groups:
+  - name: logitx
+    rules:
+      - alert: LogitxNotServing
+        expr: absent(logitx_ready{job="logitx"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node is serving. Sites keep their uploads until one is."}
+      - alert: LogitxNodeOut
+        expr: up{job="logitx"} unless on (instance) logitx_ready{job="logitx"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down, cut off or catching up, so the cluster survives one failure less."}
+      - alert: LogitxUploadsLost
+        expr: logitx_payloads_lost > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} receipted uploads are on no node."}
+      - alert: LogitxRepairIsSlow
+        expr: logitx_repair_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has long lacked uploads that it should hold."}
+      - alert: LogitxDiskIsDamagingData
+        expr: increase(logitx_payloads_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} returned other bytes than were written."}
+      - alert: LogitxDiskIsFilling
+        expr: logitx_disk_full == 1 or predict_linear(logitx_disk_free_bytes[6h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within a day."}
+      - alert: LogitxReceiptsAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(logitx_receipt_wait_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of uploads wait over a second for their receipts."}
+      - alert: LogitxCertificateExpires
+        expr: logitx_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.port }} certificate of {{ $labels.instance }} ends within three weeks."}
+      - alert: LogitxManyBadTokens
+        expr: sum(rate(logitx_request_refusals_total{reason="bad_token"}[5m])) > 5
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "Unknown tokens keep arriving. The nodes' logs have the addresses."}

@@ -1,0 +1,21 @@
+# One node, on its own host; docs/operations.md says how to use it.
+name: logitx
+services:
+  node:
+    image: logitx
+    build: {context: .., dockerfile: deploy/Dockerfile}
+    restart: unless-stopped
+    # The ports are then those of the node's file, and callers keep their own addresses.
+    network_mode: host
+    volumes:
+      # The directory, not the file, so that renewed certificates are seen.
+      - /etc/logitx:/etc/logitx
+      - data:/var/lib/logitx
+      # The witness must outlive the container, or every restart looks like a reboot.
+      - /dev/shm:/dev/shm
+    read_only: true
+    cap_drop: [ALL]
+    security_opt: ["no-new-privileges:true"]
+    ulimits: {nofile: 131072, core: 0}
+volumes:
+  data:
