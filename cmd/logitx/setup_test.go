@@ -1,0 +1,66 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/local"
+)
+
+// TestSetUpByHand follows docs/operations.md.
+func TestSetUpByHand(t *testing.T) {
+	d := newDesk(t)
+	addresses, hosts := must(local.Addresses(3)), ""
+	for _, a := range addresses {
+		hosts += " " + a.Public + "," + a.Peer
+	}
+	d.run("init --dir . --data-dir {name}" + hosts)
+	d.fails("init --dir ."+hosts, "already")
+	d.write("unused-copy.json", d.read("node3.json"))
+	for node := range 3 {
+		d.run(fmt.Sprintf("create --config node%d.json", node+1))
+	}
+	nodes := []*local.Process{d.serve(1), d.serve(2), d.serve(3)}
+	d.run("status --wait --timeout 2m")
+	d.withSite()
+	d.run("doctor --credentials site.json", "3 of 3")
+	site := d.client("site.json")
+	receipt := d.upload(site, 2, 0, 1)
+
+	serial := func() string {
+		c := must(tls.Dial("tcp", strings.TrimPrefix(addresses[0].Public, "https://"), must(client.TLSConfig(site.Credentials()))))
+		defer c.Close()
+		return c.ConnectionState().PeerCertificates[0].SerialNumber.String()
+	}
+	old := serial()
+	d.run("renew --dir . node1.json node2.json node3.json", "good until")
+	await(t, "the renewed certificate", func() bool { return serial() != old })
+
+	// A rolling restart, in which the last node loses its disk.
+	for i, p := range nodes {
+		if end(p, syscall.SIGTERM); p.Err != nil {
+			t.Errorf("node%d stopped with %v", i+1, p.Err)
+		}
+		d.upload(site, (i+1)%3, uint32(i+1), 1)
+		if i == 2 {
+			ensure(os.RemoveAll(d.file("node3")))
+			d.fails("create --config node3.json", "already", "logitx serve")
+			d.fails("create --config unused-copy.json", "is serving", "logitx serve")
+		}
+		d.serve(i + 1)
+		d.run("status --wait --timeout 2m")
+	}
+	if again := d.upload(site, 2, 0, 1); again != receipt {
+		t.Errorf("got %v, not %v", again, receipt)
+	}
+	for line := range strings.Lines(d.read("node1.log")) {
+		if entry := parse[map[string]any](line); entry["level"] == nil || entry["msg"] == nil {
+			t.Errorf("not a structured line: %s", line)
+		}
+	}
+}
