@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -76,7 +77,7 @@ func (n *Network) Dial(ctx context.Context, node, addr, service string) (net.Con
 	}
 	config := n.tls.Clone()
 	config.ServerName = node
-	c, err := n.track(tls.Client(raw, config))
+	c, err := n.track(tls.Client(&socket{Conn: raw}, config))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (n *Network) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		if c, err := n.track(tls.Server(raw, n.tls)); err == nil {
+		if c, err := n.track(tls.Server(&socket{Conn: raw}, n.tls)); err == nil {
 			n.handlers.Go(func() { n.serve(c) })
 		}
 	}
@@ -158,6 +159,23 @@ func (n *Network) track(t *tls.Conn) (*conn, error) {
 type conn struct {
 	*tls.Conn
 	network *Network
+	writing sync.Mutex
+}
+
+// Write sends the records of a large b together.
+func (c *conn) Write(b []byte) (n int, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if len(b) <= recordBytes {
+		return c.Conn.Write(b)
+	}
+	for part := range slices.Chunk(b, burstBytes) {
+		if err := c.NetConn().(*socket).together(func() error { _, err := c.Conn.Write(part); return err }); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
 }
 
 // Close never blocks: TLS's farewell would wait for a peer that has stopped
