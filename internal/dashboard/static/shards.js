@@ -1,0 +1,48 @@
+import { byId, context, number, showKey } from "./page.js";
+
+const NONE = { colour: "#8d99ae44", label: "none" };
+const COVERAGE = [
+  NONE,
+  { colour: "#d1495b", label: "1–2 sites" },
+  { colour: "#edae49", label: "3–9" },
+  { colour: "#86cdd2", label: "10+, no hospital" },
+  { colour: "#0b7a83", label: "10+ and a hospital" },
+];
+const FRESHNESS = [
+  NONE,
+  { colour: "#d1495b", label: "past the bound" },
+  { colour: "#edae49", label: "over half" },
+  { colour: "#86cdd2", label: "ageing" },
+  { colour: "#0b7a83", label: "fresh" },
+];
+
+export function showShards(exchange, { sites, hospitals, newest, generation }, open) {
+  const bound = exchange.staleness_bound, age = (s) => generation - newest[s];
+  const coverage = sites.map((n, s) => (n === 0 ? 0 : n < 3 ? 1 : n < 10 ? 2 : hospitals[s] ? 4 : 3));
+  const freshness = sites.map((n, s) => (n === 0 ? 0 : age(s) > bound ? 1 : age(s) <= 1 ? 4 : age(s) > bound / 2 ? 2 : 3));
+  const describe = (s) => `shard ${s}: ${sites[s]} sites, ${hospitals[s]} of them hospitals` +
+    (sites[s] ? `; the newest model is ${age(s)} generations old` : "");
+  const count = (grades, test) => number(grades.filter(test).length);
+
+  draw("coverage", COVERAGE, coverage, describe, open);
+  draw("freshness", FRESHNESS, freshness, describe, open);
+  byId("coverage-note").textContent =
+    `${count(sites, (n) => n >= 10)} of ${number(sites.length)} have 10 sites or more, and ${count(hospitals, Boolean)} have a hospital. Click a shard for its list.`;
+  byId("freshness-note").textContent =
+    `${count(freshness, (g) => g === 4)} have a model of this generation or the last; ${count(freshness, (g) => g === 1)} have only stale ones.`;
+}
+
+function draw(id, key, grades, describe, open) {
+  showKey(`${id}-key`, key);
+  const canvas = byId(id);
+  const columns = Math.max(20, Math.ceil(Math.sqrt(grades.length * 2.5)));
+  const size = canvas.clientWidth / columns, gap = size > 4 ? 1 : 0;
+  const [c] = context(canvas, Math.ceil(grades.length / columns) * size);
+  grades.forEach((grade, s) => {
+    c.fillStyle = key[grade].colour;
+    c.fillRect((s % columns) * size, Math.floor(s / columns) * size, size - gap, size - gap);
+  });
+  const under = (e) => Math.min(Math.floor(e.offsetY / size) * columns + Math.floor(e.offsetX / size), grades.length - 1);
+  canvas.onmousemove = (e) => { canvas.title = describe(under(e)); };
+  canvas.onclick = (e) => open(String(under(e)));
+}
