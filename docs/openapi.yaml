@@ -450,6 +450,40 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/activity:
+    get:
+      operationId: getActivity
+      tags: [administration]
+      x-roles: [admin]
+      summary: What the reachable nodes have lately done; like status, it needs no majority
+      parameters:
+        - {name: span, in: query, schema: {type: string, enum: [minutes, hour, day], default: minutes}}
+        - {name: exchange, in: query, description: Whose sites to list., schema: {type: string}}
+      responses:
+        "200":
+          description: Each node remembers only since its start.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Activity"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/coverage:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getCoverage
+      tags: [administration]
+      x-roles: [admin]
+      summary: Who is on each shard
+      responses:
+        "200":
+          description: Counts of live receipts, by shard and by site.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Coverage"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/audit-log:
     get:
       operationId: getAuditLog
@@ -678,6 +712,47 @@ components:
         generation: {$ref: "#/components/schemas/Uint32"}
         oldest_accepted: {$ref: "#/components/schemas/Uint32"}
         history: {type: integer, minimum: 0, description: Rises when the cluster is restored from a backup.}
+    Activity:
+      type: object
+      required: [step_s, points, sites]
+      properties:
+        step_s: {type: number}
+        points:
+          type: array
+          description: For all exchanges, the oldest first. A wait runs from an upload's arrival to its receipt.
+          items:
+            type: object
+            properties:
+              receipts_per_s: {type: number}
+              refusals_per_s: {type: number}
+              reads_per_s: {type: number}
+              p50_ms: {type: number}
+              p99_ms: {type: number}
+        sites:
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              ago_s: {type: number, description: Since the site was last heard from.}
+              refusals: {type: object, description: By reason., additionalProperties: {$ref: "#/components/schemas/Count"}}
+    Coverage:
+      allOf:
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [sites, hospitals, newest, voices]
+          properties:
+            sites: {type: array, description: Live receipts of each shard., items: {$ref: "#/components/schemas/Uint32"}}
+            hospitals: {type: array, description: Those of them from hospitals., items: {$ref: "#/components/schemas/Uint32"}}
+            newest: {type: array, description: The latest generation of their models., items: {$ref: "#/components/schemas/Uint32"}}
+            voices:
+              type: object
+              description: By site; its live shards, and the mean weights of one of its newest receipts.
+              additionalProperties:
+                type: object
+                properties:
+                  shards: {$ref: "#/components/schemas/Uint32"}
+                  evidence: {type: number}
+                  audit: {type: number}
     Shards:
       allOf:
         - $ref: "#/components/schemas/Generation"

@@ -83,12 +83,15 @@ func (l *Log) each(now time.Time, f func(*Tally)) {
 	}
 }
 
-// Receipts notes n receipts that were given after about this wait.
-func (l *Log) Receipts(n int, wait time.Duration) {
-	bucket := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(wait.Seconds()*1000, 1)))), buckets-1)
+// Upload notes the answer to an upload.
+func (l *Log) Upload(exchange, name string, arrived time.Time, refusal *wire.Refusal) {
+	now := time.Now()
+	bucket := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(now.Sub(arrived).Seconds()*1000, 1)))), buckets-1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.each(time.Now(), func(t *Tally) { t.Receipts += uint64(n); t.Waits[bucket] += uint64(n) })
+	if l.contact(now, siteKey{exchange, name}, refusal); refusal == nil {
+		l.each(now, func(t *Tally) { t.Receipts++; t.Waits[bucket]++ })
+	}
 }
 
 // Read notes the read of a version.
@@ -102,14 +105,18 @@ func (l *Log) Read() {
 func (l *Log) Contact(exchange, name string, refusal *wire.Refusal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := l.sites[siteKey{exchange, name}]
+	l.contact(time.Now(), siteKey{exchange, name}, refusal)
+}
+
+func (l *Log) contact(now time.Time, key siteKey, refusal *wire.Refusal) {
+	s := l.sites[key]
 	if s == nil {
 		s = &site{refusals: map[wire.Reason]uint64{}}
-		l.sites[siteKey{exchange, name}] = s
+		l.sites[key] = s
 	}
-	if s.contact = time.Now(); refusal != nil {
+	if s.contact = now; refusal != nil {
 		s.refusals[refusal.Reason]++
-		l.each(s.contact, func(t *Tally) { t.Refusals++ })
+		l.each(now, func(t *Tally) { t.Refusals++ })
 	}
 }
 

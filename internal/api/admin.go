@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
@@ -10,6 +12,19 @@ import (
 
 func (a *API) status(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
 	return reply(w, a.node.Status(r.Context()), nil)
+}
+
+func (a *API) activity(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+	params := r.URL.Query()
+	resolution := slices.Index([]string{"minutes", "hour", "day"}, cmp.Or(params.Get("span"), "minutes"))
+	if resolution < 0 {
+		return wire.Refuse(wire.Malformed, "span=%.40q; use minutes, hour or day", params.Get("span"))
+	}
+	return reply(w, a.node.Activity(r.Context(), resolution, params.Get("exchange")), nil)
+}
+
+func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return describe(a, w, c, (*exchange.Exchange).Overview)
 }
 
 func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

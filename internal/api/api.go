@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/admit"
+	"github.com/lanternway/logitx/internal/dashboard"
 	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/metrics"
 	"github.com/lanternway/logitx/internal/node"
@@ -60,11 +61,13 @@ func (a *API) routes() []route {
 		{"PUT " + x + "/revisions/{revision}/audit", site, a.audit},
 
 		{statusRoute, admin, a.status},
+		{"GET /v1/activity", admin, a.activity},
 		{"GET /v1/audit-log", admin, a.auditLog},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
 		{"GET /v1/exchanges", admin, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
+		{"GET " + x + "/coverage", admin, a.coverage},
 		{"GET " + x + "/sites", admin, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
 		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},
@@ -87,6 +90,8 @@ func New(n *node.Node, log *slog.Logger) *API {
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}
+	a.mux.Handle("GET "+dashboard.Path, dashboard.Handler())
+	a.mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
 	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		a.refuse(w, r, wire.Refuse(wire.NotFound, "there is no route %s %.200q", r.Method, r.URL.Path))
 	})
@@ -108,6 +113,9 @@ func (a *API) handler(rt route) http.HandlerFunc {
 		c, err := a.caller(rt, r)
 		if err == nil {
 			err = rt.handle(w, r, c)
+		}
+		if c.Role == wire.RoleSite && err == nil {
+			a.node.Recent.Contact(c.Of, c.Name, nil)
 		}
 		if err != nil {
 			a.refuse(w, r, err)

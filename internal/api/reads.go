@@ -75,6 +75,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 	var sendErr error
 	err = a.node.Version(c, q, func(v *wire.Version) {
+		a.node.Recent.Read()
 		w.Header()["Etag"], w.Header()["Vary"] = []string{etag(v.Number)}, []string{"Accept"}
 		switch {
 		case q.Has != nil && q.Has(v.Number):

@@ -67,6 +67,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 	admitted, refusal := a.gate.Open(uint64(c.Exchange)<<32 | uint64(c.ID))
 	if refusal != nil {
+		a.node.Recent.Contact(c.Of, c.Name, refusal)
 		return refusal
 	}
 	defer admitted.Close()
@@ -149,6 +150,7 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 			<-s.answered
 		}
 		s.api.Metrics.Upload(p.arrived, p.refusal)
+		s.api.node.Recent.Upload(s.caller.Of, s.caller.Name, p.arrived, p.refusal)
 		lines = s.appendAnswer(lines, index, p)
 	}
 }

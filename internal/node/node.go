@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/activity"
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
@@ -48,7 +49,12 @@ type Node struct {
 	blends  *blend.Cache
 	queue   uploadQueue
 	contact atomic.Pointer[contact]
-	boards  sync.Map // a *board for each exchange's ID
+
+	// Recent is filled by the API.
+	Recent     *activity.Log
+	statuses   poll[struct{}, wire.NodeStatus]
+	activities poll[activityQuery, activity.Report]
+	boards     sync.Map // a *board for each exchange's ID
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
@@ -59,10 +65,11 @@ type contact struct {
 
 // New makes a node. It answers nothing until Run.
 func New(p Parts) *Node {
-	n := &Node{Parts: p, blends: blend.NewCache(blendCacheBytes)}
+	n := &Node{Parts: p, Recent: activity.NewLog(), blends: blend.NewCache(blendCacheBytes)}
 	n.queue.arrived = make(chan struct{}, 1)
 	n.beginContact().end(ledger.ErrFenced)
-	p.Network.Handle(statusService, n.serveStatus)
+	n.statuses = newPoll(n, "status", func(struct{}) wire.NodeStatus { return n.OwnStatus() })
+	n.activities = newPoll(n, "activity", n.ownActivity)
 	return n
 }
 

@@ -2,25 +2,16 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const (
-	statusService = "status"
-	statusTimeout = 700 * time.Millisecond
-	// healthyLagS is how long a payload may be missing before it is more than on its way.
-	healthyLagS = 5
-)
+// healthyLagS is how long a payload may be missing before it is more than on its way.
+const healthyLagS = 5
 
 // OwnStatus is what this node says of itself.
 func (n *Node) OwnStatus() wire.NodeStatus {
@@ -34,43 +25,19 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	}
 }
 
-func (n *Node) serveStatus(_ string, c net.Conn) {
-	_ = c.SetDeadline(time.Now().Add(statusTimeout))
-	_ = json.NewEncoder(c).Encode(n.OwnStatus()) // the asker reports a failure
-}
-
-func (n *Node) statusOf(ctx context.Context, m ledger.Member) wire.NodeStatus {
-	if m.Name == n.Self.Name {
-		return n.OwnStatus()
-	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	var s wire.NodeStatus
-	c, err := n.Network.Dial(ctx, m.Name, m.Peer, statusService)
-	if err == nil {
-		defer c.Close()
-		deadline, _ := ctx.Deadline()
-		_ = c.SetDeadline(deadline)
-		err = json.NewDecoder(io.LimitReader(c, 1<<16)).Decode(&s)
-	}
-	if err != nil {
-		return wire.NodeStatus{
-			Name: m.Name, Address: m.Public, Voter: m.Voter, State: wire.NodeUnreachable,
-			Why: fmt.Sprintf("%s cannot reach it at %s: %v", n.Self.Name, m.Peer, err),
-		}
-	}
-	return s
-}
-
 // Status asks every node how it is. It needs no majority, so its exchanges may be out of date.
 func (n *Node) Status(ctx context.Context) wire.Status {
 	members := n.Ledger.Status().Members
 	s := wire.Status{Node: n.Self.Name, Nodes: make([]wire.NodeStatus, len(members)), Exchanges: []wire.Exchange{}}
-	var asking sync.WaitGroup
-	for i, m := range members {
-		asking.Go(func() { s.Nodes[i] = n.statusOf(ctx, m) })
+	for i, a := range n.statuses.askAll(ctx, members, struct{}{}) {
+		if m := members[i]; a.err != nil {
+			a.answer = wire.NodeStatus{
+				Name: m.Name, Address: m.Public, Voter: m.Voter, State: wire.NodeUnreachable,
+				Why: fmt.Sprintf("%s cannot reach it at %s: %v", n.Self.Name, m.Peer, a.err),
+			}
+		}
+		s.Nodes[i] = a.answer
 	}
-	asking.Wait()
 	n.Machine.View(func(st *exchange.State) {
 		for _, e := range st.Exchanges {
 			s.Exchanges = append(s.Exchanges, e.Describe())

@@ -2,8 +2,8 @@ package exchange
 
 import "github.com/lanternway/logitx/internal/wire"
 
-// Coverage counts who is on each shard.
-func (e *Exchange) Coverage() wire.Coverage {
+// Overview counts who is on each shard, for an operator.
+func (e *Exchange) Overview() wire.Coverage {
 	c := wire.Coverage{
 		Generation: e.Clock(), Voices: map[string]wire.Voice{},
 		Sites: make([]uint32, e.Shards), Hospitals: make([]uint32, e.Shards), Newest: make([]uint32, e.Shards),

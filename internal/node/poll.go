@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/activity"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// pollTimeout covers a handshake and a question between nodes 200 ms apart.
+const pollTimeout = 900 * time.Millisecond
+
+// poll puts one question to every node, for an operator who wants to hear even from a broken cluster.
+type poll[Q, A any] struct {
+	n       *Node
+	service string
+	own     func(Q) A
+}
+
+type polled[A any] struct {
+	answer A
+	err    error
+}
+
+func newPoll[Q, A any](n *Node, service string, own func(Q) A) poll[Q, A] {
+	n.Network.Handle(service, func(_ string, c net.Conn) {
+		var q Q
+		if c.SetDeadline(time.Now().Add(pollTimeout)) == nil && json.NewDecoder(c).Decode(&q) == nil {
+			_ = json.NewEncoder(c).Encode(own(q)) // the asker reports a failure
+		}
+	})
+	return poll[Q, A]{n, service, own}
+}
+
+func (p poll[Q, A]) askAll(ctx context.Context, members []ledger.Member, q Q) []polled[A] {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	answers := make([]polled[A], len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() { answers[i].answer, answers[i].err = p.ask(ctx, m, q) })
+	}
+	asking.Wait()
+	return answers
+}
+
+func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, err error) {
+	if m.Name == p.n.Self.Name {
+		return p.own(q), nil
+	}
+	c, err := p.n.Network.Dial(ctx, m.Name, m.Peer, p.service)
+	if err != nil {
+		return answer, err
+	}
+	defer c.Close()
+	deadline, _ := ctx.Deadline()
+	_ = c.SetDeadline(deadline)
+	if err = json.NewEncoder(c).Encode(q); err == nil {
+		err = json.NewDecoder(c).Decode(&answer)
+	}
+	return answer, err
+}
+
+type activityQuery struct {
+	Resolution int
+	Exchange   string
+}
+
+func (n *Node) ownActivity(q activityQuery) activity.Report {
+	return n.Recent.Report(q.Resolution, q.Exchange)
+}
+
+// Activity adds up the recent activity of the nodes that answer, at one of activity.Steps.
+func (n *Node) Activity(ctx context.Context, resolution int, exchange string) wire.Activity {
+	var reports []activity.Report
+	for _, a := range n.activities.askAll(ctx, n.Ledger.Status().Members, activityQuery{resolution, exchange}) {
+		if a.err == nil {
+			reports = append(reports, a.answer)
+		}
+	}
+	return activity.Merge(resolution, reports)
+}
