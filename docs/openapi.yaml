@@ -194,6 +194,7 @@ paths:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/Pin"}
+            example: {digest: "5d41402abc4b2a76b9719d911017c5925d41402abc4b2a76b9719d911017c592"}
       responses:
         "204": {description: "Pinned, now or before."}
         4XX: {$ref: "#/components/responses/Refused"}
