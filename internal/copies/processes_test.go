@@ -1,0 +1,196 @@
+package copies_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	cluster.RunIfNode()
+	m.Run()
+}
+
+var shape = wire.Shape{Classes: 2, Items: 1500}
+
+// lab is a cluster of node processes, numbered from 1, with one site that uploads once to each shard.
+type lab struct {
+	*cluster.Cluster
+	t           *testing.T
+	ctx         context.Context
+	admin, site *client.Client
+
+	mu        sync.Mutex
+	shards    uint32
+	receipted map[uint32]wire.Content
+}
+
+func startLab(t *testing.T, nodes int) *lab {
+	t.Parallel()
+	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, cluster.Options{Nodes: nodes, AllFaults: true})}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	l.ctx, l.admin = ctx, l.newClient(l.Admin())
+	x, err := l.admin.CreateExchange(ctx, wire.NewExchange{Settings: wire.Settings{
+		Name: "xray", Classes: []string{"a", "b"}, Shards: 4000, ItemsPerShard: uint32(shape.Items),
+	}})
+	l.must(err)
+	credentials := l.admin.NewCredentials(wire.RoleSite, "clinic", x)
+	_, err = l.admin.EnrolSites(ctx, x.Name, []wire.Enrolment{{Name: "clinic", TokenHash: wire.HashToken(credentials.Token)}})
+	l.must(err)
+	l.site = l.newClient(credentials)
+	return l
+}
+
+func (l *lab) newClient(credentials wire.Credentials) *client.Client {
+	c, err := client.New(credentials, client.Options{})
+	l.must(err)
+	l.t.Cleanup(c.Close)
+	return c
+}
+
+func (l *lab) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lab) eventually(what string, try func() error) {
+	l.t.Helper()
+	for err := try(); err != nil; err = try() {
+		select {
+		case <-l.ctx.Done():
+			l.t.Fatalf("gave up waiting for %s: %v", what, err)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+func (l *lab) begin(kind cluster.Kind, node int) *cluster.Active {
+	a, err := l.Begin(l.ctx, cluster.Fault{Do: kind, Target: fmt.Sprint(node)})
+	l.must(err)
+	return a
+}
+
+// upload tries once, with a shard that has not been used.
+func (l *lab) upload(node int) error {
+	values := make([]byte, shape.Values())
+	_, _ = rand.Read(values)
+	l.mu.Lock()
+	frame := wire.Frame{Shard: l.shards, Revision: 1, Content: wire.NewContent(1, []byte{1, 1}, values)}
+	l.shards++
+	l.mu.Unlock()
+	body := bytes.NewReader(wire.AppendFrame(nil, frame, shape.Classes, wire.Plain))
+	request, err := l.site.NewRequest(l.ctx, node-1, http.MethodPost, client.ExchangePath("xray")+"/uploads", body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", wire.MediaUploads)
+	response, err := l.site.Send(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var answer wire.Answer
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return err
+	} else if answer.Receipt == nil {
+		return answer.Refusal
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.receipted[frame.Shard] = frame.Content
+	return nil
+}
+
+func (l *lab) uploadSome(node, count int) {
+	l.t.Helper()
+	for range count {
+		l.eventually("a receipt", func() error { return l.upload(node) })
+	}
+}
+
+// read tries once. Wrong labels fail the test.
+func (l *lab) read(node int, shard uint32) error {
+	v, err := l.site.VersionAt(l.ctx, node-1, "xray", client.Query{Shard: shard, Labels: wire.ExactLabels}, new(bytes.Buffer))
+	if err != nil {
+		return err
+	}
+	voice := blend.Voice{Generation: 1, Evidence: []byte{1, 1}, Audit: []byte{128, 128}}
+	want, err := blend.Blend(shape, 0, []blend.Voice{voice}, func(_ []wire.Digest, use func(int, wire.Content)) error {
+		use(0, l.receipted[shard])
+		return nil
+	})
+	if l.must(err); !bytes.Equal(v.Labels, want.Exact) {
+		l.t.Fatalf("node %d served wrong labels for shard %d", node, shard)
+	}
+	return nil
+}
+
+func (l *lab) readAll(node int) {
+	l.t.Helper()
+	for shard := range l.receipted {
+		l.eventually("a read", func() error { return l.read(node, shard) })
+	}
+}
+
+// eachSegment calls do with each of a node's files of payloads, and what is in it.
+func (l *lab) eachSegment(node int, do func(f *os.File, data []byte)) {
+	paths, err := filepath.Glob(filepath.Join(l.Dir(), fmt.Sprint("node", node), server.PayloadDir, "*.seg1"))
+	l.must(err)
+	for _, path := range paths {
+		f, err := os.OpenFile(path, os.O_RDWR, 0)
+		if errors.Is(err, os.ErrNotExist) {
+			continue // reclaimed just now
+		}
+		l.must(err)
+		var data bytes.Buffer
+		_, err = data.ReadFrom(f)
+		l.must(err)
+		do(f, data.Bytes())
+		l.must(f.Close())
+	}
+}
+
+// awaitCopies waits until a node's files have a sound copy of everything receipted.
+func (l *lab) awaitCopies(node int) {
+	l.t.Helper()
+	l.eventually("the repair", func() error {
+		var all []byte
+		l.eachSegment(node, func(_ *os.File, data []byte) { all = append(all, data...) })
+		for shard, content := range l.receipted {
+			if !bytes.Contains(all, content) {
+				return fmt.Errorf("node %d lacks shard %d", node, shard)
+			}
+		}
+		return nil
+	})
+}
+
+// spoil flips a bit, one that would change a label, in a node's every copy of a shard's payload.
+func (l *lab) spoil(node int, shard uint32) {
+	l.eachSegment(node, func(f *os.File, data []byte) {
+		for at := bytes.Index(data, l.receipted[shard]); at >= 0; at = bytes.Index(data, l.receipted[shard]) {
+			at += 100
+			data[at] ^= 0x80
+			_, err := f.WriteAt(data[at:at+1], int64(at))
+			l.must(err)
+		}
+	})
+}
