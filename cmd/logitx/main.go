@@ -45,7 +45,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		auditLogCommand(),
 		doctorCommand(),
 	)
-	group(root, "Measure and test it:", benchCommand(), checkCommand(), linkCommand())
+	group(root, "Measure and test it:", benchCommand(), checkCommand(), tortureCommand(), linkCommand())
 
 	return root
 }

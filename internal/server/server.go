@@ -42,6 +42,8 @@ type Env struct {
 	Log       *slog.Logger
 	// KeepLogBytes is how far a node may fall behind before it needs a snapshot.
 	KeepLogBytes int
+	// SegmentBytes is the size of a file of payloads.
+	SegmentBytes int64
 }
 
 func (env Env) withDefaults() Env {
@@ -120,7 +122,7 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 
 func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	fs, log := env.FS, env.Log
-	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log})
+	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log, SegmentBytes: env.SegmentBytes})
 	if err != nil {
 		return fmt.Errorf("opening the payloads: %w", err)
 	}

@@ -50,6 +50,8 @@ type Options struct {
 	SkipSyncsIn string
 	// KeepLogBytes, if small, makes nodes that fall behind need snapshots.
 	KeepLogBytes int
+	// SegmentBytes, if small, makes nodes seal and reclaim files of payloads within seconds.
+	SegmentBytes int64
 }
 
 // Cluster is a set of running nodes, numbered from 1. It is safe for concurrent use.

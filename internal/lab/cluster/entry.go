@@ -37,6 +37,7 @@ type launch struct {
 	ProfileDir, SkipSyncsIn           string
 	Link                              link.Spec
 	KeepLogBytes                      int
+	SegmentBytes                      int64
 	Seed                              uint64
 }
 
@@ -77,7 +78,7 @@ func (l launch) run() error {
 
 func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	self := numberOf(cfg.Name)
-	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes}
+	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
 	if l.Record {
 		env.FS = disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -46,6 +47,15 @@ const (
 	Minority = "minority"
 	All      = "all"
 )
+
+// Several is the target for the nodes with these numbers, together.
+func Several(numbers ...int) string {
+	words := make([]string, len(numbers))
+	for i, number := range numbers {
+		words[i] = strconv.Itoa(number)
+	}
+	return strings.Join(words, ",")
+}
 
 const leaderPatience = 5 * time.Second
 
@@ -98,8 +108,10 @@ func (h *hooks) of(kind Kind) *bool {
 // pick turns a target into nodes.
 func (c *Cluster) pick(ctx context.Context, target string, random *rand.Rand) ([]*node, error) {
 	nodes := c.all()
-	if number, err := strconv.Atoi(target); err == nil && number >= 1 && number <= len(nodes) {
-		return nodes[number-1 : number], nil
+	numbers := strings.Split(target, ",")
+	named := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !slices.Contains(numbers, strconv.Itoa(n.number)) })
+	if len(named) == len(numbers) {
+		return named, nil
 	}
 	shuffled := slices.Clone(nodes)
 	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })

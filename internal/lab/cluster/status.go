@@ -72,6 +72,16 @@ func (c *Cluster) WaitSound(ctx context.Context) error {
 	return nil
 }
 
+// WaitNode waits until a node is running, and what it says of itself satisfies want.
+func (c *Cluster) WaitNode(ctx context.Context, number int, want func(wire.NodeStatus) bool) error {
+	admin, err := c.client()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return c.all()[number-1].await(ctx, admin, func(_ wire.Status, self wire.NodeStatus) bool { return want(self) })
+}
+
 // await polls the node until its status satisfies want. An error has its last answer.
 func (n *node) await(ctx context.Context, admin *client.Client, want func(all wire.Status, self wire.NodeStatus) bool) error {
 	last := "it is not running"

@@ -108,6 +108,10 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 		launch(r.read)
 	}
 	clients.Go(func() { l.auditor.spotCheck(playing) })
+	for node := range l.admin.Nodes() {
+		clients.Go(func() { l.auditor.probe(playing, node, 50*time.Millisecond, l.auditor.readAt) })
+		clients.Go(func() { l.auditor.probe(playing, node, 250*time.Millisecond, l.auditor.resendAt) })
+	}
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	clients.Go(func() { l.auditor.followAll(reading) })

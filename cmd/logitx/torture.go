@@ -1,0 +1,110 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"regexp"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/lab/torture"
+)
+
+func tortureCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "torture", Short: "Play seeded schedules of faults on local clusters, and check the promises",
+		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, under load. Each takes about 20 s.
+The clients' record is checked against the four promises, and once the faults are lifted the cluster must
+become whole and make progress, unaided. docs/torture.md has the faults and the scenarios.
+
+A failure's schedule, record and logs are kept. The exit status is 1 if there is one.`,
+		Example: "  logitx torture --runs 200\n  logitx torture --seed 1234 --runs 8 --repeat\n  logitx torture --only fence --runs 16",
+		Args:    arguments(0),
+	}
+	var options torture.Options
+	flags := cmd.Flags()
+	runs := flags.Int("runs", 8, "how many schedules to play")
+	parallel := flags.Int("parallel", max(1, runtime.GOMAXPROCS(0)/3), "how many to play at once")
+	first := flags.Uint64("seed", 0, "the first schedule's seed; the others count up from it (default: a new one)")
+	repeat := flags.Bool("repeat", false, "play the same seed each time, to bring a failure back")
+	only := flags.String("only", "", "skip the seeds whose schedule's name does not match this `REGEXP`")
+	flags.StringVar(&options.KeepDir, "keep", "torture-failures", "the `DIR` in which failures are kept")
+	flags.DurationVar(&options.MaxGap, "max-gap", 3*time.Second, "the longest wait for a receipt while a majority should be sound; 0 on a machine too busy to tell")
+	asJSON := flags.Bool("json", false, "print a line of JSON for each schedule")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !flags.Changed("seed") {
+			*first = rand.Uint64N(1e9)
+		}
+		wanted, err := regexp.Compile(*only)
+		if err != nil || *runs < 1 || *parallel < 1 {
+			return misuse(cmd, fmt.Errorf("--only must be a regular expression, and --runs and --parallel at least 1"))
+		}
+		schedules := torture.Schedules(*first, *runs, wanted)
+		if schedules == nil {
+			return misuse(cmd, fmt.Errorf("no schedule's name matches %q", *only))
+		}
+		slog.SetLogLoggerLevel(slog.LevelWarn)
+		cmd.PrintErrf("playing %d schedules from seed %d, %d at once\n", *runs, *first, *parallel)
+
+		var mu sync.Mutex
+		var failed []uint64
+		playing, ctx := errgroup.WithContext(cmd.Context())
+		playing.SetLimit(*parallel)
+		for i := 0; i < len(schedules) && ctx.Err() == nil; i++ {
+			if *repeat {
+				schedules[i] = schedules[0]
+			}
+			playing.Go(func() error {
+				outcome, err := torture.Play(ctx, schedules[i], options)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if len(outcome.Violations) > 0 {
+					failed = append(failed, outcome.Seed)
+				}
+				if *asJSON {
+					return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
+				}
+				printOutcome(cmd.OutOrStdout(), outcome)
+				return nil
+			})
+		}
+		if err := playing.Wait(); err != nil {
+			return err
+		}
+		if failed != nil {
+			return fmt.Errorf("%d of %d schedules failed: seeds %v\nNext: read report.txt in %s", len(failed), *runs, failed, options.KeepDir)
+		}
+		cmd.PrintErrf("all %d passed\n", *runs)
+		return nil
+	}
+	return cmd
+}
+
+func printOutcome(w io.Writer, o torture.Outcome) {
+	verdict := "ok  "
+	if len(o.Violations) > 0 {
+		verdict = "FAIL"
+	}
+	fmt.Fprintf(w, "%s seed %d: %s on %d nodes, %d faults, %d receipts, %d versions recomputed, longest gap %.1fs, took %.0fs\n",
+		verdict, o.Seed, o.Name, o.Nodes, o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS, o.ElapsedS)
+	shown := map[string]bool{}
+	for _, v := range o.Violations {
+		if !shown[v.Rule] {
+			fmt.Fprintf(w, "     %v\n", v)
+		}
+		shown[v.Rule] = true
+	}
+	if o.Kept != "" {
+		fmt.Fprintf(w, "     kept in %s\n", o.Kept)
+	}
+}

@@ -1,0 +1,111 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/history"
+)
+
+// scenario is a sequence of faults that chance would seldom find.
+type scenario struct {
+	name   string
+	nodes  int
+	script func(*stage)
+}
+
+func scenarios() (all []scenario) {
+	for _, nodes := range []int{3, 5} {
+		add := func(name string, script func(*stage)) {
+			all = append(all, scenario{fmt.Sprintf("%s/%d", name, nodes), nodes, script})
+		}
+		for _, loss := range []cluster.Kind{cluster.Wipe, cluster.Rollback} {
+			for _, reboot := range []bool{false, true} {
+				for _, away := range []cluster.Kind{cluster.Pause, cluster.PowerCut} {
+					name := fmt.Sprintf("fence/%s%s/%s", loss, map[bool]string{true: "+reboot"}[reboot], away)
+					add(name, func(s *stage) { s.fence(cluster.Fault{Do: loss, Reboot: reboot}, away) })
+				}
+			}
+		}
+		add("blackout", (*stage).blackout)
+		add("restart-beside-dead", (*stage).restartBesideDead)
+	}
+	return all
+}
+
+// cast deals the nodes into a largest minority and the rest, in random order.
+func (s *stage) cast() (minority, majority []int) {
+	all := s.random.Perm(s.nodes)
+	for i := range all {
+		all[i]++
+	}
+	return all[:s.nodes/2], all[s.nodes/2:]
+}
+
+// leaveBehind cuts a minority off, and returns once the others have issued receipts that it lacks.
+func (s *stage) leaveBehind(minority []int) (heal func()) {
+	sleep(s.ctx, 2*time.Second)
+	heal = s.begin(cluster.Fault{Do: cluster.Isolate}, minority...)
+	s.expect("the majority elects a leader", func(ctx context.Context) error {
+		for {
+			if leader, err := s.cluster.Leader(ctx); err != nil || !slices.Contains(minority, leader) {
+				return err
+			}
+			sleep(ctx, 50*time.Millisecond)
+		}
+	})
+	sleep(s.ctx, 2*time.Second)
+	return heal
+}
+
+// fence is the case that the fence exists for. C is cut off, and A and B issue receipts. A returns without them while
+// B is away. A and C are a majority, but must answer nothing until B is back; the checker holds them to that.
+func (s *stage) fence(loss cluster.Fault, away cluster.Kind) {
+	c, majority := s.cast()
+	lost := 1 + s.random.IntN(len(c))
+	a, b := majority[:lost], majority[lost:]
+	began := time.Now()
+	healC := s.leaveBehind(c)
+	returnB := s.begin(cluster.Fault{Do: away}, b...)
+	if loss.Do == cluster.Rollback {
+		// To just before C was cut off, so that A and C agree with each other.
+		loss.Age = min(time.Since(began)-1500*time.Millisecond, maxAge)
+	}
+	restartA := s.begin(loss, a...)
+	unsound := cluster.Span{Fault: cluster.Fault{Do: history.Unsound}, Nodes: a, Began: time.Now(), InForce: time.Now()}
+	healC()
+	restartA()
+	sleep(s.ctx, 6*time.Second) // several elections' time
+	unsound.Lifting, unsound.Ended = time.Now(), time.Now()
+	s.locked(func() { s.spans = append(s.spans, unsound) })
+	returnB()
+}
+
+// blackout cuts every node's power while some lag, and brings those back first.
+func (s *stage) blackout() {
+	behind, ahead := s.cast()
+	heal := s.leaveBehind(behind)
+	restartAll := s.begin(cluster.Fault{Do: cluster.PowerCut, Target: cluster.All})
+	restartLast := s.begin(cluster.Fault{Do: cluster.Kill}, ahead[1:]...)
+	heal()
+	restartAll()
+	sleep(s.ctx, 3*time.Second)
+	restartLast()
+}
+
+// restartBesideDead restarts processes while a minority is dead. That must not need the dead, nor an operator.
+func (s *stage) restartBesideDead() {
+	dead, rest := s.cast()
+	sleep(s.ctx, 2*time.Second)
+	revive := s.begin(cluster.Fault{Do: cluster.PowerCut}, dead...)
+	defer revive()
+	for _, restarted := range [][]int{rest[:1], rest} {
+		sleep(s.ctx, 2*time.Second)
+		s.begin(cluster.Fault{Do: cluster.Kill}, restarted...)()
+		s.expect("restarted nodes serve beside dead ones", s.cluster.WaitSound)
+	}
+	sleep(s.ctx, time.Second)
+}

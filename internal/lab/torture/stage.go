@@ -1,0 +1,167 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// stage plays faults on one cluster, and keeps them within what the promises cover.
+type stage struct {
+	ctx     context.Context
+	cluster *cluster.Cluster
+	nodes   int
+	random  *rand.Rand
+	start   time.Time
+
+	mu    sync.Mutex
+	spans []cluster.Span
+	// damaged counts, by node, the faults that took data from it and that it has not yet made good.
+	damaged map[int]int
+	// skipped lists the faults that were left out, and broken what a script expected in vain.
+	skipped []cluster.Fault
+	broken  []string
+	err     error
+}
+
+func (s *stage) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *stage) fail(err error) {
+	if err != nil && s.ctx.Err() == nil {
+		s.locked(func() { s.err = errors.Join(s.err, err) })
+	}
+}
+
+// sleep is false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// begin puts a fault in force on the given nodes, or with none on its own target. The result lifts it.
+func (s *stage) begin(f cluster.Fault, nodes ...int) (end func()) {
+	if len(nodes) > 0 {
+		f.Target = cluster.Several(nodes...)
+	}
+	a, err := s.cluster.Begin(s.ctx, f)
+	if s.fail(err); a == nil {
+		return func() {}
+	}
+	return func() {
+		s.fail(a.End())
+		s.locked(func() { s.spans = append(s.spans, a.Span) })
+	}
+}
+
+// play plays a plan, and returns once all of it is lifted.
+func (s *stage) play(plan []cluster.Fault) {
+	window, cancel := context.WithDeadline(s.ctx, s.start.Add(faultTime))
+	defer cancel()
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	for _, f := range plan {
+		order := s.random.Perm(s.nodes)
+		playing.Go(func() {
+			if !sleep(window, time.Until(s.start.Add(f.At))) {
+				return
+			}
+			nodes := s.pick(window, f.Target, order)
+			destroys := f.Do == cluster.Wipe || f.Do == cluster.Rollback || f.Do == cluster.FlipBit
+			if destroys && !s.awaitRoomForDamage(window, nodes) {
+				s.locked(func() { s.skipped = append(s.skipped, f) })
+				return
+			}
+			end := s.begin(f, nodes...)
+			sleep(window, f.For)
+			end()
+			// Nobody can tell when a flipped bit has been found, so that node stays damaged.
+			if destroys && f.Do != cluster.FlipBit {
+				for _, node := range nodes {
+					playing.Go(func() {
+						if s.cluster.WaitNode(window, node, sound) == nil {
+							s.locked(func() { s.damaged[node]-- })
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+func sound(n wire.NodeStatus) bool { return n.State == wire.NodeSound }
+
+func whole(n wire.NodeStatus) bool { return sound(n) && n.MissingPayloads == 0 && n.LostPayloads == 0 }
+
+// pick turns a target into nodes, taking random ones in the given order. It returns none for all.
+func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []int) {
+	count := 1
+	switch target {
+	case cluster.All:
+		return nil
+	case cluster.Minority:
+		count = (s.nodes - 1) / 2
+	case cluster.Leader:
+		// Waiting a little makes it likely to hit a leader that has only just been elected.
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if leader, err := s.cluster.Leader(ctx); err == nil {
+			return []int{leader}
+		}
+	default:
+		node, _ := strconv.Atoi(target)
+		return []int{node}
+	}
+	for _, i := range order[:count] {
+		nodes = append(nodes, i+1)
+	}
+	return nodes
+}
+
+// awaitRoomForDamage waits until the nodes can lose data and leave the damaged ones a minority, and counts them in.
+// A node is damaged until it says that it is sound, so one that says so too early is soon found out.
+func (s *stage) awaitRoomForDamage(ctx context.Context, nodes []int) (room bool) {
+	for ctx.Err() == nil {
+		s.locked(func() {
+			damaged := 0
+			for node := 1; node <= s.nodes; node++ {
+				if s.damaged[node] > 0 || slices.Contains(nodes, node) {
+					damaged++
+				}
+			}
+			if room = 2*damaged < s.nodes; room {
+				for _, node := range nodes {
+					s.damaged[node]++
+				}
+			}
+		})
+		if room {
+			return true
+		}
+		sleep(ctx, 10*time.Millisecond)
+	}
+	return false
+}
+
+// expect waits for something that must come about with no operator.
+func (s *stage) expect(what string, wait func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(s.ctx, drainTime/2)
+	defer cancel()
+	if err := wait(ctx); err != nil {
+		s.locked(func() { s.broken = append(s.broken, fmt.Sprintf("%s: %v", what, err)) })
+	}
+}
