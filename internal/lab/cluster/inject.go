@@ -37,10 +37,7 @@ func (a *Active) apply(n *node, step int) error {
 	case Skew:
 		s.skewNanos[n.number].Add(int64(step) * int64(f.By))
 	case FailSync:
-		return n.change(func() {
-			trouble.FailingSyncs.Add(int32(step))
-			n.mayStop += step
-		})
+		return n.change(func() { trouble.FailingSyncs.Add(int32(step)) })
 	case FullDisk:
 		if step > 0 {
 			trouble.FreeBytes.Store(cmp.Or(f.FreeBytes, 256<<20))

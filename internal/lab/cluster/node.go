@@ -26,9 +26,7 @@ type node struct {
 
 	mu            sync.Mutex
 	downs, pauses int
-	// mayStop counts the faults under which a node does right to stop by itself.
-	mayStop int
-	process *local.Process
+	process       *local.Process
 	// ended is what the earlier processes used.
 	ended Usage
 }
@@ -90,24 +88,34 @@ func (n *node) start() error {
 	// A node is usually killed, and so would never report its races in its exit status.
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1")
 	n.note("starting")
+	trouble := &c.switches.trouble[n.number]
+	trouble.SyncFailed.Store(false)
 	if n.process, err = local.Start(cmd, n.logFile()); err != nil {
 		return err
 	}
 	go func(done <-chan struct{}) {
 		<-done
 		n.mu.Lock()
-		defer n.mu.Unlock()
 		n.reap()
+		// Stopping takes a while, so the fault that stopped it may have ended first.
+		overdue := n.process == nil && n.mayStop() && trouble.FailingSyncs.Load() == 0
+		n.mu.Unlock()
+		if overdue {
+			_ = n.change(func() {}) // a node that fails to start is never sound, which is noticed
+		}
 	}(n.process.Done)
 	return nil
 }
+
+// mayStop is true of a process that has been given a failed sync, and so does right to stop by itself.
+func (n *node) mayStop() bool { return n.cluster.switches.trouble[n.number].SyncFailed.Load() }
 
 // reap notices a process that has ended by itself.
 func (n *node) reap() {
 	if n.process == nil || !n.process.Ended() {
 		return
 	}
-	if n.mayStop == 0 {
+	if !n.mayStop() {
 		n.crashed()
 	}
 	n.ended.add(finalUsage(n.process.Err))
@@ -134,7 +142,7 @@ func (n *node) stop(signal syscall.Signal) {
 		n.process.Kill()
 		<-n.process.Done
 	}
-	if n.process.Failed() && n.mayStop == 0 {
+	if n.process.Failed() && !n.mayStop() {
 		n.crashed()
 	}
 	n.process = nil

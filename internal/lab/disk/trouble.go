@@ -17,6 +17,8 @@ type Trouble struct {
 	SyncDelayNanos atomic.Int64
 	// While FailingSyncs is above zero, every sync returns EIO.
 	FailingSyncs atomic.Int32
+	// SyncFailed is set once one has.
+	SyncFailed atomic.Bool
 	// While Filled is above zero, files can grow by FreeBytes, and removing them adds to that.
 	Filled    atomic.Int32
 	FreeBytes atomic.Int64
@@ -150,6 +152,7 @@ func (f *troubledFile) sync(sync func() error) error {
 		time.Sleep(min(left, 50*time.Millisecond))
 	}
 	if f.trouble.FailingSyncs.Load() > 0 {
+		f.trouble.SyncFailed.Store(true)
 		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
 	}
 	return sync()

@@ -39,6 +39,8 @@ type Schedule struct {
 	// KeepLogBytes and SegmentBytes are mostly small, so that seconds of load reach snapshots and the reclaiming of space.
 	KeepLogBytes int
 	SegmentBytes int64
+	// SyncDelay gives a power cut something to lose, even on a very fast disk.
+	SyncDelay time.Duration
 	// Faults is the plan of a random schedule; a scenario has a script.
 	Faults []cluster.Fault
 	script func(*stage)
@@ -48,6 +50,7 @@ type Schedule struct {
 func NewSchedule(seed uint64) Schedule {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, 16<<10, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
+	s.SyncDelay = oneOf(d, 0, 2*time.Millisecond, 10*time.Millisecond)
 	nodes := oneOf(d, 3, 3, 5)
 	if seed%scenarioEvery == 0 {
 		all := scenarios()

@@ -94,11 +94,13 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 	s := &p.stage
 	s.ctx, s.cluster, s.start, s.nodes = ctx, c, start, p.Workload.Cluster.Nodes
 	s.random, s.damaged = rand.New(rand.NewPCG(p.Seed, 1)), map[int]int{}
+	quicken := s.begin(cluster.Fault{Do: cluster.Slow, Target: cluster.All, By: p.SyncDelay})
 	if p.script != nil {
 		p.script(s)
 	} else {
 		s.play(p.Faults)
 	}
+	quicken()
 	p.healed = time.Now()
 	slices.SortFunc(s.spans, func(a, b cluster.Span) int { return a.Began.Compare(b.Began) })
 	for i := range s.spans {
@@ -112,7 +114,8 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 // judge adds what only a torture run requires to the verdict on the record.
 func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Result) {
 	o := &p.outcome
-	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans), result.Counted, result.VersionsChecked, result.LongestGapS
+	// The first span is the SyncDelay.
+	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans)-1, result.Counted, result.VersionsChecked, result.LongestGapS
 	o.Violations = result.Violations
 	p.stage.ctx = ctx
 	for node := 1; node <= o.Nodes && len(o.Violations)+len(p.stage.broken) == 0; node++ {
