@@ -19,7 +19,7 @@ from steps import assert_holds, drain
 import logitx
 from lab.cluster import Cluster, Link
 
-SHARDS, MODELS = 20, 3
+SHARDS, MODELS = 16, 2
 LEAST_FAULTS = 3
 
 

@@ -54,7 +54,7 @@ class Pace:
                 self._timeouts = 0
             aim_s = max(0.25, 6 * self._round_trip_s())
             if took_s < aim_s and 2 * frames > self._batch:
-                self._batch = min(2 * self._batch, MAX_BATCH)
+                self._batch = min(max(2 * self._batch, 4), MAX_BATCH)
             elif took_s > 2 * aim_s or self._batch == 1:
                 self._batch = max(self._batch * 2 // 3, 2)
 

@@ -25,6 +25,8 @@ log = logging.getLogger("logitx")
 _LOOKUPS = 128
 _POLL_S = 0.2
 """How soon the sender notices what another process has spooled, and saves the answers of a slow request."""
+_LINGER_S = 0.05
+"""Sending each upload as it is spooled would take the disk and the interpreter from the program that submits."""
 _TRIM_S = 60.0
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
@@ -38,9 +40,9 @@ _NOT_IN_SPOOL = {
 class Sender:
     def __init__(self, spool: Spool, turn: Turn, link: Link, classes: int) -> None:
         self.wake = threading.Event()
-        self.saved = threading.Event()
-        self.attended_until = 0.0
-        """While somebody waits in flush, the pauses between attempts are short."""
+        self._saved = threading.Event()
+        self._hurry = threading.Event()
+        self._attended_until = 0.0
         self.fault: Exception | None = None
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
         self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
@@ -55,9 +57,17 @@ class Sender:
         self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
         self._thread.start()
 
+    def wait_for_answers(self, timeout_s: float) -> None:
+        """While somebody waits here, nothing lingers and the pauses between attempts are short."""
+        self._attended_until = time.monotonic() + timeout_s + _POLL_S
+        self._hurry.set()
+        self._saved.wait(timeout_s)
+        self._saved.clear()
+
     def stop(self) -> None:
         """Does not wait for the network: what is in flight is in doubt on disk, as after a crash."""
         self._closed.set()
+        self._hurry.set()
         self.wake.set()
         self._link.close()
         self._thread.join()
@@ -68,6 +78,9 @@ class Sender:
             try:
                 self.wake.clear()
                 if not (self._turn.take() and self._step()):
+                    self._hurry.wait(_LINGER_S)
+                    if time.monotonic() > self._attended_until:
+                        self._hurry.clear()
                     self.wake.wait(_POLL_S)
             except Exception as error:
                 self._recover(error)
@@ -97,7 +110,7 @@ class Sender:
         if answers:
             self._backlog.save(answers)
             self._failures = 0
-            self.saved.set()
+            self._saved.set()
         if failures:
             raise failures[0]
 
@@ -152,7 +165,7 @@ class Sender:
             else:
                 not_received.append(upload)
         self._backlog.save(answers, not_received)
-        self.saved.set()
+        self._saved.set()
         if hopeless and not_received:
             self._standing_at = -math.inf  # it has changed
         return True
@@ -205,14 +218,14 @@ class Sender:
         elif str(error) != str(self.fault):
             log.error("cannot send: %s", error, exc_info=None if isinstance(error, LogitxError) else error)
         self.fault = None if isinstance(error, UnreachableError) else error
-        self.saved.set()
+        self._saved.set()
         self._pause(max((e.wait_s for e in errors if isinstance(e, UnreachableError)), default=0.0))
 
     def _pause(self, least_s: float) -> None:
         began, draw = time.monotonic(), random.random()
         while True:
             now = time.monotonic()
-            cap_s = _ATTENDED_BACKOFF_S if now < self.attended_until else _UNATTENDED_BACKOFF_S
+            cap_s = _ATTENDED_BACKOFF_S if now < self._attended_until else _UNATTENDED_BACKOFF_S
             left_s = began + least_s + backoff_s(self._failures, cap_s, draw) - now
             if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
                 return

@@ -171,9 +171,7 @@ class Site(Reader):
         earlier = self._sender.fault  # it may have been mended, so wait for another attempt
         with self._meter() as report:
             while left and self._fault() in (None, earlier) and (now := time.monotonic()) < deadline:
-                self._sender.attended_until = now + 1
-                self._sender.saved.wait(min(deadline - now, 0.2))
-                self._sender.saved.clear()
+                self._sender.wait_for_answers(min(deadline - now, 0.2))
                 done, left = total - left, self.pending
                 total = max(total, done + left)
                 report(Progress("uploads", total - left, total))
