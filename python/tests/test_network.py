@@ -67,11 +67,14 @@ def test_a_token_revoked_during_a_request_is_no_verdict_on_its_uploads(file: Pat
                 continue
 
 
-def test_a_withdrawn_site_is_told(cluster: Cluster, exchange: str, file: Path) -> None:
+def test_a_withdrawn_site_is_told_and_can_try_again(cluster: Cluster, exchange: str, file: Path) -> None:
     cluster.run("site", "withdraw", "clinic", "--exchange", exchange)
     with logitx.Site(file) as site:
-        submit(site, 1, [0])
+        model = submit(site, 1, [0])
         assert outcomes(drain(site)) == [(0, "withdrawn")]
+        cluster.run("site", "withdraw", "clinic", "--exchange", exchange, "--undo")
+        submit(site, 1, [0], model)
+        assert outcomes(drain(site)) == [(0, 1)]
 
 
 def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: Path, proxy: Proxy) -> None:

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import threading
 from contextlib import closing
 from pathlib import Path
 
@@ -98,6 +99,34 @@ def test_a_restored_box_does_not_call_a_counted_upload_superseded(box: Box) -> N
     box.restore()
     box.offline(2, [0])
     assert box.online() == [(0, 1), (0, 2)]
+
+
+def test_a_model_made_while_earlier_ones_are_renumbered_stays_the_newest(file: Path, proxy: Proxy) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+        submit(site, 2, [0])
+        drain(site)
+    shutil.rmtree(f"{file}.spool")
+    proxy.meddle = lambda *_: None
+    with logitx.Site(file) as site:
+        submit(site, 3, [1])
+        submit(site, 4, [2])
+    searching, made = threading.Event(), threading.Event()
+
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        if request.url.path.endswith("/receipts"):
+            searching.set()
+            made.wait(120)
+        return forward()
+
+    proxy.meddle = meddle
+    with logitx.Site(file) as site:
+        assert searching.wait(120)
+        submit(site, 5, [3])
+        made.set()
+        revisions = [answer.revision for answer in drain(site)]
+    assert [revision // 1_000_000 for revision in revisions] == [3, 4, 5]
 
 
 def test_a_queued_upload_that_is_replaced_is_reported_and_not_sent(file: Path, link: Link) -> None:

@@ -13,10 +13,12 @@ from lab.cluster import Cluster, Link
 
 
 def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path, link: Link) -> None:
-    with logitx.Site(file) as site:
+    seen: list[logitx.Progress] = []
+    with logitx.Site(file, progress=seen.append) as site:
         submit(site, 1, [1, 2, 5])
         drain(site)
         assert (site.refresh(), site.refresh()) == (3, 0)
+        assert seen[-3:] == [logitx.Progress("labels", done, 3) for done in (1, 2, 3)]
         submit(site, 2, [2])
         drain(site)
         assert site.refresh() == 1

@@ -15,8 +15,7 @@ GOOD = np.zeros((20, 3))
 
 def test_the_main_job(cluster: Cluster, exchange: str, file: Path, tmp_path: Path) -> None:
     p = np.random.default_rng(1).uniform(size=(160, 3))
-    seen: list[logitx.Progress] = []
-    with logitx.Site(file, progress=seen.append) as site:
+    with logitx.Site(file) as site:
         generation = site.generation()
         model = site.new_model(generation=generation, positives=[100, 0, 3], audit_logits=None)
         shards = site.assignments(capacity=4)
@@ -28,7 +27,6 @@ def test_the_main_job(cluster: Cluster, exchange: str, file: Path, tmp_path: Pat
         assert site.flush(timeout_s=0) == []
         assert site.receipts() == answers
         assert [(w.name, w.evidence) for w in site.standing().weights] == [("c0", 128), ("c1", 0), ("c2", 4)]
-        assert all(s.done <= s.total for s in seen)
 
     with logitx.Reader(cluster.enrol(exchange, tmp_path / "student.json", "reader")) as reader:
         for shard, receipt in zip(shards, answers, strict=True):
@@ -121,9 +119,15 @@ def test_offline_from_the_first_moment(file: Path, link: Link) -> None:
         assert (site.flush(timeout_s=0.1), site.pending) == ([], 2)
         with pytest.raises(logitx.UnreachableError, match="no assignments"):
             site.assignments(timeout_s=0.1)
-    link.do("up")
-    with logitx.Site(file) as site:
+    seen: list[logitx.Progress] = []
+
+    def progress(now: logitx.Progress) -> None:
+        seen.append(now)
+        link.do("up")
+
+    with logitx.Site(file, progress=progress) as site:
         assert outcomes(drain(site)) == [(0, 1), (1, 1)]
+        assert (seen[0], seen[-1]) == (logitx.Progress("uploads", 0, 2), logitx.Progress("uploads", 2, 2))
         assigned = site.assignments()
     link.do("down")
     with logitx.Site(file) as site:

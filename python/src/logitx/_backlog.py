@@ -61,6 +61,10 @@ class Backlog:
                    FROM models m WHERE NOT fixed ORDER BY id"""
             ).fetchall()
 
+    def highest_fixed(self) -> int:
+        with self._database.read() as db:
+            return int(db.execute("SELECT coalesce(max(revision), 0) FROM models WHERE fixed").fetchone()[0])
+
     def fix(self, model: int, revision: int, *, was_sent: bool) -> None:
         with self._database.write() as db:
             db.execute("UPDATE models SET revision = ?, fixed = 1 WHERE id = ?", (revision, model))

@@ -146,7 +146,7 @@ class Site(Reader):
     def submit(self, model: Model, shard: SupportsIndex, *, logits: Any = None, probabilities: Any = None) -> None:
         """Spools one shard's predictions, as items x classes, and returns once they are on disk.
 
-        The same values again are a retry, with the same answer. Other values for a model and shard get `conflict`.
+        The same values again are a retry, which counts once. Other values for a model and shard get `conflict`.
         """
         x = self.exchange
         model_id, number, shape = self._own(model), x.shard(shard), (x.items_per_shard, len(x.classes))

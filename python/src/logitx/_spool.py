@@ -142,10 +142,14 @@ class Spool:
     def add(self, model: int, shard: int, digest: bytes, body: bytes) -> None:
         with self.database.write() as db:
             generation = self.model(model)["generation"]
-            same = db.execute("SELECT id, digest FROM uploads WHERE model = ? AND shard = ?", (model, shard)).fetchall()
+            same = db.execute(
+                "SELECT id, digest, receipt FROM uploads WHERE model = ? AND shard = ? ORDER BY id", (model, shard)
+            ).fetchall()
             if repeat := next((row for row in same if row["digest"] == digest), None):
-                # Like any retry, it changes nothing and gets the same answer.
                 db.execute("UPDATE uploads SET returned = 0 WHERE id = ?", (repeat["id"],))
+                if repeat is same[0] and repeat["receipt"] is None:  # what refused it may have changed
+                    db.execute("UPDATE uploads SET answer = NULL WHERE id = ?", (repeat["id"],))
+                    db.execute("INSERT OR IGNORE INTO bodies VALUES (?, ?)", (repeat["id"], body))
                 return
             cursor = db.execute(
                 "INSERT INTO uploads (model, shard, digest, run, answer) VALUES (?, ?, ?, ?, ?)",
