@@ -89,37 +89,6 @@ type Ledger struct {
 	offers map[uint64]bool
 }
 
-// Create makes the disk of a founding node. Every founder must be given the same
-// founders and genesis, which is the first command applied. A disk with a log is refused.
-func Create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, genesis []byte) (err error) {
-	membership := roster.Found(founders)
-	member, ok := membership.Named(self)
-	if !ok {
-		return fmt.Errorf("%s is not among the founders", self)
-	}
-	store, found, err := logstore.Open(fs, dir, cluster)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	if !found.Empty {
-		return fmt.Errorf("%s already has a ledger", dir)
-	}
-	w, verdict, err := witness.Open(fs, witnessDir, dir, cluster, found.Stamps)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, w.Close()) }()
-	if verdict == fence.Lost {
-		return fmt.Errorf("%s has been part of this cluster before; start it without creating anything, and it will rejoin", self)
-	}
-	disk, stamps := replica.Genesis(membership, member.Replica, genesis), w.Next()
-	if err := store.Save([]replica.Write{{State: disk.State, Entries: disk.Entries}}, stamps); err != nil {
-		return err
-	}
-	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Sound))
-}
-
 // Open starts a node, whatever its disk holds. It never creates a cluster. A machine
 // whose store was damaged may simply be replaced by a new one before.
 func Open(cfg Config) (_ *Ledger, err error) {
