@@ -291,6 +291,36 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/export:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getExport
+      tags: [reading]
+      x-roles: [reader, admin]
+      summary: The newest version of every shard, all as of one instant
+      description: What it lists is kept until it has been sent, however long that takes. A node serves two at a time.
+      parameters:
+        - name: uploads
+          in: query
+          description: Follow each version with the content of its receipts. For administrators only.
+          schema: {type: boolean, default: false}
+        - name: shard
+          in: query
+          description: Only this shard.
+          schema: {type: integer, minimum: 0, maximum: 4294967295}
+        - name: version
+          in: query
+          description: With `shard`, this version and not the newest.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: A stream of parts, as in api.md. It is whole only if it ends with its checksum.
+          content:
+            application/vnd.logitx.export:
+              schema: {type: string, format: binary}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges:
     get:
       operationId: listExchanges
@@ -501,6 +531,22 @@ paths:
                 required: [acts]
                 properties:
                   acts: {type: array, items: {$ref: "#/components/schemas/Act"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/backup:
+    get:
+      operationId: getBackup
+      tags: [administration]
+      x-roles: [admin]
+      summary: The whole cluster, as of one instant
+      description: It has every receipt issued before the request, and is noted in the audit log. A node makes one at a time.
+      responses:
+        "200":
+          description: A stream of parts, as in api.md. It is whole only if it ends with its checksum.
+          content:
+            application/vnd.logitx.backup:
+              schema: {type: string, format: binary}
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 

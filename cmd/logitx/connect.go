@@ -51,6 +51,15 @@ func tryToken(ctx context.Context, path string) error {
 
 // withClient makes cmd run against a cluster, within a time limit.
 func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return run(ctx, c, args)
+	})
+}
+
+// withPatientClient is for work that may take hours, and limits only how long it waits for the cluster.
+func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error) *cobra.Command {
 	load := credentialsFlag(cmd)
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -63,9 +72,7 @@ func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Clie
 			return err
 		}
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		return run(ctx, c, args)
+		return run(cmd.Context(), c, *timeout, args)
 	}
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ anything. A node that has lost its disk needs only "logitx serve". To prevent th
 node's file as used, and refuses while another node of the cluster is serving.`,
 	}
 	path := configFlag(cmd)
+	backup := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := config.Load(*path)
 		if err != nil {
@@ -39,7 +41,7 @@ node's file as used, and refuses while another node of the cluster is serving.`,
 		if err := refuseIfServing(cmd.Context(), cfg); err != nil {
 			return err
 		}
-		if err := server.Create(cfg, server.Env{Log: slog.New(slog.DiscardHandler)}); err != nil {
+		if err := createDisk(cfg, *backup); err != nil {
 			return err
 		}
 		if err := config.Spend(*path); err != nil {
@@ -49,6 +51,19 @@ node's file as used, and refuses while another node of the cluster is serving.`,
 		return nil
 	}
 	return cmd
+}
+
+func createDisk(cfg *config.Node, backup string) error {
+	env := server.Env{Log: slog.New(slog.DiscardHandler)}
+	if backup == "" {
+		return server.Create(cfg, env)
+	}
+	f, err := os.Open(backup)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return server.Restore(cfg, env, f)
 }
 
 // refuseIfServing catches an unused copy of the node's file. It is a guard, not a proof: silence shows nothing.

@@ -66,6 +66,10 @@ type desk struct {
 
 func newDesk(t *testing.T) desk {
 	t.Parallel()
+	return anotherDesk(t)
+}
+
+func anotherDesk(t *testing.T) desk {
 	d := desk{t, t.TempDir()}
 	t.Cleanup(func() {
 		for _, path := range must(filepath.Glob(d.file("*.json"))) {

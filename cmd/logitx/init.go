@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func initCommand() *cobra.Command {
@@ -25,11 +26,21 @@ DIR gets NAME.json for each host, admin.json, and authority.json, which no node 
 		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	setUp := setUpFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, hosts []string) error { return setUp(hosts, "logitx create", config.Init) }
+	return cmd
+}
+
+// founding writes the authority and the nodes' files, as config.Init does.
+type founding func(dir string, nodes []config.Address, edits ...func(*config.Node)) (wire.Credentials, error)
+
+// setUpFlags adds the flags of a new cluster. It returns what sets one up, and says to run create on each host.
+func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found founding) error {
 	dir, edit := requiredFlag(cmd, "dir", "the set-up `DIR` to write"), nodeFlags(cmd)
 	publicCA := cmd.Flags().String("public-ca", "", "with --public-cert: a PEM `FILE` of its issuer, for clients to trust (default their system's)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return func(hosts []string, create string, found founding) error {
 		var nodes []config.Address
-		for i, host := range args {
+		for i, host := range hosts {
 			nodes = append(nodes, parseHost(fmt.Sprint("node", i+1), host))
 		}
 		if len(nodes)%2 == 0 {
@@ -43,7 +54,7 @@ DIR gets NAME.json for each host, admin.json, and authority.json, which no node 
 		if _, err := os.Lstat(adminFile); err == nil {
 			return fmt.Errorf("%s already holds a cluster's set-up; choose another directory", *dir)
 		}
-		admin, err := config.Init(*dir, nodes, edit)
+		admin, err := found(*dir, nodes, edit)
 		if err != nil {
 			return err
 		}
@@ -59,11 +70,10 @@ DIR gets NAME.json for each host, admin.json, and authority.json, which no node 
 		for _, n := range nodes {
 			cmd.Printf("  %s  %s\n", config.NodeFile(*dir, n.Name), n.Public)
 		}
-		cmd.Printf("On each host, run \"logitx create\" once, and then start \"logitx serve\". Then, here:\n")
+		cmd.Printf("On each host, run %q once, and then start \"logitx serve\". Then, here:\n", create)
 		cmd.Printf("  export LOGITX_CREDENTIALS=%s\n  logitx status --wait\n", adminFile)
 		return nil
 	}
-	return cmd
 }
 
 // nodeFlags adds the flags that shape a new node's file, and returns what applies them.

@@ -50,6 +50,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/shards", all, a.shards},
 		{"GET " + x + "/shards/{shard}", all, a.version},
 		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
+		{"GET " + x + "/export", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.export},
 		{"GET " + x + "/receipts/{id}", all, a.fate},
 		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.content},
 
@@ -63,6 +64,7 @@ func (a *API) routes() []route {
 		{statusRoute, admin, a.status},
 		{"GET /v1/activity", admin, a.activity},
 		{"GET /v1/audit-log", admin, a.auditLog},
+		{"GET /v1/backup", admin, a.backup},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
 		{"GET /v1/exchanges", admin, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},

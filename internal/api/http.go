@@ -56,9 +56,13 @@ func drain(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// allowTimeToSend gives a slow link time for all the bytes, at a tenth of the slowest speed that sites have.
+func allowTimeToSend(w http.ResponseWriter, bytes int) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence + time.Duration(bytes/3200)*time.Second))
+}
+
 func send(w http.ResponseWriter, status int, media string, body []byte) {
-	// A slow link gets time for the whole body, at a tenth of the slowest speed that sites have.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence + time.Duration(len(body)/3200)*time.Second))
+	allowTimeToSend(w, len(body))
 	w.Header()["Content-Type"] = []string{media}
 	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	w.WriteHeader(status)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
@@ -48,6 +49,8 @@ type Node struct {
 	Nodes []Address `json:"nodes"`
 	// MayCreate is set in a founding node's file until it has been used to create a disk.
 	MayCreate bool `json:"may_create,omitempty"`
+	// Restore, with MayCreate, says that the disk is to be created from a backup.
+	Restore *Restore `json:"restore,omitempty"`
 	// AdminTokenHash is of the first administrator's token. It counts only while the node has no state.
 	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
 
@@ -60,6 +63,14 @@ type Node struct {
 	Public pki.Pair `json:"public"`
 
 	path string // where renewed certificates will appear
+}
+
+// Restore declares that a cluster goes on from a backup, in a new history.
+type Restore struct {
+	// Backup is its checksum.
+	Backup  wire.Digest `json:"backup"`
+	History uint32      `json:"history"`
+	Time    time.Time   `json:"time"`
 }
 
 // Load reads a node's file and fills in its defaults.

@@ -37,13 +37,29 @@ func NodeFile(dir, name string) string { return filepath.Join(dir, name+".json")
 // A node's data goes in a directory of its name beside its file. It listens on the ports of its addresses,
 // on every interface unless the address is a loopback one. Each edit may change that before the file is written.
 func Init(dir string, nodes []Address, edits ...func(*Node)) (wire.Credentials, error) {
-	if len(nodes) == 0 {
-		return wire.Credentials{}, errors.New("a cluster needs at least one node")
-	}
-	a := authority{Format: Format, Cluster: strings.ToLower(rand.Text()[:16])}
+	a := authority{Format: Format, Cluster: newClusterID()}
 	var err error
 	if a.Authority, err = pki.NewAuthority(a.Cluster); err != nil {
 		return wire.Credentials{}, err
+	}
+	return a.found(dir, nodes, edits)
+}
+
+// InitUnder is Init with the authority of an earlier cluster, so that whoever trusted that one trusts this one.
+func InitUnder(authorityFile, dir string, nodes []Address, edits ...func(*Node)) (wire.Credentials, error) {
+	var a authority
+	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
+		return wire.Credentials{}, err
+	}
+	a.Cluster = newClusterID()
+	return a.found(dir, nodes, edits)
+}
+
+func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
+
+func (a authority) found(dir string, nodes []Address, edits []func(*Node)) (wire.Credentials, error) {
+	if len(nodes) == 0 {
+		return wire.Credentials{}, errors.New("a cluster needs at least one node")
 	}
 	admin := wire.Credentials{Format: wire.Format, Role: wire.RoleAdmin, Name: "admin", CA: a.Certificate, Token: wire.NewToken()}
 	a.AdminTokenHash = wire.HashToken(admin.Token)
@@ -94,7 +110,7 @@ func Spend(path string) error {
 	if err != nil {
 		return err
 	}
-	n.MayCreate = false
+	n.MayCreate, n.Restore = false, nil
 	return n.Save(path)
 }
 

@@ -53,7 +53,11 @@ func (s *State) Found(g Genesis) {
 	s.History = g.History
 	s.Admin = Account{Name: "admin", TokenHash: g.AdminTokenHash, Serial: s.Admin.Serial + 1}
 	s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
-	s.log(&Act{Time: g.Time, By: Principal{Name: s.Admin.Name}}, fmt.Sprintf("began history %d", g.History))
+	what := fmt.Sprintf("began history %d", g.History)
+	if g.From != "" {
+		what += ", restored from " + g.From
+	}
+	s.log(&Act{Time: g.Time, By: Principal{Name: s.Admin.Name}}, what)
 }
 
 // Administer carries out an act, and logs it if it changed anything.

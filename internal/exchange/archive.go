@@ -85,9 +85,10 @@ func (t *Trail) AtVersion(a Archive, number uint64) (found *Row, err error) {
 }
 
 // PastWindow returns a test of whether a receipt's content may by now have been collected.
+// A backup leaves out the content of those that had ended.
 func (e *Exchange) PastWindow() func(*Receipt) bool {
-	now := e.state.ClockMs
-	return func(r *Receipt) bool { return r.Fate != Live && e.keptUntilMs(r) < now }
+	now, floor := e.state.ClockMs, e.state.versionFloor()
+	return func(r *Receipt) bool { return r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor) }
 }
 
 // Past is a copy of a shard's slots, from which its earlier versions can be rebuilt.

@@ -52,6 +52,8 @@ type Genesis struct {
 	AdminTokenHash wire.Digest
 	History        uint32
 	Time           time.Time
+	// From names the backup that a later history goes on from.
+	From string `json:",omitempty"`
 }
 
 // Outcome is the result of a command.

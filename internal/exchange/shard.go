@@ -89,11 +89,12 @@ func (e *Exchange) row(shard uint32, i int) Row {
 	return Row{e.ID, shard, sh.slots[slot], sh.weights[slot*n:][:n:n]}
 }
 
-// historyShift leaves room for a million million versions of a shard in each history.
-const historyShift = 40
+// versionFloor is the number above which this history's versions lie. Histories are numbered by the second at
+// which they begin, and no shard gains 2^22 versions a second, so every earlier history has stayed below it.
+func (s *State) versionFloor() uint64 { return uint64(s.History) << 22 }
 
 func (e *Exchange) newVersion(sh *shard) {
-	sh.version = max(sh.version, uint64(e.state.History)<<historyShift) + 1
+	sh.version = max(sh.version, e.state.versionFloor()) + 1
 	sh.generation = e.Generation
 }
 

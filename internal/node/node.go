@@ -55,6 +55,9 @@ type Node struct {
 	statuses   poll[struct{}, wire.NodeStatus]
 	activities poll[activityQuery, activity.Report]
 	boards     sync.Map // a *board for each exchange's ID
+
+	exports   atomic.Int32
+	backingUp atomic.Bool
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.

@@ -1,4 +1,4 @@
-// Package npy reads a table of yes-or-no labels from a NumPy .npy file.
+// Package npy reads a table of yes-or-no labels from a NumPy .npy file, and begins files of other tables.
 package npy
 
 import (

@@ -84,20 +84,30 @@ func makeDir(fs vfs.FS, dir string) error {
 // one that was wiped.
 func Create(cfg *config.Node, env Env) error {
 	env = env.withDefaults()
-	if !cfg.MayCreate {
-		return fmt.Errorf("%s is not a founding node, or has been created before: it gets its data from the others", cfg.Name)
+	if cfg.Restore != nil {
+		return fmt.Errorf("%s is to go on from a backup: pass that with --backup FILE", cfg.Name)
 	}
-	if err := makeDir(env.FS, cfg.DataDir); err != nil {
+	if err := checkUnused(cfg, env.FS); err != nil {
 		return err
-	}
-	for _, part := range []string{StateDir, PayloadDir} {
-		if names, _ := env.FS.List(env.FS.PathJoin(cfg.DataDir, part)); len(names) > 0 {
-			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
-		}
 	}
 	// Every founder makes the same first entry, so it cannot carry a time.
 	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
 	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
+}
+
+func checkUnused(cfg *config.Node, fs vfs.FS) error {
+	if !cfg.MayCreate {
+		return fmt.Errorf("%s is not a founding node, or has been created before: it gets its data from the others", cfg.Name)
+	}
+	if err := makeDir(fs, cfg.DataDir); err != nil {
+		return err
+	}
+	for _, part := range []string{StateDir, PayloadDir} {
+		if names, _ := fs.List(fs.PathJoin(cfg.DataDir, part)); len(names) > 0 {
+			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
+		}
+	}
+	return nil
 }
 
 // Run serves until ctx ends.

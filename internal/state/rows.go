@@ -160,6 +160,16 @@ func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 	})
 }
 
+func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
+	return scan(db, kindSlot, func(k, v []byte) error {
+		r, err := parseRow(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
+		if err != nil {
+			return err
+		}
+		return visit(r)
+	})
+}
+
 // readHead gives the zero position for an empty store.
 func readHead(db pebble.Reader) (head, error) {
 	var heads []head
@@ -188,14 +198,7 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	st := exchange.Load(&c)
-	err = scan(s.db, kindSlot, func(k, v []byte) error {
-		r, err := parseRow(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
-		if err != nil {
-			return err
-		}
-		return st.LoadSlot(r)
-	})
-	if err != nil {
+	if err := scanSlots(s.db, st.LoadSlot); err != nil {
 		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return st, h.Position, nil

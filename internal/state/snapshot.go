@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/exchange"
 )
 
 // A snapshot is a format byte, each row as two lengths, a key and a value, two zero lengths, and a CRC-32.
@@ -33,18 +35,36 @@ func (d *database) close() error {
 
 // Snapshot streams every row as it stands now. The stream fails if the store is replaced or closed.
 func (s *Store) Snapshot() (Position, io.ReadCloser, error) {
-	db := s.db
-	snap := db.NewSnapshot()
+	snap := s.db.NewSnapshot()
 	h, err := readHead(snap)
 	if err != nil {
 		return Position{}, nil, errors.Join(err, snap.Close())
 	}
+	return h.Position, s.db.stream(snap), nil
+}
+
+// SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows.
+func (s *Store) SnapshotWithUses(use func(exchange.Use)) (io.ReadCloser, error) {
+	snap := s.db.NewSnapshot()
+	err := scanSlots(snap, func(r exchange.Row) error {
+		if r.Fate == exchange.Live {
+			use(exchange.Use{Digest: r.Digest, Shard: r.Shard})
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, snap.Close())
+	}
+	return s.db.stream(snap), nil
+}
+
+func (d *database) stream(snap *pebble.Snapshot) io.ReadCloser {
 	r, w := io.Pipe()
-	db.snapshots.Go(func() {
-		defer context.AfterFunc(db.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
+	d.snapshots.Go(func() {
+		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
 		w.CloseWithError(errors.Join(writeRows(w, snap), snap.Close()))
 	})
-	return h.Position, r, nil
+	return r
 }
 
 func writeRows(to io.Writer, snap *pebble.Snapshot) error {

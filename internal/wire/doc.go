@@ -7,6 +7,8 @@ const (
 	MediaUploads = "application/vnd.logitx.uploads"
 	MediaAnswers = "application/x-ndjson"
 	MediaVersion = "application/vnd.logitx.version"
+	MediaExport  = "application/vnd.logitx.export"
+	MediaBackup  = "application/vnd.logitx.backup"
 	MediaProblem = "application/problem+json"
 )
 

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/backup"
+	"github.com/lanternway/logitx/internal/client"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "backup FILE", Short: "Save the whole cluster, as of one instant, to a file", Args: arguments(1),
+		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
+
+The file has every exchange, site, receipt and live upload, the audit labels and the audit log. It is not
+encrypted. It has no token and no certificate: keep authority.json too, or a restore means new credentials
+for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.`,
+	}
+	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node")
+	asJSON := jsonFlag(cmd)
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+		s, err := backup.Save(ctx, c, args[0], patience, *allowMissing)
+		if err != nil {
+			return err
+		}
+		return printBackup(cmd, args[0], s, *asJSON)
+	})
+}
+
+func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), s)
+	}
+	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %d live uploads\nchecksum %s\n",
+		path, s.Time.Format(time.RFC3339), s.Node, s.History, s.Uploads, s.Checksum)
+	if s.Missing > 0 {
+		cmd.Printf("%d of them were on no node: their shards have no labels until they are replaced or expire\n", s.Missing)
+	}
+	return nil
+}

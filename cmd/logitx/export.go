@@ -1,0 +1,49 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/export"
+)
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "export DIR", Short: "Save every shard's labels, as of one instant, for NumPy", Args: arguments(1),
+		Long: `Save the newest version of every shard, all as of one instant, to a new directory. It takes a reader's or an
+administrator's credentials.
+
+  probabilities.npy  float32, a row for each item of the reference set and a column for each class; NaN for no label
+  versions.jsonl     a line for each version, with its receipts and their weights
+  manifest.json      the exchange, each shard's version number, and the other files' checksums
+  uploads.npy        with --uploads: a row of bytes for each receipt, whose SHA-256 is the receipt's digest
+
+"logitx verify DIR" recomputes it. Without --uploads that works only while the cluster still has them.`,
+	}
+	name := cmd.Flags().String("exchange", "", "the exchange's `NAME` (default a reader's own)")
+	uploads := cmd.Flags().Bool("uploads", false, "keep the sites' uploads too; for administrators only")
+	asJSON := jsonFlag(cmd)
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+		source := export.Source{Client: c, Exchange: *name, Patience: patience}
+		if own := c.Credentials().Exchange; own != nil {
+			source.Exchange = cmp.Or(*name, own.Name)
+		} else if *name == "" {
+			return misuse(cmd, errors.New("name the exchange with --exchange"))
+		}
+		m, err := source.Save(ctx, args[0], *uploads)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), m)
+		}
+		cmd.Printf("exported %d shards of %s at generation %d, with %d receipts, to %s\n",
+			len(m.Versions), m.Exchange.Name, m.Exchange.Generation.Generation, m.Receipts, args[0])
+		return nil
+	})
+}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	params := r.URL.Query()
+	uploads, uploadsErr := strconv.ParseBool(cmp.Or(params.Get("uploads"), "false"))
+	shard, shardErr := strconv.ParseUint(cmp.Or(params.Get("shard"), "0"), 10, 32)
+	number, numberErr := strconv.ParseUint(cmp.Or(params.Get("version"), "0"), 10, 64)
+	if cmp.Or(uploadsErr, shardErr, numberErr) != nil || number != 0 && !params.Has("shard") {
+		return wire.Refuse(wire.Malformed, "uploads is true or false, shard and version are whole numbers, and a version needs a shard")
+	}
+	q := node.ExportQuery{Number: number, Uploads: uploads}
+	if params.Has("shard") {
+		q.Shard = new(uint32(shard))
+	}
+	return a.node.Export(c, q, longAnswer{w, wire.MediaExport})
+}
+
+func (a *API) backup(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return a.node.Backup(c, longAnswer{w, wire.MediaBackup})
+}
+
+// longAnswer gives up on a client that takes nothing, however long the whole may take.
+type longAnswer struct {
+	w     http.ResponseWriter
+	media string
+}
+
+func (l longAnswer) Write(b []byte) (int, error) {
+	l.w.Header().Set("Content-Type", l.media)
+	allowTimeToSend(l.w, len(b))
+	return l.w.Write(b)
+}

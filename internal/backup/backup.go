@@ -1,0 +1,113 @@
+// Package backup fetches a backup from a cluster, checks one, and declares the history that goes on from it.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Summary describes a backup that has been read to its end.
+type Summary struct {
+	wire.Backup
+	Checksum wire.Digest `json:"checksum"`
+	// Missing counts the live uploads whose content no node had.
+	Missing int `json:"missing"`
+}
+
+// Check reads a whole backup, and fails unless every byte is as it was written.
+func Check(r io.Reader) (s Summary, err error) {
+	parts, err := wire.NewPartReader(r, wire.MediaBackup, &s.Backup)
+	for s.Missing = s.Uploads; err == nil; {
+		var kind byte
+		if kind, _, err = parts.Next(); kind == wire.PartUpload {
+			s.Missing--
+		}
+	}
+	if err != io.EOF {
+		return s, err
+	}
+	s.Checksum = parts.Checksum
+	return s, nil
+}
+
+// CheckFile is Check for a file.
+func CheckFile(path string) (Summary, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer f.Close()
+	s, err := Check(f)
+	if err != nil {
+		return s, fmt.Errorf("%s is not a usable backup: %w", path, err)
+	}
+	return s, nil
+}
+
+// Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
+// patience is how long the cluster may be silent or refuse.
+func Save(ctx context.Context, c *client.Client, path string, patience time.Duration, allowMissing bool) (s Summary, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return s, err
+	}
+	defer dir.Close()
+	f, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-")
+	if err != nil {
+		return s, err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	err = c.Download(ctx, "/v1/backup", patience, func(body io.Reader) (err error) {
+		if err = f.Truncate(0); err == nil {
+			s, err = Check(io.TeeReader(body, io.NewOffsetWriter(f, 0)))
+		}
+		return err
+	})
+	if err != nil {
+		return s, err
+	}
+	if s.Missing > 0 && !allowMissing {
+		return s, fmt.Errorf("no node had the content of %d of the %d live uploads\n"+
+			`Next: try again; if "logitx status" says that they are lost, pass --allow-missing`, s.Missing, s.Uploads)
+	}
+	if err := f.Sync(); err != nil {
+		return s, err
+	}
+	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+}
+
+// A history is numbered by the second at which it is declared. Nothing in a backup can tell how often it has been
+// restored before, and a note kept elsewhere may be lost in the same disaster. A clock can.
+var firstSecond = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Declare numbers a new history that goes on from a backup. It takes up to a second, so that the next gets another.
+func Declare(s Summary) (config.Restore, error) {
+	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
+	restore, err := declareAt(s, now)
+	time.Sleep(time.Until(now))
+	return restore, err
+}
+
+func declareAt(s Summary, now time.Time) (config.Restore, error) {
+	// The nodes' clock and this one need not agree to the second.
+	const tolerance = time.Minute
+	history := int64(now.Sub(firstSecond) / time.Second)
+	if history <= int64(s.History) || history >= 1<<31 || now.Add(tolerance).Before(s.Time) {
+		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
+			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.History)
+	}
+	return config.Restore{Backup: s.Checksum, History: uint32(history), Time: now}, nil
+}

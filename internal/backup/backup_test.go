@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestCheckCountsWhatIsMissing(t *testing.T) {
+	var file bytes.Buffer
+	w, _ := wire.NewPartWriter(&file, wire.MediaBackup, wire.Backup{Uploads: 3})
+	_ = w.Write(wire.PartState, []byte("rows"))
+	_ = w.Write(wire.PartUpload, make([]byte, 20))
+	_ = w.End(nil)
+	if s, err := Check(&file); err != nil || s.Missing != 2 || s.Checksum == (wire.Digest{}) {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+func TestAClockThatCannotBeRightDeclaresNothing(t *testing.T) {
+	taken := firstSecond.Add(1000 * time.Hour)
+	first, err := declareAt(Summary{Backup: wire.Backup{Time: taken}}, taken.Add(time.Hour))
+	if err != nil || first.History != 1001*3600 {
+		t.Fatalf("declared %+v, %v", first, err)
+	}
+	for why, test := range map[string]struct {
+		backup wire.Backup
+		now    time.Time
+	}{
+		"before the backup":  {wire.Backup{Time: taken}, taken.Add(-time.Hour)},
+		"before its history": {wire.Backup{Time: taken, History: first.History}, first.Time},
+		"never set":          {wire.Backup{}, time.Unix(0, 0)},
+		"a century ahead":    {wire.Backup{Time: taken}, taken.AddDate(100, 0, 0)},
+	} {
+		if restore, err := declareAt(Summary{Backup: test.backup}, test.now); err == nil {
+			t.Errorf("a clock %s declared %+v", why, restore)
+		}
+	}
+}

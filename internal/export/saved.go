@@ -1,0 +1,141 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ReadManifest reads that of the export in dir.
+func ReadManifest(dir string) (m Manifest, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, ManifestFile))
+	if err == nil {
+		err = json.Unmarshal(text, &m)
+	}
+	switch {
+	case err != nil:
+		return m, fmt.Errorf("%s is not an export: %w", dir, err)
+	case m.Format != format:
+		return m, fmt.Errorf("the export in %s has format %d, and this release reads format %d", dir, m.Format, format)
+	case len(m.Versions) != int(m.Exchange.Shards):
+		return m, fmt.Errorf("the manifest in %s does not have a version for each shard", dir)
+	}
+	return m, nil
+}
+
+// VerifySaved checks an export's files against its manifest, and recomputes every version. If the export has no
+// uploads they come from the cluster, which must then agree on the list too.
+func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report, error) {
+	s.Exchange = m.Exchange.Name
+	r, files := newReport(), map[string]*bufio.Reader{}
+	for name, header := range headers(m.Cut) {
+		f, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			return r, err
+		}
+		defer f.Close()
+		sum := sha256.New()
+		if _, err := io.Copy(sum, f); err != nil {
+			return r, err
+		}
+		files[name] = bufio.NewReaderSize(io.NewSectionReader(f, 0, 1<<62), 256<<10)
+		if wire.Digest(sum.Sum(nil)) != m.SHA256[name] || !bytes.Equal(take(files[name], len(header)), header) {
+			r.Problems = append(r.Problems, name+" is not the file that the manifest describes")
+		}
+	}
+	if len(r.Problems) > 0 {
+		return r, nil
+	}
+
+	shape, lines := shapeOf(m.Exchange), json.NewDecoder(files[VersionsFile])
+	for i, number := range m.Versions {
+		saved := take(files[ProbabilitiesFile], 4*shape.Values())
+		if number == 0 {
+			if !bytes.Equal(saved, probabilities(shape, make([]byte, shape.Classes), nil)) {
+				r.Problems = append(r.Problems, fmt.Sprintf("shard %d has labels, but no version", i))
+			}
+			continue
+		}
+		var line wire.VersionJSON
+		if err := lines.Decode(&line); err != nil || line.Shard != uint32(i) || line.Number != number {
+			r.Problems = append(r.Problems, fmt.Sprintf("%s lacks version %d of shard %d", VersionsFile, number, i))
+			return r, nil
+		}
+		sh := shard{Version: versionOf(line)}
+		var problem error
+		if m.Uploads {
+			for range sh.List {
+				sh.uploads = append(sh.uploads, take(files[UploadsFile], shape.ContentBytes()))
+			}
+		} else if published, err := s.version(ctx, sh.Shard, number); isRefusal(err, wire.TooOld) {
+			r.TooOld = append(r.TooOld, sh.Shard)
+			continue
+		} else if err != nil && !isRefusal(err, wire.NoVersion) {
+			return r, err
+		} else if sh.uploads = published.uploads; err != nil || !reflect.DeepEqual(line, listOf(m.Exchange.Name, published.Version)) {
+			problem = errors.New("the cluster has no such version with this list")
+		}
+		if problem == nil {
+			problem = agrees(m.Exchange, sh, saved)
+		}
+		r.note(s.Exchange, sh.Version, problem)
+	}
+	return r, nil
+}
+
+func agrees(x wire.Exchange, sh shard, saved []byte) error {
+	labels, err := recompute(x, sh)
+	if err == nil && !bytes.Equal(saved, probabilities(shapeOf(x), labels.Present, labels.Exact)) {
+		return errLabels
+	}
+	return err
+}
+
+func (s Source) version(ctx context.Context, number uint32, version uint64) (found shard, err error) {
+	err = s.fetch(ctx, Selection{Shard: &number, Version: version, Uploads: true}, func(in *stream) error {
+		return in.each(func(sh shard) error { found = sh; return nil })
+	})
+	if err == nil && found.Version == nil {
+		err = errGarbled
+	}
+	return found, err
+}
+
+// versionOf is the inverse of listOf.
+func versionOf(line wire.VersionJSON) *wire.Version {
+	v := &wire.Version{Shard: line.Shard, Number: line.Number, Generation: line.Generation}
+	for _, j := range line.Receipts {
+		l := wire.Listed{Site: j.Site, Version: j.Version, Revision: j.Revision, Generation: j.Generation}
+		for _, evidence := range j.Evidence {
+			l.Evidence = append(l.Evidence, byte(bits.Len32(evidence)))
+		}
+		for _, audit := range j.Audit {
+			l.Audit = append(l.Audit, byte(audit))
+		}
+		v.List = append(v.List, l)
+	}
+	return v
+}
+
+// take gives zeros for what a file lacks, which then fail to verify.
+func take(r io.Reader, n int) []byte {
+	b := make([]byte, n)
+	_, _ = io.ReadFull(r, b)
+	return b
+}
+
+func isRefusal(err error, reason wire.Reason) bool {
+	refusal := wire.AsRefusal(err)
+	return refusal != nil && refusal.Reason == reason
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Backup writes the state at one position of the ledger, after every receipt issued before the call, and the content
+// of the receipts that are live there. Once it has begun to write, it reports a failure in the stream.
+func (n *Node) Backup(c Caller, w io.Writer) error {
+	if !n.backingUp.CompareAndSwap(false, true) {
+		return wire.Refuse(wire.Overloaded, "node %s is making a backup already", n.Self.Name)
+	}
+	defer n.backingUp.Store(false)
+	// All of the data is about to leave, which the log must show. Applying that here is also the barrier.
+	resets := n.Machine.Resets()
+	if err := n.Administer(c, exchange.Act{Note: fmt.Sprintf("began a backup at %s", n.Self.Name)}); err != nil {
+		return err
+	}
+	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
+	n.Machine.View(func(s *exchange.State) { head.History = s.History })
+	live := map[uint32][]wire.Digest{}
+	var rows io.ReadCloser
+	var err error
+	n.Machine.Saved(func(s *state.Store) {
+		rows, err = s.SnapshotWithUses(func(u exchange.Use) {
+			live[u.Shard] = append(live[u.Shard], u.Digest)
+			head.Uploads++
+		})
+	})
+	if err != nil {
+		return n.refusal(err)
+	}
+	defer rows.Close()
+	if n.Machine.Resets() != resets {
+		return n.refusal(errReset)
+	}
+	// A payload that was replaced since the snapshot is not collected for many seconds yet.
+	unpins := map[uint32]func(){}
+	for shard, digests := range live {
+		unpins[shard] = n.Payloads.Pin(digests)
+		defer unpins[shard]()
+	}
+
+	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
+	if err == nil {
+		_, err = io.Copy(out.Writer(wire.PartState), rows)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(live)) {
+		if err == nil {
+			err = n.writeSurvivors(out, shard, live[shard])
+			unpins[shard]()
+		}
+	}
+	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
+	return nil
+}
+
+// writeSurvivors leaves out the payloads that no node has. Whoever asked counts, and decides whether that will do.
+func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
+	for batch := range slices.Chunk(digests, uploadsAtOnce) {
+		err := n.writeUploads(out, shard, batch)
+		if errors.Is(err, payload.ErrMissing) {
+			for i := 0; i < len(batch) && (err == nil || errors.Is(err, payload.ErrMissing)); i++ {
+				err = n.writeUploads(out, shard, batch[i:i+1])
+			}
+		}
+		if err != nil && !errors.Is(err, payload.ErrMissing) {
+			return err
+		}
+	}
+	return nil
+}

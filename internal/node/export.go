@@ -1,0 +1,160 @@
+package node
+
+import (
+	"io"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// Each export holds the lists of a whole exchange in memory, and keeps their payloads on the disk.
+	maxExports    = 2
+	uploadsAtOnce = 32
+)
+
+// ExportQuery asks for the newest version of every shard or, with Shard, for one version.
+type ExportQuery struct {
+	Shard *uint32
+	// Number is 0 for the newest.
+	Number  uint64
+	Uploads bool
+}
+
+// Export writes versions as they all were at one instant, however long that takes. Once it has begun to write,
+// it reports a failure in the stream.
+func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
+	if q.Uploads && c.Role != wire.RoleAdmin {
+		return wire.Refuse(wire.Forbidden, "only an administrator may have the uploads")
+	}
+	defer n.exports.Add(-1)
+	if n.exports.Add(1) > maxExports {
+		return wire.Refuse(wire.Overloaded, "node %s is serving %d exports already", n.Self.Name, maxExports)
+	}
+	cut := &cut{head: wire.Cut{Uploads: q.Uploads}}
+	defer cut.release()
+	if err := n.take(c, q, cut); err != nil {
+		return n.refusal(err)
+	}
+	out, err := wire.NewPartWriter(w, wire.MediaExport, cut.head)
+	var r reading
+	var part []byte
+	for i := 0; i < len(cut.versions) && err == nil; i++ {
+		v := cut.versions[i]
+		var exact *wire.Version
+		if exact, err = n.exact(cut.charter, v, &r); err != nil {
+			break
+		}
+		part = wire.AppendVersion(part[:0], exact)
+		if err = out.Write(wire.PartVersion, part); err == nil && q.Uploads {
+			err = n.writeUploads(out, v.Shard, v.Digests)
+		}
+		cut.unpins[i]()
+	}
+	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
+	return nil
+}
+
+// A cut is some versions whose payloads are pinned.
+type cut struct {
+	head     wire.Cut
+	charter  *exchange.Charter
+	versions []*exchange.Version
+	unpins   []func()
+}
+
+func (c *cut) release() {
+	for _, unpin := range c.unpins {
+		unpin()
+	}
+}
+
+// take notes only the numbers at one instant, since copying every list would hold up the ledger. What is replaced
+// before its turn comes is still there: its list for the horizon, and its payloads for longer than the window.
+func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
+	var wanted []Query
+	resets := n.Machine.Resets()
+	err := n.Read(c, func(e *exchange.Exchange) error {
+		cut.charter, cut.head.Exchange = &e.Charter, e.Describe()
+		if q.Shard != nil {
+			wanted = []Query{{Shard: *q.Shard, Number: q.Number}}
+			return nil
+		}
+		for shard := range e.Shards {
+			if number := e.NewestNumber(shard); number != 0 {
+				wanted = append(wanted, Query{Shard: shard, Number: number})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, want := range wanted {
+		v, err := n.rebuild(c, want)
+		switch {
+		case n.Machine.Resets() != resets:
+			return errReset
+		case err != nil && q.Shard == nil:
+			return wire.Refuse(wire.Unavailable, "node %s was too slow to take a cut: %v", n.Self.Name, err)
+		case err != nil:
+			return err
+		case q.Shard == nil:
+			v.PastWindow = false // if a payload has really gone, reading it fails
+		case v.PastWindow:
+			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window", v.Number)
+		}
+		cut.versions, cut.unpins = append(cut.versions, v), append(cut.unpins, n.Payloads.Pin(v.Digests))
+		cut.head.Receipts += len(v.List)
+	}
+	return nil
+}
+
+// rebuild gives a version from the state as applied here, with no barrier.
+func (n *Node) rebuild(c Caller, q Query) (v *exchange.Version, err error) {
+	v = new(exchange.Version)
+	var past *exchange.Past
+	n.Machine.View(func(s *exchange.State) {
+		e, refusal := c.enter(s)
+		if refusal == nil {
+			refusal = e.Newest(q.Shard, v)
+		}
+		if refusal == nil && q.Number != 0 && q.Number != v.Number {
+			past, refusal = e.Past(q.Shard)
+		}
+		err = asError(refusal)
+	})
+	if past != nil {
+		n.Machine.Saved(func(archive *state.Store) { v, err = past.Version(archive, q.Number) })
+	}
+	return v, err
+}
+
+// exact takes the labels from the same sums as a reader's, so that an auditor checks what readers are given.
+func (n *Node) exact(charter *exchange.Charter, v *exchange.Version, r *reading) (*wire.Version, error) {
+	labels, err := n.labels(charter, v, r, true)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Version{
+		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(), Receipts: len(v.List),
+		Present: labels.Present, Form: wire.ExactLabels, Labels: labels.Exact, HasList: true, List: v.List,
+	}, nil
+}
+
+// writeUploads writes payloads in order. It copies each batch first, so that a slow client holds up no file.
+func (n *Node) writeUploads(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
+	parts := make([][]byte, uploadsAtOnce)
+	for batch := range slices.Chunk(digests, uploadsAtOnce) {
+		err := n.contents(shard, batch, func(i int, c wire.Content) { parts[i] = wire.AppendUpload(parts[i][:0], shard, c) })
+		for i := 0; i < len(batch) && err == nil; i++ {
+			err = out.Write(wire.PartUpload, parts[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// stagingDir holds a backup's contents until they are known to be whole. No node ever looks there.
+const stagingDir = "restoring"
+
+// Restore is Create for a cluster that goes on from a backup. All founders end up with the same state: the backup's,
+// in the history that their files declare.
+func Restore(cfg *config.Node, env Env, backup io.Reader) error {
+	env = env.withDefaults()
+	fs := env.FS
+	if cfg.Restore == nil {
+		return fmt.Errorf(`the file of %s was not written by "logitx restore", which must first declare a new history`, cfg.Name)
+	}
+	if err := checkUnused(cfg, fs); err != nil {
+		return err
+	}
+	staging := fs.PathJoin(cfg.DataDir, stagingDir)
+	if err := errors.Join(fs.RemoveAll(staging), makeDir(fs, staging)); err != nil {
+		return err
+	}
+	defer fs.RemoveAll(staging)
+	return ledger.CreateAfter(fs, fs.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), func(at ledger.Mark) error {
+		if err := stage(cfg, env, staging, backup, at); err != nil {
+			return fmt.Errorf("restoring the backup: %w", err)
+		}
+		for _, part := range []string{PayloadDir, StateDir} {
+			to := fs.PathJoin(cfg.DataDir, part)
+			if err := errors.Join(fs.RemoveAll(to), fs.Rename(fs.PathJoin(staging, part), to), makeDir(fs, to)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Mark) (err error) {
+	var head wire.Backup
+	parts, err := wire.NewPartReader(backup, wire.MediaBackup, &head)
+	if err != nil {
+		return err
+	}
+	store, err := state.Open(env.FS, env.FS.PathJoin(dir, StateDir), env.Log)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if err := store.Restore(parts.Reader(wire.PartState)); err != nil {
+		return err
+	}
+	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts); err != nil {
+		return err
+	}
+	if parts.Checksum != cfg.Restore.Backup {
+		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
+	}
+	s, _, err := store.Load()
+	if err != nil {
+		return err
+	}
+	s.Found(exchange.Genesis{
+		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time,
+		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
+	})
+	if err := store.Save(s.TakeChanges(nil), state.Position(at)); err != nil {
+		return err
+	}
+	return store.Flush()
+}
+
+// stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
+func stagePayloads(env Env, dir string, parts *wire.PartReader) (err error) {
+	const batchBytes = 8 << 20
+	payloads, err := payload.Open(env.FS, dir, payload.Options{Log: env.Log})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, payloads.Close()) }()
+	var batch []payload.Item
+	for bytes := 0; ; {
+		_, data, err := parts.Next()
+		if err == io.EOF {
+			return payloads.Put(batch, 0)
+		} else if err != nil {
+			return err
+		}
+		shard, content, err := wire.ParseUpload(slices.Clone(data))
+		if err != nil {
+			return err
+		}
+		batch = append(batch, payload.Item{Digest: content.Digest(), Group: shard, Data: content})
+		if bytes += len(content); bytes >= batchBytes {
+			if err := payloads.Put(batch, 0); err != nil {
+				return err
+			}
+			batch, bytes = nil, 0
+		}
+	}
+}

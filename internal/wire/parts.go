@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"time"
+)
+
+// Cut heads an export: the newest version of every shard at one instant, or one version that was asked for.
+type Cut struct {
+	Exchange Exchange `json:"exchange"`
+	// Receipts is how many the versions list in all.
+	Receipts int `json:"receipts"`
+	// Uploads is true if each version is followed by the content of its receipts.
+	Uploads bool `json:"uploads"`
+}
+
+// Backup heads a backup.
+type Backup struct {
+	Node string    `json:"node"`
+	Time time.Time `json:"time"`
+	// History is the one that the backup was taken in.
+	History uint32 `json:"history"`
+	// Uploads counts the live receipts. The backup has the content of each, unless no node had it.
+	Uploads int `json:"uploads"`
+}
+
+// The kinds of part in an export or a backup. docs/api.md has their layout.
+const (
+	PartVersion = 'v'
+	PartUpload  = 'u'
+	PartState   = 's'
+
+	partHead    = 'h'
+	partRefusal = 'r'
+	partEnd     = 'e'
+)
+
+const maxPartBytes = 256 << 20
+
+// ErrDamaged is what a PartReader returns for bytes other than those that were written.
+var ErrDamaged = errors.New("it is damaged")
+
+// A PartWriter writes an export or a backup. Once a write has failed, every later one does.
+type PartWriter struct {
+	w   *bufio.Writer
+	sum hash.Hash
+}
+
+// NewPartWriter begins a stream of a media type with its head.
+func NewPartWriter(w io.Writer, media string, head any) (*PartWriter, error) {
+	text, err := json.Marshal(head)
+	if err != nil {
+		return nil, err
+	}
+	p := &PartWriter{bufio.NewWriterSize(w, 256<<10), sha256.New()}
+	p.put(append([]byte(media+"\n"), Format))
+	return p, p.Write(partHead, text)
+}
+
+func (p *PartWriter) put(b []byte) error {
+	p.sum.Write(b)
+	_, err := p.w.Write(b)
+	return err
+}
+
+// Write adds a part.
+func (p *PartWriter) Write(kind byte, data []byte) error {
+	_ = p.put(le.AppendUint32([]byte{kind}, uint32(len(data)))) // the error stays
+	return p.put(data)
+}
+
+// Writer adds a part of one kind for each write.
+func (p *PartWriter) Writer(kind byte) io.Writer { return kindWriter{p, kind} }
+
+type kindWriter struct {
+	parts *PartWriter
+	kind  byte
+}
+
+func (w kindWriter) Write(b []byte) (int, error) { return len(b), w.parts.Write(w.kind, b) }
+
+// End finishes the stream with its checksum, or with the refusal that says why it is not whole.
+func (p *PartWriter) End(refusal *Refusal) error {
+	if refusal == nil {
+		_ = p.Write(partEnd, p.sum.Sum(nil))
+	} else {
+		text, _ := json.Marshal(refusal) // plain data
+		_ = p.Write(partRefusal, text)
+	}
+	return p.w.Flush()
+}
+
+// A PartReader reads what a PartWriter wrote. None of it can be trusted until Next has returned io.EOF.
+type PartReader struct {
+	// Checksum names the whole stream, once it has been read.
+	Checksum Digest
+
+	r    *bufio.Reader
+	sum  hash.Hash
+	data []byte
+}
+
+// NewPartReader reads the head of a stream of a media type.
+func NewPartReader(r io.Reader, media string, head any) (*PartReader, error) {
+	p := &PartReader{r: bufio.NewReaderSize(r, 256<<10), sum: sha256.New()}
+	if err := p.read(len(media) + 2); err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(p.data, []byte(media+"\n")) {
+		return nil, fmt.Errorf("it does not begin with %q", media)
+	}
+	if format := p.data[len(media)+1]; format != Format {
+		return nil, fmt.Errorf("it has format %d, and this release reads format %d", format, Format)
+	}
+	kind, text, err := p.Next()
+	if err == nil && (kind != partHead || json.Unmarshal(text, head) != nil) {
+		err = fmt.Errorf("%w: it has no head", ErrDamaged)
+	}
+	return p, err
+}
+
+func (p *PartReader) read(n int) error {
+	p.data = slices.Grow(p.data[:0], n)[:n]
+	_, err := io.ReadFull(p.r, p.data)
+	p.sum.Write(p.data)
+	if err == io.EOF {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Next returns a part, whose data is valid until the next call. The error may be the writer's *Refusal.
+func (p *PartReader) Next() (kind byte, data []byte, err error) {
+	p.sum.Sum(p.Checksum[:0])
+	if err := p.read(5); err != nil {
+		return 0, nil, err
+	}
+	kind, length := p.data[0], le.Uint32(p.data[1:])
+	if length > maxPartBytes {
+		return 0, nil, fmt.Errorf("%w: a part is impossibly long", ErrDamaged)
+	}
+	if err := p.read(int(length)); err != nil {
+		return 0, nil, err
+	}
+	switch kind {
+	case partEnd:
+		if !bytes.Equal(p.data, p.Checksum[:]) {
+			return 0, nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+		}
+		return 0, nil, io.EOF
+	case partRefusal:
+		if refusal := new(Refusal); json.Unmarshal(p.data, refusal) == nil && refusal.Reason != "" {
+			return 0, nil, refusal
+		}
+	case partHead, PartVersion, PartUpload, PartState:
+		return kind, p.data, nil
+	}
+	return 0, nil, fmt.Errorf("%w: it has a part of unknown kind %q", ErrDamaged, kind)
+}
+
+// Reader joins the parts that come next, as long as they are of one kind.
+func (p *PartReader) Reader(kind byte) io.Reader { return &kindReader{parts: p, kind: kind} }
+
+type kindReader struct {
+	parts *PartReader
+	kind  byte
+	rest  []byte
+}
+
+func (r *kindReader) Read(b []byte) (n int, err error) {
+	for len(r.rest) == 0 {
+		if next, err := r.parts.r.Peek(1); err == nil && next[0] != r.kind {
+			return 0, io.EOF
+		}
+		if _, r.rest, err = r.parts.Next(); err != nil {
+			return 0, err
+		}
+	}
+	n = copy(b, r.rest)
+	r.rest = r.rest[n:]
+	return n, nil
+}
+
+// AppendUpload appends the data of a PartUpload.
+func AppendUpload(dst []byte, shard uint32, content Content) []byte {
+	return append(le.AppendUint32(dst, shard), content...)
+}
+
+// ParseUpload is the inverse of AppendUpload. The content points into data.
+func ParseUpload(data []byte) (shard uint32, content Content, err error) {
+	if len(data) < 4+generationBytes {
+		return 0, nil, fmt.Errorf("%w: an upload is too short", ErrDamaged)
+	}
+	return le.Uint32(data), data[4:], nil
+}
