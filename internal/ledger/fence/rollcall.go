@@ -53,13 +53,13 @@ func (f *Fence) Hear(name string, question uint64, a Answer) {
 }
 
 // Count ends the round if all have answered, this node too. m is the newest membership
-// that any of them knows to be committed. Count returns the term that the node must
-// move to, so that it can stand for election, or 0.
-func (f *Fence) Count(m *roster.Membership) uint64 {
+// that any of them knows to be committed, and others are to answer besides its voters.
+// Count returns the term that the node must move to, so that it can stand for election, or 0.
+func (f *Fence) Count(m *roster.Membership, others ...string) uint64 {
 	if f.trust != Doubtful {
 		return 0
 	}
-	this := f.call.tally(m)
+	this := f.call.tally(m, others)
 	f.call.absent = slices.DeleteFunc(slices.Clone(this.names), func(name string) bool {
 		_, ok := f.call.answers[name]
 		return ok
@@ -87,8 +87,8 @@ func (f *Fence) Count(m *roster.Membership) uint64 {
 // Absent names the nodes that the roll call is waiting for.
 func (f *Fence) Absent() []string { return f.call.absent }
 
-func (c *rollCall) tally(m *roster.Membership) *round {
-	r := &round{names: m.Voters()}
+func (c *rollCall) tally(m *roster.Membership, others []string) *round {
+	r := &round{names: append(m.Voters(), others...)}
 	for _, a := range c.answers {
 		r.names = append(r.names, a.Pending...)
 		r.term = max(r.term, a.Term)

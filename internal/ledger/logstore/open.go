@@ -34,7 +34,7 @@ func Open(fs vfs.FS, dir, cluster string) (*Store, Found, error) {
 	if err != nil {
 		return nil, Found{}, fmt.Errorf("locking %s (is this node running already?): %w", dir, err)
 	}
-	s := &Store{fs: fs, dir: dir, lock: lock, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
+	s := &Store{fs: fs, dir: dir, lock: lock, segmentBytes: 8 << 20, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
 	found, err := s.replay()
 	// What a killed process left may be in memory only, and this one is about to vouch for it.
 	if err = errors.Join(err, syncDir(fs, dir), syncDir(fs, fs.PathDir(dir))); err != nil {

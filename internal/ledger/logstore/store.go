@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	segmentBytes = 8 << 20
 	// spareSegments that hold nothing needed are kept to be overwritten. That spares the
 	// file system a commit of its own at each sync, and works on a full disk.
 	spareSegments = 6
@@ -34,10 +33,11 @@ type segment struct {
 
 // Store is for one goroutine.
 type Store struct {
-	fs      vfs.FS
-	dir     string
-	lock    io.Closer
-	cluster uint64
+	fs           vfs.FS
+	dir          string
+	lock         io.Closer
+	cluster      uint64
+	segmentBytes int64
 
 	segments []segment // oldest first
 	file     vfs.File  // the last segment; nil until the first Save
@@ -54,7 +54,7 @@ type Store struct {
 func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
 	r := s.merge(append(s.salvage, writes...))
 	r.cluster, r.number, r.stamps = s.cluster, s.number+1, stamps
-	if s.file == nil || s.offset >= segmentBytes {
+	if s.file == nil || s.offset >= s.segmentBytes {
 		if err := s.rotate(); err != nil {
 			return err
 		}

@@ -49,18 +49,6 @@ type Write struct {
 	Trust fence.Trust
 }
 
-// Apply changes the disk as the write says.
-func (d *Disk) Apply(w Write) {
-	var kept []*pb.Entry
-	if gone := w.State.Base.Index - d.Base.Index; !w.Replace && gone < uint64(len(d.Entries)) {
-		kept = d.Entries[gone:]
-	}
-	if len(w.Entries) > 0 {
-		kept = append(kept[:w.Entries[0].GetIndex()-w.State.Base.Index-1], w.Entries...)
-	}
-	d.State, d.Entries = w.State, kept
-}
-
 // reconcile makes the log fit the machine, which is synced apart from it, and says
 // whether the entries had to go.
 func (d Disk) reconcile(machine Mark) (Disk, bool) {
@@ -83,6 +71,7 @@ func (d Disk) reconcile(machine Mark) (Disk, bool) {
 type pendingWrite struct {
 	since    int64
 	last     uint64 // the log's last index
+	trust    fence.Trust
 	messages []*pb.Message
 	then     func()
 }
@@ -90,8 +79,8 @@ type pendingWrite struct {
 type writeQueue struct {
 	pending []pendingWrite
 	latest  Write // without entries
-	// durableLast is the last index of the newest durable write.
-	durableLast uint64
+	// witnessed is the trust of the newest durable write.
+	witnessed fence.Trust
 }
 
 func (r *Replica) state() State {
@@ -110,7 +99,7 @@ func (r *Replica) save(w Write) {
 
 func (r *Replica) enqueue(w Write, then func()) {
 	r.out.Writes = append(r.out.Writes, w)
-	r.writes.pending = append(r.writes.pending, pendingWrite{since: r.now, last: r.log.lastIndex(), then: then})
+	r.writes.pending = append(r.writes.pending, pendingWrite{since: r.now, last: r.log.lastIndex(), trust: w.Trust, then: then})
 	r.writes.latest = Write{State: w.State, Trust: w.Trust}
 }
 
@@ -140,9 +129,12 @@ func (r *Replica) store(m *pb.Message) {
 		r.saveChanges()
 	}
 	for _, response := range m.GetResponses() {
-		if response.GetType() == pb.MsgStorageAppendResp {
+		switch {
+		case response.GetType() == pb.MsgStorageAppendResp:
 			r.step(response)
-		} else {
+		case response.GetReject(): // promises nothing, and on a slow disk a gap would stay open meanwhile
+			r.send(response)
+		default:
 			r.capAcknowledgement(response)
 			r.afterWrites(response)
 		}
@@ -170,7 +162,7 @@ func (r *Replica) Saved(n int) {
 	done := r.writes.pending[:n]
 	r.writes.pending = r.writes.pending[n:]
 	for _, w := range done {
-		r.writes.durableLast = w.last
+		r.writes.witnessed = w.trust
 		for _, m := range w.messages {
 			if m.GetTo() == r.id {
 				r.step(m)

@@ -9,7 +9,7 @@ import (
 const (
 	// beatTicks lie between heartbeats, and between reports.
 	beatTicks = 2
-	// quorumTicks of silence end a follower's loyalty, and at most twice as many a leader's term.
+	// quorumTicks of silence end a follower's loyalty, and a leader's term.
 	quorumTicks = 14
 	// staggerTicks lie between the turns of two would-be candidates: more than a round trip.
 	staggerTicks = 4

@@ -55,7 +55,7 @@ func (q *request) hear(refusal *Refusal) {
 
 // Ask has the node ask for a change, in place of any other, until it is done or refused. nil withdraws it.
 func (r *Replica) Ask(change *roster.Change) {
-	r.request, r.reportSoon = request{}, true
+	r.request, r.reportSoon, r.peer(r.Self.Name).askedAt = request{}, true, r.now
 	if change != nil {
 		r.request.open = &Request{ID: r.nonce(), Change: *change}
 	}
@@ -67,6 +67,12 @@ func (r *Replica) Answer() (done bool, refusal error) {
 }
 
 func (r *Replica) tickLeader() {
+	// Raft looks only once a timeout, so that a deaf leader could hold its followers for two.
+	if r.now-max(r.quorumAt(), r.leading.since) >= quorumTicks {
+		r.Log.Warn("giving up the lead: a majority does not answer")
+		r.stepDown()
+		return
+	}
 	r.raft.Tick()
 	r.drain()
 	if r.log.commit == r.log.lastIndex() {
@@ -86,6 +92,11 @@ func (r *Replica) tickLeader() {
 	}
 }
 
+func (r *Replica) stepDown() {
+	r.startRaft()
+	r.noteLeader()
+}
+
 // nextMembership is the one step that the nodes' reports call for, or nil.
 func (r *Replica) nextMembership() *roster.Membership {
 	m, tickets := r.membership, map[string]uint64{}
@@ -102,7 +113,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
 			var err error
-			if next, err = r.grant(report.Request.Change); err != nil {
+			if next, err = r.grant(report.Request.Change, r.peer(member.Name).askedAt); err != nil {
 				r.peer(member.Name).refusal = &Refusal{ID: report.Request.ID, Why: err.Error()}
 				r.request.hear(r.peer(member.Name).refusal)
 			}
@@ -121,7 +132,7 @@ func (r *Replica) current(member roster.Member) bool {
 }
 
 // grant returns the membership after a change, or neither that nor an error if it has to wait.
-func (r *Replica) grant(change roster.Change) (*roster.Membership, error) {
+func (r *Replica) grant(change roster.Change, askedAt int64) (*roster.Membership, error) {
 	next, err := change.Apply(r.membership)
 	if err != nil || len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() {
 		return next, err
@@ -131,7 +142,8 @@ func (r *Replica) grant(change roster.Change) (*roster.Membership, error) {
 		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
 			sound = append(sound, member.Replica)
 		}
-		if r.current(member) {
+		// A node that died just before the request still looks well.
+		if r.current(member) && r.ackedAt(member.Name) > askedAt {
 			current = append(current, member.Replica)
 		}
 	}

@@ -5,19 +5,19 @@ import (
 	"log/slog"
 )
 
-// raftLogger passes on Raft's warnings. Its running commentary is dropped: the replica
-// logs what an operator needs, by the nodes' names.
+// raftLogger passes on Raft's errors. The rest is running commentary: the replica logs
+// what an operator needs, by the nodes' names.
 type raftLogger struct{ log *slog.Logger }
 
-func (raftLogger) Debug(...any)          {}
-func (raftLogger) Debugf(string, ...any) {}
-func (raftLogger) Info(...any)           {}
-func (raftLogger) Infof(string, ...any)  {}
+func (raftLogger) Debug(...any)            {}
+func (raftLogger) Debugf(string, ...any)   {}
+func (raftLogger) Info(...any)             {}
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warning(...any)          {}
+func (raftLogger) Warningf(string, ...any) {}
 
-func (l raftLogger) Warning(v ...any)                 { l.log.Warn("raft: " + fmt.Sprint(v...)) }
-func (l raftLogger) Warningf(format string, v ...any) { l.Warning(fmt.Sprintf(format, v...)) }
-func (l raftLogger) Error(v ...any)                   { l.log.Error("raft: " + fmt.Sprint(v...)) }
-func (l raftLogger) Errorf(format string, v ...any)   { l.Error(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Error(v ...any)                 { l.log.Error("raft: " + fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any) { l.Error(fmt.Sprintf(format, v...)) }
 
 func (raftLogger) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
 func (raftLogger) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -65,7 +65,8 @@ func (r *Replica) Whole(index uint64) {
 }
 
 func (r *Replica) checkSound() {
-	if r.fence.Trust() != fence.Voting {
+	// Sound tells the operator that another disk may go, so a power cut must not undo it.
+	if r.fence.Trust() != fence.Voting || r.writes.witnessed < fence.Voting {
 		return
 	}
 	r.fence.Whole(r.machine.whole)

@@ -122,7 +122,7 @@ func (r *Replica) pendingMemberships() []*roster.Membership {
 // until it knows that to be committed. So whoever has been counted as a voter knows that
 // it is one, and a roll call can leave out the logs of those that could not be elected.
 func (r *Replica) capAcknowledgement(m *pb.Message) {
-	if m.GetType() != pb.MsgAppResp || m.GetReject() || r.membership.Votes(r.id) {
+	if m.GetType() != pb.MsgAppResp || r.membership.Votes(r.id) {
 		return
 	}
 	for _, pending := range r.pendingMemberships() {

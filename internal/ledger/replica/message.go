@@ -87,12 +87,23 @@ func (r *Replica) Receive(from roster.Address, m Message) {
 		r.step(m.Raft)
 	case pb.MsgApp:
 		if !r.overfull() {
-			r.step(m.Raft)
+			r.step(skipCommitted(m.Raft, r.log.commit))
 		}
 	default:
 		r.step(m.Raft)
 	}
 	r.noteElectionMessage(m.Raft)
+}
+
+// skipCommitted drops the entries of an append up to the commit index, or Raft would drop
+// all of them. A new leader starts at the same entry until it has an acknowledgement,
+// so a node with a slow disk would learn nothing for as long as that takes.
+func skipCommitted(m *pb.Message, commit uint64) *pb.Message {
+	if entries := m.GetEntries(); m.GetIndex() < commit && commit-m.GetIndex() <= uint64(len(entries)) {
+		n := commit - m.GetIndex()
+		m.Index, m.LogTerm, m.Entries = new(commit), new(entries[n-1].GetTerm()), entries[n:]
+	}
+	return m
 }
 
 func (r *Replica) admits(from roster.Address, m Message) bool {

@@ -90,8 +90,7 @@ func (r *Replica) meetLineage(report *Report) {
 		if !r.stranded {
 			r.stranded = true
 			r.Log.Error(r.why())
-			r.startRaft() // as a follower
-			r.noteLeader()
+			r.stepDown()
 		}
 	default:
 		r.Log.Warn("an operator has overridden this node's ledger; discarding it to rejoin")
@@ -113,7 +112,6 @@ func (r *Replica) thaw() {
 	if r.frozen--; r.frozen == 0 {
 		r.peers, r.contact = map[string]*peer{}, contact{at: never}
 		r.Abandon()
-		r.startRaft()
-		r.noteLeader()
+		r.stepDown()
 	}
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"math"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -53,6 +51,8 @@ type peer struct {
 	heardAt int64
 	// ackedAt is when it last answered this leader's heartbeat.
 	ackedAt int64
+	// askedAt is when its request was first heard.
+	askedAt int64
 	refusal *Refusal
 }
 
@@ -141,11 +141,17 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 	if lineage == r.known.Lineage && report.Membership != nil {
 		r.learn(report.Membership)
 	}
-	if sender, _ := r.known.Named(from.Name); sender.Address() != from || lineage < r.known.Lineage {
+	if sender, listed := r.known.Named(from.Name); sender.Address() != from || lineage < r.known.Lineage {
+		if !listed && lineage == r.known.Lineage && report.Epoch <= r.known.Epoch {
+			r.fence.Hear(from.Name, report.Answering, report.Answer)
+		}
 		r.correct(from, lineage, report)
 		return
 	}
 	p := r.peer(from.Name)
+	if report.Request != nil && (p.Request == nil || p.Request.ID != report.Request.ID) {
+		p.askedAt = r.now
+	}
 	p.Report, p.heardAt = *report, r.now
 	if report.Epoch > r.known.Epoch { // its membership is still to come
 		return
@@ -164,34 +170,5 @@ func (r *Replica) correct(to roster.Address, lineage uint64, theirs *Report) {
 	if lineage < r.known.Lineage || theirs.Epoch < r.known.Epoch {
 		report := &Report{Epoch: r.known.Epoch, Membership: r.known, Leads: r.leads() && lineage < r.known.Lineage}
 		r.out.Messages = append(r.out.Messages, Envelope{to, Message{Lineage: r.known.Lineage, Report: report}})
-	}
-}
-
-// readmitted takes a leader's word that the ticket is committed, by r.known at the latest.
-func (r *Replica) readmitted(term uint64) {
-	self, _ := r.known.Named(r.Self.Name)
-	if !r.member() || r.fence.Trust() >= fence.Voting {
-		return
-	}
-	if r.fence.Silent() {
-		r.Log.Info("readmitted by the leader; catching up", "term", term, "index", r.known.At.Index)
-	}
-	r.fence.Readmit(term, r.known.At)
-	if self.Replica != r.id {
-		r.id = self.Replica
-		r.startRaft()
-		r.saveChanges()
-	}
-}
-
-func (r *Replica) callRoll() {
-	if r.fence.Question() == 0 || !r.member() {
-		return
-	}
-	r.fence.Hear(r.Self.Name, r.fence.Question(), r.answer())
-	if term := r.fence.Count(r.known); term > r.term() {
-		// Raft moves to the term of any message, and has nothing else to do for this one.
-		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
-		r.drain()
 	}
 }

@@ -89,7 +89,8 @@ func (r *Replica) why() string {
 	case trust == fence.Lost:
 		return "this node's disk was empty, old or damaged, so it cannot vote until a majority of the others has a leader" + r.hindrances()
 	case trust == fence.Doubtful && len(r.fence.Absent()) > 0 && r.fence.Silent():
-		return "after a reboot this node cannot tell whether its disk is current, so it waits for a leader or for every voter to answer" + r.hindrances()
+		return "after a reboot this node cannot tell whether its disk is current, so it waits for a leader or for every voter to answer; no word from " +
+			strings.Join(r.fence.Absent(), ", ")
 	}
 	return "this node is out of touch with a leader that has a majority" + r.hindrances()
 }

@@ -59,6 +59,7 @@ func (c Change) Apply(m *Membership) (*Membership, error) {
 		return nil, fmt.Errorf("the new %s has not caught up yet; wait for it, or remove it", heir.Name)
 	case c.Verb == Remove:
 		next.Members = slices.Delete(next.Members, i, i+1)
+		next.Former = append(slices.Clip(m.Former), name)
 	case m.Members[i].Peer == fresh.Peer:
 		next.Members[i].Public = fresh.Public
 	default:
@@ -106,5 +107,5 @@ func (m *Membership) Override(survivor string, fork Position, salt uint32) *Memb
 }
 
 func (m *Membership) next() *Membership {
-	return &Membership{Epoch: m.Epoch + 1, Members: slices.Clone(m.Members), Lineage: m.Lineage, Fork: m.Fork}
+	return &Membership{Epoch: m.Epoch + 1, Members: slices.Clone(m.Members), Former: m.Former, Lineage: m.Lineage, Fork: m.Fork}
 }

@@ -50,6 +50,8 @@ type Membership struct {
 	// node that could not show its disk to be current.
 	Epoch   uint64
 	Members []Member
+	// Former names the nodes that were removed.
+	Former []string `json:",omitempty"`
 	// At is the entry that put this membership in force.
 	At Position
 	// Lineage rises when an operator overrides a lost majority. Logs of different

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+)
+
+// readmitted takes a leader's word that the ticket is committed, by r.known at the latest.
+func (r *Replica) readmitted(term uint64) {
+	self, _ := r.known.Named(r.Self.Name)
+	if !r.member() || r.fence.Trust() >= fence.Voting {
+		return
+	}
+	if r.fence.Silent() {
+		r.Log.Info("readmitted by the leader; catching up", "term", term, "index", r.known.At.Index)
+	}
+	r.fence.Readmit(term, r.known.At)
+	if self.Replica != r.id {
+		r.id = self.Replica
+		r.startRaft()
+		r.saveChanges()
+	}
+}
+
+func (r *Replica) callRoll() {
+	if r.fence.Question() == 0 || !r.member() {
+		return
+	}
+	// A sole voter's disk may be from before the cluster grew, and then no voter that it
+	// knows of can say so. It gives strangers time to call, and asks all that it has a name for.
+	var others []string
+	if len(r.known.Voters()) == 1 {
+		if r.now < patienceTicks {
+			return
+		}
+		for _, member := range r.known.Members {
+			others = append(others, member.Name)
+		}
+		for _, seed := range r.Seeds {
+			if !slices.Contains(r.known.Former, seed.Name) {
+				others = append(others, seed.Name)
+			}
+		}
+	}
+	r.fence.Hear(r.Self.Name, r.fence.Question(), r.answer())
+	if term := r.fence.Count(r.known, others...); term > r.term() {
+		// Raft moves to the term of any message, and has nothing else to do for this one.
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+		r.drain()
+	}
+}

@@ -1,0 +1,8 @@
+// Package simulation runs the ledger's real replica, with its fence and with Raft, on
+// a simulated clock, network, disk and machine. A seed decides everything, so a failure
+// can be replayed. It has only tests:
+//
+//	go test ./internal/ledger/simulation                              # what make test runs
+//	go test ./internal/ledger/simulation -run Random -seeds 100000    # a long search
+//	go test ./internal/ledger/simulation -run Random -first 7 -seeds 1 -trace
+package simulation

@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// node is a machine: what outlives a process.
+type node struct {
+	roster.Member
+	w       *world
+	disk    disk
+	witness testimony
+	process *process
+	backups []disk
+	// syncTime is the least that a sync takes.
+	syncTime time.Duration
+	// unrecovered is set from the loss of any synced write until the node says that it is sound.
+	unrecovered bool
+}
+
+// disk is all that a backup covers.
+type disk struct {
+	log replica.Disk
+	// stamp is the last write's, and before the witness's at that time.
+	stamp, before uint64
+	// machine stands for a state: the oracle has checked that every history is the same.
+	machine  replica.Mark
+	payloads map[uint64]bool
+	tally    uint64
+}
+
+type testimony struct {
+	stamp, tally uint64
+	trust        fence.Trust
+}
+
+func blankDisk() disk {
+	return disk{log: replica.Blank(), machine: replica.Origin(), payloads: map[uint64]bool{}}
+}
+
+func (d disk) clone() disk {
+	d.log.Entries, d.payloads = slices.Clone(d.log.Entries), maps.Clone(d.payloads)
+	return d
+}
+
+func (d *disk) write(w replica.Write) {
+	kept := d.log.Entries
+	if gone := w.State.Base.Index - d.log.Base.Index; w.Replace || gone >= uint64(len(kept)) {
+		kept = nil
+	} else {
+		kept = kept[gone:]
+	}
+	if len(w.Entries) > 0 {
+		kept = append(kept[:w.Entries[0].GetIndex()-w.State.Base.Index-1], w.Entries...)
+	}
+	d.log = replica.Disk{State: w.State, Entries: kept}
+}
+
+func (w *world) newNode(name string) *node {
+	n := &node{Member: roster.Member{Name: name, Peer: fmt.Sprint("machine", len(w.nodes))}, w: w, disk: blankDisk()}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (n *node) create(log replica.Disk) {
+	n.disk.log, n.disk.stamp, n.Replica = log, n.w.unique(), log.Replica
+	n.witness = testimony{stamp: n.disk.stamp, trust: fence.Sound}
+	n.backUp()
+}
+
+func (n *node) backUp() { n.backups = append(n.backups, n.disk.clone()) }
+
+// verdict does what package witness does.
+func (n *node) verdict() fence.Trust {
+	switch s := n.w.sabotage; {
+	case s == noFence, s == trustReboots && n.witness.trust < fence.Voting:
+		return fence.Sound
+	case n.witness.trust < fence.Voting:
+		return fence.Doubtful
+	case n.witness.stamp != n.disk.stamp && n.witness.stamp != n.disk.before:
+		return fence.Lost
+	case n.witness.tally != n.disk.tally && s != noTally:
+		n.witness.trust = fence.Voting
+	}
+	return n.witness.trust
+}
+
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	w, trust := n.w, n.verdict()
+	w.logf("%s starts with trust %d, term %d, entries %d+%d, machine at %d", n.Name, trust,
+		n.disk.log.Term, n.disk.log.Base.Index, len(n.disk.log.Entries), n.disk.machine.At.Index)
+	if w.sabotage == noFence && n.Replica != 0 {
+		n.disk.log.Lost, n.disk.log.Replica = false, n.Replica
+	}
+	n.tally()
+	config := replica.Config{Self: n.Address(), KeepBytes: w.keepBytes, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger()}
+	for _, other := range w.nodes {
+		config.Seeds = append(config.Seeds, other.Address())
+	}
+	p := &process{node: n, mark: n.disk.machine, offers: map[uint64]bool{}}
+	p.replica = replica.New(config, n.disk.clone().log, p.mark, trust)
+	n.process = p
+	p.do(p.tick)
+}
+
+func (n *node) tally() {
+	n.disk.tally = n.w.unique()
+	n.witness.tally = n.disk.tally
+}
+
+func (n *node) store(payload uint64) {
+	n.disk.payloads[payload] = true
+	n.tally()
+}
+
+// kill may leave the write under way on the disk, unwitnessed, and the machine ahead of its checkpoint.
+func (n *node) kill() {
+	p, w := n.process, n.w
+	if p == nil {
+		return
+	}
+	if len(p.syncing) > 0 && w.sabotage != noSync && w.chance(50) {
+		p.persist()
+	}
+	if w.chance(30) {
+		n.disk.machine = p.mark
+	}
+	n.process = nil
+}
+
+// hangUp is the kernel closing a dead process's connections.
+func (n *node) hangUp() {
+	for _, other := range n.w.nodes {
+		if other != n {
+			n.w.send(n, other, true, func(p *process) { p.replica.Disconnected(n.Name) })
+		}
+	}
+}
+
+func (n *node) powerCut() {
+	n.kill()
+	n.witness = testimony{}
+}
+
+func (n *node) replaceDisk(d disk) {
+	n.kill()
+	n.disk, n.unrecovered = d.clone(), true
+}
+
+func (n *node) ready() bool {
+	return n.process != nil && !n.process.paused && n.process.replica.Condition() == replica.Ready
+}

@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+)
+
+// process is the replica's host. It does what package ledger does.
+type process struct {
+	*node
+	replica *replica.Replica
+	paused  bool
+	backlog []func()
+
+	writes, syncing []replica.Write
+	// mark is where the machine stands, in memory.
+	mark      replica.Mark
+	appliesAt time.Duration
+	offers    map[uint64]bool
+	flushing  bool
+	wasReady  bool
+
+	reads   []read
+	answers int
+	// receiptFor is the latest upload of its own that it has applied.
+	receiptFor uint64
+}
+
+// do runs an event, if and when the process can.
+func (p *process) do(event func()) {
+	switch {
+	case p.process != p:
+	case p.paused:
+		p.backlog = append(p.backlog, event)
+	default:
+		event()
+		p.carryOut(p.replica.Output())
+	}
+}
+
+func (p *process) after(d time.Duration, event func()) { p.w.after(d, func() { p.do(event) }) }
+
+func (p *process) resume() {
+	backlog := p.backlog
+	p.paused, p.backlog = false, nil
+	for _, event := range backlog {
+		p.do(event)
+	}
+}
+
+func (p *process) tick() {
+	p.replica.Tick()
+	if index := p.replica.WholeWanted(); index != 0 && (p.w.sabotage == noWhole || len(p.missing(index)) == 0) {
+		p.replica.Whole(index)
+	}
+	p.repair()
+	p.after(replica.TickInterval+p.w.upTo(ms), p.tick)
+}
+
+func (p *process) carryOut(out replica.Output) {
+	w := p.w
+	for _, e := range out.Messages {
+		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) { to.replica.Receive(p.Address(), e.Message) })
+	}
+	p.writes = append(p.writes, out.Writes...)
+	p.sync()
+	if len(out.Committed) > 0 {
+		w.checkCommitted(p, out.Committed)
+		p.toMachine(func() { p.apply(out.Committed) })
+	}
+	if out.Checkpoint {
+		p.after(p.syncTime+w.upTo(100*ms), func() {
+			p.disk.machine = p.mark
+			p.replica.Checkpointed(p.mark.At.Index)
+		})
+	}
+	for _, offer := range out.Snapshots {
+		p.sendSnapshot(offer)
+	}
+	for _, confirmed := range out.Reads {
+		p.confirm(confirmed)
+	}
+	if !p.flushing && p.replica.Queued() {
+		p.flushing = true
+		p.after(w.upTo(3*ms), func() {
+			p.flushing = false
+			p.replica.Flush()
+		})
+	}
+	if ready := p.ready(); ready != p.wasReady {
+		if p.wasReady = ready; !ready {
+			p.replica.Abandon()
+			p.reads = nil
+		}
+	}
+	w.checkProcess(p)
+}
+
+func (p *process) sync() {
+	if len(p.syncing) > 0 || len(p.writes) == 0 {
+		return
+	}
+	p.syncing, p.writes = p.writes, nil
+	n := len(p.syncing)
+	if p.w.sabotage == noSync {
+		p.after(0, func() { p.replica.Saved(n) })
+	}
+	p.after(p.syncTime+p.w.upTo(5*ms), func() {
+		p.persist()
+		p.witness.stamp, p.witness.trust = p.disk.stamp, p.syncing[n-1].Trust
+		if p.syncing = nil; p.w.sabotage != noSync {
+			p.replica.Saved(n)
+		}
+	})
+}
+
+func (p *process) persist() {
+	for _, write := range p.syncing {
+		p.disk.write(write)
+	}
+	p.disk.stamp, p.disk.before = p.w.unique(), p.witness.stamp
+}
+
+// toMachine runs jobs in order, a little late.
+func (p *process) toMachine(job func()) {
+	p.appliesAt = max(p.appliesAt, p.w.now+p.w.upTo(2*ms))
+	p.after(p.appliesAt-p.w.now, job)
+}
+
+func (p *process) apply(entries []*pb.Entry) {
+	for _, e := range entries {
+		if e.GetIndex() <= p.mark.At.Index {
+			continue
+		}
+		if e.GetIndex() != p.mark.At.Index+1 {
+			p.w.fail("gap", "%s was to apply entry %d after %d", p.Name, e.GetIndex(), p.mark.At.Index)
+		}
+		p.mark.Advance(e)
+		if process, _, command := replica.CommandOf(e); process == p.replica.Process() {
+			p.receiptFor = max(p.receiptFor, binary.LittleEndian.Uint64(command))
+		}
+	}
+	p.replica.Applied(p.mark.At.Index)
+}
+
+func (p *process) sendSnapshot(offer replica.Offer) {
+	if p.offers[offer.To] {
+		return
+	}
+	p.offers[offer.To] = true
+	w, mark, taken, received := p.w, p.mark, false, offer
+	received.Address = p.Address()
+	w.send(p.node, w.at(offer.Address), false, func(to *process) {
+		to.toMachine(func() {
+			if !to.replica.WantsSnapshot(received, mark) {
+				return
+			}
+			to.after(w.upTo(200*ms), func() {
+				if mark.At.Index > to.mark.At.Index {
+					to.mark = mark
+				}
+				to.disk.machine, taken = to.mark, true
+				to.replica.Applied(to.mark.At.Index)
+				to.replica.Restored(received, mark)
+			})
+		})
+	})
+	p.after(2*w.delay+300*ms, func() {
+		delete(p.offers, offer.To)
+		p.replica.SnapshotSent(offer, taken)
+	})
+}
+
+// read must see all that was committed when it began.
+type read struct{ round, floor uint64 }
+
+func (p *process) read() {
+	p.reads = append(p.reads, read{p.replica.Read(), uint64(len(p.w.history))})
+}
+
+func (p *process) confirm(confirmed replica.ReadIndex) {
+	p.reads = slices.DeleteFunc(p.reads, func(r read) bool {
+		if r.round > confirmed.Round {
+			return false
+		}
+		if confirmed.Index < r.floor {
+			p.w.fail("stale read", "%s read at entry %d, though %d was committed", p.Name, confirmed.Index, r.floor)
+		}
+		p.answers++
+		return true
+	})
+}

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 60, "how many random runs to make")
+	first = flag.Uint64("first", 1, "the seed of the first")
+	trace = flag.Bool("trace", false, "print every fault and what the nodes log")
+)
+
+func playRandom(seed uint64, s sabotage) (*world, error) {
+	w := newWorld(seed, []int{3, 5, 3, 1, 3, 5}[seed%6], s)
+	if *trace {
+		w.trace = os.Stdout
+	}
+	return w, w.play(randomRun)
+}
+
+// search plays seeds on every core until found says to stop.
+func search(from, count uint64, s sabotage, found func(seed uint64, w *world, err error) bool) {
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				w, err := playRandom(from+i, s)
+				mu.Lock()
+				if found(from+i, w, err) {
+					next.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestRandomFaults(t *testing.T) {
+	var failures, entries, terms int
+	var hours float64
+	search(*first, *seeds, "", func(seed uint64, w *world, err error) bool {
+		entries, terms, hours = entries+len(w.history), terms+len(w.leaders), hours+w.now.Hours()
+		if err != nil {
+			failures++
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		return failures >= 10
+	})
+	t.Logf("%d runs: %.1f hours, %d entries, %d leaders", *seeds, hours, entries, terms)
+}
+
+func TestASeedDecidesEverything(t *testing.T) {
+	a, _ := playRandom(1, "")
+	b, _ := playRandom(1, "")
+	if a.serial != b.serial || a.rand.Uint64() != b.rand.Uint64() {
+		t.Error("two runs of one seed differ")
+	}
+}
+
+func TestSabotageIsFound(t *testing.T) {
+	for s, want := range map[sabotage][]string{
+		noFence:      {"lost entry"},
+		trustReboots: {"lost entry"},
+		noSync:       {"lost entry"},
+		noWhole:      {"lost payload"},
+		noTally:      {"lost payload"},
+	} {
+		t.Run(string(s), func(t *testing.T) {
+			found := false
+			search(1, 3000, s, func(seed uint64, _ *world, err error) bool {
+				if v, ok := errors.AsType[violation](err); ok && slices.Contains(want, v.kind) {
+					t.Logf("seed %d: %v", seed, err)
+					found = true
+				}
+				return found
+			})
+			if !found {
+				t.Errorf("no run found a %s", want[0])
+			}
+		})
+	}
+}

@@ -1,0 +1,240 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+// eachSeed plays a script on a cluster under load, whose leader it is given with the others.
+func eachSeed(t *testing.T, size int, roundTrip time.Duration, script func(w *world, leader *node, others []*node)) {
+	t.Helper()
+	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
+		w := newWorld(seed, size, "")
+		if w.delay = roundTrip / 2; *trace {
+			w.trace = os.Stdout
+		}
+		if err := w.play(func(w *world) {
+			w.load(50)
+			w.settle(10 * time.Second)
+			w.run(w.upTo(time.Second))
+			leader := w.leader()
+			others := slices.DeleteFunc(w.members(), func(n *node) bool { return n == leader })
+			w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			script(w, leader, others)
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// silent demands that the nodes answer nothing, and that nothing is committed, for a good while.
+func (w *world) silent(nodes ...*node) {
+	w.run(3 * time.Second)
+	committed := len(w.history)
+	if w.runUntil(10*time.Second, func() bool { return len(w.history) > committed || slices.ContainsFunc(nodes, (*node).ready) }) {
+		w.fail("answered", "without a sound majority")
+	}
+}
+
+func TestFailover(t *testing.T) {
+	one := func(n *node) []*node { return []*node{n} }
+	// Each fault returns the nodes that it leaves in a working majority, whoever comes to lead.
+	for _, fault := range []struct {
+		name string
+		do   func(w *world, leader *node, others []*node) []*node
+	}{
+		{"kill", func(_ *world, l *node, o []*node) []*node { l.kill(); l.hangUp(); return o }},
+		{"power cut", func(_ *world, l *node, o []*node) []*node { l.powerCut(); return o }},
+		{"isolate", func(w *world, l *node, o []*node) []*node { w.isolate(l); return o }},
+		{"deaf leader", func(w *world, l *node, o []*node) []*node { w.cut(o, one(l)); return o }},
+		{"mute leader", func(w *world, l *node, o []*node) []*node { w.cut(one(l), o); return o }},
+		{"stalled disk", func(_ *world, l *node, o []*node) []*node { l.syncTime = time.Hour; return o }},
+		{"deaf follower", func(w *world, l *node, o []*node) []*node { w.cut(w.nodes, o[:1]); return append(o[1:], l) }},
+		{"largest minority", func(w *world, l *node, o []*node) []*node {
+			for _, n := range append(one(l), o[:len(o)/2-1]...) {
+				n.process.paused = true
+			}
+			return o[len(o)/2-1:]
+		}},
+	} {
+		for _, size := range []int{3, 5} {
+			for _, roundTrip := range []time.Duration{ms, 100 * ms} {
+				t.Run(fmt.Sprint(fault.name, "/", size, "/", roundTrip), func(t *testing.T) {
+					t.Parallel()
+					var gaps []time.Duration
+					eachSeed(t, size, roundTrip, func(w *world, leader *node, others []*node) {
+						rest := fault.do(w, leader, others)
+						gaps = append(gaps, w.awaitAnswers(3*time.Second, rest...))
+						for range 5 {
+							w.awaitAnswers(3*time.Second, rest...)
+						}
+					})
+					slices.Sort(gaps)
+					t.Logf("median %v, longest %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+				})
+			}
+		}
+	}
+}
+
+func TestFollowerCutFromTheLeaderAloneRefusesAndDisturbsNobody(t *testing.T) {
+	for _, towardsLeader := range []bool{true, false} {
+		eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+			from, to, terms := []*node{leader}, others[:1], len(w.leaders)
+			if towardsLeader {
+				from, to = to, from
+			}
+			heal := w.cut(from, to)
+			w.run(3 * time.Second)
+			if w.runUntil(5*time.Second, others[0].ready) {
+				w.fail("answered", "without a way to the leader and back")
+			}
+			w.awaitAnswers(time.Second, leader, others[1])
+			heal()
+			if w.settle(time.Second); len(w.leaders) != terms {
+				w.fail("election", "for one follower's sake")
+			}
+		})
+	}
+}
+
+func TestNoElectionWithoutAFault(t *testing.T) {
+	eachSeed(t, 3, 100*ms, func(w *world, _ *node, _ []*node) {
+		terms := len(w.leaders)
+		for w.jitter = 100 * ms; w.now < 20*time.Second; {
+			p := pick(w, w.nodes...).process // a busy machine
+			p.paused = true
+			w.run(w.upTo(300 * ms))
+			p.resume()
+			w.run(100 * ms)
+		}
+		if len(w.leaders) != terms {
+			w.fail("election", "on a slow network of busy machines")
+		}
+	})
+}
+
+func TestSlowDiskSetsNoPaceAndLosesTheLead(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		leader.syncTime = 500 * ms
+		if !w.runUntil(5*time.Second, func() bool { return !leader.process.replica.Leads() }) {
+			w.fail("slow", "the leader kept the lead")
+		}
+		w.awaitAnswers(time.Second, others...)
+		for range 10 { // a receipt at the slow node itself needs none of its syncs
+			w.awaitAnswers(450*ms, w.nodes...)
+		}
+	})
+}
+
+func TestElectionOnDisksSlowerThanItsTimeout(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		others[0].syncTime, others[1].syncTime = 1500*ms, 1500*ms
+		leader.kill()
+		w.awaitAnswers(time.Minute, others...)
+	})
+}
+
+// The case that the fence exists for.
+func TestForgetfulNodeAndLaggardWaitForTheThird(t *testing.T) {
+	for _, reboot := range []bool{false, true} {
+		for _, empty := range []bool{false, true} {
+			eachSeed(t, 3, ms, func(w *world, _ *node, _ []*node) {
+				a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+				old, heal := a.disk.clone(), w.isolate(c)
+				w.awaitAnswers(3*time.Second, a, b)
+				if b.process.paused = true; empty {
+					old = blankDisk()
+				}
+				if a.replaceDisk(old); reboot {
+					a.powerCut()
+				}
+				a.start()
+				heal()
+				w.silent(a, c)
+				b.process.resume()
+				w.settle(10 * time.Second)
+			})
+		}
+	}
+}
+
+func TestRestartBesideADeadNodeNeedsNobody(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		others[0].powerCut()
+		for _, n := range []*node{leader, others[1], leader} {
+			n.kill()
+			w.run(w.upTo(time.Second))
+			n.start()
+			w.awaitAnswers(3*time.Second, leader, others[1])
+		}
+	})
+}
+
+func TestPowerCuts(t *testing.T) {
+	for _, c := range []struct{ size, cut, wiped int }{{1, 1, 0}, {3, 1, 0}, {3, 2, 0}, {3, 3, 0}, {3, 3, 1}, {5, 3, 0}, {5, 5, 2}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			var longest time.Duration
+			eachSeed(t, c.size, ms, func(w *world, leader *node, others []*node) {
+				for i, n := range append([]*node{leader}, others...)[:c.cut] {
+					if n.powerCut(); i < c.wiped {
+						n.replaceDisk(blankDisk())
+					}
+					w.after(w.upTo(100*ms), n.start)
+				}
+				began := w.now
+				w.settle(20 * time.Second)
+				longest = max(longest, w.now-began)
+			})
+			t.Logf("all answer after at most %v", longest)
+		})
+	}
+}
+
+func TestRejoinInterruptedAtAnyMoment(t *testing.T) {
+	eachSeed(t, 3, 20*ms, func(w *world, leader *node, _ []*node) {
+		leader.replaceDisk(blankDisk())
+		for range 10 {
+			leader.start()
+			w.run(w.upTo(1500 * ms))
+			pick(w, leader.kill, leader.powerCut, func() { leader.replaceDisk(blankDisk()) }, func() {
+				for _, n := range w.nodes {
+					n.powerCut()
+					n.start()
+				}
+			})()
+		}
+		leader.start()
+		w.settle(20 * time.Second)
+	})
+}
+
+// A node that has merely rebooted keeps its seat all along, so it costs nothing of the minority.
+func TestWipeWhileAnotherIsRebooting(t *testing.T) {
+	eachSeed(t, 3, 20*ms, func(w *world, leader *node, others []*node) {
+		others[0].powerCut()
+		others[0].start()
+		w.run(w.upTo(400 * ms))
+		leader.replaceDisk(blankDisk())
+		leader.start()
+		w.settle(20 * time.Second)
+	})
+}
+
+func TestAMajorityKnownToBeOldWaits(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		for _, n := range []*node{leader, others[0]} {
+			n.replaceDisk(n.backups[0])
+			n.start()
+		}
+		w.silent(w.nodes...)
+		for _, n := range w.nodes { // the witnesses go, but not what they showed
+			n.powerCut()
+			n.start()
+		}
+		w.silent(w.nodes...)
+	})
+}

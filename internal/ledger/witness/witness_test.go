@@ -1,0 +1,51 @@
+package witness
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+)
+
+func TestVerdicts(t *testing.T) {
+	fs := vfs.NewMem()
+	open := func(cluster, diskDir string, log Stamps) (*Witness, fence.Trust) {
+		w, trust, err := Open(fs, "/witness", diskDir, cluster, log)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return w, trust
+	}
+	expect := func(what, cluster, diskDir string, log Stamps, want fence.Trust) {
+		t.Helper()
+		if _, got := open(cluster, diskDir, log); got != want {
+			t.Errorf("%s: trust %d, want %d", what, got, want)
+		}
+	}
+	logged := func(w *Witness, trust fence.Trust) Stamps {
+		stamps := w.Next()
+		if w.Stored() != nil || w.Logged(stamps, trust) != nil {
+			t.Fatal("could not write")
+		}
+		return stamps
+	}
+	expect("no witness", "x", "/disk", Stamps{}, fence.Doubtful)
+	w, _ := open("x", "/disk", Stamps{})
+	expect("a node that has not caught up", "x", "/disk", logged(w, fence.Doubtful), fence.Doubtful)
+	old := logged(w, fence.Sound)
+	abandoned := w.Next() // synced and backed up, but never witnessed
+	expect("a crash before the witness is written", "x", "/disk", abandoned, fence.Sound)
+	current := logged(w, fence.Sound)
+	expect("a restart", "x", "/disk", current, fence.Sound)
+	expect("an old disk", "x", "/disk", old, fence.Lost)
+	expect("as many writes, but others", "x", "/disk", abandoned, fence.Lost)
+	expect("an empty disk", "x", "/empty", Stamps{}, fence.Lost)
+	expect("another cluster's witness", "y", "/disk", current, fence.Doubtful)
+	expect("the log without the tally", "x", "/other", current, fence.Voting)
+	w, _ = open("x", "/other", current)
+	if w.Stored() != nil {
+		t.Fatal("could not write")
+	}
+	expect("the same, after a further payload", "x", "/other", current, fence.Voting)
+}
