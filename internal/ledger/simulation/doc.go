@@ -4,5 +4,5 @@
 //
 //	go test ./internal/ledger/simulation                              # what make test runs
 //	go test ./internal/ledger/simulation -run Random -seeds 100000    # a long search
-//	go test ./internal/ledger/simulation -run Random -first 7 -seeds 1 -trace
+//	go test ./internal/ledger/simulation -run Random -first 7 -seeds 1 -narrate
 package simulation

@@ -12,14 +12,14 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 60, "how many random runs to make")
-	first = flag.Uint64("first", 1, "the seed of the first")
-	trace = flag.Bool("trace", false, "print every fault and what the nodes log")
+	seeds   = flag.Uint64("seeds", 60, "how many random runs to make")
+	first   = flag.Uint64("first", 1, "the seed of the first")
+	narrate = flag.Bool("narrate", false, "print every fault and what the nodes log")
 )
 
 func playRandom(seed uint64, s sabotage) (*world, error) {
 	w := newWorld(seed, []int{3, 5, 3, 1, 3, 5}[seed%6], s)
-	if *trace {
+	if *narrate {
 		w.trace = os.Stdout
 	}
 	return w, w.play(randomRun)

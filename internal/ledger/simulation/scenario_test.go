@@ -13,7 +13,7 @@ func eachSeed(t *testing.T, size int, roundTrip time.Duration, script func(w *wo
 	t.Helper()
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		w := newWorld(seed, size, "")
-		if w.delay = roundTrip / 2; *trace {
+		if w.delay = roundTrip / 2; *narrate {
 			w.trace = os.Stdout
 		}
 		if err := w.play(func(w *world) {
