@@ -236,13 +236,17 @@ func (w *world) settle(limit time.Duration) {
 func (w *world) awaitAnswers(limit time.Duration, nodes ...*node) time.Duration {
 	began, floor := w.now, w.unique()
 	before := map[*node]int{}
+	for _, n := range nodes {
+		if p := n.process; n.ready() { // the load is random, and may pass a node over for long
+			p.do(p.upload)
+			p.do(p.read)
+		}
+		before[n] = n.process.answers
+	}
 	if !w.runUntil(limit, func() bool {
 		all := true
 		for _, n := range nodes {
 			p := n.process
-			if _, ok := before[n]; !ok {
-				before[n] = p.answers
-			}
 			all = all && p.answers > before[n] && p.receiptFor > floor
 		}
 		return all
