@@ -4,16 +4,15 @@ VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
-PYPROJECT := $(wildcard python/pyproject.toml)
 
-.PHONY: build demo test lint-go test-go lint-python test-python dist clean bin/logitx
+.PHONY: build demo test lint-go test-go lint-python test-python fuzz-api dist clean bin/logitx
 
-build: bin/logitx $(if $(PYPROJECT),.venv/installed)
+build: bin/logitx .venv/installed
 
 demo: bin/logitx
 	bin/logitx bench workloads/headline.toml --scale 0.02 --duration 10s
 
-test: lint-go $(if $(PYPROJECT),lint-python) test-go $(if $(PYPROJECT),test-python)
+test: lint-go lint-python test-go test-python
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
@@ -28,6 +27,11 @@ lint-python: .venv/installed-test
 
 test-python: bin/logitx .venv/installed-test
 	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
+
+# Some minutes of random requests drawn from docs/openapi.yaml. It is apart from test because no two runs are alike.
+fuzz-api: .venv/installed
+	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
+	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
 
 # Static binaries for the machines that nodes run on.
 dist:
@@ -46,7 +50,7 @@ $(STATICCHECK):
 	GOBIN=$(CURDIR)/bin go install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK_VERSION)
 	mv bin/staticcheck $@
 
-.venv/installed: $(PYPROJECT)
+.venv/installed: python/pyproject.toml
 	$(PYTHON) -m venv .venv
 	$(VENV)/pip install --quiet --disable-pip-version-check --editable python
 	touch $@

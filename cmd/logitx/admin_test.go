@@ -1,6 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -137,7 +142,13 @@ func TestRevocationHoldsOnEveryNodeAtOnce(t *testing.T) {
 		for node := range 3 {
 			d.upload(site, node, uint32(node), uint64(revision+1))
 		}
+		frames, answers := d.openUploads(site)
+		var after wire.Answer
 		d.run(act)
+		must(frames.Write(frame(site, 6, uint64(revision+1), 20)))
+		if ensure(answers.Decode(&after)); after.Receipt != nil {
+			t.Errorf("after %s, a request that was already open got %v", act, after.Receipt)
+		}
 		for node := range 3 {
 			_, writing := insist(d, func() (*wire.Receipt, error) { return d.uploadAt(site, node, 9, 9) })
 			_, reading := insist(d, func() (wire.Generation, error) { return site.GenerationAt(t.Context(), node, "xray") })
@@ -152,6 +163,17 @@ func TestRevocationHoldsOnEveryNodeAtOnce(t *testing.T) {
 	if d.stores("node1", token) || !d.stores("node1", "clinic-7") {
 		t.Error("the node's disk should have the site's name, and not its token")
 	}
+}
+
+// openUploads opens a request that a node has accepted, as its answer to a first upload shows.
+func (d desk) openUploads(site *client.Client) (io.Writer, *json.Decoder) {
+	body, frames := io.Pipe()
+	d.Cleanup(func() { frames.Close() })
+	first := bytes.NewReader(frame(site, 4, 1, 20))
+	resp := must(site.Send(must(site.NewRequest(d.Context(), 0, http.MethodPost, "/v1/exchanges/xray/uploads", io.MultiReader(first, body)))))
+	answers := json.NewDecoder(resp.Body)
+	ensure(answers.Decode(new(wire.Answer)))
+	return frames, answers
 }
 
 func (d desk) stores(dir, text string) (found bool) {

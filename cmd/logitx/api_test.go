@@ -173,11 +173,12 @@ func TestSchemathesis(t *testing.T) {
 				"--header", "Authorization: Bearer "+c.Token, "--exclude-operation-id", "rotateAdminToken", "--max-examples", "200",
 				"--checks", "not_a_server_error,status_code_conformance,content_type_conformance,response_headers_conformance,response_schema_conformance")
 			fuzzer.Dir = d.dir
+			fuzzer.Env = append(os.Environ(), "SCHEMATHESIS_HOOKS=frames", "PYTHONPATH="+must(filepath.Abs("testdata")))
 			out, err := fuzzer.CombinedOutput()
 			if t.Logf("%s", out); err != nil {
 				t.Error(err)
 			}
-			d.run("status --wait")
+			t.Log(d.run("site list --exchange xray"))
 		})
 	}
 }

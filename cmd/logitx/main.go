@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,7 @@ func rootCommand() *cobra.Command {
 
 Try it with "logitx dev --dir DIR". Results go to stdout and diagnostics to stderr.
 The exit status is 0 on success and 1 otherwise.`,
+		Version:       release(),
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.SetFlagErrorFunc(misuse)
@@ -52,6 +54,14 @@ The exit status is 0 on success and 1 otherwise.`,
 	group(root, "Measure and test it:", benchCommand(), checkCommand(), tortureCommand(), linkCommand())
 
 	return root
+}
+
+// release is the tag or commit that Go stamped on this build.
+func release() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 // group lists commands under a heading of the help.

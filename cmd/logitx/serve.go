@@ -39,6 +39,7 @@ It never creates a cluster. With an empty or old disk it catches up from the oth
 		if err != nil {
 			return err
 		}
+		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
 		return server.Run(cmd.Context(), cfg, server.Env{})
 	}
 	return cmd

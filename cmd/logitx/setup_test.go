@@ -3,12 +3,14 @@ package main
 import (
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
 )
 
@@ -20,12 +22,28 @@ func TestSetUpByHand(t *testing.T) {
 		hosts += " " + a.Public + "," + a.Peer
 	}
 	d.run("init --dir . --data-dir {name}" + hosts)
+	monitor, cfg := must(local.Addresses(1))[0].Peer, must(config.Load(d.file("node1.json")))
+	cfg.MonitorListen = monitor
+	ensure(cfg.Save(d.file("node1.json")))
+	monitored := func(path string) int {
+		resp, err := http.Get("http://" + monitor + path)
+		if err != nil {
+			return 0
+		}
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
 	d.fails("init --dir ."+hosts, "already")
 	d.write("unused-copy.json", d.read("node3.json"))
 	for node := range 3 {
 		d.run(fmt.Sprintf("create --config node%d.json", node+1))
 	}
-	nodes := []*local.Process{d.serve(1), d.serve(2), d.serve(3)}
+	nodes := []*local.Process{d.serve(1)}
+	await(t, "node1 to be alive", func() bool { return monitored("/healthz") == http.StatusOK })
+	if got := fmt.Sprint(monitored("/readyz"), monitored("/metrics"), monitored("/v1/status")); got != "503 200 404" {
+		t.Errorf("a node that is alone answers %s", got)
+	}
+	nodes = append(nodes, d.serve(2), d.serve(3))
 	d.run("status --wait --timeout 2m")
 	d.withSite()
 	d.run("doctor --credentials site.json", "3 of 3")

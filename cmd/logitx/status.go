@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,7 +59,15 @@ func look(ctx context.Context, c *client.Client) (wire.Status, error) {
 func unanswered(failed *client.NoAnswer) wire.Status {
 	s := wire.Status{Summary: []string{"No node answered."}, Exchanges: []wire.Exchange{}}
 	for i, address := range failed.Addresses {
-		s.Nodes = append(s.Nodes, wire.NodeStatus{Address: address, State: wire.NodeUnreachable, Why: failed.Errors[i].Error()})
+		why := failed.Errors[i]
+		if request, ok := errors.AsType[*url.Error](why); ok {
+			why = request.Err
+		}
+		if errors.Is(why, context.DeadlineExceeded) {
+			why = errors.New("no reply in time")
+		}
+		s.Nodes = append(s.Nodes, wire.NodeStatus{Address: address, State: wire.NodeUnreachable, Why: why.Error()})
+		s.Summary = append(s.Summary, fmt.Sprintf("%s: %v.", address, why))
 	}
 	return s
 }
@@ -67,9 +77,9 @@ func printStatus(w io.Writer, s wire.Status) error {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintln(w)
-	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,FREE,", s.Nodes, func(n wire.NodeStatus) []any {
+	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,FREE", s.Nodes, func(n wire.NodeStatus) []any {
 		if n.State == wire.NodeUnreachable {
-			return []any{n.Name, n.Address, n.State, "-", "-", "-", "-", "-", n.Why}
+			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-"}
 		}
 		role := "learner"
 		if n.Leads {
@@ -77,7 +87,7 @@ func printStatus(w io.Writer, s wire.Status) error {
 		} else if n.Voter {
 			role = "voter"
 		}
-		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, formatBytes(n.FreeBytes), n.Why}
+		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, formatBytes(n.FreeBytes)}
 	})
 	if err != nil || len(s.Exchanges) == 0 {
 		return err

@@ -51,7 +51,7 @@ func newTour(t *testing.T) tour {
 	d := newDesk(t)
 	d.withExamples()
 	site := d.client("site.json")
-	transport := &http.Transport{TLSClientConfig: must(client.TLSConfig(site.Credentials()))}
+	transport := &http.Transport{TLSClientConfig: must(client.TLSConfig(site.Credentials())), MaxIdleConnsPerHost: 64}
 	t.Cleanup(transport.CloseIdleConnections)
 	return tour{d, must(openapi3.NewLoader().LoadFromFile(openAPIFile)), site, &http.Client{Transport: transport}}
 }
