@@ -60,7 +60,7 @@ func BenchmarkHotShard(b *testing.B) {
 }
 
 func BenchmarkLabels(b *testing.B) {
-	w, s := newWorld(1, headlineShape, 4), newSums(headlineShape, 4)
+	w, s := newWorld(1, headlineShape, 4), newSums(headlineShape, 4, 0)
 	if err := s.mix([]Voice{w.voice(1), w.voice(1), w.voice(1)}, add, w.fetch); err != nil {
 		b.Fatal(err)
 	}

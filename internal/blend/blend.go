@@ -51,8 +51,8 @@ func Blend(shape wire.Shape, halfLife uint32, voices []Voice, fetch Fetch) (*Lab
 	if err != nil {
 		return nil, err
 	}
-	s := newSums(shape, halfLife)
-	s.base = base
+	s := newSums(shape, halfLife, base)
+	defer spareSums.Put(s)
 	if err := s.mix(voices, add, fetch); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,10 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Cache keeps the sums of the shards read most recently, so that a read pays only for what has changed.
+// manyVoices cost so much to blend that their sums are kept before they have proved useful.
+const manyVoices = 256
+
+// Cache keeps the labels and sums of the shards read most recently, so that a read pays only for what has changed.
 // It compares voices, never version numbers, so nothing in it can go stale.
 type Cache struct {
 	maxBytes int64
@@ -25,12 +28,14 @@ type shard struct {
 	key   uint64
 	bytes int64 // as counted in the cache; under its lock
 
-	mu      sync.Mutex
-	number  uint64
-	sums    *sums
-	labels  *Labels // nil if sums and voices are of no use
-	voices  []Voice
-	weights []byte // what voices' Evidence and Audit point into
+	mu       sync.Mutex
+	number   uint64
+	shape    wire.Shape
+	halfLife uint32
+	sums     *sums   // may be nil
+	labels   *Labels // nil if sums and voices are of no use
+	voices   []Voice
+	weights  []byte // what voices' Evidence and Audit point into
 }
 
 // NewCache returns a cache that holds about maxBytes at most.
@@ -47,8 +52,8 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, voi
 	}
 	s := c.use(key)
 	s.mu.Lock()
-	if s.sums == nil || s.sums.shape != shape || s.sums.halfLife != halfLife {
-		s.sums, s.labels = newSums(shape, halfLife), nil
+	if s.shape != shape || s.halfLife != halfLife {
+		s.shape, s.halfLife, s.labels = shape, halfLife, nil
 	}
 	gone, fresh, cheaper := s.difference(voices)
 	if !cheaper && s.labels != nil && number < s.number {
@@ -57,23 +62,36 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, voi
 		return Blend(shape, halfLife, voices, fetch)
 	}
 	defer s.mu.Unlock()
-	if cheaper && len(gone)+len(fresh) == 0 {
+	changes := len(gone) + len(fresh)
+	if cheaper && changes == 0 {
 		return s.labels, nil
 	}
 	defer c.account(s)
 	s.labels = nil
 	// A payload that left the version long ago may have been reclaimed.
-	if !cheaper || s.sums.mix(gone, subtract, fetch) != nil {
-		s.sums.clear()
-		s.sums.base, fresh = base, voices
+	if !cheaper || s.sums == nil || s.sums.mix(gone, subtract, fetch) != nil {
+		s.dropSums()
+		s.sums, fresh = newSums(shape, halfLife, base), voices
 	}
 	s.sums.rebase(base)
 	if err := s.sums.mix(fresh, add, fetch); err != nil {
+		s.dropSums()
 		return nil, err
 	}
 	s.number, s.labels = number, s.sums.labels()
 	s.keep(voices)
+	// Sums are four times the size of labels, and of no use where most voices change between two reads.
+	if paid := cheaper && 2*changes <= len(voices); !paid && len(voices) < manyVoices {
+		s.dropSums()
+	}
 	return s.labels, nil
+}
+
+func (s *shard) dropSums() {
+	if s.sums != nil {
+		spareSums.Put(s.sums)
+		s.sums = nil
+	}
 }
 
 var positions = sync.Pool{New: func() any { return map[uint64]int{} }}
@@ -127,7 +145,7 @@ func same(a, b *Voice) bool {
 
 // keep copies voices, with their weights.
 func (s *shard) keep(voices []Voice) {
-	classes := s.sums.shape.Classes
+	classes := s.shape.Classes
 	if need := 2 * classes * len(voices); cap(s.weights) < need {
 		s.voices, s.weights = make([]Voice, 0, len(voices)*5/4), make([]byte, need*5/4)
 	}
@@ -155,8 +173,11 @@ func (c *Cache) use(key uint64) *shard {
 
 // account records the size of s, whose lock is held, and evicts what no longer fits.
 func (c *Cache) account(s *shard) {
-	const bytesPerLabel, overheadBytes = 8 + 2 + 1, 512 // a total, an exact label and a compact one
-	size := int64(overheadBytes + bytesPerLabel*len(s.sums.totals) + cap(s.weights) + cap(s.voices)*int(unsafe.Sizeof(Voice{})))
+	const bytesPerLabel, overheadBytes = 2 + 1, 512 // an exact label and a compact one
+	size := int64(overheadBytes + bytesPerLabel*s.shape.Values() + cap(s.weights) + cap(s.voices)*int(unsafe.Sizeof(Voice{})))
+	if s.sums != nil {
+		size += 8 * int64(len(s.sums.totals))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e, ok := c.shards[s.key]; !ok || e.Value != s {

@@ -27,7 +27,7 @@ func (w *world) history(versions, sites int) [][]Voice {
 func TestCacheAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 	for seed := range uint64(4) {
 		w := newWorld(seed, wire.Shape{Classes: 2, Items: 5}, uint32(seed))
-		history, cache := w.history(1000, 12), NewCache(1<<20)
+		history, cache := w.history(1000, 16), NewCache(1<<20)
 		for newest := range history {
 			n := max(0, newest-w.rand.IntN(2)*w.rand.IntN(20))
 			got, err := cache.Blend(1, uint64(n), w.shape, w.halfLife, history[n], w.fetch)
@@ -55,6 +55,8 @@ func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 	}
 	expect("first", 10)
 	expect("unchanged", 0)
+	voices[2] = w.voice(30)
+	expect("a small change, for which no sums were kept", 10)
 	voices[3] = w.voice(30)
 	expect("one replaced", 2)
 	voices = slices.Insert(voices, 0, w.voice(1))
@@ -72,20 +74,23 @@ func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 
 func TestCacheRecoversFromAFailedFetch(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	cache, voices := NewCache(1<<20), []Voice{w.voice(1), w.voice(1), w.voice(1), w.voice(1), w.voice(1)}
-	got, err := cache.Blend(1, 1, w.shape, 4, voices[:3], w.fetch)
-	requireLabels(t, got, err, w.naive(voices[:3]))
-	delete(w.payloads, voices[3].Digest)
+	cache, voices := NewCache(1<<20), make([]Voice, manyVoices+2)
+	for i := range voices {
+		voices[i] = w.voice(1)
+	}
+	got, err := cache.Blend(1, 1, w.shape, 4, voices[:manyVoices], w.fetch)
+	requireLabels(t, got, err, w.naive(voices[:manyVoices]))
+	delete(w.payloads, voices[manyVoices].Digest)
 	if _, err := cache.Blend(1, 2, w.shape, 4, voices, w.fetch); err == nil {
 		t.Fatal("no error")
 	}
-	got, err = cache.Blend(1, 1, w.shape, 4, voices[:3], w.fetch)
-	requireLabels(t, got, err, w.naive(voices[:3]))
+	got, err = cache.Blend(1, 1, w.shape, 4, voices[:manyVoices], w.fetch)
+	requireLabels(t, got, err, w.naive(voices[:manyVoices]))
 }
 
 func TestCacheStaysBoundedUnderConcurrentReaders(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 70}, 2)
-	history, cache := w.history(300, 12), NewCache(16<<10)
+	history, cache := w.history(300, 12), NewCache(8<<10)
 	var readers sync.WaitGroup
 	for r := range 8 {
 		readers.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -32,8 +33,17 @@ type sums struct {
 	totals   []uint64 // N, class-major
 }
 
-func newSums(shape wire.Shape, halfLife uint32) *sums {
-	return &sums{shape: shape, halfLife: halfLife, weights: make([]uint64, shape.Classes), totals: make([]uint64, shape.Values())}
+// spareSums has those that were lately in use, and so are likely to be in the processor's cache.
+var spareSums sync.Pool
+
+func newSums(shape wire.Shape, halfLife, base uint32) *sums {
+	if s, ok := spareSums.Get().(*sums); ok && s.shape == shape {
+		clear(s.weights)
+		clear(s.totals)
+		s.halfLife, s.base = halfLife, base
+		return s
+	}
+	return &sums{shape: shape, halfLife: halfLife, base: base, weights: make([]uint64, shape.Classes), totals: make([]uint64, shape.Values())}
 }
 
 // decay returns a generation's decay as factor * 2^doublings.
@@ -126,11 +136,6 @@ func (s *sums) rebase(base uint32) {
 		}
 	}
 	s.base = base
-}
-
-func (s *sums) clear() {
-	clear(s.weights)
-	clear(s.totals)
 }
 
 func (s *sums) labels() *Labels {
