@@ -192,11 +192,35 @@ func (r *run) sweep(ctx context.Context) error {
 			r.violate("P4", "resumes", "%v after the last fault was lifted, not every node is sound: %v", settleTime, err)
 		}
 	}
-	if err := r.load.Sweep(ctx); err != nil {
+	sweeping, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go r.endOnLoss(sweeping, end)
+	if err := r.load.Sweep(sweeping); errors.Is(context.Cause(sweeping), errLost) {
+		r.violate("P1", "content-kept", "%v", context.Cause(sweeping))
+	} else if err != nil {
 		r.violate("P4", "resumes", "with no fault in force, the last reads got no answer: %v", err)
 	}
 	r.lookAtRepairs(ctx)
 	return ctx.Err()
+}
+
+var errLost = errors.New("the content of uploads that have receipts is on no node")
+
+// endOnLoss names the cause of reads that would otherwise only go unanswered.
+func (r *run) endOnLoss(ctx context.Context, end context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		status, _ := r.admin.Status(ctx)
+		for _, node := range status.Nodes {
+			if node.State == wire.NodeSound && node.LostPayloads > 0 {
+				end(fmt.Errorf("%w: %s counts %d", errLost, node.Name, node.LostPayloads))
+			}
+		}
+	}
 }
 
 func (r *run) violate(promise, rule, format string, args ...any) {

@@ -46,7 +46,7 @@ type Options struct {
 	// ProfileDir, if set, gets a CPU and a heap profile from each node that lives until Close.
 	// The default is $LOGITX_LAB_PROFILES.
 	ProfileDir string
-	// SkipSyncsIn plants a bug: nodes skip the syncs of files in this subdirectory of their data.
+	// SkipSyncsIn is the subdirectory of the nodes' data that the fault SkipSync applies to.
 	SkipSyncsIn string
 	// KeepLogBytes, if small, makes nodes that fall behind need snapshots.
 	KeepLogBytes int

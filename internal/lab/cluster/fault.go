@@ -32,6 +32,8 @@ const (
 	Skew Kind = "skew"
 	// FailSync fails every sync. A node that stops is started again when the fault ends.
 	FailSync Kind = "failsync"
+	// SkipSync plants the bug that a PowerCut must expose: files report a sync that was not done. See Options.SkipSyncsIn.
+	SkipSync Kind = "skipsync"
 	// FullDisk leaves only FreeBytes on the disk: by default 256 MiB, which is less than a node keeps in reserve.
 	FullDisk Kind = "fulldisk"
 	// FlipBit damages one bit of a file below In, for good.
@@ -71,6 +73,8 @@ type Fault struct {
 	Peer string        `json:"peer,omitempty"`
 	By   time.Duration `json:"by,omitempty"`
 	Age  time.Duration `json:"age,omitempty"`
+	// Total makes a PowerCut lose all that was not synced, where it would leave that to chance.
+	Total bool `json:"total,omitempty"`
 	// Reboot makes a Kill, Wipe or Rollback lose the witness, as a machine does that is restarted.
 	Reboot    bool  `json:"reboot,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
@@ -80,7 +84,7 @@ type Fault struct {
 
 // hooksFor returns the hooks that a cluster's plan needs.
 func hooksFor(o Options) hooks {
-	h := hooks{Record: o.AllFaults, Trouble: o.AllFaults || o.SkipSyncsIn != "", Silence: o.AllFaults, Clock: o.AllFaults}
+	h := hooks{Record: o.AllFaults, Trouble: o.AllFaults, Silence: o.AllFaults, Clock: o.AllFaults}
 	for _, f := range o.Plan {
 		h.MaxAge = max(h.MaxAge, f.Age)
 		if hook := h.of(f.Do); hook != nil {
@@ -95,7 +99,7 @@ func (h *hooks) of(kind Kind) *bool {
 	switch kind {
 	case PowerCut, Rollback:
 		return &h.Record
-	case Slow, FailSync, FullDisk:
+	case Slow, FailSync, SkipSync, FullDisk:
 		return &h.Trouble
 	case Isolate, Cut:
 		return &h.Silence

@@ -38,6 +38,8 @@ func (a *Active) apply(n *node, step int) error {
 		s.skewNanos[n.number].Add(int64(step) * int64(f.By))
 	case FailSync:
 		return n.change(func() { trouble.FailingSyncs.Add(int32(step)) })
+	case SkipSync:
+		trouble.SkippingSyncs.Add(int32(step))
 	case FullDisk:
 		if step > 0 {
 			trouble.FreeBytes.Store(cmp.Or(f.FreeBytes, 256<<20))
@@ -74,6 +76,8 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 	recorder := disk.NewRecorder(n.dataDir(), n.undoDir(), c.hooks.MaxAge)
 	defer recorder.Close()
 	switch {
+	case f.Do == PowerCut && f.Total:
+		err = recorder.TotalPowerCut()
 	case f.Do == PowerCut:
 		err = recorder.PowerCut(random)
 	case f.Do == Rollback:

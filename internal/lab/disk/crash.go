@@ -20,14 +20,17 @@ const (
 // Half of the time all of it is lost. Otherwise some had happened to reach the disk: the earlier changes of names,
 // and in each file the earlier writes with a torn last one, or a scatter of pages.
 func (r *Recorder) PowerCut(random *rand.Rand) error {
+	if random.IntN(2) == 0 {
+		return r.TotalPowerCut()
+	}
 	records, release, err := r.log.since(now() - writeBack)
 	if err != nil {
 		return err
 	}
 	defer release()
 	lost := unsynced(records)
-	if len(lost) == 0 || random.IntN(2) == 0 {
-		return r.undo(lost, loseAll)
+	if len(lost) == 0 {
+		return nil
 	}
 	namesReached := lost[random.IntN(len(lost))].Stamp
 	lost = slices.DeleteFunc(lost, func(r record) bool { return r.Kind == named && r.Stamp <= namesReached })
@@ -40,6 +43,16 @@ func (r *Recorder) PowerCut(random *rand.Rand) error {
 		}
 		return loseAll(writes, size)
 	})
+}
+
+// TotalPowerCut is the PowerCut in which nothing had happened to reach the disk.
+func (r *Recorder) TotalPowerCut() error {
+	records, release, err := r.log.since(now() - writeBack)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return r.undo(unsynced(records), loseAll)
 }
 
 // Rollback puts the files back as they were at a past time, or when recording began. No process may be using them.

@@ -80,14 +80,6 @@ func (r *rig) tree() map[string]string {
 	return tree
 }
 
-func (r *rig) loseAllUnsynced() {
-	r.restart()
-	records, release, err := r.log.since(0)
-	r.must(err)
-	defer release()
-	r.must(r.undo(unsynced(records), loseAll))
-}
-
 func TestOnlyWhatWasSyncedSurvives(t *testing.T) {
 	type tree = map[string]string
 	for name, test := range map[string]struct {
@@ -124,7 +116,8 @@ func TestOnlyWhatWasSyncedSurvives(t *testing.T) {
 			r.must(r.MkdirAll(r.path("d"), 0o700))
 			r.sync("a", ".")
 			test.do(r)
-			r.loseAllUnsynced()
+			r.restart()
+			r.must(r.TotalPowerCut())
 			if diff := cmp.Diff(test.want, r.tree()); diff != "" {
 				t.Error(diff)
 			}

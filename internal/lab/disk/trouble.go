@@ -19,6 +19,8 @@ type Trouble struct {
 	FailingSyncs atomic.Int32
 	// SyncFailed is set once one has.
 	SyncFailed atomic.Bool
+	// While SkippingSyncs is above zero, files below Troubled.SkipSyncsIn report a sync without doing it.
+	SkippingSyncs atomic.Int32
 	// While Filled is above zero, files can grow by FreeBytes, and removing them adds to that.
 	Filled    atomic.Int32
 	FreeBytes atomic.Int64
@@ -27,9 +29,8 @@ type Trouble struct {
 // Troubled is a file system that has Trouble under Root.
 type Troubled struct {
 	vfs.FS
-	Root    string
-	Trouble *Trouble
-	// Files below SkipSyncsIn, if that is set, report a sync without doing it. It plants the bug that a power cut must expose.
+	Root        string
+	Trouble     *Trouble
 	SkipSyncsIn string
 }
 
@@ -84,15 +85,15 @@ func (t Troubled) wrap(name string) func(vfs.File, error) (vfs.File, error) {
 			return f, err
 		}
 		skips := t.SkipSyncsIn != "" && below(t.SkipSyncsIn, name)
-		return &troubledFile{File: f, name: name, trouble: t.Trouble, skipsSyncs: skips}, nil
+		return &troubledFile{File: f, name: name, trouble: t.Trouble, maySkip: skips}, nil
 	}
 }
 
 type troubledFile struct {
 	vfs.File
-	name       string
-	trouble    *Trouble
-	skipsSyncs bool
+	name    string
+	trouble *Trouble
+	maySkip bool
 	// reserved is where the preallocated space ends.
 	reserved atomic.Int64
 }
@@ -140,7 +141,7 @@ func (f *troubledFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f *troubledFile) SyncData() error { return f.sync(f.File.SyncData) }
 
 func (f *troubledFile) sync(sync func() error) error {
-	if f.skipsSyncs {
+	if f.maySkip && f.trouble.SkippingSyncs.Load() > 0 {
 		return nil
 	}
 	// The wait is in steps, so that it ends when the fault does.
