@@ -40,12 +40,15 @@ func (l *Load) Prefill(ctx context.Context) error {
 	if err := filling.Wait(); err != nil {
 		return fmt.Errorf("prefilling: %w", err)
 	}
+	asking, askingCtx := errgroup.WithContext(ctx)
+	asking.SetLimit(32)
 	for _, s := range l.playing() {
 		if s.group.Pick.Order == workload.Assigned {
-			if err := s.direct(ctx, s.askAssignments); err != nil {
-				return fmt.Errorf("asking for assignments: %w", err)
-			}
+			asking.Go(func() error { return s.direct(askingCtx, s.askAssignments) })
 		}
+	}
+	if err := asking.Wait(); err != nil {
+		return fmt.Errorf("asking for assignments: %w", err)
 	}
 	l.planSamples()
 	return l.auditor.askGeneration(ctx)
