@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +21,8 @@ type stream struct {
 	// These are guarded by the Uploader's mu.
 	flight []flying  // sent and unanswered, oldest first
 	heard  time.Time // the last answer, or the end of the last idle spell
+	// flowing is true if heard is an answer.
+	flowing bool
 	// interrupt, if not nil, is called when an answer comes.
 	interrupt func()
 }
@@ -63,6 +64,8 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 		u.putBack(f.up)
 	}
 	u.window = max(u.window, firstWindow)
+	// Asking idles the link for a round trip. If answers were flowing up to a cut, less than that has arrived unanswered.
+	u.ask = !s.flowing || wire.AsRefusal(cause) != nil || done.Sub(s.heard) > u.Path.RTT/2+u.Path.Time(u.FrameBytes)
 	switch refusal := wire.AsRefusal(cause); {
 	case refusal != nil && refusal.Final && next == nil:
 		return nil, refusal
@@ -129,7 +132,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 			break
 		}
 		if len(s.flight) == 0 {
-			s.heard = now
+			s.heard, s.flowing = now, false
 		}
 		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
 	}
@@ -145,14 +148,14 @@ func (s *stream) receive() error {
 	if resp.StatusCode != http.StatusOK {
 		return refusalIn(resp, s.conn.host)
 	}
-	lines := bufio.NewReaderSize(resp.Body, 2048)
+	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
 	for index := 0; ; index++ {
-		line, err := lines.ReadBytes('\n')
+		line, err := lines.ReadSlice('\n')
 		if err != nil {
 			return err
 		}
-		answer := new(wire.Answer)
-		if json.Unmarshal(line, answer) != nil {
+		answer, err := parseAnswer(line)
+		if err != nil {
 			return garbled("answer %d is %.200q", index, line)
 		}
 		if err := s.land(answer, index); err != nil {
@@ -173,7 +176,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		s.mu.Unlock()
 		return err
 	}
-	s.flight[0], s.flight, s.heard = flying{}, s.flight[1:], now
+	s.flight[0], s.flight, s.heard, s.flowing = flying{}, s.flight[1:], now, true
 	last := f.up.Verbatim || isFinal(answer)
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {

@@ -73,16 +73,16 @@ func (p Path) Time(bytes int) time.Duration {
 }
 
 // Window is how many frames of this size may be unanswered. On a slow link it is enough to stay busy through
-// a lost packet (a second round trip) and a slow answer, and no more, because a cut wastes what is in flight.
+// TCP's own queue, a lost packet and a slow answer, and no more, because a failed node wastes what is in flight.
 func (p Path) Window(frameBytes int) int {
 	const (
-		slowAnswer = 250 * time.Millisecond
+		slowAnswer = 500 * time.Millisecond
 		maxBytes   = 4 << 20
 		maxFrames  = 1024
 	)
 	bytes := float64(maxBytes)
 	if p.BytesPerS > 0 {
-		bytes = min(bytes, p.BytesPerS*(2*p.RTT+slowAnswer).Seconds())
+		bytes = min(bytes, p.BytesPerS*(4*p.RTT+slowAnswer).Seconds())
 	}
 	return min(int(bytes)/frameBytes+2, maxFrames)
 }

@@ -32,6 +32,7 @@ type Uploader struct {
 	node       int         // where the last stream went
 	notBefore  []time.Time // by node
 	impatience int         // how often in a row a silent node was left
+	ask        bool        // what was put back is to be looked up before it goes again
 
 	mu     sync.Mutex
 	turns  uint64
@@ -84,8 +85,12 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 			if connected == nil && !u.awaitWork(ctx) {
 				break
 			}
+			var doubtful []*Upload
+			if u.ask {
+				doubtful = u.doubtful(nil)
+			}
 			var err error
-			if next, err = u.search(ctx, u.route(u.node), u.doubtful(nil)); err != nil {
+			if next, err = u.search(ctx, u.route(u.node), doubtful); err != nil {
 				if ctx.Err() != nil {
 					break
 				}

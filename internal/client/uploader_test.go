@@ -96,12 +96,12 @@ func TestUploadsSurviveANodeAndKeepTheirOrder(t *testing.T) {
 func TestASlowLinkAsksBeforeItSendsAgain(t *testing.T) {
 	t.Parallel()
 	c := &fakeCluster{afterFrame: func(node int, f wire.Frame, _ *http.Request) {
-		if f.Revision == 5 {
+		if f.Revision == 1 {
 			panic(http.ErrAbortHandler) // it has counted, and the answer is lost
 		}
 	}}
 	startSite(t, c, Path{BytesPerS: 32_000, RTT: 10 * time.Millisecond}).upload(20)
-	if sendings := c.sendings(5); len(sendings) != 1 {
+	if sendings := c.sendings(1); len(sendings) != 1 {
 		t.Errorf("sent %d times", len(sendings))
 	}
 }

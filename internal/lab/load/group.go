@@ -13,10 +13,11 @@ import (
 // group is what the sites of one [[sites]] table share.
 type group struct {
 	workload.Sites
-	sites  []*site
-	curve  curve
-	path   client.Path
-	events []workload.Event
+	sites   []*site
+	curve   curve
+	path    client.Path
+	stripes int
+	events  []workload.Event
 	// memory is the longest that a rollback of these sites goes back.
 	memory time.Duration
 
@@ -30,6 +31,9 @@ func (l *Load) newGroup(spec workload.Sites) *group {
 	g := &group{
 		Sites: spec, curve: newCurve(spec.Pick, len(l.ranks)),
 		path: client.Path{BytesPerS: spec.Link.Kbit * 1000 / 8, RTT: spec.Link.RTT + spec.Link.Jitter},
+	}
+	if g.stripes = 1; spec.Backlog > 0 || spec.Rate*float64(l.frameBytes()) > g.path.BytesPerS/2 {
+		g.stripes = g.path.Stripes()
 	}
 	for _, e := range l.w.Events {
 		if l.w.OnSites(e) && string(e.Target) == spec.Name {
@@ -51,6 +55,7 @@ func (g *group) closedLoop() bool { return math.IsInf(g.Rate, 1) }
 func (g *group) sockets() (n int) {
 	for _, needed := range []bool{
 		g.Rate > 0 || g.Backlog > 0,
+		g.stripes > 1,
 		g.Resend > 0 || g.memory > 0,
 		g.Reads > 0 || g.limited() || g.Pick.Order == workload.Assigned,
 	} {

@@ -25,9 +25,10 @@ type site struct {
 	// frugal is set if this process has too few sockets for the site to keep any when idle.
 	frugal bool
 	// uploader sends new uploads, and repeater those that are sent again, to a node of its own.
-	uploader, repeater *client.Uploader
-	reader             *reader
-	absences           []Span
+	uploader client.Stripes
+	repeater *client.Uploader
+	reader   *reader
+	absences []Span
 
 	online     atomic.Bool
 	generation atomic.Uint32 // the newest that it has heard of
@@ -58,7 +59,7 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	if frugal {
 		o.Linger = 50 * time.Millisecond
 	}
-	s.uploader = c.NewUploader(o)
+	s.uploader = c.NewStripes(o, g.stripes)
 	o.Home += 1 + index/l.Parts/c.Nodes()
 	s.repeater = c.NewUploader(o)
 
@@ -135,17 +136,17 @@ func (s *site) goOnline(ctx context.Context, connected func()) (hangUp func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	l, g := s.l, s.group
-	send := func(u *client.Uploader, connected func()) {
+	send := func(run func(context.Context, func()) error, connected func()) {
 		if connected == nil && !l.awaitStart(ctx) {
 			return
 		}
-		if err := u.Run(ctx, connected); err != nil {
+		if err := run(ctx, connected); err != nil {
 			l.fail(fmt.Errorf("%s: %w", s.client.Credentials().Name, err))
 		}
 	}
-	work.Go(func() { send(s.uploader, connected) })
+	work.Go(func() { send(s.uploader.Run, connected) })
 	if g.Resend > 0 || g.memory > 0 {
-		work.Go(func() { send(s.repeater, nil) })
+		work.Go(func() { send(s.repeater.Run, nil) })
 	}
 	if g.Rate > 0 && (g.limited() || g.Pick.Order == workload.Assigned) {
 		work.Go(func() { s.keepUp(ctx) })

@@ -43,7 +43,7 @@ const (
 // frameBytes is the size of one upload on the wire.
 func (l *Load) frameBytes() int { return l.shape.ContentBytes() + 28 }
 
-func (u *upload) submit(to *client.Uploader) {
+func (u *upload) submit(to interface{ Submit(*client.Upload) }) {
 	u.sending = client.Upload{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Verbatim: u.Flaw == history.Malformed, Body: u}
 	to.Submit(&u.sending)
 }
