@@ -481,6 +481,72 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/nodes/{name}:
+    parameters:
+      - {name: name, in: path, required: true, example: node4, schema: {type: string, pattern: "^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$"}}
+    put:
+      operationId: placeNode
+      tags: [administration]
+      x-roles: [admin]
+      summary: Add a node, or give a node's place to a new machine
+      description: It gets a vote by itself once it has caught up. Repeating the request is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [peer, public]
+              properties:
+                peer: {type: string, description: "host:port, for other nodes."}
+                public: {type: string, description: "https://host:port"}
+                replace: {type: boolean, default: false}
+            example: {peer: "127.0.0.4:7444", public: "https://127.0.0.4:7443"}
+      responses:
+        "204": {description: It is a member.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+    delete:
+      operationId: removeNode
+      tags: [administration]
+      x-roles: [admin]
+      summary: Take a node out, unless too few sound ones would remain
+      responses:
+        "204": {description: It is not a member.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/override:
+    post:
+      operationId: override
+      tags: [administration]
+      x-roles: [admin]
+      summary: Have this very node go on as the only voter, when a majority of the disks is lost for good
+      description: It begins a new history; see docs/fence.md. Without `confirm`, the node only says what that would mean.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                confirm: {type: boolean, default: false}
+            example: {confirm: false}
+      responses:
+        "200":
+          description: The plan, which has been carried out if it was confirmed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, possible, detail]
+                properties:
+                  node: {type: string}
+                  possible: {type: boolean}
+                  detail: {type: string, description: "What may be lost, or why it is not possible."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/activity:
     get:
       operationId: getActivity
@@ -693,7 +759,7 @@ components:
           description: Stable; docs/api.md explains each.
           enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape,
                  unknown_shard, malformed, too_large, unknown_format, bad_checksum, cut_stream, unknown_exchange,
-                 no_version, not_found, exists, bad_token, forbidden, overloaded, no_quorum, catching_up,
+                 no_version, not_found, exists, unsafe, bad_token, forbidden, overloaded, no_quorum, catching_up,
                  disk_full, unavailable]
         final: {type: boolean, description: Sending the same thing again is pointless.}
         detail: {type: string}
@@ -972,6 +1038,7 @@ components:
       required: [name, address, state, voter, leads, term, applied, payload_bytes, free_bytes, disk_full, missing_payloads, repair_lag_s, max_repair_lag_s]
       properties:
         name: {type: string}
+        peer: {type: string, description: Where other nodes reach it.}
         address: {type: string}
         state: {type: string, enum: [sound, waiting, catching_up, unreachable]}
         why: {type: string, description: Explains any state but sound.}

@@ -170,7 +170,7 @@ func TestSchemathesis(t *testing.T) {
 			// Most requests must name the real exchange, or they would stop at the door.
 			d.write("schemathesis.toml", "[parameters]\nexchange = \"xray\"\n")
 			fuzzer := exec.Command(program, "run", must(filepath.Abs(openAPIFile)), "--url", c.Addresses[0], "--tls-verify", "ca.pem",
-				"--header", "Authorization: Bearer "+c.Token, "--exclude-operation-id", "rotateAdminToken", "--max-examples", "200",
+				"--header", "Authorization: Bearer "+c.Token, "--exclude-operation-id", "rotateAdminToken", "--exclude-operation-id", "placeNode", "--max-examples", "200",
 				"--checks", "not_a_server_error,status_code_conformance,content_type_conformance,response_headers_conformance,response_schema_conformance")
 			fuzzer.Dir = d.dir
 			fuzzer.Env = append(os.Environ(), "SCHEMATHESIS_HOOKS=frames", "PYTHONPATH="+must(filepath.Abs("testdata")))

@@ -89,10 +89,6 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
 }
 
-// A history is numbered by the second at which it is declared. Nothing in a backup can tell how often it has been
-// restored before, and a note kept elsewhere may be lost in the same disaster. A clock can.
-var firstSecond = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // Declare numbers a new history that goes on from a backup. It takes up to a second, so that the next gets another.
 func Declare(s Summary) (config.Restore, error) {
 	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
@@ -104,10 +100,10 @@ func Declare(s Summary) (config.Restore, error) {
 func declareAt(s Summary, now time.Time) (config.Restore, error) {
 	// The nodes' clock and this one need not agree to the second.
 	const tolerance = time.Minute
-	history := int64(now.Sub(firstSecond) / time.Second)
-	if history <= int64(s.History) || history >= 1<<31 || now.Add(tolerance).Before(s.Time) {
+	history, ok := wire.HistoryAt(now, s.History)
+	if !ok || now.Add(tolerance).Before(s.Time) {
 		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
 			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.History)
 	}
-	return config.Restore{Backup: s.Checksum, History: uint32(history), Time: now}, nil
+	return config.Restore{Backup: s.Checksum, History: history, Time: now}, nil
 }

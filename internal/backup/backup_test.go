@@ -20,7 +20,7 @@ func TestCheckCountsWhatIsMissing(t *testing.T) {
 }
 
 func TestAClockThatCannotBeRightDeclaresNothing(t *testing.T) {
-	taken := firstSecond.Add(1000 * time.Hour)
+	taken := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(1000 * time.Hour)
 	first, err := declareAt(Summary{Backup: wire.Backup{Time: taken}}, taken.Add(time.Hour))
 	if err != nil || first.History != 1001*3600 {
 		t.Fatalf("declared %+v, %v", first, err)

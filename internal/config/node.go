@@ -134,6 +134,9 @@ func (n *Node) check() error {
 // A node's name is a DNS name in its certificate, and a file name.
 var nodeName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
+// Check says what is wrong with the name or the addresses, if anything.
+func (a Address) Check() error { return checkAddresses([]Address{a}) }
+
 func checkAddresses(nodes []Address) error {
 	seen := map[string]bool{}
 	for _, a := range nodes {

@@ -104,6 +104,29 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	return path, n.Save(path)
 }
 
+// Introduce names a new machine in the files in dir of the others, and spends those files. A node whose disk is
+// lost, or from before that machine, then knows to ask it.
+func Introduce(dir string, newcomer Address, others []Address) error {
+	for _, other := range others {
+		path := NodeFile(dir, other.Name)
+		if _, err := os.Stat(path); err != nil || other.Name == newcomer.Name {
+			continue
+		}
+		n, err := readNode(path)
+		if err != nil {
+			return err
+		}
+		n.Nodes = slices.DeleteFunc(n.Nodes, func(a Address) bool {
+			return a.Name == newcomer.Name || a.Name != n.Name && (a.Peer == newcomer.Peer || a.Public == newcomer.Public)
+		})
+		n.Nodes, n.MayCreate, n.Restore = append(n.Nodes, newcomer), false, nil
+		if err := n.Save(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.
 func Spend(path string) error {
 	n, err := readNode(path)

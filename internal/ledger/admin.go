@@ -10,25 +10,23 @@ import (
 // Refusal is the reason, in words, why a change of membership was not made.
 type Refusal struct{ error }
 
-// AddNode makes a new machine a member. It gets a vote by itself once it has caught up,
-// payloads included. Like the other changes, it can be asked of any node, and asked again.
-func (l *Ledger) AddNode(ctx context.Context, node Member) error {
-	return l.change(ctx, roster.Change{Verb: roster.Add, Node: node})
-}
+// Change is an operator's request: a verb and a node.
+type Change = roster.Change
 
-// RemoveNode takes a node out, dead or alive, unless too few sound ones would remain.
-func (l *Ledger) RemoveNode(ctx context.Context, name string) error {
-	return l.change(ctx, roster.Change{Verb: roster.Remove, Node: Member{Name: name}})
-}
+// The verbs.
+const (
+	// Add makes a new machine a member. It gets a vote by itself once it has caught up, payloads included.
+	Add = roster.Add
+	// Remove takes a node out, dead or alive, unless too few sound ones would remain.
+	Remove = roster.Remove
+	// Replace gives a member's name to a new machine at another address. One that has the
+	// old address needs no such thing: it rejoins like any node with an empty disk.
+	Replace = roster.Replace
+)
 
-// ReplaceNode gives a member's name to a new machine at another address. One that has
-// the old address needs no such thing: it rejoins like any node with an empty disk.
-func (l *Ledger) ReplaceNode(ctx context.Context, node Member) error {
-	return l.change(ctx, roster.Change{Verb: roster.Replace, Node: node})
-}
-
-// change returns nil once the change is committed. Only a *Refusal says that it was not made.
-func (l *Ledger) change(ctx context.Context, change roster.Change) error {
+// Change returns nil once the change is committed. It can be asked of any node, and asked
+// again. Only a *Refusal says that it was not made.
+func (l *Ledger) Change(ctx context.Context, change Change) error {
 	select {
 	case l.admin <- struct{}{}:
 		defer func() { <-l.admin }()
@@ -71,11 +69,12 @@ func (l *Ledger) PlanOverride() (loss string, err error) {
 }
 
 // Override is the last resort when a majority of the disks is lost for good: this node
-// goes on as the only voter. It returns what PlanOverride does, once the node answers again.
-func (l *Ledger) Override(ctx context.Context) (loss string, err error) {
-	err = ErrClosed
+// goes on as the only voter. The command is applied before any that is proposed afterwards.
+// It returns once the node answers again.
+func (l *Ledger) Override(ctx context.Context, command []byte) error {
+	err := ErrClosed
 	l.step(func(r *replica.Replica) {
-		if loss, err = r.Override(); err != nil {
+		if err = r.Override(command); err != nil {
 			err = &Refusal{err}
 		}
 	})
@@ -84,5 +83,5 @@ func (l *Ledger) Override(ctx context.Context) (loss string, err error) {
 			err = ctx.Err()
 		}
 	}
-	return loss, err
+	return err
 }

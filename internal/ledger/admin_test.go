@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // load has a node that is never stopped take proposals, until the result is called.
@@ -25,12 +26,13 @@ func (n *node) load() (stop func()) {
 }
 
 // insist repeats a change until it is made.
-func (c *cluster) insist(change func(context.Context) error) {
+func (n *node) insist(verb roster.Verb, other *node) {
+	c := n.c
 	c.t.Helper()
 	c.until("the change is made", func() bool {
 		ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 		defer cancel()
-		return change(ctx) == nil
+		return n.Change(ctx, ledger.Change{Verb: verb, Node: other.Member}) == nil
 	})
 }
 
@@ -58,7 +60,7 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 		n.lacking.Store(true)
 		n.start()
 		n.says("not a member")
-		c.insist(func(ctx context.Context) error { return first.AddNode(ctx, n.Member) })
+		first.insist(ledger.Add, n)
 		if n.says("fetching the uploads"); n.Status().Voter {
 			t.Fatal("a node votes without its payloads")
 		}
@@ -72,7 +74,7 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 	last := followers[3]
 	stop = last.load()
 	for _, n := range append([]*node{leader}, followers[:3]...) {
-		c.insist(func(ctx context.Context) error { return last.RemoveNode(ctx, n.Name) })
+		last.insist(ledger.Remove, n)
 		n.says("not a member")
 		n.kill()
 	}
@@ -88,7 +90,7 @@ func TestReplaceAtANewAddress(t *testing.T) {
 	old.isolated.Store(true)
 	asked, heir := followers[0], c.newNode(old.Name)
 	asked.write(100)
-	c.insist(func(ctx context.Context) error { return asked.ReplaceNode(ctx, heir.Member) })
+	asked.insist(ledger.Replace, heir)
 	asked.check()
 	if id, _ := asked.Ledger.Replica(); asked.Membership().Seats() != 3 || asked.Membership().IsMajority([]uint64{id}) {
 		t.Fatalf("the seat is gone: %+v", asked.Membership())
@@ -108,7 +110,7 @@ func TestChangesThatWouldStopTheClusterAreRefused(t *testing.T) {
 	followers[0].kill()
 	var err error
 	c.until("there is an answer", func() bool {
-		err = followers[1].RemoveNode(t.Context(), leader.Name)
+		err = followers[1].Change(t.Context(), ledger.Change{Verb: ledger.Remove, Node: leader.Member})
 		return !errors.Is(err, ledger.ErrNoQuorum) && !errors.Is(err, ledger.ErrFenced)
 	})
 	refusal(t, err, "too few")
@@ -142,10 +144,11 @@ func TestOverride(t *testing.T) {
 		_, err := behind.PlanOverride()
 		return err != nil && strings.Contains(err.Error(), "a has a newer ledger")
 	})
-	loss, err := survivor.Override(t.Context())
+	loss, err := survivor.PlanOverride()
 	if err != nil || !strings.Contains(loss, "did not answer") {
 		t.Fatal(loss, err)
 	}
+	c.must(survivor.Override(t.Context(), []byte("overridden")))
 	c.nodes[4].start()
 	c.settle()
 	ahead.start()
@@ -154,7 +157,7 @@ func TestOverride(t *testing.T) {
 	ahead.start()
 	survivor.awaitVoters(5)
 	survivor.kill()
-	if c.settle(); ahead.machine.receipt("given up") != 0 {
-		t.Error("an entry of the old lineage came back")
+	if c.settle(); ahead.machine.receipt("given up") != 0 || ahead.machine.receipt("overridden") == 0 {
+		t.Error("the node is of the old lineage")
 	}
 }

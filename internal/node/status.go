@@ -18,7 +18,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	l, p := n.Ledger.Status(), n.Payloads.Stats()
 	lag, maxLag := n.Copies.RepairLag()
 	return wire.NodeStatus{
-		Name: n.Self.Name, Address: n.Self.Public, State: string(l.State), Why: l.Why,
+		Name: n.Self.Name, Address: n.Self.Public, Peer: n.Self.Peer, State: string(l.State), Why: l.Why,
 		Voter: l.Voter, Leads: l.Leads, Term: l.Term, Applied: l.Applied,
 		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.Full, MissingPayloads: p.Missing, LostPayloads: p.Lost,
 		RepairLagS: lag.Seconds(), MaxRepairLagS: maxLag.Seconds(),
@@ -32,7 +32,7 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 	for i, a := range n.statuses.askAll(ctx, members, struct{}{}) {
 		if m := members[i]; a.err != nil {
 			a.answer = wire.NodeStatus{
-				Name: m.Name, Address: m.Public, Voter: m.Voter, State: wire.NodeUnreachable,
+				Name: m.Name, Address: m.Public, Peer: m.Peer, Voter: m.Voter, State: wire.NodeUnreachable,
 				Why: fmt.Sprintf("%s cannot reach it at %s: %v", n.Self.Name, m.Peer, a.err),
 			}
 		}
@@ -84,6 +84,9 @@ func troublesOf(n wire.NodeStatus) (troubles []string) {
 		wire.NodeWaiting: "is waiting", wire.NodeCatchingUp: "is catching up", wire.NodeUnreachable: "is unreachable",
 	}[n.State]; words != "" {
 		troubles = append(troubles, fmt.Sprintf("%s %s: %s.", n.Name, words, n.Why))
+	}
+	if n.State == wire.NodeSound && !n.Voter {
+		troubles = append(troubles, fmt.Sprintf("%s is new, and has no vote yet.", n.Name))
 	}
 	if n.DiskFull {
 		troubles = append(troubles, fmt.Sprintf("%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20))

@@ -33,6 +33,7 @@ const (
 	NoVersion        Reason = "no_version"
 	NotFound         Reason = "not_found"
 	Exists           Reason = "exists"
+	Unsafe           Reason = "unsafe"
 	BadToken         Reason = "bad_token"
 	Forbidden        Reason = "forbidden"
 	Overloaded       Reason = "overloaded"
@@ -67,6 +68,7 @@ var reasons = map[Reason]struct {
 	NoVersion:        {404, 0, "ask again once a site has uploaded this shard"},
 	NotFound:         {404, 0, "check the name"},
 	Exists:           {409, 0, "choose another name"},
+	Unsafe:           {409, 0, "\"logitx status\" shows how the nodes are"},
 	BadToken:         {401, 0, "ask the operator for new credentials"},
 	Forbidden:        {403, 0, "use credentials of a role that may do this"},
 	Overloaded:       {429, time.Second, "wait, then send it again"},

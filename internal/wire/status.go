@@ -29,7 +29,9 @@ const (
 type NodeStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	State   string `json:"state"`
+	// Peer is where other nodes reach it.
+	Peer  string `json:"peer"`
+	State string `json:"state"`
 	// Why explains any state but sound.
 	Why     string `json:"why,omitempty"`
 	Voter   bool   `json:"voter"`

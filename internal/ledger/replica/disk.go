@@ -29,12 +29,14 @@ func Blank() Disk { return Disk{State: State{Lost: true}} }
 
 // Genesis is the disk of each founder of a cluster.
 func Genesis(m *roster.Membership, replica uint64, command []byte) Disk {
-	return Disk{
-		State: State{Replica: replica, Term: 1, Commit: 2},
-		Entries: []*pb.Entry{
-			{Term: new(uint64(1)), Index: new(uint64(1)), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(m)},
-			{Term: new(uint64(1)), Index: new(uint64(2)), Data: encodeCommand(0, 0, command)},
-		},
+	return Disk{State: State{Replica: replica, Term: 1, Commit: 2}, Entries: founding(1, 1, m, command)}
+}
+
+// founding returns the two entries with which a lineage begins.
+func founding(term, index uint64, m *roster.Membership, command []byte) []*pb.Entry {
+	return []*pb.Entry{
+		{Term: new(term), Index: new(index), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(m)},
+		{Term: new(term), Index: new(index + 1), Data: encodeCommand(0, 0, command)},
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
@@ -45,36 +43,36 @@ func (r *Replica) PlanOverride() (string, error) {
 		risk = fmt.Sprintf("%s did not answer, and may hold later entries; if still running out of reach, they may even be adding more.", strings.Join(absent, " and "))
 	}
 	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
-		"Receipts, versions and administrative acts after that entry are given up, and their numbers will be used again. "+
+		"Receipts, versions and administrative acts after that entry are given up. "+
 		"Earlier uploads whose content is on no remaining node are lost too. "+
 		"The other nodes discard their ledgers and rejoin as they come within reach.",
 		r.Self.Name, last.Index, last.Term, risk), nil
 }
 
-// Override carries out PlanOverride. Nothing of it is acted on before it is durable.
-func (r *Replica) Override() (string, error) {
+// Override carries out PlanOverride, and commits the command with it. Nothing of it is acted on before it is durable.
+func (r *Replica) Override(command []byte) error {
 	loss, err := r.PlanOverride()
 	if err != nil {
-		return "", err
+		return err
 	}
 	r.Log.Warn("the operator overrides a lost majority", "consequence", loss)
 	next := r.known.Override(r.Self.Name, r.log.last(), r.Rand.Uint32())
 	self, _ := next.Named(r.Self.Name)
 	term, index := r.term()+1, r.log.lastIndex()+1
-	entries := []*pb.Entry{{Term: new(term), Index: new(index), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(next)}}
+	entries := founding(term, index, next, command)
 	r.frozen++
 	r.enqueue(Write{
-		State:   State{Replica: self.Replica, Term: term, Commit: index, Base: r.log.base},
+		State:   State{Replica: self.Replica, Term: term, Commit: index + 1, Base: r.log.base},
 		Entries: entries,
 		Trust:   fence.Voting,
 	}, func() {
 		r.log.append(entries)
-		r.log.term, r.log.vote, r.log.commit = term, 0, index
+		r.log.term, r.log.vote, r.log.commit = term, 0, index+1
 		r.known = MembershipOf(entries[0])
 		r.id, r.fence = self.Replica, fence.New(fence.Voting, r.nonce())
 		r.thaw()
 	})
-	return loss, nil
+	return nil
 }
 
 // meetLineage takes a report from a lineage that has overridden this node's. Only its

@@ -26,6 +26,16 @@ type Change struct {
 	Node Member
 }
 
+func (c Change) String() string {
+	switch c.Verb {
+	case Add:
+		return fmt.Sprintf("add %s at %s", c.Node.Name, c.Node.Peer)
+	case Replace:
+		return fmt.Sprintf("replace %s with a machine at %s", c.Node.Name, c.Node.Peer)
+	}
+	return "remove " + c.Node.Name
+}
+
 // Done says whether m is what the change asks for.
 func (c Change) Done(m *Membership) bool {
 	member, ok := m.Named(c.Node.Name)

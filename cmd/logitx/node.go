@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func nodeCommand() *cobra.Command {
+	add := &cobra.Command{
+		Use: "add NAME HOST --dir DIR", Short: "Add a node, which gets a vote once it has caught up", Args: arguments(2),
+		Long: `Add a node to the running cluster, and write its file into the set-up directory. HOST is as for "logitx init".
+Once started, the node copies everything from the others, and only then gets a vote. Add two, to go from 1 to 3 or
+from 3 to 5: an even number survives no more failures than one fewer.`,
+		Example: "  logitx node add node4 lx4.example.org --dir setup",
+	}
+	replace := &cobra.Command{
+		Use: "replace NAME HOST --dir DIR", Short: "Give a node's place to a new machine at another address", Args: arguments(2),
+		Long: `Give a node's name and place to a new machine at another address, and write its file into the set-up directory.
+The old machine is out at once, dead or alive, so until the new one has caught up the cluster survives one failure fewer.
+A new machine at the same address needs no command: start it with the old file and an empty disk.`,
+		Example: "  logitx node replace node2 lx7.example.org --dir setup",
+	}
+	return parent("node", "Add, remove and replace nodes", placeCommand(add, false), placeCommand(replace, true), removeCommand(), overrideCommand())
+}
+
+func placeCommand(cmd *cobra.Command, replace bool) *cobra.Command {
+	dir, edit := requiredFlag(cmd, "dir", "the set-up `DIR`, which has authority.json"), nodeFlags(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		self := parseHost(args[0], args[1])
+		if _, err := os.Stat(config.AuthorityFile(*dir)); err != nil {
+			return fmt.Errorf("%s is not the directory that \"logitx init\" wrote: %w", *dir, err)
+		}
+		before, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.PlaceNode(ctx, self.Name, wire.Placement{Peer: self.Peer, Public: self.Public, Replace: replace}); err != nil {
+			return err
+		}
+		var others []config.Address
+		for _, n := range before.Nodes {
+			others = append(others, config.Address{Name: n.Name, Peer: n.Peer, Public: n.Address})
+		}
+		path, err := config.AddNode(*dir, self, others, edit)
+		if err == nil {
+			err = errors.Join(config.Introduce(*dir, self, others), readdress(cmd, c, addressOf(before, self.Name), self.Public))
+		}
+		if err != nil {
+			return fmt.Errorf("%s is a member, but: %w\nNext: put that right, and repeat the command", self.Name, err)
+		}
+		cmd.Printf("%s is a member. Copy %s to its host as /etc/logitx/node.json and start \"logitx serve\", without \"logitx create\".\n", self.Name, path)
+		cmd.Printf("\"logitx status --wait\" returns once it has caught up. The other nodes' files in %s now name it: copy them out too.\n", *dir)
+		cmd.Printf("Sites that are enrolled already will use it once %s is among the addresses in their files.\n", self.Public)
+		return nil
+	})
+}
+
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "remove NAME", Short: "Take a node out of the cluster, dead or alive", Args: arguments(1),
+		Long: `Take a node out of the cluster, dead or alive. That is refused if too few sound nodes would remain.
+Its certificate stays valid until it expires, so destroy its file along with its disk.`,
+	}
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		before, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.RemoveNode(ctx, args[0]); err != nil {
+			return err
+		}
+		address := addressOf(before, args[0])
+		if address == "" {
+			cmd.Printf("%s was not a member\n", args[0])
+			return nil
+		}
+		cmd.Printf("%s is no longer a member, and can be stopped\n", args[0])
+		return readdress(cmd, c, address, "")
+	})
+}
+
+func overrideCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "override NAME", Short: "Go on from one node's disk when a majority is lost for good", Args: arguments(1),
+		Long: `The last resort when the disks of a majority are lost for good: node NAME goes on as the only voter, in a new history.
+Receipts that it does not have are given up. Without --confirm, this only says what may be lost.
+The other nodes rejoin by themselves; remove or replace those that will not come back. The audit log records it.
+
+A cluster that is merely waiting for nodes needs none of this, and resumes when they are back.`,
+	}
+	confirm := cmd.Flags().Bool("confirm", false, "do it")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		s, err := look(ctx, c)
+		if err != nil {
+			return err
+		}
+		node := slices.Index(c.Credentials().Addresses, addressOf(s, args[0]))
+		if node < 0 {
+			return fmt.Errorf("the credentials have no address of a node named %s", args[0])
+		}
+		plan, err := c.OverrideAt(ctx, node, *confirm)
+		switch {
+		case err != nil:
+			return err
+		case !plan.Possible:
+			return errors.New(plan.Detail)
+		case *confirm:
+			cmd.Printf("%s\nDone.\n", plan.Detail)
+		default:
+			cmd.Printf("%s\nNothing has been done. Make sure that no other part of the cluster is serving, then repeat this with --confirm.\n", plan.Detail)
+		}
+		return nil
+	})
+}
+
+func addressOf(s wire.Status, name string) string {
+	if i := slices.IndexFunc(s.Nodes, func(n wire.NodeStatus) bool { return n.Name == name }); i >= 0 {
+		return s.Nodes[i].Address
+	}
+	return ""
+}
+
+// readdress puts one address in place of another in the administrator's file, from which new sites get theirs. Either may be empty.
+func readdress(cmd *cobra.Command, c *client.Client, old, new string) error {
+	credentials := c.Credentials()
+	addresses := slices.Clone(credentials.Addresses)
+	if i := slices.Index(addresses, old); i >= 0 {
+		addresses[i] = new
+	} else if !slices.Contains(addresses, new) {
+		addresses = append(addresses, new)
+	}
+	credentials.Addresses = slices.DeleteFunc(addresses, func(a string) bool { return a == "" })
+	return config.WriteJSON(credentialsFile(cmd), credentials)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// place adds or replaces a node at a new address, and starts it.
+func (d desk) place(verb string, node int) *local.Process {
+	a := must(local.Addresses(1))[0]
+	d.run(fmt.Sprintf("node %s node%d %s,%s --dir . --data-dir %s-{name} --timeout 2m", verb, node, a.Public, a.Peer, verb), "is a member")
+	return d.serve(node)
+}
+
+func (d desk) survives(failures int) {
+	d.Helper()
+	await(d.T, fmt.Sprint("a cluster that survives ", failures), func() bool {
+		return parse[wire.Status](d.run("status --wait --json --timeout 2m")).Survives == failures
+	})
+}
+
+// readdress gives the senders the administrator's addresses.
+func (d desk) readdress(senders []*sender) {
+	for _, s := range senders {
+		credentials := s.site.Credentials()
+		credentials.Addresses = must(config.LoadCredentials(d.file("admin.json"))).Addresses
+		ensure(config.WriteJSON(d.file("moved.json"), credentials))
+		s.site = d.client("moved.json")
+	}
+}
+
+func (d desk) senders() []*sender {
+	d.run("exchange create xray --classes a,b,c --shards 100000 --items-per-shard 50")
+	d.run("site add site --exchange xray --out site.json")
+	return []*sender{{site: d.client("site.json")}}
+}
+
+func TestGrowReplaceAndShrinkUnderUploads(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	senders, nodes := d.senders(), map[int]*local.Process{}
+	d.fails("node remove node1", "only voter")
+	for _, size := range []int{3, 5} {
+		during(d, senders, func() {
+			nodes[size-1], nodes[size] = d.place("add", size-1), d.place("add", size)
+			d.survives(size / 2)
+		})
+	}
+	d.fails("node add node2 127.0.0.1:1 --dir .", "already a member")
+	during(d, senders, func() {
+		end(nodes[2], syscall.SIGKILL)
+		nodes[2] = d.place("replace", 2)
+		d.survives(2)
+		d.run("node remove node5 --timeout 2m", "no longer")
+	})
+	d.run("node remove node1 --timeout 2m", "no longer")
+	d.kill(d.pid(1))
+	d.survives(1)
+	end(nodes[3], syscall.SIGKILL)
+	d.readdress(senders)
+	settle(d, senders, 0) // the machine that replaced node2
+	d.run("audit-log", "asked to add node4 at", "asked to replace node2", "asked to remove node1")
+}
+
+func TestOverrideAfterTwoOfThreeDisksAreLost(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 3")
+	senders := d.senders()
+	during(d, senders, func() {})
+	settle(d, senders, 0)
+	await(t, "an override to be refused", func() bool {
+		_, stderr, _ := d.try("node override node1")
+		return strings.Contains(stderr, "nothing to override")
+	})
+	d.kill(d.pid(2), d.pid(3))
+	for node := 2; node <= 3; node++ {
+		ensure(os.RemoveAll(d.file("node%d", node)))
+		d.serve(node)
+	}
+	await(t, "status to point to the override", func() bool { return strings.Contains(d.run("status"), "node override") })
+	d.run("node override node1", "given up", "Nothing has been done")
+	d.run("node override node1 --confirm", "Done")
+	d.survives(1)
+	d.kill(d.pid(1))
+	settle(d, senders, 2)
+	if next := d.upload(senders[0].site, 1, 0, 2); next.Version < 1<<22 {
+		t.Errorf("version %d is of the old history", next.Version)
+	}
+	d.run("audit-log", "the disk of node1 by an override")
+}

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var p wire.Placement
+	if err := readJSON(w, r, maxSiteBody, &p); err != nil {
+		return err
+	}
+	change := ledger.Change{Verb: ledger.Add, Node: ledger.Member{Name: r.PathValue("name"), Peer: p.Peer, Public: p.Public}}
+	if err := (config.Address{Name: change.Node.Name, Peer: p.Peer, Public: p.Public}).Check(); err != nil {
+		return wire.Refuse(wire.Malformed, "%.300s", err)
+	}
+	if p.Replace {
+		change.Verb = ledger.Replace
+	}
+	return noContent(w, a.node.ChangeNodes(c, change))
+}
+
+func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	return noContent(w, a.node.ChangeNodes(c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}}))
+}
+
+func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+	var o wire.Override
+	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
+		return err
+	}
+	plan, err := a.node.Override(o.Confirm)
+	return reply(w, plan, err)
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ChangeNodes adds, removes or replaces a node. The request is logged first, so that
+// no crash can leave a change that is not in the audit log.
+func (n *Node) ChangeNodes(c Caller, change ledger.Change) error {
+	if err := n.ReadCluster(c, func(*exchange.State) {}); err != nil || change.Done(n.Ledger.Membership()) {
+		return err
+	}
+	if err := n.Administer(c, exchange.Act{Note: "asked to " + change.String()}); err != nil {
+		return err
+	}
+	ctx, cancel := n.inContact()
+	defer cancel()
+	return n.ledgerRefusal(n.Ledger.Change(ctx, change))
+}
+
+// Override has this node go on without a lost majority, or only says what that would mean.
+// There is no majority to ask, so the caller is taken on this node's own word.
+func (n *Node) Override(confirm bool) (wire.OverridePlan, error) {
+	loss, err := n.Ledger.PlanOverride()
+	plan := wire.OverridePlan{Node: n.Self.Name, Possible: err == nil, Detail: loss}
+	if refusal, ok := errors.AsType[*ledger.Refusal](err); ok && !confirm {
+		plan.Detail, err = refusal.Error(), nil
+	}
+	if err != nil || !confirm {
+		return plan, n.ledgerRefusal(err)
+	}
+	// As after a restore: the numbers of what is given up must never be used again, and sites must be told.
+	next := exchange.Genesis{Time: n.WallClock().UTC(), From: fmt.Sprintf("the disk of %s by an override. %s", n.Self.Name, loss)}
+	var ok bool
+	n.Machine.View(func(s *exchange.State) {
+		next.AdminTokenHash = s.Admin.TokenHash
+		next.History, ok = wire.HistoryAt(next.Time, s.History)
+	})
+	if !ok {
+		return plan, wire.Refuse(wire.Unsafe, "the clock of %s, which numbers the new history, says %s", n.Self.Name, next.Time)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return plan, n.ledgerRefusal(n.Ledger.Override(ctx, exchange.Command{Genesis: &next}.Encode()))
+}
+
+func (n *Node) ledgerRefusal(err error) error {
+	if refusal, ok := errors.AsType[*ledger.Refusal](err); ok {
+		return wire.Refuse(wire.Unsafe, "%v", refusal)
+	}
+	return n.refusal(err)
+}

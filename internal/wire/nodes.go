@@ -1,0 +1,33 @@
+package wire
+
+import "time"
+
+// Placement says where a node is to be. Repeating the same request is harmless.
+type Placement struct {
+	// Peer is host:port, for other nodes, and Public is https://host:port.
+	Peer   string `json:"peer"`
+	Public string `json:"public"`
+	// Replace gives the name of an existing node to a new machine.
+	Replace bool `json:"replace,omitempty"`
+}
+
+// Override asks one node to go on without a lost majority. Unless confirmed, it only asks what that would mean.
+type Override struct {
+	Confirm bool `json:"confirm"`
+}
+
+// OverridePlan answers an Override.
+type OverridePlan struct {
+	Node     string `json:"node"`
+	Possible bool   `json:"possible"`
+	// Detail says what may be lost, or why it is not possible.
+	Detail string `json:"detail"`
+}
+
+// HistoryAt numbers a history by the second at which it is declared. Nothing on a disk or in a backup can tell how
+// often it has been gone on from before, and a note kept elsewhere may be lost in the same disaster. A clock can.
+// The clock is wrong if that number is not above the earlier history's.
+func HistoryAt(now time.Time, earlier uint32) (history uint32, ok bool) {
+	seconds := int64(now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Second)
+	return uint32(seconds), seconds > int64(earlier) && seconds < 1<<31
+}
