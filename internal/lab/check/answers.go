@@ -56,11 +56,12 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	case wire.Withdrawn:
 		justified, lacking = s.mayBeWithdrawn(u.Site, a.Done), "nobody had withdrawn the site"
 	case wire.TooOld:
-		// For an identity that never counted, a node cannot tell once it has forgotten a later revision.
-		justified = u.anyPeer(func(p *upload) bool {
-			return (p == u || u.version == 0 && p.Revision >= u.Revision) && s.mayBeForgotten(p, a.Done)
+		// An upload that never counted is past the horizon if it would have been forgotten had it counted.
+		justified = s.mayBeForgotten(u, a.Done) || u.version == 0 && u.anyPeer(func(p *upload) bool {
+			return p.Revision == u.Revision && s.mayBeForgotten(p, a.Done) ||
+				p.Revision > u.Revision && p.mayCount() && p.first.Sent <= a.Done-s.horizon+clockStep+s.Slack
 		})
-		broken, lacking = ruleTooOld, "nothing that it depends on can have ended a horizon earlier"
+		broken, lacking = ruleTooOld, "it cannot have ended, or been overtaken, a horizon earlier"
 	}
 	if !justified {
 		s.violate(broken, "%v was refused as %v %v, but %s", u, reason, when(a.Call), lacking)

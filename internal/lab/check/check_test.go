@@ -152,6 +152,20 @@ func TestMisses(t *testing.T) {
 	}
 }
 
+// A node that has forgotten what a revision replaced cannot tell whether one just below it ever counted.
+func TestTooOldForWhatNeverCounted(t *testing.T) {
+	for after, want := range map[time.Duration]int{4 * time.Second: 1, 7 * time.Second: 0} { // the horizon is 6 s
+		c := newClients(0, "")
+		rec, later := c.recorders[0], history.Upload{Revision: 3, Generation: 1}
+		rec.Upload(history.Call{}, later, c.submit(later, false), nil)
+		rec.Generation(history.Call{Sent: time.Minute, Done: time.Minute}, wire.Generation{Generation: 1}, nil)
+		rec.Upload(history.Call{Sent: after, Done: after}, history.Upload{Revision: 2, Generation: 1}, refused(wire.TooOld), nil)
+		if got := Check(rec.Record()); len(got.Violations) != want || got.Broken[ruleTooOld.name] != want {
+			t.Errorf("after %v: got %v; want %d", after, got.Violations, want)
+		}
+	}
+}
+
 func TestOutages(t *testing.T) {
 	const s = time.Second
 	cut := history.Fault{Do: "isolate", Node: 1, From: 10 * s, To: 30 * s}
