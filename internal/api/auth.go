@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/guard"
@@ -39,6 +38,7 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 	p, known := a.node.Known(hash)
 	if !known {
 		if a.logins.Flooding(r.RemoteAddr) {
+			a.logins.Hold(r.Context(), guard.MaxDelay)
 			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
 		}
 		var err error
@@ -59,8 +59,5 @@ func (a *API) failed(r *http.Request) {
 		// Nothing that the caller wrote is logged: a token may be anywhere in it.
 		a.log.Warn("unknown token; more from this address go unlogged for a minute", "from", r.RemoteAddr, "route", r.Pattern)
 	}
-	select {
-	case <-time.After(delay):
-	case <-r.Context().Done():
-	}
+	a.logins.Hold(r.Context(), delay)
 }

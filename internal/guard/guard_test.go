@@ -19,7 +19,7 @@ func TestFailuresArePacedAndThenTurnedAway(t *testing.T) {
 		l, start, reports := NewLogins(), time.Now(), 0
 		for i := range 300 {
 			delay, report := l.Failed(fmt.Sprintf("[2001:db8::%x]:%d", i, i+1))
-			if time.Sleep(delay); report {
+			if l.Hold(t.Context(), delay); report {
 				reports++
 			}
 		}

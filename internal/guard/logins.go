@@ -3,9 +3,11 @@
 package guard
 
 import (
+	"context"
 	"hash/maphash"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,15 +15,17 @@ const (
 	// failureCost paces an address to 20 failures a second, after freeFailures at once.
 	failureCost  = 50 * time.Millisecond
 	freeFailures = 100
-	// maxDelay is the longest that a failure is held; beyond it, unknown tokens are not looked into.
-	maxDelay    = time.Second
+	// MaxDelay is the longest that an answer is held; beyond it, unknown tokens are not looked into.
+	MaxDelay    = time.Second
+	maxHeld     = 4096
 	reportEvery = time.Minute
 )
 
 // Logins slows down addresses that show unknown tokens. A token has 130 random bits, so this is not
-// against guessing: it is because each unknown one costs a round of the ledger and is worth a line of log.
+// against guessing: it is because a quick answer only brings the next request sooner.
 type Logins struct {
 	seed maphash.Seed
+	held atomic.Int64
 	mu   sync.Mutex
 	// A fixed table cannot be grown by an attacker. Addresses that collide share a pace.
 	accounts [4096]struct{ paidAt, reportedAt time.Time }
@@ -44,7 +48,7 @@ func (l *Logins) slot(remote string) uint64 {
 func (l *Logins) Flooding(remote string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Until(l.accounts[l.slot(remote)].paidAt) >= maxDelay
+	return time.Until(l.accounts[l.slot(remote)].paidAt) >= MaxDelay
 }
 
 // Failed counts a failure. It returns how long to hold the answer, and whether it is time to log the address again.
@@ -59,5 +63,17 @@ func (l *Logins) Failed(remote string) (delay time.Duration, report bool) {
 	if report = now.Sub(a.reportedAt) >= reportEvery; report {
 		a.reportedAt = now
 	}
-	return min(max(a.paidAt.Sub(now), 0), maxDelay), report
+	return min(max(a.paidAt.Sub(now), 0), MaxDelay), report
+}
+
+// Hold delays an answer, which costs less than being asked again at once. With too many held already, it does not.
+func (l *Logins) Hold(ctx context.Context, delay time.Duration) {
+	defer l.held.Add(-1)
+	if l.held.Add(1) > maxHeld {
+		return
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
 }
