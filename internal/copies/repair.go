@@ -34,6 +34,7 @@ func (c *Copies) repair() {
 			age = inFlightFor
 		}
 		if stats := c.store.Stats(); stats.Missing == 0 || stats.Full {
+			pause = repairEvery
 			continue
 		}
 		fetched, err := c.repairAll(c.store.Missing(age))

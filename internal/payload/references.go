@@ -21,6 +21,10 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 		if !known {
 			old = gap{index: index, since: time.Since(s.table.began), group: group}
 		}
+		if old.lost { // the same bytes have been uploaded again
+			old.lost = false
+			p.lost--
+		}
 		old.index, e.group = min(old.index, index), group
 		p.missing[d] = old
 	} else if e.references == 0 {

@@ -34,6 +34,9 @@ func (sp *space) admits(bytes int64, compacting bool) bool {
 	return !sp.refused.Load() && sp.freeBytes.Load()-sp.promisedBytes.Load()-bytes >= reserve
 }
 
+// full allows for writes having a size: the last of the space is never used.
+func (sp *space) full() bool { return !sp.admits(chunkBytes, false) }
+
 // tight is true when writes are refused, or soon will be.
 func (sp *space) tight() bool { return !sp.admits(sp.reserveBytes.Load(), false) }
 
@@ -47,7 +50,7 @@ func (s *Store) measureSpace() {
 	}
 	sp.refused.Store(false)
 	// The gap between full and no longer tight keeps a disk at its limit from flooding the log.
-	if !sp.wasFull && !sp.admits(chunkBytes, false) {
+	if !sp.wasFull && sp.full() {
 		sp.wasFull = true
 		s.options.Log.Warn("the disk is nearly full: this node takes no payloads until space returns",
 			"free_bytes", sp.freeBytes.Load(), "reserve_bytes", sp.reserveBytes.Load())

@@ -177,7 +177,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	stats := Stats{
 		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.damaged.Load(),
-		Full: !s.space.admits(0, false),
+		Full: s.space.full(),
 	}
 	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
 		stats.FreeBytes = max(free, 0)
