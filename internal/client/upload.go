@@ -82,7 +82,7 @@ func (p Path) Window(frameBytes int) int {
 	)
 	bytes := float64(maxBytes)
 	if p.BytesPerS > 0 {
-		bytes = min(bytes, p.BytesPerS*(4*p.RTT+slowAnswer).Seconds())
+		bytes = min(bytes, p.BytesPerS*(8*p.RTT+slowAnswer).Seconds())
 	}
 	return min(int(bytes)/frameBytes+2, maxFrames)
 }

@@ -19,9 +19,8 @@ const (
 
 // watch returns once the stream has ended or should be left; then with the next connection, if it has found one.
 func (s *stream) watch(ctx context.Context) *conn {
-	patience := silence + s.Path.RTT + s.Path.Time(2*s.FrameBytes)
 	homeAt := time.Now().Add(awayFromHome/2 + rand.N(awayFromHome))
-	timer := time.NewTimer(min(patience, s.Linger))
+	timer := time.NewTimer(min(silence, s.Linger))
 	defer timer.Stop()
 	for {
 		select {
@@ -31,13 +30,13 @@ func (s *stream) watch(ctx context.Context) *conn {
 		}
 		flying, waiting, heard := s.state()
 		switch quiet := time.Since(heard); {
-		case flying && quiet >= patience:
+		case flying > 0 && quiet >= s.patience(flying):
 			if next := s.lookElsewhere(ctx, heard); next != nil {
 				return next
 			}
-		case !flying && !waiting && quiet >= s.Linger:
+		case flying == 0 && !waiting && quiet >= s.Linger:
 			return nil
-		case flying && s.Path.BytesPerS > 0:
+		case flying > 0 && s.Path.BytesPerS > 0:
 			// Going home now would waste what is on the link.
 		case s.conn.node != s.Home && time.Now().After(homeAt):
 			if next := s.tryHome(ctx); next != nil {
@@ -47,18 +46,24 @@ func (s *stream) watch(ctx context.Context) *conn {
 		default:
 			s.impatience = max(0, s.impatience-1)
 		}
-		if flying, _, heard = s.state(); flying {
-			timer.Reset(max(patience-time.Since(heard), 10*time.Millisecond))
+		if flying, _, heard = s.state(); flying > 0 {
+			timer.Reset(max(s.patience(flying)-time.Since(heard), 10*time.Millisecond))
 		} else {
-			timer.Reset(min(patience, s.Linger))
+			timer.Reset(min(silence, s.Linger))
 		}
 	}
 }
 
-func (s *stream) state() (flying, waiting bool, heard time.Time) {
+// patience is how long the stream may be quiet with so many uploads in flight. On a full link a lost
+// packet is noticed, and then sent again, behind a queue of a few round trips.
+func (s *stream) patience(flying int) time.Duration {
+	return silence + s.Path.RTT + s.Path.Time(s.FrameBytes) + min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
+}
+
+func (s *stream) state() (flying int, waiting bool, heard time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.flight) > 0, len(s.queue)+len(s.again) > 0, s.heard
+	return len(s.flight), len(s.queue)+len(s.again) > 0, s.heard
 }
 
 // lookElsewhere finds a node to take over from one that has been silent since heard.
