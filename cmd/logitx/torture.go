@@ -104,6 +104,9 @@ func printOutcome(w io.Writer, o torture.Outcome) {
 		}
 		shown[v.Rule] = true
 	}
+	if len(o.Violations) > 0 && o.HeldUpS > 0.25 {
+		fmt.Fprintf(w, "     this machine held the clients up for %.1fs at a time; if the failure is a wait, lower --parallel\n", o.HeldUpS)
+	}
 	if o.Kept != "" {
 		fmt.Fprintf(w, "     kept in %s\n", o.Kept)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"time"
 
@@ -49,6 +50,7 @@ func (a *auditor) resendAt(ctx context.Context, node int, r receipt) {
 		if err = json.NewDecoder(response.Body).Decode(&answer); err != nil {
 			answer = nil
 		}
+		_, _ = io.Copy(io.Discard, response.Body) // so that the connection can be used again
 	}
 	a.l.recorder.Upload(a.call(node, sent, time.Now(), err), r.Upload, answer, err)
 }

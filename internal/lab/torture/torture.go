@@ -31,15 +31,17 @@ type Options struct {
 
 // Outcome is how one schedule went. It passed if there are no violations.
 type Outcome struct {
-	Seed            uint64            `json:"seed"`
-	Name            string            `json:"name"`
-	Nodes           int               `json:"nodes"`
-	Faults          int               `json:"faults"`
-	Counted         int               `json:"counted"`
-	VersionsChecked int               `json:"versions_checked"`
-	LongestGapS     bench.Figure      `json:"longest_gap_s"`
-	ElapsedS        bench.Figure      `json:"elapsed_s"`
-	Violations      []check.Violation `json:"violations"`
+	Seed            uint64       `json:"seed"`
+	Name            string       `json:"name"`
+	Nodes           int          `json:"nodes"`
+	Faults          int          `json:"faults"`
+	Counted         int          `json:"counted"`
+	VersionsChecked int          `json:"versions_checked"`
+	LongestGapS     bench.Figure `json:"longest_gap_s"`
+	// HeldUpS is the longest that this process was kept from running. It excuses nothing, but explains a long wait.
+	HeldUpS    bench.Figure      `json:"held_up_s"`
+	ElapsedS   bench.Figure      `json:"elapsed_s"`
+	Violations []check.Violation `json:"violations"`
 	// Kept is the directory of a failure.
 	Kept string `json:"kept,omitempty"`
 }
@@ -55,6 +57,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	p := &play{Schedule: schedule, Options: options, outcome: Outcome{
 		Seed: schedule.Seed, Name: schedule.Name, Nodes: schedule.Workload.Cluster.Nodes, Violations: []check.Violation{},
 	}}
+	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
 		Configure: p.configure, Faults: p.faults,
@@ -70,8 +73,26 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	if err != nil {
 		p.outcome.violate("record", "incomplete", "%v", err)
 	}
-	p.outcome.ElapsedS = bench.Figure(time.Since(began).Seconds())
+	p.outcome.HeldUpS, p.outcome.ElapsedS = bench.Figure(heldUp().Seconds()), bench.Figure(time.Since(began).Seconds())
 	return p.outcome, errors.Join(ctx.Err(), keepErr)
+}
+
+// watchOwnDelays measures how late this process wakes, until the result is called for the worst.
+func watchOwnDelays(ctx context.Context) (worst func() time.Duration) {
+	const nap = 20 * time.Millisecond
+	ctx, stop := context.WithCancel(ctx)
+	result := make(chan time.Duration)
+	go func() {
+		var late time.Duration
+		for at := time.Now(); sleep(ctx, nap); at = time.Now() {
+			late = max(late, time.Since(at)-nap)
+		}
+		result <- late
+	}()
+	return func() time.Duration {
+		stop()
+		return <-result
+	}
 }
 
 type play struct {
