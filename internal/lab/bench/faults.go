@@ -55,10 +55,10 @@ const returnTime = 10 * time.Second
 
 // withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been sound.
 func withoutMajority(nodes int, spans []cluster.Span, start time.Time) []load.Span {
-	out := make([][]load.Span, nodes+1) // by node, from 1
+	out := map[int][]load.Span{} // by node
 	var edges []time.Duration
 	for _, s := range spans {
-		if s.Fault.Do == cluster.Slow || s.Fault.Do == cluster.Skew {
+		if s.Fault.Do == cluster.Slow || s.Fault.Do == cluster.Skew || s.Fault.Do == history.Membership {
 			continue
 		}
 		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start) + returnTime}

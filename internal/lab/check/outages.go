@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ func newOutages(r *history.Record) *outages {
 	o := &outages{cutOff: map[uint16][]span{}, halted: map[uint16][]span{}}
 	out := map[uint16][]span{}
 	var edges []time.Duration
+	countable := time.Duration(math.MaxInt64) // until when the record shows what a majority is
 	for _, f := range r.Faults {
 		inner := span{f.From + r.Slack + settling, f.To - r.Slack}
 		switch f.Do {
@@ -41,13 +43,16 @@ func newOutages(r *history.Record) *outages {
 			// It had begun to take hold before From, and a start takes a while after To.
 			o.halted[f.Node] = append(o.halted[f.Node], span{f.From - refuseWithin, f.To + refuseWithin})
 		case history.Unsound:
+		case history.Membership:
+			countable = min(countable, f.From-r.Slack)
+			continue
 		default:
 			continue
 		}
 		out[f.Node], edges = append(out[f.Node], inner), append(edges, inner.from, inner.to)
 	}
 	slices.Sort(edges)
-	for i := 1; i < len(edges); i++ {
+	for i := 1; i < len(edges) && edges[i] <= countable; i++ {
 		between, left := history.Call{Sent: edges[i-1], Done: edges[i]}, r.Nodes
 		for _, spans := range out {
 			if covered(spans, &between) {

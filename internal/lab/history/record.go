@@ -145,7 +145,7 @@ type Withdrawal struct {
 
 // Fault is one fault on one node. It was certainly in force from From to To.
 type Fault struct {
-	// Do is the event's name in a workload file: "kill", "isolate" and so on; or Unsound.
+	// Do is the event's name in a workload file: "kill", "isolate" and so on.
 	Do   string `json:"do"`
 	Node uint16 `json:"node"`
 	// Note is for people: the peer of a cut, the age of a rollback.
@@ -154,8 +154,13 @@ type Fault struct {
 	To   time.Duration `json:"to_ns"`
 }
 
-// Unsound is the Do of a node that runs, but has lost data and has had no way to get it back.
-const Unsound = "unsound"
+// The values of Do that are not a workload's events.
+const (
+	// Unsound is a node that runs, but has lost data and has had no way to get it back.
+	Unsound = "unsound"
+	// Membership is a node being added or removed. From then on, Nodes does not say what a majority is.
+	Membership = "membership"
+)
 
 // Garbled is an answer that came whole but that no correct node could give, whatever its state.
 type Garbled struct {

@@ -25,6 +25,8 @@ type Options struct {
 	Exchange string
 	// Part, from 0, is this machine's share of Parts. They all use one exchange and start together.
 	Part, Parts int
+	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site.
+	WithdrawAt time.Duration
 }
 
 // Load is one run. Call New, Prefill, Run and Sweep in that order, and then Close.
@@ -107,6 +109,9 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	for _, r := range l.readers {
 		launch(r.read)
 	}
+	if l.WithdrawAt != 0 {
+		launch(l.withdraw)
+	}
 	clients.Go(func() { l.auditor.spotCheck(playing) })
 	for node := range l.admin.Nodes() {
 		clients.Go(func() { l.auditor.probe(playing, node, 50*time.Millisecond, l.auditor.readAt) })
@@ -125,6 +130,14 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	stopReading()
 	clients.Wait()
 	return context.Cause(ctx)
+}
+
+func (l *Load) withdraw(ctx context.Context) {
+	if s := l.sites[0]; l.sleepUntil(ctx, l.WithdrawAt) {
+		sent := l.recorder.Now()
+		err := l.admin.AmendSite(ctx, l.Exchange, s.client.Credentials().Name, wire.Amendment{Withdraw: new(true)})
+		l.recorder.Withdrawal(history.Call{Sent: sent, Done: l.recorder.Now()}, s.index, err)
+	}
 }
 
 // waitFor returns once a count is zero, or at the deadline.

@@ -33,7 +33,7 @@ func scenarios() (all []scenario) {
 		add("blackout", (*stage).blackout)
 		add("restart-beside-dead", (*stage).restartBesideDead)
 	}
-	return all
+	return append(all, scenario{"grow/3", 3, (*stage).grow}, scenario{"swap/3", 3, (*stage).swap})
 }
 
 // cast deals the nodes into a largest minority and the rest, in random order.
@@ -75,12 +75,11 @@ func (s *stage) fence(loss cluster.Fault, away cluster.Kind) {
 		loss.Age = min(time.Since(began)-1500*time.Millisecond, maxAge)
 	}
 	restartA := s.begin(loss, a...)
-	unsound := cluster.Span{Fault: cluster.Fault{Do: history.Unsound}, Nodes: a, Began: time.Now(), InForce: time.Now()}
+	lostAt := time.Now()
 	healC()
 	restartA()
 	sleep(s.ctx, 6*time.Second) // several elections' time
-	unsound.Lifting, unsound.Ended = time.Now(), time.Now()
-	s.locked(func() { s.spans = append(s.spans, unsound) })
+	s.note(history.Unsound, lostAt, a...)
 	returnB()
 }
 

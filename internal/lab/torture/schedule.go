@@ -41,6 +41,8 @@ type Schedule struct {
 	SegmentBytes int64
 	// SyncDelay gives a power cut something to lose, even on a very fast disk.
 	SyncDelay time.Duration
+	// WithdrawAt, unless 0, is when an operator withdraws a site.
+	WithdrawAt time.Duration
 	// Faults is the plan of a random schedule; a scenario has a script.
 	Faults []cluster.Fault
 	script func(*stage)
@@ -60,6 +62,7 @@ func NewSchedule(seed uint64) Schedule {
 		s.Faults = d.faults(nodes)
 	}
 	s.Workload = d.workload(nodes)
+	s.WithdrawAt = oneOf(d, 0, 0, d.between(time.Second, faultTime))
 	s.Workload.Name, s.Workload.Seed = fmt.Sprint("torture-", seed), int64(seed)
 	return s
 }
@@ -151,6 +154,8 @@ func (d dice) fault(kind cluster.Kind, nodes int) cluster.Fault {
 	switch kind {
 	case cluster.Kill:
 		f.Reboot = d.IntN(4) == 0
+	case cluster.PowerCut:
+		f.Total = d.IntN(3) == 0
 	case cluster.Wipe, cluster.Rollback, cluster.FlipBit:
 		if f.Target == cluster.All {
 			f.Target = cluster.Minority
@@ -165,9 +170,6 @@ func (d dice) fault(kind cluster.Kind, nodes int) cluster.Fault {
 		f.By = oneOf(d, 5*time.Millisecond, 50*time.Millisecond, 3*stall)
 	case cluster.Skew:
 		f.By = oneOf(d, time.Second, time.Minute, time.Hour) * oneOf[time.Duration](d, -1, 1)
-	case cluster.FullDisk:
-		// Room for the ledger, but not for payloads.
-		f.FreeBytes = 256 << 20
 	}
 	return f
 }

@@ -26,6 +26,8 @@ type stage struct {
 	spans []cluster.Span
 	// damaged counts, by node, the faults that took data from it and that it has not yet made good.
 	damaged map[int]int
+	// members holds the nodes that must be whole in the end.
+	members []int
 	// skipped lists the faults that were left out, and broken what a script expected in vain.
 	skipped []cluster.Fault
 	broken  []string
@@ -66,6 +68,13 @@ func (s *stage) begin(f cluster.Fault, nodes ...int) (end func()) {
 		s.fail(a.End())
 		s.locked(func() { s.spans = append(s.spans, a.Span) })
 	}
+}
+
+// note adds to the record something that has been true of nodes from then until now.
+func (s *stage) note(what cluster.Kind, from time.Time, nodes ...int) {
+	now := time.Now()
+	span := cluster.Span{Fault: cluster.Fault{Do: what}, Nodes: nodes, Began: from, InForce: from, Lifting: now, Ended: now}
+	s.locked(func() { s.spans = append(s.spans, span) })
 }
 
 // play plays a plan, and returns once all of it is lifted.

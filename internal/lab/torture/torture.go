@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/lab/check"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/lab/load"
 )
 
 // Options adjust how schedules are played.
@@ -60,7 +61,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
-		Configure: p.configure, Faults: p.faults,
+		Load: load.Options{WithdrawAt: schedule.WithdrawAt}, Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
 			if result != nil {
 				p.judge(ctx, c, result)
@@ -115,6 +116,9 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 	s := &p.stage
 	s.ctx, s.cluster, s.start, s.nodes = ctx, c, start, p.Workload.Cluster.Nodes
 	s.random, s.damaged = rand.New(rand.NewPCG(p.Seed, 1)), map[int]int{}
+	for node := range s.nodes {
+		s.members = append(s.members, node+1)
+	}
 	quicken := s.begin(cluster.Fault{Do: cluster.Slow, Target: cluster.All, By: p.SyncDelay})
 	if p.script != nil {
 		p.script(s)
@@ -139,7 +143,10 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans)-1, result.Counted, result.VersionsChecked, result.LongestGapS
 	o.Violations = result.Violations
 	p.stage.ctx = ctx
-	for node := 1; node <= o.Nodes && len(o.Violations)+len(p.stage.broken) == 0; node++ {
+	for _, node := range p.stage.members {
+		if len(o.Violations)+len(p.stage.broken) > 0 {
+			break
+		}
 		p.stage.expect(fmt.Sprintf("node %d gets all its payloads", node), func(ctx context.Context) error { return c.WaitNode(ctx, node, whole) })
 	}
 	for _, what := range p.stage.broken {
