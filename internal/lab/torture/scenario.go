@@ -33,7 +33,7 @@ func scenarios() (all []scenario) {
 		add("blackout", (*stage).blackout)
 		add("restart-beside-dead", (*stage).restartBesideDead)
 	}
-	return append(all, scenario{"grow/3", 3, (*stage).grow}, scenario{"swap/3", 3, (*stage).swap})
+	return append(all, scenario{"grow/3", 3, (*stage).grow}, scenario{"swap/3", 3, (*stage).swap}, scenario{"rot/3", 3, (*stage).rot})
 }
 
 // cast deals the nodes into a largest minority and the rest, in random order.
@@ -107,4 +107,21 @@ func (s *stage) restartBesideDead() {
 		s.expect("restarted nodes serve beside dead ones", s.cluster.WaitSound)
 	}
 	sleep(s.ctx, time.Second)
+}
+
+// rot keeps flipping bits anywhere on one node's disk, and restarting it. It must rejoin each time, and the cluster lean on it.
+func (s *stage) rot() {
+	rotting, others := s.cast()
+	d := dice{s.random}
+	for time.Since(s.start) < faultTime-3*time.Second && s.broken == nil && sleep(s.ctx, d.between(time.Second/2, 2*time.Second)) {
+		restart := s.begin(cluster.Fault{Do: oneOf(d, cluster.Kill, cluster.PowerCut)}, rotting...)
+		flip := cluster.Fault{Do: cluster.FlipBit, In: oneOf(d, dataDirs...)}
+		for range oneOf(d, 1, 3, 20) {
+			s.begin(flip, rotting...)()
+		}
+		restart()
+		s.expect("a node with a damaged disk rejoins", s.cluster.WaitSound)
+	}
+	defer s.begin(cluster.Fault{Do: cluster.Pause}, others[0])()
+	sleep(s.ctx, 2*time.Second)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/server"
 )
 
 const (
@@ -120,6 +121,8 @@ var kinds = []cluster.Kind{
 	cluster.Slow, cluster.Skew, cluster.FailSync, cluster.FullDisk, cluster.FlipBit,
 }
 
+var dataDirs = []string{server.PayloadDir, server.LedgerDir, server.StateDir}
+
 // faults draws a plan: from a few faults that a cluster should hardly notice, to a hail.
 func (d dice) faults(nodes int) (plan []cluster.Fault) {
 	// Leaving kinds out lets the rest meet each other more often.
@@ -161,6 +164,9 @@ func (d dice) fault(kind cluster.Kind, nodes int) cluster.Fault {
 			f.Target = cluster.Minority
 		}
 		f.Reboot = kind != cluster.FlipBit && d.IntN(2) == 0
+		if kind == cluster.FlipBit {
+			f.In = oneOf(d, dataDirs...)
+		}
 		if kind == cluster.Rollback {
 			f.Age = d.between(50*time.Millisecond, oneOf(d, time.Second, maxAge))
 		}

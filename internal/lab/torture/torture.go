@@ -209,7 +209,7 @@ func (p *play) describeFaults(w *strings.Builder, origin time.Time) {
 		for _, detail := range []struct {
 			has  bool
 			text string
-		}{{f.Peer != "", "from " + f.Peer}, {f.By != 0, "by " + f.By.String()}, {f.Age != 0, "age " + f.Age.String()}, {f.Reboot, "with a reboot"}} {
+		}{{f.Peer != "", "from " + f.Peer}, {f.In != "", "in " + f.In}, {f.By != 0, "by " + f.By.String()}, {f.Age != 0, "age " + f.Age.String()}, {f.Reboot, "with a reboot"}} {
 			if detail.has {
 				fmt.Fprint(w, " ", detail.text)
 			}
