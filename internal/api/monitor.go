@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -11,12 +12,15 @@ import (
 
 const metricsRoute = "GET /metrics"
 
-// Monitor serves health and metrics with no token, for a port that only monitoring can reach.
+// Monitor serves health, metrics and profiles with no token, for a port that only monitoring can reach.
 func (a *API) Monitor() http.Handler {
 	mux := http.NewServeMux()
 	for _, rt := range []route{{"GET /healthz", nil, a.alive}, {"GET /readyz", nil, a.ready}, {metricsRoute, nil, a.scrape}} {
 		mux.Handle(rt.pattern, a.handler(rt))
 	}
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.Handle("GET /debug/pprof/heap", pprof.Handler("heap"))
+	mux.Handle("GET /debug/pprof/goroutine", pprof.Handler("goroutine"))
 	return mux
 }
 

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -9,8 +11,43 @@ import (
 // Archive holds the Archived rows, less the Forgotten ones. Questions about the past take two steps, so
 // that no command waits for a disk: copy what the slots say, then ask an Archive that is at least as new.
 type Archive interface {
-	// Back visits a site's receipts on a shard, from maxRevision down, while visit returns true.
-	Back(exchange, shard, site uint32, maxRevision uint64, visit func(Row) bool) error
+	// Search fills in those searches of one shard that have found nothing yet. They are in order of site.
+	Search(exchange, shard uint32, searches []Search) error
+}
+
+// Search looks for a site's latest archived receipt that is within both limits.
+type Search struct {
+	Site                    uint32
+	MaxRevision, MaxVersion uint64
+	Found                   *Row
+}
+
+// Wants says whether r is the answer, given that no later receipt of the site was.
+func (s *Search) Wants(r *Receipt) bool {
+	return s.Found == nil && r.Revision <= s.MaxRevision && r.Version <= s.MaxVersion
+}
+
+// SearchRecent is Archive.Search for the rows that may not be saved yet: those since the last
+// TakeChanges but one. It lets rows be saved in large batches, with nobody waiting for them.
+func (s *State) SearchRecent(exchange, shard uint32, searches []Search) {
+	for _, c := range [...]*Changes{s.changes, s.taken} {
+		for i := len(c.archivedShards) - 1; i >= 0; i-- {
+			if c.archivedShards[i] != shard || c.Archived[i].Exchange != exchange {
+				continue
+			}
+			r := &c.Archived[i].Row
+			j, ok := slices.BinarySearchFunc(searches, r.Site, func(s Search, site uint32) int { return cmp.Compare(s.Site, site) })
+			if ok && searches[j].Wants(&r.Receipt) {
+				searches[j].Found = new(*r)
+			}
+		}
+	}
+}
+
+func searchOne(a Archive, exchange, shard uint32, s Search) (*Row, error) {
+	searches := []Search{s}
+	err := a.Search(exchange, shard, searches)
+	return searches[0].Found, err
 }
 
 func refuseForgotten(what string) *wire.Refusal {
@@ -19,15 +56,16 @@ func refuseForgotten(what string) *wire.Refusal {
 
 // Resolve settles a verdict that is in doubt.
 func Resolve(a Archive, u *Upload, v Verdict) (Verdict, error) {
-	// The oldest rows are forgotten first, so if there is none at or below this revision, it may have been one.
-	resolved := Verdict{Refusal: refuseForgotten("this revision")}
-	err := a.Back(u.Exchange, u.Shard, u.Site, u.Revision, func(r Row) bool {
-		if resolved = (Verdict{Refusal: v.Refusal}); r.Revision == u.Revision {
-			resolved = retried(u, &r.Receipt)
-		}
-		return false
-	})
-	return resolved, err
+	r, err := searchOne(a, u.Exchange, u.Shard, Search{Site: u.Site, MaxRevision: u.Revision, MaxVersion: math.MaxUint64})
+	switch {
+	case err != nil:
+		return Verdict{}, err
+	case r == nil: // the oldest rows are forgotten first, and this may have been one
+		return Verdict{Refusal: refuseForgotten("this revision")}, nil
+	case r.Revision == u.Revision:
+		return retried(u, &r.Receipt), nil
+	}
+	return Verdict{Refusal: v.Refusal}, nil
 }
 
 // Trail is a copy of one slot, from which the site's earlier receipts on that shard can be followed.
@@ -55,33 +93,46 @@ func (t *Trail) AtRevision(a Archive, revision uint64) (found *Row, err error) {
 	case revision > t.Revision || revision < t.FirstRevision:
 		return nil, nil
 	}
-	err = a.Back(t.Exchange, t.Shard, t.Site, revision, func(r Row) bool {
-		if r.Revision == revision {
-			found = &r
-		}
-		return false
-	})
+	found, err = searchOne(a, t.Exchange, t.Shard, Search{Site: t.Site, MaxRevision: revision, MaxVersion: math.MaxUint64})
+	if found != nil && found.Revision != revision {
+		found = nil
+	}
 	return found, err
 }
 
 // AtVersion finds the site's last receipt issued in or before a version. It is nil if there was none.
-func (t *Trail) AtVersion(a Archive, number uint64) (found *Row, err error) {
-	switch {
-	case t.Version <= number:
-		return &t.Row, nil
-	case t.FirstVersion > number:
-		return nil, nil
+func (t *Trail) AtVersion(a Archive, number uint64) (*Row, error) {
+	rows, err := atVersion(a, []Trail{*t}, number)
+	if err != nil {
+		return nil, err
 	}
-	err = a.Back(t.Exchange, t.Shard, t.Site, t.Revision, func(r Row) bool {
-		if r.Version <= number {
-			found = &r
+	return rows[0], nil
+}
+
+// atVersion is AtVersion for trails of one shard, in order of site.
+func atVersion(a Archive, trails []Trail, number uint64) ([]*Row, error) {
+	rows := make([]*Row, len(trails))
+	var searches []Search
+	var searched []int
+	for i := range trails {
+		if t := &trails[i]; t.Version <= number {
+			rows[i] = &t.Row
+		} else if t.FirstVersion <= number {
+			searches, searched = append(searches, Search{Site: t.Site, MaxRevision: t.Revision, MaxVersion: number}), append(searched, i)
 		}
-		return found == nil
-	})
-	if err == nil && found == nil {
-		err = refuseForgotten("this version")
 	}
-	return found, err
+	if len(searches) == 0 {
+		return rows, nil
+	}
+	if err := a.Search(trails[0].Exchange, trails[0].Shard, searches); err != nil {
+		return nil, err
+	}
+	for j, s := range searches {
+		if rows[searched[j]] = s.Found; s.Found == nil {
+			return nil, refuseForgotten("this version")
+		}
+	}
+	return rows, nil
 }
 
 // PastWindow returns a test of whether a receipt's content may by now have been collected.
@@ -103,7 +154,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	if refusal := e.CheckShard(shard); refusal != nil {
 		return nil, refusal
 	}
-	p := &Past{shard: shard, pastWindow: e.PastWindow()}
+	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
 	for _, s := range e.shards[shard].seats {
 		t, _ := e.Trail(shard, s.site)
 		p.trails = append(p.trails, t)
@@ -114,11 +165,11 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 // Version rebuilds a version.
 func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 	v := &Version{Shard: p.shard, Number: number}
-	for i := range p.trails {
-		r, err := p.trails[i].AtVersion(a, number)
-		if err != nil {
-			return nil, err
-		}
+	rows, err := atVersion(a, p.trails, number)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range rows {
 		if r == nil {
 			continue
 		}

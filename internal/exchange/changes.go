@@ -22,6 +22,8 @@ type Changes struct {
 	Uses []Use
 
 	weights []byte
+	// archivedShards repeats the shard of each archived row, to be searched without touching the rows.
+	archivedShards []uint32
 }
 
 // Keyed is a row of one exchange.
@@ -60,15 +62,12 @@ func (c *Changes) keep(r Row) Row {
 // Unsaved is roughly how many rows TakeChanges would return.
 func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Archived) }
 
-// TakeChanges returns what has changed since the last call. It reuses the memory of spent, an earlier
-// result, unless that is nil.
-func (s *State) TakeChanges(spent *Changes) *Changes {
-	c := s.changes
-	s.changes = &Changes{Uses: c.Uses}
-	if spent != nil {
-		s.changes.Slots, s.changes.Archived = spent.Slots[:0], spent.Archived[:0]
-	}
-	c.Meta, c.Uses = s.Meta, nil
+// TakeChanges returns what has changed since the last call. It must not be modified, and must have been
+// saved by the next call, which reuses its memory.
+func (s *State) TakeChanges() *Changes {
+	c, spent := s.changes, s.taken
+	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots[:0], Archived: spent.Archived[:0], archivedShards: spent.archivedShards[:0]}
+	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	return c
 }
 

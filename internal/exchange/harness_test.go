@@ -19,6 +19,8 @@ type harness struct {
 	state *exchange.State
 	nonce uint64
 
+	applied  int
+	saving   *exchange.Changes
 	saved    exchange.Changes
 	slots    map[[3]uint32]exchange.Row
 	archived []exchange.Archived
@@ -46,8 +48,23 @@ func (h *harness) apply(c exchange.Command) exchange.Outcome {
 			delete(h.uses, u.Digest)
 		}
 	}
-	h.save(h.state.TakeChanges(nil))
+	if h.applied++; h.applied%3 == 0 {
+		h.startSaving()
+	}
 	return o
+}
+
+// startSaving leaves the rows that it takes unsaved until the next call, as a slow disk would.
+func (h *harness) startSaving() {
+	if h.saving != nil {
+		h.save(h.saving)
+	}
+	h.saving = h.state.TakeChanges()
+}
+
+func (h *harness) saveAll() {
+	h.startSaving()
+	h.startSaving()
 }
 
 func (h *harness) save(c *exchange.Changes) {
@@ -80,6 +97,7 @@ func upsert[T any](rows, changed []exchange.Keyed[T]) []exchange.Keyed[T] {
 // restart goes on from the saved rows alone.
 func (h *harness) restart() {
 	h.t.Helper()
+	h.saveAll()
 	loaded := exchange.Load(&h.saved)
 	for r := range maps.Values(h.slots) {
 		if err := loaded.LoadSlot(r); err != nil {
@@ -101,10 +119,13 @@ func (h *harness) restart() {
 	h.state = loaded
 }
 
-func (h *harness) Back(ex, shard, site uint32, maxRevision uint64, visit func(exchange.Row) bool) error {
+func (h *harness) Search(ex, shard uint32, searches []exchange.Search) error {
+	h.state.SearchRecent(ex, shard, searches)
 	for _, a := range slices.Backward(h.archived) {
-		if a.Exchange == ex && a.Shard == shard && a.Site == site && a.Revision <= maxRevision && !visit(a.Row) {
-			break
+		for i := range searches {
+			if s := &searches[i]; a.Exchange == ex && a.Shard == shard && a.Site == s.Site && s.Wants(&a.Receipt) {
+				s.Found = &a.Row
+			}
 		}
 	}
 	return nil

@@ -17,9 +17,10 @@ type State struct {
 	// Exchanges is indexed by ID. Nothing outside this package may modify what it holds.
 	Exchanges []*Exchange
 
-	byName  map[string]*Exchange
-	tokens  map[wire.Digest]Principal
-	changes *Changes
+	byName map[string]*Exchange
+	tokens map[wire.Digest]Principal
+	// changes is being gathered; taken may be on its way to the disk.
+	changes, taken *Changes
 }
 
 // Meta is the part of the state that belongs to no exchange.
@@ -54,7 +55,7 @@ type Principal struct {
 
 // New returns the state before any command.
 func New() *State {
-	return &State{byName: map[string]*Exchange{}, tokens: map[wire.Digest]Principal{}, changes: &Changes{}}
+	return &State{byName: map[string]*Exchange{}, tokens: map[wire.Digest]Principal{}, changes: &Changes{}, taken: &Changes{}}
 }
 
 // Exchange finds an exchange by name.

@@ -109,7 +109,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 		}
 		old := e.row(u.Shard, i)
 		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
-		c.Archived = append(c.Archived, Archived{e.era(), c.keep(old)})
+		c.Archived, c.archivedShards = append(c.Archived, Archived{e.era(), c.keep(old)}), append(c.archivedShards, u.Shard)
 	} else {
 		sh.addSeat(i, u.Site, 2*len(e.Classes))
 	}

@@ -89,11 +89,13 @@ func (s *script) run() string {
 	case "repeat-act":
 		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)
 	case "audit-log":
+		s.saveAll()
 		return lines(s.saved.Acts, func(a wire.Act) string { return a.What })
 	case "wait":
 		for left := arg(s, "for", time.Second); left > 0; left -= 250 * time.Millisecond {
 			s.step(250)
 		}
+		s.saveAll()
 		return fmt.Sprintf("generation %d, oldest accepted %d", e.Generation, e.Clock().OldestAccepted)
 	case "step":
 		s.apply(exchange.Command{Step: &exchange.Step{FromMs: arg(s, "from", uint64(0)), StepMs: arg(s, "by", uint64(0))}})

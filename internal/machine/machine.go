@@ -4,6 +4,7 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	saveEvery = 100 * time.Millisecond
+	// saveEvery is long because large batches are cheap, and nothing waits for them.
+	saveEvery = 2 * time.Second
 	// maxUnsaved makes Apply wait for the store when the log is replayed faster than rows can be saved.
 	maxUnsaved = 400_000
 )
@@ -39,7 +41,6 @@ type Machine struct {
 
 	saveMu sync.Mutex
 	saved  uint64
-	spent  *exchange.Changes
 
 	mu    sync.RWMutex
 	state *exchange.State
@@ -108,13 +109,35 @@ func (m *Machine) save() (index uint64) {
 		m.mu.Unlock()
 		return m.saved
 	}
-	changes := m.state.TakeChanges(m.spent)
+	changes := m.state.TakeChanges()
 	m.mu.Unlock()
 	if err := m.store.Save(changes, state.Position(mark)); err != nil {
 		panic(fmt.Errorf("saving the state at index %d: %w", mark.Index, err))
 	}
-	m.saved, m.spent = mark.Index, changes
+	m.saved = mark.Index
 	return m.saved
+}
+
+// ErrReset means that the state has gone back to nothing since a request began.
+var ErrReset = errors.New("it is starting again from an empty disk")
+
+// Archive answers questions about slots that are copied after this call.
+func (m *Machine) Archive() exchange.Archive { return archive{m, m.Resets()} }
+
+type archive struct {
+	m      *Machine
+	resets uint64
+}
+
+func (a archive) Search(ex, shard uint32, searches []exchange.Search) error {
+	a.m.storeMu.RLock()
+	defer a.m.storeMu.RUnlock()
+	if a.m.Resets() != a.resets {
+		return ErrReset
+	}
+	// In this order, a row that is saved in between is seen twice rather than never.
+	a.m.View(func(s *exchange.State) { s.SearchRecent(ex, shard, searches) })
+	return a.m.store.Search(ex, shard, searches)
 }
 
 // Clock reads the ledger's clock as applied here.

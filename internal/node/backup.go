@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
@@ -41,7 +42,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	defer rows.Close()
 	if n.Machine.Resets() != resets {
-		return n.refusal(errReset)
+		return n.refusal(machine.ErrReset)
 	}
 	// A payload that was replaced since the snapshot is not collected for many seconds yet.
 	unpins := map[uint32]func(){}

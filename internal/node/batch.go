@@ -10,7 +10,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -21,6 +20,7 @@ const retryAfter = 10 * time.Millisecond
 type batch struct {
 	n       *Node
 	uploads []*Upload
+	archive exchange.Archive
 	// turn closes when the batch before has been proposed, and next when this one has.
 	turn     <-chan struct{}
 	next     chan struct{}
@@ -28,7 +28,7 @@ type batch struct {
 }
 
 func newBatch(n *Node, uploads []*Upload, turn <-chan struct{}) *batch {
-	b := &batch{n: n, uploads: uploads, turn: turn, next: make(chan struct{})}
+	b := &batch{n: n, uploads: uploads, archive: n.Machine.Archive(), turn: turn, next: make(chan struct{})}
 	b.passTurn = sync.OnceFunc(func() { <-b.turn; close(b.next) })
 	return b
 }
@@ -69,7 +69,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 		if err = b.record(ctx, fresh); err != nil {
 			open = fresh
 		} else {
-			b.n.answer(fresh)
+			b.answer(fresh)
 		}
 	}
 	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, ledger.ErrUnknown) {
@@ -93,7 +93,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	if readErr != nil {
 		return append(open, known...), readErr
 	}
-	b.n.answer(judged)
+	b.answer(judged)
 	return open, err
 }
 
@@ -135,7 +135,7 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 }
 
 // answer delivers verdicts, those that need the archive last.
-func (n *Node) answer(uploads []*Upload) {
+func (b *batch) answer(uploads []*Upload) {
 	var doubted []*Upload
 	for _, u := range uploads {
 		if u.verdict.InDoubt {
@@ -144,13 +144,9 @@ func (n *Node) answer(uploads []*Upload) {
 			u.sink.Answered(u.verdict.Version, u.verdict.Refusal)
 		}
 	}
-	if len(doubted) > 0 {
-		n.Machine.Saved(func(archive *state.Store) {
-			for _, u := range doubted {
-				v := n.resolve(archive, &u.record, u.verdict)
-				u.sink.Answered(v.Version, v.Refusal)
-			}
-		})
+	for _, u := range doubted {
+		v := b.n.resolve(b.archive, &u.record, u.verdict)
+		u.sink.Answered(v.Version, v.Refusal)
 	}
 }
 

@@ -1,9 +1,8 @@
 package node
 
 import (
-	"errors"
-
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,15 +21,13 @@ func (n *Node) current(f func(*exchange.State) error) error {
 	err := n.Ledger.Barrier(ctx)
 	if err == nil {
 		n.Machine.View(func(s *exchange.State) {
-			if err = errReset; n.Machine.Resets() == resets {
+			if err = machine.ErrReset; n.Machine.Resets() == resets {
 				err = f(s)
 			}
 		})
 	}
 	return n.refusal(err)
 }
-
-var errReset = errors.New("it is starting again from an empty disk")
 
 // Read runs f on the caller's exchange as it is now, under the terms of Machine.View.
 func (n *Node) Read(c Caller, f func(*exchange.Exchange) error) error {

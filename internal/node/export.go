@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -96,7 +96,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 		v, err := n.rebuild(c, want)
 		switch {
 		case n.Machine.Resets() != resets:
-			return errReset
+			return machine.ErrReset
 		case err != nil && q.Shard == nil:
 			return wire.Refuse(wire.Unavailable, "node %s was too slow to take a cut: %v", n.Self.Name, err)
 		case err != nil:
@@ -114,6 +114,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 
 // rebuild gives a version from the state as applied here, with no barrier.
 func (n *Node) rebuild(c Caller, q Query) (v *exchange.Version, err error) {
+	archive := n.Machine.Archive()
 	v = new(exchange.Version)
 	var past *exchange.Past
 	n.Machine.View(func(s *exchange.State) {
@@ -127,7 +128,7 @@ func (n *Node) rebuild(c Caller, q Query) (v *exchange.Version, err error) {
 		err = asError(refusal)
 	})
 	if past != nil {
-		n.Machine.Saved(func(archive *state.Store) { v, err = past.Version(archive, q.Number) })
+		v, err = past.Version(archive, q.Number)
 	}
 	return v, err
 }

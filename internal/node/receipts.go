@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -15,6 +14,7 @@ func (c Caller) Receipt(shard uint32, version uint64, digest wire.Digest) *wire.
 
 // Lookup gives the answers that a site's uploads would get, without accepting any.
 func (n *Node) Lookup(c Caller, lookups []wire.Lookup) ([]wire.Answer, error) {
+	archive := n.Machine.Archive()
 	uploads, verdicts := make([]exchange.Upload, len(lookups)), make([]exchange.Verdict, len(lookups))
 	err := n.current(func(s *exchange.State) error {
 		if _, refusal := c.enter(s); refusal != nil {
@@ -35,25 +35,24 @@ func (n *Node) Lookup(c Caller, lookups []wire.Lookup) ([]wire.Answer, error) {
 		return nil, err
 	}
 	answers := make([]wire.Answer, len(lookups))
-	n.Machine.Saved(func(archive *state.Store) {
-		for i, v := range verdicts {
-			if v.InDoubt {
-				v = n.resolve(archive, &uploads[i], v)
-			}
-			l := lookups[i]
-			answers[i] = wire.Answer{Index: i, Shard: l.Shard, Revision: l.Revision, Refusal: v.Refusal}
-			if v.Version != 0 {
-				answers[i].Receipt = c.Receipt(l.Shard, v.Version, l.Digest)
-			} else if v.Refusal == nil {
-				answers[i].Refusal = wire.Refuse(wire.NotReceived, "revision %d of shard %d has no receipt", l.Revision, l.Shard)
-			}
+	for i, v := range verdicts {
+		if v.InDoubt {
+			v = n.resolve(archive, &uploads[i], v)
 		}
-	})
+		l := lookups[i]
+		answers[i] = wire.Answer{Index: i, Shard: l.Shard, Revision: l.Revision, Refusal: v.Refusal}
+		if v.Version != 0 {
+			answers[i].Receipt = c.Receipt(l.Shard, v.Version, l.Digest)
+		} else if v.Refusal == nil {
+			answers[i].Refusal = wire.Refuse(wire.NotReceived, "revision %d of shard %d has no receipt", l.Revision, l.Shard)
+		}
+	}
 	return answers, nil
 }
 
 // RevisionReceipts gives the receipts that one of a site's revisions has, less any past the horizon.
 func (n *Node) RevisionReceipts(c Caller, revision uint64) ([]wire.Answer, error) {
+	archive := n.Machine.Archive()
 	var trails []exchange.Trail
 	err := n.Read(c, func(e *exchange.Exchange) error {
 		for shard := range e.Shards {
@@ -67,19 +66,18 @@ func (n *Node) RevisionReceipts(c Caller, revision uint64) ([]wire.Answer, error
 		return nil, err
 	}
 	answers := []wire.Answer{}
-	n.Machine.Saved(func(archive *state.Store) {
-		for i := 0; i < len(trails) && err == nil; i++ {
-			var r *exchange.Row
-			if r, err = trails[i].AtRevision(archive, revision); r != nil {
-				answers = append(answers, wire.Answer{Index: len(answers), Shard: r.Shard, Revision: revision, Receipt: c.Receipt(r.Shard, r.Version, r.Digest)})
-			}
+	for i := 0; i < len(trails) && err == nil; i++ {
+		var r *exchange.Row
+		if r, err = trails[i].AtRevision(archive, revision); r != nil {
+			answers = append(answers, wire.Answer{Index: len(answers), Shard: r.Shard, Revision: revision, Receipt: c.Receipt(r.Shard, r.Version, r.Digest)})
 		}
-	})
+	}
 	return answers, n.refusal(err)
 }
 
 // find gives a receipt, and whether its content is past the window.
 func (n *Node) find(c Caller, id wire.ReceiptID) (r *exchange.Row, pastWindow bool, err error) {
+	archive := n.Machine.Archive()
 	notFound := wire.Refuse(wire.NotFound, "exchange %s never issued receipt %.200s", c.Of, id)
 	var trail exchange.Trail
 	var isPastWindow func(*exchange.Receipt) bool
@@ -99,7 +97,7 @@ func (n *Node) find(c Caller, id wire.ReceiptID) (r *exchange.Row, pastWindow bo
 		return nil
 	})
 	if err == nil {
-		n.Machine.Saved(func(archive *state.Store) { r, err = trail.AtVersion(archive, id.Version) })
+		r, err = trail.AtVersion(archive, id.Version)
 	}
 	if err != nil {
 		return nil, false, n.refusal(err)

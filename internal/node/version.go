@@ -6,7 +6,6 @@ import (
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -31,6 +30,7 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // Version passes the version asked for to use, which must not keep it.
 func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
+	archive := n.Machine.Archive()
 	r := readings.Get().(*reading)
 	defer readings.Put(r)
 	var charter *exchange.Charter
@@ -54,7 +54,7 @@ func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
 		return asError(refusal)
 	})
 	if err == nil && past != nil {
-		n.Machine.Saved(func(archive *state.Store) { v, err = past.Version(archive, q.Number) })
+		v, err = past.Version(archive, q.Number)
 	}
 	if err != nil {
 		return n.refusal(err)

@@ -75,7 +75,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time,
 		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
-	if err := store.Save(s.TakeChanges(nil), state.Position(at)); err != nil {
+	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {
 		return err
 	}
 	return store.Flush()

@@ -1,11 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -87,12 +88,13 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	for _, r := range c.Readers {
 		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
 	}
-	for i := range c.Slots {
+	// In key order the memtable takes rows several times faster, and a slot that changed often is written once.
+	for i := range lastOfEachKey(len(c.Slots), func(i int) sortKey { return sortKeyOf(&c.Slots[i], 0, 0) }) {
 		r := &c.Slots[i]
 		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
 		note(b.Set(k, v, nil))
 	}
-	for i := range c.Archived {
+	for i := range lastOfEachKey(len(c.Archived), func(i int) sortKey { return sortKeyOf(&c.Archived[i].Row, ^c.Archived[i].Era, ^uint32(i)) }) {
 		r := &c.Archived[i]
 		k, v = archivedKey(k, r.Exchange, r.Era, r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
 		note(b.Set(k, v, nil))
@@ -104,6 +106,44 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		return errors.Join(errs...)
 	}
 	return b.Commit(pebble.NoSync)
+}
+
+// sortKey orders rows as their keys would.
+type sortKey struct {
+	high, low uint64
+	last      uint32
+}
+
+func sortKeyOf(r *exchange.Row, era, last uint32) sortKey {
+	return sortKey{uint64(r.Exchange)<<32 | uint64(era), uint64(r.Shard)<<32 | uint64(r.Site), last}
+}
+
+// lastOfEachKey yields, in order of key, the highest index below n that has each key.
+func lastOfEachKey(n int, keyOf func(int) sortKey) iter.Seq[int] {
+	type item struct {
+		sortKey
+		index int
+	}
+	items := make([]item, n)
+	for i := range items {
+		items[i] = item{keyOf(i), i}
+	}
+	slices.SortFunc(items, func(a, b item) int {
+		switch {
+		case a.high != b.high:
+			return cmp.Compare(a.high, b.high)
+		case a.low != b.low:
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(cmp.Compare(a.last, b.last), a.index-b.index)
+	})
+	return func(yield func(int) bool) {
+		for i, it := range items {
+			if (i+1 == n || items[i+1].sortKey != it.sortKey) && !yield(it.index) {
+				return
+			}
+		}
+	}
 }
 
 // appendRow leaves out what the key says.
@@ -209,28 +249,4 @@ func (s *Store) Acts() ([]wire.Act, error) {
 	acts := []wire.Act{}
 	err := scanJSON(s.db, kindAct, &acts)
 	return acts, err
-}
-
-// Back implements exchange.Archive.
-func (s *Store) Back(ex, shard, site uint32, maxRevision uint64, visit func(exchange.Row) bool) (err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: key(nil, kindArchived, ex), UpperBound: key(nil, kindArchived, ex+1)})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, it.Close()) }()
-	var seek []byte
-	for era := uint32(math.MaxUint32); ; {
-		seek = archivedKey(seek, ex, era, shard, site, maxRevision)
-		ok := it.SeekGE(seek)
-		for ; ok && string(it.Key()[:17]) == string(seek[:17]); ok = it.Next() {
-			r, err := parseRow(ex, shard, site, slices.Clone(it.Value()))
-			if err != nil || !visit(r) {
-				return err
-			}
-		}
-		if !ok || era == 0 {
-			return nil
-		}
-		era = min(era-1, ^be.Uint32(it.Key()[5:])) // the next era that has any row
-	}
 }

@@ -133,7 +133,8 @@ func (s *Store) removeAllBut(keep string) error {
 func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	opts := &pebble.Options{
 		FS: s.fs, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebble.FormatNewest,
-		Logger: pebbleLog{s.log}, CacheSize: 32 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
+		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
 		EventListener: &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { s.noteDamage(name, i.Details) }},
 	}

@@ -154,7 +154,13 @@ func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	back := func(ex, shard uint32, from uint64, want ...uint64) {
 		t.Helper()
 		var got []uint64
-		check(s.Back(ex, shard, 0, from, func(r exchange.Row) bool { got = append(got, r.Revision); return true }))
+		for maxVersion := uint64(999); ; maxVersion = 99 + got[len(got)-1] {
+			searches := []exchange.Search{{MaxRevision: from, MaxVersion: maxVersion}, {Site: 1, MaxRevision: 1, MaxVersion: 999}}
+			if check(s.Search(ex, shard, searches)); searches[0].Found == nil {
+				break
+			}
+			got = append(got, searches[0].Found.Revision)
+		}
 		if !slices.Equal(got, want) {
 			t.Errorf("from %d: got %v, want %v", from, got, want)
 		}
