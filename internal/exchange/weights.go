@@ -12,6 +12,10 @@ const (
 	// GuessLoss is the loss of a model that only knows each class's prevalence.
 	GuessLoss = 1000
 
+	// fullLoss is the worst loss that can earn the full weight; on its scale a guess earns the least. Without it a weak
+	// model that is scored first would keep the full weight beside better ones (journal/audit-weights.md).
+	fullLoss = GuessLoss - 97
+
 	fullAudit  = 128
 	leastAudit = 1
 	// keptScores bounds a site's scores. A client drops the queued uploads of older models long before.
@@ -55,7 +59,12 @@ func (s *State) AddScore(p Principal, score Score) *wire.Refusal {
 	scores := slices.Insert(slices.Clone(site.Scores), i, score)
 	site.Scores = scores[max(0, len(scores)-keptScores):]
 	e.saveSite(p.ID)
-	e.rescore()
+	// Only dropping a best score can raise the bar, so most scores need no look at the other sites.
+	if len(scores) > keptScores && (i == 0 || e.setsTheBar(scores[0])) {
+		e.rescore()
+	} else {
+		e.lowerTheBar(score)
+	}
 	return nil
 }
 
@@ -73,12 +82,25 @@ func (e *Exchange) rescore() {
 	for _, site := range e.Sites {
 		for _, score := range site.Scores {
 			if !site.Withdrawn && score.Generation >= e.oldestAccepted() {
-				for c, loss := range score.Losses {
-					e.best[c] = min(e.best[c], loss)
-				}
+				e.lowerTheBar(score)
 			}
 		}
 	}
+}
+
+func (e *Exchange) lowerTheBar(score Score) {
+	for c := range e.best {
+		e.best[c] = min(e.best[c], score.Losses[c])
+	}
+}
+
+func (e *Exchange) setsTheBar(score Score) bool {
+	for c, best := range e.best {
+		if score.Losses[c] == best {
+			return true
+		}
+	}
+	return false
 }
 
 // losses is nil for a model that has not been scored.
@@ -96,10 +118,11 @@ func (e *Exchange) auditWeight(losses []uint32, class int) byte {
 	case losses == nil:
 		return leastAudit
 	}
-	if gap := losses[class] - min(losses[class], e.best[class]); gap < uint32(len(auditByGap)) {
+	loss, best, reach := losses[class], e.best[class], uint32(len(auditByGap))
+	if gap := loss - min(loss, best, fullLoss); gap < reach {
 		return auditByGap[gap]
 	}
-	if losses[class] < GuessLoss {
+	if loss < max(GuessLoss, best+reach) {
 		return leastAudit // where no better model has uploaded, a weak label beats a missing one
 	}
 	return 0
@@ -133,6 +156,8 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 			w.Why = "the model has sent no predictions for the audit set"
 		case w.Audit < fullAudit/2 && losses[c] >= GuessLoss:
 			w.Why = fmt.Sprintf("its loss on the audit set is %.2f times that of guessing the prevalence: check the order of classes and items, and the calibration", float64(losses[c])/GuessLoss)
+		case w.Audit < fullAudit/2 && e.best[c] > fullLoss:
+			w.Why = fmt.Sprintf("its loss on the audit set is %.3f of a guess's; no recent model has the %.3f that earns the full weight", float64(losses[c])/GuessLoss, float64(fullLoss)/GuessLoss)
 		case w.Audit < fullAudit/2:
 			w.Why = fmt.Sprintf("its loss on the audit set is %.3f of a guess's; the best recent model's is %.3f", float64(losses[c])/GuessLoss, float64(e.best[c])/GuessLoss)
 		case w.Evidence == st.EvidenceCap:
