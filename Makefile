@@ -4,15 +4,22 @@ VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
+# Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
+TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo test lint-go test-go lint-python test-python fuzz-api dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go lint-python test-python test-examples fuzz-api dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
-demo: bin/logitx
-	bin/logitx bench workloads/headline.toml --scale 0.02 --duration 10s
+demo:
+	@$(MAKE) --no-print-directory --jobs 2 bin/logitx .venv/installed-examples
+	PYTHONPATH=examples $(VENV)/python -m network.demo
 
-test: lint-go lint-python test-go test-python
+# The tables of journal/learning-study.md.
+study: bin/logitx .venv/installed-examples
+	PYTHONPATH=examples $(VENV)/python -m network.study
+
+test: lint-go lint-python test-go test-python test-examples
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
@@ -27,6 +34,10 @@ lint-python: .venv/installed-test
 
 test-python: bin/logitx .venv/installed-test
 	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
+
+test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed
+	cd examples && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
+	cd examples && TORCH_PYTHON=$(TORCH)/bin/python $(VENV)/pytest --numprocesses 2 --dist loadfile
 
 # Some minutes of random requests drawn from docs/openapi.yaml. It is apart from test because no two runs are alike.
 fuzz-api: .venv/installed
@@ -57,4 +68,13 @@ $(STATICCHECK):
 
 .venv/installed-test: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check --editable 'python[dev]'
+	touch $@
+
+.venv/installed-examples: .venv/installed examples/requirements.txt
+	$(VENV)/pip install --quiet --disable-pip-version-check --no-compile --requirement examples/requirements.txt
+	touch $@
+
+$(TORCH)/installed:
+	$(PYTHON) -m venv $(TORCH)
+	$(TORCH)/bin/pip install --quiet --disable-pip-version-check --no-compile --no-cache-dir 'torch>=2.2' numpy 'httpx<1'
 	touch $@

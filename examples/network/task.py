@@ -35,7 +35,7 @@ _DRIFT = 0.6  # the correlation of a finding's causes before and after the drift
 
 
 def sigmoid(z: Array) -> Array:
-    return (1 / (1 + np.exp(-np.clip(z, -30, 30)))).astype(np.float32)
+    return np.asarray(1 / (1 + np.exp(-np.clip(z, -30, 30))), np.float32)
 
 
 @dataclass(frozen=True)
@@ -91,7 +91,7 @@ class Task:
         return Cases(features, labels * noticed * seen, seen)
 
     def test_features(self, era: int) -> Array:
-        return self._tests[era][0]
+        return np.asarray(self._tests[era][0])
 
     def test_auroc(self, logits: Array, era: int) -> list[float]:
         """The AUROC of each class, given a model's logits for `test_features(era)`."""
@@ -105,7 +105,7 @@ class Task:
         return np.random.default_rng([*self._seed, *stream])
 
     def _signs(self, traits: NDArray[np.float64]) -> NDArray[np.float64]:
-        return np.maximum(traits @ self._to_signs, 0)
+        return np.asarray(np.maximum(traits @ self._to_signs, 0))
 
     def _draw(self, rng: np.random.Generator, count: int, shift: float = 0) -> tuple[Array, Array]:
         traits = rng.normal(size=(count, _TRAITS)) + shift * rng.normal(size=_TRAITS)
@@ -131,4 +131,4 @@ def _bias_for(logits: Array, prevalence: NDArray[np.float64]) -> NDArray[np.floa
     bias = -logits.mean(axis=1, keepdims=True).astype(np.float64)
     for step in 8 / 2 ** np.arange(12):
         bias += np.where(sigmoid(logits + bias).mean(axis=1, keepdims=True) < prevalence, step, -step)
-    return bias
+    return np.asarray(bias)

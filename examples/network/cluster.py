@@ -1,0 +1,117 @@
+"""A local cluster and its bad links, run through the `logitx` command as an operator would."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+BINARY = os.environ.get("LOGITX_BIN", str(Path(__file__).parents[2] / "bin" / "logitx"))
+
+SATELLITE = {"kbit": 256, "rtt": "600ms", "jitter": "50ms", "loss": 0.005}
+TERRESTRIAL = {"kbit": 10_000, "rtt": "40ms"}
+
+
+@contextmanager
+def local_cluster() -> Iterator[Cluster]:
+    """Three nodes, a process each. They and their files are gone afterwards."""
+    with ExitStack() as stack:
+        yield Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="logitx-"))), stack)
+
+
+class Cluster:
+    def __init__(self, directory: Path, stack: ExitStack) -> None:
+        self.directory, self._stack = directory, stack
+        self._nodes = directory / "cluster"
+        self.admin_file = self._nodes / "admin.json"
+        stack.callback(self._remove_witnesses)
+        dev = self._start("dev", "--nodes", "3", "--dir", self._nodes)
+        deadline = time.monotonic() + 120
+        while not self.admin_file.exists():
+            if dev.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"the cluster did not start:\n{(directory / 'log').read_text()}")
+            time.sleep(0.05)
+        self._links = self._start("link", "--script", talks=True)
+        self._links_turn = threading.Lock()
+
+    def admin(self, *arguments: object) -> str:
+        """Runs `logitx` as the administrator."""
+        command = [BINARY, *map(str, arguments), "--credentials", str(self.admin_file)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise RuntimeError(f"{' '.join(command)}: {done.stderr}")
+        return done.stdout
+
+    def create_exchange(
+        self, name: str, classes: Sequence[str], audit_labels: NDArray[Any] | None = None, **settings: object
+    ) -> Path:
+        """Returns the folder for its credentials. `settings` are flags of `logitx exchange create`."""
+        folder = self.directory / name
+        folder.mkdir()
+        if audit_labels is not None:
+            np.save(folder / "audit.npy", audit_labels.astype(np.uint8))
+            settings["audit_labels"] = folder / "audit.npy"
+        flags = [f"--{key.replace('_', '-')}={value}" for key, value in settings.items()]
+        self.admin("exchange", "create", name, "--classes", ",".join(classes), *flags)
+        return folder
+
+    def enrol(self, exchange: str, role: str, name: str, *flags: str) -> Path:
+        """Returns the new site's or reader's credentials file."""
+        out = self.directory / exchange / f"{name}.json"
+        self.admin(role, "add", name, "--exchange", exchange, "--out", out, *flags)
+        return out
+
+    def link(self, do: str, name: str, **arguments: object) -> None:
+        """One line of `logitx link --script`."""
+        assert self._links.stdin
+        assert self._links.stdout
+        with self._links_turn:
+            print(json.dumps({"do": do, "name": name, **arguments}, default=str), file=self._links.stdin, flush=True)
+            answer = json.loads(self._links.stdout.readline())
+        if "error" in answer:
+            raise RuntimeError(f"link {name}: {answer['error']}")
+
+    def leader(self) -> str:
+        return str(json.loads(self.admin("status", "--json"))["leader"])
+
+    def dashboard(self) -> str:
+        """At a node that does not lead, so that it outlives the leader."""
+        nodes = json.loads(self.admin("status", "--json"))["nodes"]
+        return next(f"{node['address']}/dashboard/" for node in nodes if not node["leads"])
+
+    def kill(self, node: str) -> None:
+        os.kill(int((self._nodes / f"{node}.pid").read_text()), signal.SIGKILL)
+
+    def restart(self, node: str) -> None:
+        self._start("serve", "--config", self._nodes / f"{node}.json")
+
+    def _start(self, *arguments: object, talks: bool = False) -> subprocess.Popen[str]:
+        with (self.directory / "log").open("a") as log:
+            process = subprocess.Popen(
+                [BINARY, *map(str, arguments)],
+                stdin=subprocess.PIPE if talks else subprocess.DEVNULL,
+                stdout=subprocess.PIPE if talks else log,
+                stderr=log,
+                text=True,
+            )
+        self._stack.enter_context(process)
+        self._stack.callback(process.terminate)
+        return process
+
+    def _remove_witnesses(self) -> None:
+        """A node keeps a small folder outside its data, in memory."""
+        for file in self._nodes.glob("node*.json"):
+            node = json.loads(file.read_text())
+            shutil.rmtree(f"/dev/shm/logitx-{node['cluster']}-{node['name']}", ignore_errors=True)

@@ -1,0 +1,185 @@
+"""What a site and the student do, through the public client alone. A worker process runs several, a thread each."""
+
+from __future__ import annotations
+
+import logging
+import resource
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cache, partial
+from multiprocessing.queues import Queue
+from multiprocessing.sharedctypes import Synchronized
+from pathlib import Path
+
+import logitx
+import numpy as np
+
+from .models import Lesson, Model, new_model, own_lesson
+from .scenario import ITEMS_PER_SHARD, Member, Scenario
+from .task import Array, Cases, Task, macro_auroc
+
+STUDENT, CONSENSUS = "student", "consensus"
+
+
+@dataclass(frozen=True)
+class Report:
+    """What a learner tells the lab. None of it passes through the cluster."""
+
+    name: str
+    tick: float = 0.0
+    auroc: list[float] | None = None
+    answers: Sequence[logitx.Receipt | logitx.Refusal] = ()
+    pending: int | None = None
+    finished_round: int = 0
+    done: bool = False
+    failure: str = ""
+
+
+@dataclass(frozen=True)
+class Lab:
+    """What the lab shares with its workers."""
+
+    scenario: Scenario
+    folder: Path
+    reports: Queue[Report]
+    started_at: Synchronized[float] = field(repr=False)
+    open_round: Synchronized[int] = field(repr=False)
+
+    @property
+    def tick(self) -> float:
+        return (time.monotonic() - self.started_at.value) / self.scenario.tick_s
+
+    def ticks(self, offset: float) -> Iterator[float]:
+        """Yields at most once a tick until the end. A slow learner just gets fewer."""
+        due = offset
+        while due < self.scenario.ticks:
+            while (early := due - self.tick) > 0:
+                time.sleep(min(early * self.scenario.tick_s, 0.2))
+            yield self.tick
+            due = max(due + 1, self.tick)
+
+
+def work(lab: Lab, members: Sequence[Member], with_student: bool) -> None:
+    """The main function of a worker process."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the lab ends its workers
+    logging.getLogger("logitx").setLevel(logging.ERROR)  # outages are the rule here
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 10_000), most_files))
+    worker = _Worker(lab)
+    jobs: dict[str, Callable[[], None]] = {m.name: partial(worker.site, m) for m in members}
+    if with_student:
+        jobs[STUDENT] = worker.student
+
+    def run(name: str) -> None:
+        try:
+            jobs[name]()
+            lab.reports.put(Report(name, done=True))
+        except Exception:
+            lab.reports.put(Report(name, failure=traceback.format_exc()))
+
+    threads = [threading.Thread(target=run, args=(name,)) for name in jobs]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+class _Worker:
+    def __init__(self, lab: Lab) -> None:
+        self._lab, self._scenario = lab, lab.scenario
+        self._task = Task(lab.scenario.task, lab.scenario.seed)
+        self._shard: Callable[[int], Cases] = cache(partial(self._task.shard, items=ITEMS_PER_SHARD))
+        # One site computes at a time, so that the clients' own threads get the interpreter promptly.
+        self._processor = threading.Lock()
+
+    def site(self, member: Member) -> None:
+        lab, task, cases = self._lab, self._task, member.cases(self._task)
+        model = new_model(member.shape, len(task.classes), member.number)
+        with logitx.Site(lab.folder / f"{member.name}-link.json", progress=lambda _: None) as site:
+            lab.reports.put(Report(member.name, pending=0))
+            shards: list[logitx.Shard] = []
+            sent_round, score_due = 0, 0.0
+            for count, tick in enumerate(lab.ticks(offset=member.number * 0.618 % 1)):
+                # Without rounds every tick is one's own. With them, a site that has had its turn trains on and waits.
+                open_round = lab.open_round.value
+                due = self._scenario.round_deadline is None or open_round > sent_round
+                if due:
+                    generation = site.generation()
+                    if count % 8 == 0 or not shards:
+                        shards = _assignments(site, member.capacity)
+                consensus = site.labels(shards, refresh=due)
+                with self._processor:
+                    features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
+                    model.learn(own, _lesson(features, consensus))
+                    logits = _spoil(model.logits(features), member.flaw) if due and shards else None
+                    audit = self._audit_logits(model, member) if logits is not None else None
+                    if tick >= score_due:
+                        lab.reports.put(Report(member.name, lab.tick, self._score(model)))
+                        score_due = tick + (0.5 if tick < 8 else 2.5)
+                if logits is not None:
+                    declared = site.new_model(generation, np.nansum(own.targets, axis=0), audit)
+                    for shard, values in zip(shards, np.split(logits, len(shards)), strict=True):
+                        site.submit(declared, shard, logits=values)
+                    sent_round = open_round
+                answers = site.flush(timeout_s=max(2 * self._scenario.tick_s, 5))
+                pending = site.pending
+                lab.reports.put(Report(member.name, lab.tick, None, answers, pending, 0 if pending else sent_round))
+            with self._processor:
+                lab.reports.put(Report(member.name, self._scenario.ticks, self._score(model)))
+            # The lab now brings every link up, so that each upload ends with an answer.
+            lab.reports.put(Report(member.name, lab.tick, answers=site.flush(timeout_s=90), pending=site.pending))
+
+    def student(self) -> None:
+        """Sees the consensus and nothing else. The lab scores the consensus here too, against the hidden labels."""
+        lab, shards = self._lab, range(self._scenario.shards)
+        model = new_model("large", len(self._task.classes), 0)
+        features, truth = self._features(shards), np.concatenate([self._shard(s).labels for s in shards], axis=1)
+        with logitx.Reader(lab.folder / f"{STUDENT}.json", progress=lambda _: None) as reader:
+            lab.reports.put(Report(STUDENT, pending=0))
+            read_round = 1
+            for tick in lab.ticks(offset=0.99):
+                open_round = lab.open_round.value
+                consensus = reader.labels(refresh=self._scenario.round_deadline is None or open_round > read_round)
+                read_round = open_round
+                if lesson := _lesson(features, consensus):
+                    for _ in range(2):
+                        model.learn(None, lesson)
+                    quality = macro_auroc(np.nan_to_num(consensus), truth[self._scenario.era(tick)])
+                    lab.reports.put(Report(CONSENSUS, tick, [quality]))
+                    lab.reports.put(Report(STUDENT, tick, self._score(model)))
+
+    def _features(self, shards: Sequence[int]) -> Array:
+        return np.concatenate([self._task.audit.features[:0], *(self._shard(int(s)).features for s in shards)])
+
+    def _audit_logits(self, model: Model, member: Member) -> Array | None:
+        if not self._scenario.audit:
+            return None
+        return _spoil(model.logits(self._task.audit.features), None if member.flaw == "two-faced" else member.flaw)
+
+    def _score(self, model: Model) -> list[float]:
+        era = self._scenario.era(self._lab.tick)
+        return self._task.test_auroc(model.logits(self._task.test_features(era)), era)
+
+
+def _assignments(site: logitx.Site, capacity: int) -> list[logitx.Shard]:
+    try:
+        return site.assignments(capacity, timeout_s=5)
+    except logitx.UnreachableError:  # it has never been online
+        return []
+
+
+def _lesson(features: Array, consensus: Array) -> Lesson | None:
+    known = ~np.isnan(consensus).all(axis=1)
+    return Lesson(features[known], consensus[known]) if known.any() else None
+
+
+def _spoil(logits: Array, flaw: str | None) -> Array:
+    if flaw == "inverted":
+        return -logits
+    if flaw == "constant":
+        return np.zeros_like(logits)
+    return logits if flaw is None else logits[:, ::-1]

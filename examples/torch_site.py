@@ -1,0 +1,41 @@
+"""A site with a PyTorch model; the arguments are those of sklearn_site.py."""
+
+import sys
+
+import logitx
+import numpy as np
+import torch
+from torch.nn.functional import binary_cross_entropy_with_logits as loss_of
+
+data = {name: torch.from_numpy(array).float() for name, array in np.load(sys.argv[2]).items()}
+features, labels, reference = data["features"], data["labels"], data["reference"]
+
+torch.manual_seed(0)
+network = torch.nn.Sequential(
+    torch.nn.Linear(features.shape[1], 64), torch.nn.ReLU(), torch.nn.Linear(64, labels.shape[1])
+)
+optimiser = torch.optim.AdamW(network.parameters(), lr=0.005, weight_decay=0.1)
+
+with logitx.Site(sys.argv[1]) as site:
+    generation = site.generation()  # before training: it dates the model
+    shards = site.assignments()
+    items = torch.cat([reference[shard.rows] for shard in shards])
+    consensus = torch.from_numpy(site.labels(shards))  # NaN where there is none yet
+
+    for _ in range(400):
+        own, shared = torch.randint(len(features), (128,)), torch.randint(len(items), (128,))
+        outputs = network(torch.cat([features[own], items[shared]]))
+        targets = torch.cat([labels[own], consensus[shared]])
+        optimiser.zero_grad()
+        loss_of(outputs, targets.nan_to_num(), weight=(~targets.isnan()).float()).backward()
+        optimiser.step()
+
+    with torch.no_grad():
+        audit = network(data["audit"]) if site.exchange.audit_items else None
+        model = site.new_model(generation, positives=labels.sum(dim=0), audit_logits=audit)
+        for shard in shards:
+            site.submit(model, shard, logits=network(reference[shard.rows]))
+
+    for answer in site.flush(timeout_s=60):
+        print(answer.id if isinstance(answer, logitx.Receipt) else f"shard {answer.shard}: {answer.reason}")
+    print(f"{site.pending} uploads wait for the next run")
