@@ -67,6 +67,7 @@ def work(lab: Lab, members: Sequence[Member], with_student: bool) -> None:
     """The main function of a worker process."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the lab ends its workers
     logging.getLogger("logitx").setLevel(logging.ERROR)  # outages are the rule here
+    logging.captureWarnings(True)  # scikit-learn resets the filters, which shows those that Python would hide
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 10_000), most_files))
     worker = _Worker(lab)
@@ -111,7 +112,8 @@ class _Worker:
                     generation = site.generation()
                     if count % 8 == 0 or not shards:
                         shards = _assignments(site, member.capacity)
-                consensus = site.labels(shards, refresh=due)
+                first_round = self._scenario.round_deadline is not None and open_round == 1
+                consensus = site.labels(shards, refresh=due and not first_round)
                 with self._processor:
                     features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
                     model.learn(own, _lesson(features, consensus))

@@ -29,6 +29,7 @@ class Run:
         self.receipts: dict[str, list[logitx.Receipt]] = defaultdict(list)
         self.refusals: Counter[str] = Counter()
         self.pending: dict[str, int] = {}
+        self.last_versions: list[logitx.Version] = []
         self.offline: set[str] = set()
         self._finished_round: Counter[str] = Counter()
         self._round_began = 0.0

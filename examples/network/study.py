@@ -63,17 +63,16 @@ def main() -> None:
     options = parser.parse_args()
     machine.exit_on_sigterm()
 
-    arms = {s.name: s for part in options.parts for s in PARTS.get(part, {}).values()}
-    with local_cluster() as cluster, ThreadPoolExecutor(max(1, machine.CORES // 2)) as threads:
+    # Arms that are compared run side by side, so that they meet the same load on the machine.
+    arms = {s.name: s for part in reversed(options.parts) for s in PARTS.get(part, {}).values()}
+    with local_cluster() as cluster, ThreadPoolExecutor(max(1, 2 * machine.CORES // 3)) as threads:
         try:
             started = {
-                name: [
-                    threads.submit(play, cluster, replace(s, name=f"{name}-{seed}", seed=seed), 2)
-                    for seed in options.seeds
-                ]
-                for name, s in arms.items()
+                (name, seed): threads.submit(play, cluster, replace(arm, name=f"{name}-{seed}", seed=seed), 2)
+                for seed in options.seeds
+                for name, arm in arms.items()
             }
-            runs = {name: [future.result() for future in futures] for name, futures in started.items()}
+            runs = {name: [started[name, seed].result() for seed in options.seeds] for name in arms}
         finally:
             _stopping.set()
             threads.shutdown(cancel_futures=True)
@@ -100,6 +99,7 @@ def play(cluster: Cluster, scenario: Scenario, workers: int) -> Run:
             run.poll()
     with logitx.Reader(run.folder / f"{STUDENT}.json") as reader:
         counted = tally(reader, run.receipts)
+        run.last_versions = [reader.version(shard) for shard in range(scenario.shards)]
     print(
         f"{time.strftime('%X')} {scenario.name}: consensus {run.auroc(CONSENSUS):.4f}, {counted}, "
         f"{sum(run.pending.values())} unanswered, refused {dict(run.refusals)}",
@@ -163,9 +163,19 @@ def _print_over_time(title: str, arms: dict[str, Scenario], runs: dict[str, list
     _table(title, ["", "", *(f"tick {t}" for t in ticks)], rows)
 
 
+def _flawed_share(run: Run) -> float:
+    """The share of the weight that flawed sites have at the end, as a mean over shards and classes."""
+    flawed, shares = {m.name for m in run.scenario.members if m.flaw}, []
+    for version in run.last_versions:
+        listed, half_life = version.receipts, run.scenario.half_life
+        weights = np.array([np.multiply(r.evidence, r.audit) * 2 ** (r.generation / half_life) for r in listed])
+        shares.append(weights[[r.site in flawed for r in listed]].sum(axis=0) / weights.sum(axis=0).clip(1))
+    return float(np.mean(shares))
+
+
 def _print_broken(runs: dict[str, list[Run]]) -> None:
     def settled(run: Run) -> float:
-        return float(np.mean([run.auroc(CONSENSUS, t) for t in range(TICKS - 9, TICKS + 1)]))
+        return float(np.mean([run.auroc(CONSENSUS, t) for t in range(TICKS - 19, TICKS + 1)]))
 
     rows = []
     for label, arm in PARTS["broken"].items():
@@ -173,8 +183,10 @@ def _print_broken(runs: dict[str, list[Run]]) -> None:
         change = [settled(a) - settled(b) for a, b in zip(same, sound, strict=True)]
         changes = ["", ""] if same is sound else [_spread(change, "+.4f"), f"{min(change):+.4f}"]
         others = [_spread(run.auroc(STUDENT) for run in same), _spread(map(_clinics, same))]
+        others.append(_spread(map(_flawed_share, same), ".2%"))
         rows.append([label, _spread(map(settled, same)), *changes, *others])
-    _table("Broken sites", ["", "consensus, last 10 ticks", "change", "worst seed", STUDENT, "sound clinics"], rows)
+    head = ["", "consensus, last 20 ticks", "change", "worst seed", STUDENT, "sound clinics", "broken sites' weight"]
+    _table("Broken sites", head, rows)
 
 
 if __name__ == "__main__":
