@@ -35,6 +35,7 @@ type Client struct {
 	http        *http.Client
 	patience    time.Duration
 	tls         *tls.Config
+	tickets     []ticket // by node
 	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
@@ -58,7 +59,8 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	}
 	c := &Client{
 		credentials: credentials, patience: cmp.Or(options.Patience, time.Second),
-		tls: tlsConfig.Clone(), dial: options.Dial, shunned: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
+		tls: tlsConfig.Clone(), tickets: make([]ticket, len(credentials.Addresses)),
+		dial: options.Dial, shunned: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

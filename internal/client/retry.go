@@ -106,7 +106,7 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 		}
 		var due <-chan time.Time
 		if node != NoNode {
-			due = time.After(max(moveOn.Sub(now), notBefore[node].Sub(now)))
+			due = after(max(moveOn.Sub(now), notBefore[node].Sub(now)))
 		}
 		select {
 		case <-ctx.Done():
@@ -149,6 +149,20 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			}
 		}
 	}
+}
+
+var atOnce = func() chan time.Time {
+	c := make(chan time.Time)
+	close(c)
+	return c
+}()
+
+// after is time.After, without the cost of a timer for a wait that is over.
+func after(d time.Duration) <-chan time.Time {
+	if d <= 0 {
+		return atOnce
+	}
+	return time.After(d)
 }
 
 // waitAfter is how long to leave a node alone after an error.

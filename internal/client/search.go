@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -34,6 +35,18 @@ type lookup struct {
 	Attempt
 }
 
+// ticket is one node's TLS session. The usual cache goes by host name, which nodes may share.
+type ticket struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+func (t *ticket) Put(_ string, s *tls.ClientSessionState) { t.session.Store(s) }
+
+func (t *ticket) Get(string) (*tls.ClientSessionState, bool) {
+	s := t.session.Load()
+	return s, s != nil
+}
+
 func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
 	address, err := url.Parse(c.credentials.Addresses[node])
 	if err != nil {
@@ -45,6 +58,7 @@ func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
 	}
 	config := c.tls.Clone()
 	config.ServerName, config.NextProtos, config.DynamicRecordSizingDisabled = address.Hostname(), []string{"http/1.1"}, true
+	config.ClientSessionCache = &c.tickets[node]
 	n := &conn{node: node, host: address.Host, raw: raw, tls: tls.Client(raw, config)}
 	n.in = bufio.NewReaderSize(n.tls, 1024)
 	if err := n.tls.HandshakeContext(ctx); err != nil {
@@ -89,17 +103,25 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 }
 
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
-func (u *Uploader) route(first int) Route {
-	const handshakeBytes, lookupBytes = 4 << 10, 160
+func (u *Uploader) route(first, lookups int) Route {
 	r := Route{nodes: []int{first}, notBefore: u.notBefore}
 	for _, node := range rand.Perm(u.c.Nodes()) {
 		if node != first {
 			r.nodes = append(r.nodes, node)
 		}
 	}
-	// Asking costs little, so a node gets only a short lead on the next, beyond what the link explains.
-	r.patience = 300*time.Millisecond + 4*u.Path.RTT + u.Path.Time(handshakeBytes+u.maxWindow*lookupBytes+2*u.FrameBytes)
+	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
+	// return at once all handshakes are slow, and more of them would not help.
+	if r.patience = u.askingTime(lookups); lookups == 0 {
+		r.patience += silence
+	}
 	return r
+}
+
+// askingTime is how long a node that is well may take to connect and answer so many lookups.
+func (u *Uploader) askingTime(lookups int) time.Duration {
+	const handshakeBytes = 4 << 10
+	return 300*time.Millisecond + 4*u.Path.RTT + u.Path.Time(handshakeBytes+lookups*answerBytes+2*u.FrameBytes)
 }
 
 // search connects to the first node on a route that can say what became of the doubtful uploads.
@@ -163,7 +185,7 @@ func (u *Uploader) lookUp(ctx context.Context, n *conn, ups []*Upload, question 
 
 // tryHome returns a connection to the home node if that answers promptly, and otherwise nil.
 func (u *Uploader) tryHome(ctx context.Context) *conn {
-	ctx, cancel := context.WithTimeout(ctx, u.route(u.Home).patience)
+	ctx, cancel := context.WithTimeout(ctx, u.askingTime(0))
 	defer cancel()
 	n, err := u.c.connect(ctx, u.Home)
 	if err != nil {

@@ -72,6 +72,9 @@ func (p Path) Time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / p.BytesPerS * float64(time.Second))
 }
 
+// answerBytes is about the size of a refusal, which for a small upload takes the link longer than its frame.
+const answerBytes = 400
+
 // Window is how many frames of this size may be unanswered. On a slow link it is enough to stay busy through
 // TCP's own queue, a lost packet and a slow answer, and no more, because a failed node wastes what is in flight.
 func (p Path) Window(frameBytes int) int {
@@ -84,5 +87,5 @@ func (p Path) Window(frameBytes int) int {
 	if p.BytesPerS > 0 {
 		bytes = min(bytes, p.BytesPerS*(8*p.RTT+slowAnswer).Seconds())
 	}
-	return min(int(bytes)/frameBytes+2, maxFrames)
+	return min(int(bytes)/max(frameBytes, answerBytes)+2, maxFrames)
 }

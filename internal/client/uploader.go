@@ -48,6 +48,7 @@ const firstWindow = 2
 // NewUploader makes an Uploader for a client with a site's credentials. It sends nothing until Run.
 func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 	o.Home %= c.Nodes()
+	o.FrameBytes = max(o.FrameBytes, answerBytes)
 	o.Linger = cmp.Or(o.Linger, 50*time.Second)
 	u := &Uploader{
 		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes), wake: make(chan struct{}, 1),
@@ -90,7 +91,7 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 				doubtful = u.doubtful(nil)
 			}
 			var err error
-			if next, err = u.search(ctx, u.route(u.node), doubtful); err != nil {
+			if next, err = u.search(ctx, u.route(u.node, len(doubtful)), doubtful); err != nil {
 				if ctx.Err() != nil {
 					break
 				}
@@ -174,7 +175,7 @@ func (u *Uploader) holdOff(refusal error) {
 }
 
 // doubtful picks the uploads to ask about before any is sent again, from those put back and those in flight.
-// Over a fast link sending is as cheap as asking, and the few that are asked about only show that the node answers.
+// Where sending is as cheap as asking, the one that is asked about only shows that the node answers.
 func (u *Uploader) doubtful(s *stream) []*Upload {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -185,8 +186,8 @@ func (u *Uploader) doubtful(s *stream) []*Upload {
 		}
 	}
 	ups = slices.DeleteFunc(ups, func(up *Upload) bool { return up.Verbatim })
-	if u.Path.BytesPerS == 0 {
-		return ups[:min(len(ups), 8)]
+	if u.Path.BytesPerS == 0 || u.FrameBytes < 4*answerBytes {
+		return ups[:min(len(ups), 1)]
 	}
 	return ups[:min(len(ups), u.maxWindow)]
 }

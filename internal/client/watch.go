@@ -82,8 +82,9 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 		s.mu.Unlock()
 	}()
 
-	route := s.route(s.conn.node)
-	next, err := s.search(ctx, route, s.doubtful(s))
+	doubtful := s.doubtful(s)
+	route := s.route(s.conn.node, max(len(doubtful), 1))
+	next, err := s.search(ctx, route, doubtful)
 	if err == nil && next.node == s.conn.node {
 		next.discard()
 		select {
@@ -93,7 +94,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 		}
 		s.impatience = min(s.impatience+1, maxImpatience)
 		route.nodes = append(route.nodes[1:], s.conn.node)
-		next, err = s.search(ctx, route, s.doubtful(s))
+		next, err = s.search(ctx, route, doubtful)
 	}
 	if err != nil {
 		return nil

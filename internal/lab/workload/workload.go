@@ -2,8 +2,10 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -96,6 +98,7 @@ func Load(path string) (*Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	w.Name = cmp.Or(w.Name, strings.TrimSuffix(filepath.Base(path), ".toml"))
 	return w, nil
 }
 
