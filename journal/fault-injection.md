@@ -99,7 +99,7 @@ using `go run ./internal/lab/link/measure` for 40 s a row. Loss is each way.
 | 40 ms, 1% | the same | 41, 326 | 41, 321 | 41, 321 |
 
 The first model was up to a third too fast under loss. It noticed a loss when that packet's own acknowledgement was
-due, and let the window grow during the repair. It now waits for a later packet's, and holds the window still.
+due, and let the window grow during the repair. Since aa58475 it waits for a later packet's, and holds the window still.
 
 **It is still kinder than the real thing**, by up to 18% under loss, and by 41% in the one run with a cap and no
 loss. I guess that the real cap had a short queue, which slow start overran, but I did not find out. The VMs could

@@ -109,7 +109,7 @@ func (l *Link) handshake(ctx context.Context) error {
 	for wait := time.Second; ; wait = min(2*wait, maxTimeout) {
 		l.mu.Lock()
 		down := l.outages > 0
-		lost := l.random.Float64() < l.spec.Loss || l.random.Float64() < l.spec.Loss
+		lost := l.random.Float64() >= (1-l.spec.Loss)*(1-l.spec.Loss) // either way
 		l.mu.Unlock()
 		if down {
 			return ErrDown
