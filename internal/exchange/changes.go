@@ -71,10 +71,10 @@ func (s *State) TakeChanges() *Changes {
 	return c
 }
 
-// TakeUses returns the uses since the last call, in order. They are valid until the next command.
+// TakeUses returns the uses since the last call, in order.
 func (s *State) TakeUses() []Use {
 	uses := s.changes.Uses
-	s.changes.Uses = uses[:0]
+	s.changes.Uses = nil
 	return uses
 }
 

@@ -75,14 +75,22 @@ func (e *Exchange) tick() {
 	e.Generation++
 	e.StartedMs = e.state.ClockMs
 	e.rescore()
+	var expiring []uint32
+	var receipts int
 	for number := range e.Shards {
 		// A shard that expiry would empty keeps its last version: old labels are better than none.
 		sh := &e.shards[number]
 		fresh, stale := sh.census(e.oldestAccepted())
 		if sh.mayHoldStale = stale > 0; stale > 0 && fresh > 0 {
-			e.newVersion(sh)
-			e.expire(number)
+			expiring, receipts = append(expiring, number), receipts+stale
 		}
+	}
+	// Every node pauses for a tick at the same time, and growing these by steps would double the pause.
+	c := e.state.changes
+	c.Uses, c.Slots = slices.Grow(c.Uses, receipts), slices.Grow(c.Slots, receipts)
+	for _, number := range expiring {
+		e.newVersion(&e.shards[number])
+		e.expire(number)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -34,7 +33,7 @@ type Clock struct {
 
 // Machine implements ledger.Machine. Its locks are taken in the order of their fields.
 type Machine struct {
-	payloads *payload.Store
+	uses uses
 
 	storeMu sync.RWMutex // written only to swap the store's contents
 	store   *state.Store
@@ -52,7 +51,7 @@ type Machine struct {
 
 // New loads the saved state.
 func New(store *state.Store, payloads *payload.Store) (*Machine, error) {
-	m := &Machine{store: store, payloads: payloads}
+	m := &Machine{store: store, uses: uses{payloads: payloads}}
 	return m, m.load()
 }
 
@@ -61,9 +60,7 @@ func (m *Machine) load() error {
 	if err != nil {
 		return err
 	}
-	m.payloads.Recount(st.KeptUntilMs(), func(hold func(wire.Digest, uint32, uint64)) {
-		st.EachUse(func(u exchange.Use) { hold(u.Digest, u.Shard, at.Index) })
-	})
+	m.uses.recount(st, at.Index)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state, m.mark, m.saved = st, ledger.Mark(at), at.Index
@@ -181,18 +178,10 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	uses, unsaved := st.TakeUses(), st.Unsaved()
 	m.mu.Unlock()
 
-	for _, u := range uses {
-		if u.UntilMs == 0 {
-			m.payloads.Hold(u.Digest, u.Shard, first)
-		} else {
-			m.payloads.Release(u.Digest, u.UntilMs)
-		}
-	}
-	// Only now, with every use up to this entry counted, is an unused payload known to be unused.
 	if st.ClockMs != m.Clock().Ms {
 		m.clock.Store(&Clock{st.ClockMs, time.Now()})
-		m.payloads.Collect(st.CutoffMs())
 	}
+	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs()})
 	if unsaved > maxUnsaved {
 		m.Saved(func(*state.Store) {})
 	}
@@ -242,4 +231,4 @@ func (m *Machine) Reset() error {
 }
 
 // Whole implements ledger.Machine.
-func (m *Machine) Whole(index uint64) bool { return m.payloads.Whole(index) }
+func (m *Machine) Whole(index uint64) bool { return m.uses.whole(index) }
