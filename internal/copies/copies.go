@@ -103,7 +103,7 @@ func (c *Copies) linkTo(member *ledger.Member) *link {
 // watch keeps a link to each member and to no other node, and times the repair.
 func (c *Copies) watch() {
 	for {
-		c.lag.sample(c.cluster, c.store)
+		c.RepairLag()
 		if m := c.cluster.Membership(); m != nil {
 			c.matchLinks(m)
 		}

@@ -109,29 +109,3 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 	}
 	return nil
 }
-
-// RepairLag is for how long the oldest missing payload has been missing while this node was sound,
-// and the most that has been since New.
-func (c *Copies) RepairLag() (now, longest time.Duration) { return c.lag.sample(c.cluster, c.store) }
-
-type lag struct {
-	mu         sync.Mutex
-	soundSince time.Time // zero while not sound
-	longest    time.Duration
-}
-
-func (l *lag) sample(cluster Cluster, store *payload.Store) (now, longest time.Duration) {
-	_, sound := cluster.Replica()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !sound {
-		l.soundSince = time.Time{}
-		return 0, l.longest
-	}
-	if l.soundSince.IsZero() {
-		l.soundSince = time.Now()
-	}
-	now = min(store.LongestMissing(), time.Since(l.soundSince))
-	l.longest = max(l.longest, now)
-	return now, l.longest
-}

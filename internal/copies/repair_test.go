@@ -75,8 +75,9 @@ func TestRepairMakesAnEmptyNodeWhole(t *testing.T) {
 	nodes[0].hold(items)
 	eventually(t, "what can be had is fetched", func() bool { return nodes[0].store.Whole(2000) })
 	eventually(t, "the peer is taken for silent", func() bool { _, all := nodes[0].sources(0); return !all })
-	if now, _ := nodes[0].RepairLag(); nodes[0].store.Whole(2001) || now < inFlightFor {
-		t.Fatalf("whole while a silent peer has the rest, or a lag of only %v", now)
+	eventually(t, "the lag shows", func() bool { now, _ := nodes[0].RepairLag(); return now >= inFlightFor })
+	if nodes[0].store.Whole(2001) {
+		t.Fatal("whole while a silent peer has the rest")
 	}
 	nodes[2].outages.Add(1)
 	eventually(t, "the rest is fetched", func() bool { return nodes[0].store.Whole(3000) })
@@ -97,6 +98,17 @@ func TestAPayloadThatNoNodeHasDoesNotKeepANodeOut(t *testing.T) {
 	}
 	must(t, nodes[1].store.Put(items, 1))
 	eventually(t, "it is fetched after all", func() bool { return nodes[0].has(items) && nodes[0].store.Stats().Lost == 0 })
+}
+
+func TestACutOffNodeHasNoRepairLag(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	nodes[0].outages.Add(1)
+	nodes[0].hold(newItems(1, 100))
+	eventually(t, "it notices", nodes[0].cutOff)
+	if now, _ := nodes[0].RepairLag(); now != 0 || nodes[0].store.Whole(1) {
+		t.Fatalf("a lag of %v, or given up with nobody asked", now)
+	}
 }
 
 func FuzzPushReader(f *testing.F) {

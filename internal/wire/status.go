@@ -45,7 +45,7 @@ type NodeStatus struct {
 	MissingPayloads int   `json:"missing_payloads"`
 	// LostPayloads are those that every node has said it lacks.
 	LostPayloads int `json:"lost_payloads"`
-	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound.
+	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.
 	RepairLagS float64 `json:"repair_lag_s"`
 	// MaxRepairLagS is the largest RepairLagS since the process started.
 	MaxRepairLagS float64 `json:"max_repair_lag_s"`

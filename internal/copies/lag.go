@@ -1,0 +1,42 @@
+package copies
+
+import (
+	"sync"
+	"time"
+)
+
+type lag struct {
+	mu           sync.Mutex
+	sampled      time.Time
+	healthySince time.Time
+	longest      time.Duration
+}
+
+// RepairLag is for how long the oldest missing payload has been missing from this node while it was healthy,
+// and the most that has been since New. A node is not healthy while it is fenced, paused or cut off from all.
+func (c *Copies) RepairLag() (now, longest time.Duration) {
+	_, sound := c.cluster.Replica()
+	cutOff := c.cutOff()
+	l := &c.lag
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := time.Now()
+	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !sound { // watch asks at every heartbeat
+		l.healthySince = at
+	} else {
+		now = min(c.store.LongestMissing(), at.Sub(l.healthySince))
+	}
+	l.sampled, l.longest = at, max(l.longest, now)
+	return now, l.longest
+}
+
+func (c *Copies) cutOff() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.quiet() <= silence {
+			return false
+		}
+	}
+	return len(c.links) > 0
+}

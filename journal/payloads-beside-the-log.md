@@ -1,0 +1,70 @@
+# Payloads beside the log
+
+## The problem
+An upload is 7 kB of values and a few dozen bytes that need an order. At 25,000 a second every node must sync 175 MB/s,
+write each byte at most 1.2 times, and hold 2.5 million live uploads (18 GB) yet restart in seconds.
+
+## Why not through the log
+This is reasoning so far; the design with payloads inside the log has not been built here.
+
+| | inside the log | beside it |
+| --- | --- | --- |
+| sent by the busiest of 3 nodes, at the target | the leader, 2.8 Gbit/s | each node, 0.9 Gbit/s |
+| times a byte is written | twice (log, then state), or once if the log can never be trimmed past a live upload | once |
+| a snapshot | 18 GB | receipts only |
+| syncs before a receipt | one round | two rounds, in series |
+| what must be invented | nothing | repair, a safe rule for collecting, and records that name their holders |
+
+The research notes found that rented machines give 0.4-2.7 Gbit/s, which settles it if they are right. The price is the last two rows.
+
+## The store
+Pebble with separated values would write each payload to its log and again to a blob file, so `payload` has its own segment files.
+Everything is addressed by digest, and that removes most of the usual recovery logic: a second copy, a record brought back by a crash
+and a half-finished compaction are all harmless, and anything damaged is merely *missing*.
+
+- **Four syncs in flight, each on its own file.** Linux reports a failed write to one sync only, so two syncs of one file can
+  disagree about the same page.
+- **Each group is padded to a page**, so nothing synced is ever written again. With the index, 1.02 bytes are written for each byte.
+- **A payload that is put again is written again.** Its later stamp has to survive a crash, and this needs no second kind of record.
+- **Each record starts with its file's random mark.** A scan finds the next record after any damage, and a site cannot plant a
+  record inside its values.
+- **References are not saved.** The ledger's state recounts them at each start, so the two cannot disagree.
+- **A start syncs the files that were open, and drops their cached pages, before it reads them.** Otherwise a node that stopped on
+  a failed sync would vouch for bytes that exist only in memory.
+- **Reads use `pread`.** Mapping was not tried: it would count 18 GB as the process's memory, and bytes could change after their checksum.
+
+## The copies
+`Save` copies its items once and offers them to every holder without waiting for any. A peer's queue holds 64 MiB, and drops a push
+that nobody waits for after half a second; a full local backlog is skipped in the same way. What a node was not given it fetches, once
+its ledger has named the payload for a second. Heartbeats in both directions find a silent connection in 1.5 s, and dials overlap, so
+a healed network is used again within half a second.
+
+A payload that *every* member says it lacks is given up, and `status` counts it. Without that, one upload damaged on all disks would
+keep every returning node fenced until the upload expired.
+
+## Measurements
+All our own, on a 32-core VM with one ext4 disk, which other work kept busy (load average 2 to 200). Compare within a row only.
+
+| `go test -run '^$' -bench ...` | |
+| --- | --- |
+| `Churn -benchtime 150000x -cpu 8 ./internal/payload` | 13-14 µs of CPU for a payload's whole life, at 25,000 a second |
+| `Save -benchtime 100000x -cpu 8 ./internal/copies` | 18-20 µs an upload on each node, with TLS and the store, in batches of 16 |
+| `View ./internal/payload` | 3.1 µs for a checked read from the page cache |
+| `Start -cpu 8 ./internal/payload` | 2.5 million payloads: open in 0.37 s; 2.0 s with the recount; 337 MB with no pointers |
+| `Wiped -benchtime 1x ./internal/copies` | 2.9 GB under 5,000 uploads a second: sound after 3.7, 6.4 and 5.6 s, where a local copy and sync took 2.5, 3.2 and 3.4 s |
+
+So a wiped node takes 1.5, 2.0 and 1.6 times a plain copy: at the limit of 2 in the worst run, against a copy that crosses no network.
+
+## Tried
+| | | |
+| --- | --- | --- |
+| One system call for all the TLS records of a large write | 19.0 µs against 20.2 (means of 4, run side by side) | kept, `1fb0e70` |
+| A read buffer under TLS as well | 19.7: the copy costs what the calls saved | dropped |
+| 4 ms between syncs instead of 2 | 17.9 µs against 18.8 | dropped: not worth the latency |
+| 16 repair workers instead of 8 | 800-990 MB/s against 790-920 | dropped: within the noise, and it crowds new uploads |
+
+We expected far more from batching system calls. In `perf`, copying and AES are each about a tenth of all, and waking and switching
+threads is more than either.
+
+The first `repair_lag_s` counted any time spent sound. A run with a 10 s pause in it reported 10.5 s, and a paused node is "sound" all
+the while. Time spent paused or cut off from every peer is now left out; a slow or full disk still counts.
