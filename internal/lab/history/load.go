@@ -35,6 +35,10 @@ func Load(paths ...string) (*Record, error) {
 			return nil, fmt.Errorf("reading the record %s: %w", path, err)
 		}
 	}
+	if r.Parts > 1 && r.Parts != len(paths) {
+		// What one machine read lists the others' uploads, which would look made up.
+		return nil, fmt.Errorf("%d load machines shared this run, and each kept a record: give all of them, not %d", r.Parts, len(paths))
+	}
 	return r, nil
 }
 

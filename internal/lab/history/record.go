@@ -17,6 +17,8 @@ type Header struct {
 	// Sites names every site of the run, on any load machine. Events refer to a site by its index here.
 	Sites []string `json:"sites"`
 	Nodes int      `json:"nodes"`
+	// Parts is how many load machines shared the run; 0 if that is not known.
+	Parts int `json:"parts,omitempty"`
 	// Start is the wall clock at time 0 of the record.
 	Start time.Time `json:"start"`
 	// ClockError bounds how far this machine's wall clock may be from true time. It matters only between load machines.

@@ -25,6 +25,8 @@ type Options struct {
 	Exchange string
 	// Part, from 0, is this machine's share of Parts. They all use one exchange and start together.
 	Part, Parts int
+	// ClockError bounds how far this machine's wall clock is from true time, for comparing the parts' records.
+	ClockError time.Duration
 	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site.
 	WithdrawAt time.Duration
 }

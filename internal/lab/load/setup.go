@@ -40,7 +40,10 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	if err != nil {
 		return nil, fmt.Errorf("enrolling the sites: %w", err)
 	}
-	l.recorder = history.NewRecorder(history.Header{Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Start: began})
+	l.recorder = history.NewRecorder(history.Header{
+		Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Start: began,
+		Parts: o.Parts, ClockError: wire.Duration(o.ClockError),
+	})
 	if err := l.enrolReaders(ctx); err != nil {
 		return nil, fmt.Errorf("enrolling the readers: %w", err)
 	}
