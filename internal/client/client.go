@@ -41,6 +41,10 @@ type Client struct {
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 }
 
+// maxConnsPerNode keeps the calls that pile up in an outage from each opening a connection,
+// whose handshakes a node would have to get through just as it comes back.
+const maxConnsPerNode = 32
+
 // New makes a client. It connects when it is first used.
 func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if len(credentials.Addresses) == 0 {
@@ -52,7 +56,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	}
 	transport := &http.Transport{
 		DialContext: options.Dial, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: 30 * time.Second,
-		MaxIdleConnsPerHost: 256, IdleConnTimeout: 50 * time.Second, DisableCompression: true,
+		MaxConnsPerHost: maxConnsPerNode, MaxIdleConnsPerHost: maxConnsPerNode, IdleConnTimeout: 50 * time.Second, DisableCompression: true,
 	}
 	if options.Dial == nil {
 		transport.Proxy = http.ProxyFromEnvironment

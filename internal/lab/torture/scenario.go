@@ -15,12 +15,14 @@ type scenario struct {
 	name   string
 	nodes  int
 	script func(*stage)
+	// narrow makes copying a node's payloads take seconds, so that a node which does not wait for them is found out.
+	narrow bool
 }
 
 func scenarios() (all []scenario) {
 	for _, nodes := range []int{3, 5} {
 		add := func(name string, script func(*stage)) {
-			all = append(all, scenario{fmt.Sprintf("%s/%d", name, nodes), nodes, script})
+			all = append(all, scenario{fmt.Sprintf("%s/%d", name, nodes), nodes, script, false})
 		}
 		for _, loss := range []cluster.Kind{cluster.Wipe, cluster.Rollback} {
 			for _, reboot := range []bool{false, true} {
@@ -33,7 +35,12 @@ func scenarios() (all []scenario) {
 		add("blackout", (*stage).blackout)
 		add("restart-beside-dead", (*stage).restartBesideDead)
 	}
-	return append(all, scenario{"grow/3", 3, (*stage).grow}, scenario{"swap/3", 3, (*stage).swap}, scenario{"rot/3", 3, (*stage).rot})
+	return append(all,
+		scenario{"grow/3", 3, (*stage).grow, true},
+		scenario{"swap/3", 3, (*stage).swap, false},
+		scenario{"rot/3", 3, (*stage).rot, false},
+		scenario{"relay/3", 3, (*stage).relay, true},
+	)
 }
 
 // cast deals the nodes into a largest minority and the rest, in random order.
@@ -124,4 +131,16 @@ func (s *stage) rot() {
 	}
 	defer s.begin(cluster.Fault{Do: cluster.Pause}, others[0])()
 	sleep(s.ctx, 2*time.Second)
+}
+
+// relay wipes every node, each as soon as the one before says that it is sound.
+func (s *stage) relay() {
+	sleep(s.ctx, 2*time.Second)
+	for _, i := range s.random.Perm(s.nodes) {
+		if s.broken != nil {
+			return
+		}
+		s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, i+1)()
+		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, i+1, sound) })
+	}
 }

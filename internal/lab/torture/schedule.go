@@ -54,15 +54,19 @@ func NewSchedule(seed uint64) Schedule {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, 16<<10, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
 	s.SyncDelay = oneOf(d, 0, 2*time.Millisecond, 10*time.Millisecond)
-	nodes := oneOf(d, 3, 3, 5)
+	nodes, narrow := oneOf(d, 3, 3, 5), false
 	if seed%scenarioEvery == 0 {
 		all := scenarios()
 		scenario := all[seed/scenarioEvery%uint64(len(all))]
-		s.Name, s.script, nodes = scenario.name, scenario.script, scenario.nodes
+		s.Name, s.script, nodes, narrow = scenario.name, scenario.script, scenario.nodes, scenario.narrow
 	} else {
 		s.Faults = d.faults(nodes)
 	}
 	s.Workload = d.workload(nodes)
+	if narrow {
+		s.Workload.Cluster.Link.Kbit = 60_000
+		s.Workload.Exchange = workload.Exchange{Shards: 400, Classes: 14, ItemsPerShard: 500, Prefill: 8, Generation: 10 * time.Second, StalenessBound: 16}
+	}
 	s.WithdrawAt = oneOf(d, 0, 0, d.between(time.Second, faultTime))
 	s.Workload.Name, s.Workload.Seed = fmt.Sprint("torture-", seed), int64(seed)
 	return s
