@@ -66,5 +66,14 @@ So a wiped node takes 1.5, 2.0 and 1.6 times a plain copy: at the limit of 2 in 
 We expected far more from batching system calls. In `perf`, copying and AES are each about a tenth of all, and waking and switching
 threads is more than either.
 
-The first `repair_lag_s` counted any time spent sound. A run with a 10 s pause in it reported 10.5 s, and a paused node is "sound" all
-the while. Time spent paused or cut off from every peer is now left out; a slow or full disk still counts.
+## Slow and silent nodes
+`logitx bench` on the headline workload at `--scale 0.3`, with one kind of event added; no violation and no miss in either.
+
+| | longest gap | `repair_lag_s` |
+| --- | --- | --- |
+| one node's syncs take 2 s longer, for 12 s | 0.27 s | 10.8 |
+| one node paused for 10 s, later another isolated for 8 s | 1.8 s | 1.4 |
+
+The slow node does not set the pace, but it falls behind: 64 MiB of backlog every 2 s is less than arrives. It answers reads from its
+peers meanwhile. We first blamed that lag on a pause in the same run, and separating the events showed otherwise. Time spent paused or
+cut off from every peer is left out of the figure; a slow or full disk counts.
