@@ -80,6 +80,20 @@ class Cluster:
         self._processes.append(self._start("serve", "--config", self.directory / f"{node}.json"))
         self._pids[node] = self._processes[-1].pid
 
+    def restore(self, backup: Path) -> None:
+        """Ends every node, and starts a cluster from the backup at the same addresses."""
+        self.close()
+        old, self.directory = self.directory, self.directory.with_name(self.directory.name + "-restored")
+        hosts = [f"{n['public']},{n['peer']}" for n in json.loads((old / "node1.json").read_text())["nodes"]]
+        places = "--authority", old / "authority.json", "--dir", self.directory, "--data-dir", "{name}"
+        self.run("restore", "--backup", backup, *places, *(host.removeprefix("https://") for host in hosts))
+        self.admin = self.directory / "admin.json"
+        for node in self._pids:
+            self.run("create", "--config", self.directory / f"{node}.json", "--backup", backup)
+        for node in self._pids:
+            self.restart(node)
+        self.healthy_leader()
+
     def _start(self, *args: object) -> subprocess.Popen[bytes]:
         with (self.directory.parent / f"{self.directory.name}.log").open("ab") as log:
             return subprocess.Popen([BINARY, *map(str, args)], stdout=log, stderr=log)

@@ -118,10 +118,8 @@ class Sender:
         unfixed = self._backlog.unfixed()  # read first, so that the standing is newer than each of them
         standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
-        provisional, highest = (
-            [m["revision"] for m in unfixed],
-            max(standing["highest_revision"], self._backlog.highest_fixed()),
-        )
+        provisional = [m["revision"] for m in unfixed]
+        highest = max(standing["highest_revision"], self._backlog.highest_fixed())
         inherited = [m["revision"] for m in unfixed if m["matters"] and m["run"] != self._spool.run]
         used = self._with_receipts([c for revision in inherited for c in revisions.candidates(revision, highest)])
         for model, revision in zip(unfixed, revisions.fix(provisional, highest, used), strict=True):

@@ -1,0 +1,182 @@
+"""A box that is wiped or restored from an image, and a cluster that is restored from a backup."""
+
+import shutil
+import sqlite3
+import threading
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import numpy as np
+import pytest
+from steps import assert_holds, drain, outcomes, submit
+
+import logitx
+from lab.cluster import Cluster, Link
+from lab.proxy import Forward, Proxy
+
+
+class Box:
+    """A site's machine, whose disk can be imaged."""
+
+    def __init__(self, file: Path, link: Link) -> None:
+        self._file, self._link, self._spool, self._image = file, link, Path(f"{file}.spool"), file.parent / "image"
+
+    def offline(self, seed: int, shards: list[int]) -> None:
+        self._link.do("down")
+        with logitx.Site(self._file) as site:
+            submit(site, seed, shards)
+        self._link.do("up")
+
+    def online(self, seed: int = 0, shards: list[int] | None = None) -> list[tuple[int, int | str]]:
+        with logitx.Site(self._file) as site:
+            if shards:
+                submit(site, seed, shards)
+            return outcomes(drain(site))
+
+    def wipe(self) -> None:
+        shutil.rmtree(self._spool)
+
+    def take_image(self) -> None:
+        shutil.copytree(self._spool, self._image)
+
+    def restore(self) -> None:
+        self.wipe()
+        shutil.copytree(self._image, self._spool)
+
+    def assert_holds(self, shard: int, seed: int, number: int) -> None:
+        with logitx.Reader(self._file) as reader:
+            assert_holds(reader, shard, seed, number)
+
+
+@pytest.fixture
+def box(file: Path, link: Link) -> Box:
+    return Box(file, link)
+
+
+def test_a_wiped_box_keeps_what_it_made_offline(box: Box) -> None:
+    for seed in (1, 2, 3):
+        box.online(seed, [0])
+    box.wipe()
+    box.offline(1, [0])  # the very values of its first model, but new work
+    assert box.online() == [(0, 4)]
+    box.assert_holds(0, seed=1, number=4)
+
+
+def test_a_restored_box_does_not_send_its_backlog_as_new(box: Box) -> None:
+    box.offline(1, [0, 1])
+    box.take_image()
+    box.online()
+    box.online(2, [0])
+    box.restore()
+    box.offline(3, [2])
+    assert box.online() == [(0, 1), (1, 1), (2, 1)]
+    box.assert_holds(0, seed=2, number=2)
+    box.assert_holds(1, seed=1, number=1)
+    assert box.online(4, [0]) == [(0, 3)]
+
+
+def test_a_restored_box_finds_the_revision_that_it_had_moved_a_model_to(box: Box) -> None:
+    box.online(1, [0])
+    box.online(2, [0])
+    box.wipe()
+    box.offline(3, [0, 1])
+    box.take_image()
+    assert box.online() == [(0, 3), (1, 1)]
+    box.online(4, [0])
+    box.restore()
+    assert box.online() == [(0, 3), (1, 1)]
+    box.assert_holds(0, seed=4, number=4)
+
+
+def test_a_restored_box_does_not_call_a_counted_upload_superseded(box: Box) -> None:
+    box.offline(1, [0])
+    box.take_image()
+    box.online()
+    box.restore()
+    box.offline(2, [0])
+    assert box.online() == [(0, 1), (0, 2)]
+
+
+def test_a_model_made_while_earlier_ones_are_renumbered_stays_the_newest(file: Path, proxy: Proxy) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+        submit(site, 2, [0])
+        drain(site)
+    shutil.rmtree(f"{file}.spool")
+    proxy.meddle = lambda *_: None
+    with logitx.Site(file) as site:
+        submit(site, 3, [1])
+        submit(site, 4, [2])
+    searching, made = threading.Event(), threading.Event()
+
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        if request.url.path.endswith("/receipts"):
+            searching.set()
+            made.wait(120)
+        return forward()
+
+    proxy.meddle = meddle
+    with logitx.Site(file) as site:
+        assert searching.wait(120)
+        submit(site, 5, [3])
+        made.set()
+        revisions = [answer.revision for answer in drain(site)]
+    assert [revision // 1_000_000 for revision in revisions] == [3, 4, 5]
+
+
+def test_values_that_the_disk_has_damaged_are_not_sent(box: Box, file: Path) -> None:
+    box.offline(1, [0, 1])
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db, db:
+        (body,) = db.execute("SELECT body FROM bodies WHERE upload = 1").fetchone()
+        db.execute("UPDATE bodies SET body = ? WHERE upload = 1", (b"\x07" + body[1:],))
+    assert box.online() == [(0, "not_received"), (1, 1)]
+
+
+def test_receipts_that_a_restore_has_lost_are_reported_and_earned_again(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
+        with logitx.Site(file) as site:
+            submit(site, 1, [0, 1])
+            drain(site)
+            cluster.run("backup", tmp_path / "backup")
+            submit(site, 2, [1, 2])
+            drain(site)
+            submit(site, 3, [2])
+            drain(site)
+            before = site.receipts()
+            site.refresh()
+
+            cluster.restore(tmp_path / "backup")
+            with logitx.Reader(file) as reader:
+                assert np.isnan(reader.labels([2])).all()
+            site.generation()
+            answers = drain(site)
+            assert [answer.replaces for answer in answers] == [receipt.id for receipt in before[2:]]
+            second, superseded, third = answers
+            assert outcomes([superseded]) == [(2, "superseded")]
+            assert site.receipts() == [*before[:2], second, third]
+            for receipt, seed in zip(site.receipts()[2:], (2, 3), strict=True):
+                assert receipt.version > 3
+                assert_holds(site, receipt.shard, seed=seed, number=receipt.version)
+
+
+def test_credentials_for_another_cluster_are_like_a_restore(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = cluster.exchange()
+    file = cluster.enrol(exchange, tmp_path / "clinic.json")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0, 1])
+        drain(site)
+        submit(site, 2, [0])
+        drain(site)
+        lost = site.receipts()
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        file.unlink()
+        with logitx.Site(another.enrol(another.exchange(name=exchange), file)) as site:
+            answers = drain(site)
+            assert_holds(site, 0, seed=2, number=1)
+            assert_holds(site, 1, seed=1, number=1)
+    # Shard 1 got the very same receipt again, which is not news.
+    assert outcomes(answers) == [(0, "superseded"), (0, 1)]
+    assert [answer.replaces for answer in answers] == [lost[0].id, lost[2].id]
