@@ -27,6 +27,9 @@ type Options struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Patience is how long a node may be silent before another is asked too. The default is a second.
 	Patience time.Duration
+	// ConnsPerNode bounds the calls under way at one node; the default is 32. Without a bound, the calls that pile up
+	// in an outage would each open a connection, whose handshake a node has to get through just as it comes back.
+	ConnsPerNode int
 }
 
 // Client speaks to a cluster under one set of credentials. It is safe for concurrent use.
@@ -41,10 +44,6 @@ type Client struct {
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 }
 
-// maxConnsPerNode keeps the calls that pile up in an outage from each opening a connection,
-// whose handshakes a node would have to get through just as it comes back.
-const maxConnsPerNode = 32
-
 // New makes a client. It connects when it is first used.
 func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if len(credentials.Addresses) == 0 {
@@ -54,9 +53,10 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	conns := cmp.Or(options.ConnsPerNode, 32)
 	transport := &http.Transport{
 		DialContext: options.Dial, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: 30 * time.Second,
-		MaxConnsPerHost: maxConnsPerNode, MaxIdleConnsPerHost: maxConnsPerNode, IdleConnTimeout: 50 * time.Second, DisableCompression: true,
+		MaxConnsPerHost: conns, MaxIdleConnsPerHost: conns, IdleConnTimeout: 50 * time.Second, DisableCompression: true,
 	}
 	if options.Dial == nil {
 		transport.Proxy = http.ProxyFromEnvironment

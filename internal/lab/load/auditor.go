@@ -87,7 +87,7 @@ func (a *auditor) sampled() []*sample {
 
 func (a *auditor) followAll(ctx context.Context) {
 	var reads errgroup.Group
-	reads.SetLimit(256)
+	reads.SetLimit(512)
 	defer reads.Wait() //nolint:errcheck // none fails
 	for begun := 0; ; {
 		for _, s := range a.sampled()[begun:] {

@@ -131,12 +131,17 @@ func (l *Load) playing() []*site {
 
 func (l *Load) enrolReaders(ctx context.Context) error {
 	var enrol []wire.Enrolment
-	add := func(name string) (*client.Client, error) {
+	add := func(name string, perS float64) (*client.Client, error) {
 		credentials := l.admin.NewCredentials(wire.RoleReader, name, l.exchange)
 		enrol = append(enrol, wire.Enrolment{Name: name, TokenHash: wire.HashToken(credentials.Token)})
-		return client.New(credentials, client.Options{})
+		// Enough that reads of a third of a second each do not queue here.
+		return client.New(credentials, client.Options{ConnsPerNode: int(min(max(32, perS/3/float64(l.admin.Nodes())), 256))})
 	}
-	c, err := add(fmt.Sprintf("auditor-%d", l.Part+1))
+	var uploadsPerS float64
+	for _, g := range l.groups {
+		uploadsPerS += min(g.Rate, 1000) * float64(len(g.sites))
+	}
+	c, err := add(fmt.Sprintf("auditor-%d", l.Part+1), uploadsPerS/maxStride)
 	if err != nil {
 		return err
 	}
@@ -148,7 +153,7 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 			if index++; !l.mine(index) {
 				continue
 			}
-			if c, err = add(fmt.Sprintf("reader-%d", index)); err != nil {
+			if c, err = add(fmt.Sprintf("reader-%d", index), spec.Rate); err != nil {
 				return err
 			}
 			l.readers = append(l.readers, l.newReader(caller{l: l, client: c}, spec.Rate, spec.Pick, curve, l.random("reader", index)))
