@@ -87,7 +87,11 @@ func (e *Exchange) tick() {
 	}
 	// Every node pauses for a tick at the same time, and growing these by steps would double the pause.
 	c := e.state.changes
-	c.Uses, c.Slots = slices.Grow(c.Uses, receipts), slices.Grow(c.Slots, receipts)
+	// The rows also get room for the uploads that follow before the next save.
+	c.Uses = slices.Grow(c.Uses, receipts)
+	if cap(c.Slots)-len(c.Slots) < receipts {
+		c.Slots = slices.Grow(c.Slots, 3*receipts)
+	}
 	for _, number := range expiring {
 		e.newVersion(&e.shards[number])
 		e.expire(number)
