@@ -1,4 +1,4 @@
-# Every target installs what it needs, under bin/ and .venv/. It takes Go, Python 3.10 or later, and a C compiler for the race detector.
+# Every target installs what it needs, under bin/ and .venv/ (but see chromium). It takes Go, Python 3.10 or later, and a C compiler for the race detector.
 PYTHON ?= python3
 VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
@@ -7,7 +7,7 @@ GO_BUILD := CGO_ENABLED=0 go build -trimpath
 # Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go lint-python test-python test-examples fuzz-api dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -32,7 +32,7 @@ test-go:
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
 
-test-python: bin/logitx .venv/installed-test
+test-python: bin/logitx .venv/installed-test chromium
 	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
 
 test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed
@@ -56,6 +56,12 @@ clean:
 # Go knows best whether the binary is out of date.
 bin/logitx:
 	$(GO_BUILD) -o $@ ./cmd/logitx
+
+# For the dashboard's tests. It comes from the system's packages, so only root can install it.
+chromium:
+	@command -v "$${CHROMIUM:-chromium}" >/dev/null \
+		|| { test "$$(id -u)" = 0 && apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends chromium fonts-dejavu-core >/dev/null; } \
+		|| { echo "Install Chromium, or set CHROMIUM to the path of it or of Chrome."; exit 1; }
 
 $(STATICCHECK):
 	GOBIN=$(CURDIR)/bin go install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK_VERSION)

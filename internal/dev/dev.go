@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/dashboard"
 	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -181,6 +182,7 @@ func (c *cluster) reportReady() {
 	for i, p := range c.nodes {
 		fmt.Fprintf(c.Out, "%s  %s  pid %d  %s\n", nodeName(i), c.admin.Addresses[i], p.Pid, c.logFile(i))
 	}
+	fmt.Fprintf(c.Out, "The dashboard is at %s%s; log in with %s\n", c.admin.Addresses[0], dashboard.Path, c.dir.adminFile())
 	fmt.Fprintf(c.Out, "Ready; Ctrl-C stops it. In another terminal:\n  export LOGITX_CREDENTIALS=%s\n  logitx status\n", quote(c.dir.adminFile()))
 }
 

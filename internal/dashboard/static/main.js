@@ -1,5 +1,5 @@
 import { showActivity } from "./charts.js";
-import { byId, element, explain, get, number, session } from "./page.js";
+import { byId, counted, element, explain, get, number, session } from "./page.js";
 import { search } from "./search.js";
 import { showShards } from "./shards.js";
 import { showSites } from "./sites.js";
@@ -15,7 +15,7 @@ function showHealth(status) {
     element("b", {}, n.name), " ",
     element("span", { className: { sound: "good", unreachable: "bad" }[n.state] ?? "warn" }, n.leads ? "leads" : n.state.replace("_", " ")),
     element("div", { className: "muted" },
-      n.state === "unreachable" ? "no answer" : `${number(n.payload_bytes / 1e9)} GB, ${number(n.free_bytes / 1e9)} free`))));
+      n.state === "unreachable" ? "no answer" : `${number(n.payload_bytes / 1e9)} GB, ${number(n.free_bytes / 1e9)} GB free`))));
 }
 
 function chooseExchange(exchanges) {
@@ -23,8 +23,10 @@ function chooseExchange(exchanges) {
   for (const x of exchanges.slice(select.length)) select.add(new Option(x.name)); // they are only ever added
   const x = exchanges.find((x) => x.name === select.value);
   select.hidden = !x;
+  for (const section of document.querySelectorAll(".of-exchange")) section.hidden = !x;
+  byId("about").title = x?.classes.join(", ") ?? "";
   byId("about").textContent = x
-    ? `generation ${x.generation}, accepting models from ${x.oldest_accepted} on · ${x.classes.length} classes · ${number(x.shards)} shards of ${number(x.items_per_shard)} items`
+    ? `generation ${x.generation}, accepting models from ${x.oldest_accepted} on · ${x.classes.length} ${x.classes.length === 1 ? "class" : "classes"} · ${counted(x.shards, "shard")} of ${counted(x.items_per_shard, "item")}`
     : "No exchange yet: run logitx exchange create.";
   return x;
 }
@@ -57,9 +59,12 @@ async function refresh() {
   if (!current()) return;
   if (problem && ([401, 403].includes(problem.status) || document.querySelector("main").hidden)) {
     session.token = null;
-    return showLogin(true, explain(problem));
+    return showLogin(true, problem.status === 403 ? "That token is a site's or a reader's. The dashboard needs the administrator's." : explain(problem));
   }
-  if (problem && !problem.detail) Object.assign(byId("verdict"), { className: "badge muted", textContent: "Unknown" });
+  if (problem?.silent) {
+    Object.assign(byId("verdict"), { className: "badge muted", textContent: "Unknown" });
+    for (const id of ["summary", "nodes"]) byId(id).replaceChildren();
+  }
   Object.assign(byId("trouble"), { hidden: !problem, textContent: problem ? `What is shown is out of date. ${explain(problem)}` : "" });
   timer = setTimeout(refresh, REFRESH_MS);
 }
@@ -80,7 +85,9 @@ byId("login").onsubmit = async (e) => {
   } finally {
     byId("login").reset();
   }
-  refresh();
+  if (/^[!-~]+$/.test(session.token ?? "")) return refresh();
+  session.token = null;
+  showLogin(true, "Give the administrator's token, or the file that holds it.");
 };
 byId("logout").onclick = () => { session.token = null; location.reload(); };
 byId("search").onsubmit = (e) => { e.preventDefault(); find(byId("query").value.trim()); };

@@ -32,6 +32,8 @@ export function context(canvas, height) {
 
 export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
 
+export const counted = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+
 export function duration(s) {
   const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => s >= 2 * size) ?? [1, "s"];
   return `${Math.round(s / size)} ${unit}`;
@@ -43,15 +45,17 @@ export const session = {
   set token(t) { t ? sessionStorage.setItem("token", t) : sessionStorage.removeItem("token"); },
 };
 
-// Throws the refusal, or an Error if there was no answer.
+const silence = () => { throw { silent: true, detail: "This node does not answer. Open the dashboard at another node." }; };
+
+// Throws the refusal, or one of its own if there was no answer.
 export async function get(path) {
   const response = await fetch(`/v1/${path}`, {
     headers: { Authorization: `Bearer ${session.token}` },
     signal: AbortSignal.timeout(10000),
-  });
-  const body = await response.json();
-  if (!response.ok) throw body;
+  }).catch(silence);
+  const body = await response.json().catch(silence);
+  if (!response.ok) throw { ...body, status: response.status };
   return body;
 }
 
-export const explain = (problem) => problem.detail ?? "This node does not answer. Open the dashboard at another node.";
+export const explain = (problem) => problem.detail ?? String(problem);

@@ -1,4 +1,4 @@
-import { byId, element, explain, get, number, row, table } from "./page.js";
+import { byId, counted, element, explain, get, number, row, table } from "./page.js";
 
 const link = (exchange, text, query) =>
   element("button", { className: "plain", onclick: () => search(exchange, query) }, text);
@@ -32,10 +32,10 @@ async function fate(id) {
 async function version(exchange, shard, n) {
   const v = await get(`exchanges/${exchange}/shards/${shard}${n ? `/versions/${n}` : ""}?labels=none&list=true`);
   const mean = (values) => values.reduce((a, b) => a + b) / values.length;
-  const rows = v.receipts.map((r) =>
+  const rows = (v.receipts ?? []).map((r) =>
     row("", link(exchange, r.id, r.id), r.site, r.revision, r.generation, number(mean(r.evidence)), `${number(mean(r.audit) / 1.28)}%`));
   return [
-    element("p", {}, `Version ${v.number} of shard ${v.shard} was made in generation ${v.generation}, and lists ${v.receipt_count} receipts.`),
+    element("p", {}, `Version ${v.number} of shard ${v.shard} was made in generation ${v.generation}, and lists ${counted(v.receipt_count, "receipt")}.`),
     element("div", {}, table(["receipt", "site", "revision", "generation", "mean evidence", "mean audit weight"], rows)),
   ];
 }

@@ -1,4 +1,4 @@
-import { byId, context, number, showKey } from "./page.js";
+import { byId, context, counted, number, showKey } from "./page.js";
 
 const NONE = { colour: "#8d99ae44", label: "none" };
 const COVERAGE = [
@@ -8,28 +8,32 @@ const COVERAGE = [
   { colour: "#86cdd2", label: "10+, no hospital" },
   { colour: "#0b7a83", label: "10+ and a hospital" },
 ];
-const FRESHNESS = [
-  NONE,
-  { colour: "#d1495b", label: "past the bound" },
-  { colour: "#edae49", label: "over half" },
-  { colour: "#86cdd2", label: "ageing" },
-  { colour: "#0b7a83", label: "fresh" },
-];
+
+// The oldest age of each colour follows from the staleness bound. A small bound leaves some colours unused.
+function freshnessKey(bound) {
+  const steps = [["#0b7a83", Math.min(1, bound)], ["#86cdd2", bound >> 1], ["#edae49", bound]];
+  const key = [{ ...NONE, oldest: -1 }];
+  for (const [colour, oldest] of steps) {
+    const from = key.at(-1).oldest + 1;
+    if (oldest >= from) key.push({ colour, oldest, label: from === oldest ? `${from}` : `${from}–${oldest}` });
+  }
+  return [...key, { colour: "#d1495b", oldest: Infinity, label: "stale" }];
+}
 
 export function showShards(exchange, { sites, hospitals, newest, generation }, open) {
-  const bound = exchange.staleness_bound, age = (s) => generation - newest[s];
+  const ages = freshnessKey(exchange.staleness_bound), age = (s) => generation - newest[s];
   const coverage = sites.map((n, s) => (n === 0 ? 0 : n < 3 ? 1 : n < 10 ? 2 : hospitals[s] ? 4 : 3));
-  const freshness = sites.map((n, s) => (n === 0 ? 0 : age(s) > bound ? 1 : age(s) <= 1 ? 4 : age(s) > bound / 2 ? 2 : 3));
-  const describe = (s) => `shard ${s}: ${sites[s]} sites, ${hospitals[s]} of them hospitals` +
-    (sites[s] ? `; the newest model is ${age(s)} generations old` : "");
+  const freshness = sites.map((n, s) => (n === 0 ? 0 : ages.findIndex((k) => age(s) <= k.oldest)));
+  const describe = (s) => `shard ${s}: ${counted(sites[s], "site")}, with ${counted(hospitals[s], "hospital")}` +
+    (sites[s] ? `; the newest model is ${counted(age(s), "generation")} old` : "");
   const count = (grades, test) => number(grades.filter(test).length);
 
   draw("coverage", COVERAGE, coverage, describe, open);
-  draw("freshness", FRESHNESS, freshness, describe, open);
+  draw("freshness", ages, freshness, describe, open);
   byId("coverage-note").textContent =
-    `${count(sites, (n) => n >= 10)} of ${number(sites.length)} have 10 sites or more, and ${count(hospitals, Boolean)} have a hospital. Click a shard for its list.`;
+    `${count(sites, (n) => n >= 10)} of ${number(sites.length)} have 10 sites or more, and ${count(hospitals, Boolean)} have a hospital.`;
   byId("freshness-note").textContent =
-    `${count(freshness, (g) => g === 4)} have a model of this generation or the last; ${count(freshness, (g) => g === 1)} have only stale ones.`;
+    `${count(freshness, (g, s) => g > 0 && age(s) <= 1)} have a model of this generation or the last; ${count(freshness, (g) => g === ages.length - 1)} have only stale ones.`;
 }
 
 function draw(id, key, grades, describe, open) {

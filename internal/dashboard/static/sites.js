@@ -1,4 +1,4 @@
-import { byId, duration, element, number, row, table } from "./page.js";
+import { byId, counted, duration, element, number, row, table } from "./page.js";
 
 // Rows are made only for open regions, and only so many, so the table stays quick at any size.
 const MAX_ROWS = 1000;
@@ -6,8 +6,10 @@ const opened = new Set();
 let latest = [];
 
 export function showSites(exchange, sites, coverage, activity) {
+  // Maps, since a site may be named "constructor".
+  const [contacts, voices] = [activity.sites, coverage.voices].map((byName) => new Map(Object.entries(byName)));
   latest = sites.map((site) => {
-    const contact = activity.sites[site.name], voice = coverage.voices[site.name];
+    const contact = contacts.get(site.name), voice = voices.get(site.name);
     const age = site.highest_revision ? coverage.generation - site.model_generation : undefined;
     return {
       ...site, age, voice,
@@ -16,7 +18,8 @@ export function showSites(exchange, sites, coverage, activity) {
       refusals: contact?.refusals ?? {},
     };
   });
-  render();
+  // New rows would take the selection from someone who is copying a name.
+  if (getSelection().isCollapsed || !byId("regions").contains(getSelection().anchorNode)) render();
 }
 
 byId("filter").oninput = render;
@@ -41,11 +44,11 @@ function siteRow(s) {
 
 function regionRow(name, sites, open) {
   const onclick = () => { opened.delete(name) || opened.add(name); render(); };
-  const toggle = element("button", { className: "plain", onclick, ariaExpanded: open }, `${open ? "▾" : "▸"} ${name}`);
+  const toggle = element("button", { className: "plain", onclick, ariaExpanded: open, value: name }, `${open ? "▾" : "▸"} ${name}`);
   const heard = sites.filter((s) => s.voice), stale = sites.filter((s) => s.stale).length;
   const typical = (of) => (heard.length ? number(median(heard.map(of))) : "");
-  return row("region", toggle, `${number(sites.length)} sites`, ago(median(sites.map((s) => s.ago))),
-    element("span", {}, typical((s) => s.age), marked(true, stale ? ` ${stale} stale` : "")),
+  return row("region", toggle, counted(sites.length, "site"), ago(median(sites.map((s) => s.ago))),
+    element("span", {}, typical((s) => s.age), marked(true, stale ? ` (${counted(stale, "site")} stale)` : "")),
     number(sum(heard, (s) => s.voice.shards)), typical((s) => s.voice.evidence),
     heard.length ? `${typical((s) => s.voice.audit / 1.28)}%` : "", refusals(sites));
 }
@@ -62,7 +65,9 @@ function render() {
     rows.push(...shown.map(siteRow));
     if (shown.length < sites.length) rows.push(row("site muted", `${number(sites.length - shown.length)} more: use the filter`));
   }
-  byId("regions").replaceChildren(
-    table(["", "", "last contact", "model's age", "live shards", "evidence", "audit weight", "refusals"], rows),
-    element("p", { className: "muted" }, "A region shows its median site, and totals of shards and refusals. Ages are in generations. Each node counts refusals from its own start."));
+  const regionsBox = byId("regions"), focused = regionsBox.contains(document.activeElement) && document.activeElement.value;
+  regionsBox.replaceChildren(rows.length
+    ? table(["", "", "last contact", "model's age", "live shards", "evidence", "audit weight", "refusals"], rows)
+    : element("p", {}, filter ? "No site has that in its name." : "No site yet: run logitx site add."));
+  [...regionsBox.querySelectorAll("button")].find((b) => b.value === focused)?.focus({ preventScroll: true });
 }
