@@ -76,7 +76,9 @@ func (q *uses) recount(st *exchange.State, index uint64) {
 	q.counting.Wait()
 	q.counted.Store(0)
 	q.payloads.Recount(st.KeptUntilMs(), func(hold func(wire.Digest, uint32, uint64)) {
-		st.EachUse(func(u exchange.Use) { hold(u.Digest, u.Shard, index) })
+		// The state does not say which entry made a use, so any may have. A node asks whether it is
+		// whole up to its readmission, and the snapshot that it is sent is usually of a later index.
+		st.EachUse(func(u exchange.Use) { hold(u.Digest, u.Shard, 0) })
 	})
 	q.counted.Store(index)
 }

@@ -1,0 +1,74 @@
+package machine
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newMachine(t *testing.T) (*Machine, *payload.Store) {
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	payloads := must(payload.Open(vfs.Default, dir+"/payloads", payload.Options{Log: log}))
+	store := must(state.Open(vfs.Default, dir+"/state", log))
+	m := must(New(store, payloads))
+	t.Cleanup(func() {
+		m.uses.counting.Wait()
+		payloads.Close()
+		store.Close()
+	})
+	return m, payloads
+}
+
+// A wiped node is readmitted at one index, and gets a snapshot of a later one. Torture found
+// such a node sound with no payloads at all, since they counted as needed only from the snapshot on.
+func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
+	leader, _ := newMachine(t)
+	members := &ledger.Membership{Epoch: 1, Members: []ledger.Member{{Name: "a", Replica: 1, Voter: true}}}
+	var index uint64
+	apply := func(c exchange.Command) {
+		index++
+		leader.Apply([]ledger.Entry{{Index: index, Command: c.Encode(), Membership: members}}, ledger.Mark{Index: index})
+	}
+	act := func(a exchange.Act) {
+		leader.View(func(s *exchange.State) { a.By, _ = s.Principal(wire.HashToken("admin")) })
+		a.Nonce = index
+		apply(exchange.Command{Act: &a})
+	}
+	content := wire.NewContent(1, []byte{1}, []byte{7})
+	apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
+	act(exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
+	act(exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
+	apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+		{Revision: 1, Generation: 1, Digest: content.Digest(), Evidence: []byte{1}},
+	}}})
+	readmitted := index
+	apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+
+	wiped, payloads := newMachine(t)
+	_, rows, err := leader.Snapshot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rows.Close()
+	must(wiped.Restore(rows))
+	if wiped.Whole(readmitted) {
+		t.Error("the node is whole without the payload")
+	}
+	if err := payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0); err != nil || !wiped.Whole(readmitted) {
+		t.Errorf("the node is not whole with the payload: %v", err)
+	}
+}
