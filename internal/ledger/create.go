@@ -38,7 +38,7 @@ func create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member,
 	if !ok {
 		return fmt.Errorf("%s is not among the founders", self)
 	}
-	store, found, err := logstore.Open(fs, dir, cluster)
+	store, found, err := logstore.Open(fs, dir, cluster, 0)
 	if err != nil {
 		return err
 	}

@@ -104,7 +104,7 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	if err != nil {
 		return nil, err
 	}
-	store, found, err := logstore.Open(cfg.FS, cfg.Dir, cfg.Cluster)
+	store, found, err := logstore.Open(cfg.FS, cfg.Dir, cfg.Cluster, mark.At.Index)
 	if err != nil {
 		return nil, err
 	}

@@ -138,7 +138,7 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	n := c.nodes[0]
 	n.trouble.Store(new(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWriteAt && op.Path != "/data/ledger/tally" {
+		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
@@ -25,8 +26,9 @@ type Found struct {
 	Damaged bool
 }
 
-// Open reads the log in dir, which it makes if need be.
-func Open(fs vfs.FS, dir, cluster string) (*Store, Found, error) {
+// Open reads the log in dir, which it makes if need be. Entries up to applied are durable
+// in the machine, so damage to them does no harm.
+func Open(fs vfs.FS, dir, cluster string, applied uint64) (*Store, Found, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, Found{}, fmt.Errorf("making the log's directory: %w", err)
 	}
@@ -35,7 +37,7 @@ func Open(fs vfs.FS, dir, cluster string) (*Store, Found, error) {
 		return nil, Found{}, fmt.Errorf("locking %s (is this node running already?): %w", dir, err)
 	}
 	s := &Store{fs: fs, dir: dir, lock: lock, segmentBytes: 8 << 20, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
-	found, err := s.replay()
+	found, err := s.replay(applied)
 	// What a killed process left may be in memory only, and this one is about to vouch for it.
 	if err = errors.Join(err, syncDir(fs, dir), syncDir(fs, fs.PathDir(dir))); err != nil {
 		return nil, Found{}, errors.Join(err, lock.Close())
@@ -43,7 +45,7 @@ func Open(fs vfs.FS, dir, cluster string) (*Store, Found, error) {
 	return s, found, nil
 }
 
-func (s *Store) replay() (Found, error) {
+func (s *Store) replay(applied uint64) (Found, error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
 		return Found{}, fmt.Errorf("listing the log: %w", err)
@@ -76,6 +78,9 @@ func (s *Store) replay() (Found, error) {
 			run, used = splice(run, r.Entries), true
 			s.note(r)
 			found.Stamps, found.Empty = r.stamps, false
+			if len(run) > 0 && run[0].GetIndex() > r.State.Base.Index+1 && run[0].GetIndex() <= applied {
+				r.State.Base = roster.Position{Term: run[0].GetTerm(), Index: run[0].GetIndex()}
+			}
 			wanted := r.last - r.State.Base.Index
 			if found.Damaged = wanted > uint64(len(run)); !found.Damaged {
 				found.Disk = replica.Disk{State: r.State, Entries: run[uint64(len(run))-wanted:]}

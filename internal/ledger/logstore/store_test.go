@@ -18,7 +18,7 @@ import (
 
 func open(t testing.TB, fs vfs.FS, dir string) (*Store, Found) {
 	t.Helper()
-	s, found, err := Open(fs, dir, "test")
+	s, found, err := Open(fs, dir, "test", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,6 +116,9 @@ func TestAFlippedBitBeforeTheLastRecordIsDamage(t *testing.T) {
 		f, _ := damaged.OpenReadWrite(s.path(s.segments[0]), vfs.WriteCategoryUnspecified)
 		data, _ := io.ReadAll(f)
 		_, _ = f.WriteAt([]byte{data[offset] ^ 4}, offset)
+		if _, found, _ := Open(damaged.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.rand}), "/log", "test", 4); found.Lost {
+			t.Fatalf("byte %d: an entry that the machine has was missed", offset)
+		}
 		mended, found := open(t, damaged, "/log")
 		if n := len(found.Entries); !found.Damaged || !found.Lost || !same(replica.Disk{Entries: found.Entries}, replica.Disk{Entries: d.Entries[:n]}) {
 			t.Fatalf("byte %d: found %+v", offset, found)
@@ -135,7 +138,7 @@ func TestAnotherClustersLogIsRefused(t *testing.T) {
 	if s.Save([]replica.Write{{}}, witness.Stamps{}) != nil || s.Close() != nil {
 		t.Fatal("could not save")
 	}
-	if _, _, err := Open(disk, "/log", "another"); err == nil || !strings.Contains(err.Error(), "another cluster") {
+	if _, _, err := Open(disk, "/log", "another", 0); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Fatal(err)
 	}
 }

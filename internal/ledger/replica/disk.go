@@ -60,8 +60,7 @@ func (d Disk) reconcile(machine Mark) (Disk, bool) {
 		return d, false
 	}
 	// A machine that is ahead has only committed entries, and stands in for the log.
-	// One that is behind the log's start has lost entries that nothing here replaces.
-	d.Lost = d.Lost || machine.At.Index < d.Base.Index
+	// One that is behind the log's start makes the log useless.
 	if d.Term < machine.At.Term {
 		d.Term, d.Vote = machine.At.Term, raft.None
 	}
@@ -81,6 +80,8 @@ type pendingWrite struct {
 type writeQueue struct {
 	pending []pendingWrite
 	latest  Write // without entries
+	// replace says that the entries on the disk are to go with the next write.
+	replace bool
 	// witnessed is the trust of the newest durable write.
 	witnessed fence.Trust
 }
@@ -100,6 +101,7 @@ func (r *Replica) save(w Write) {
 }
 
 func (r *Replica) enqueue(w Write, then func()) {
+	w.Replace, r.writes.replace = w.Replace || r.writes.replace, false
 	r.out.Writes = append(r.out.Writes, w)
 	r.writes.pending = append(r.writes.pending, pendingWrite{since: r.now, last: r.log.lastIndex(), trust: w.Trust, then: then})
 	r.writes.latest = Write{State: w.State, Trust: w.Trust}

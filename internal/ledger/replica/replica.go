@@ -91,11 +91,11 @@ type Output struct {
 }
 
 // New starts a replica from what the disk holds and where the machine durably stands.
-// trust is the witness's verdict. The first Output has a Write, which must be durable
-// before the node claims anything.
+// trust is the witness's verdict.
 func New(cfg Config, disk Disk, machine Mark, trust fence.Trust) *Replica {
+	machineLost := machine.At.Index < disk.Base.Index
 	disk, replaced := disk.reconcile(machine)
-	if disk.Lost {
+	if disk.Lost || machineLost {
 		trust = fence.Lost
 	}
 	r := &Replica{
@@ -113,7 +113,12 @@ func New(cfg Config, disk Disk, machine Mark, trust fence.Trust) *Replica {
 	r.fence = fence.New(trust, r.nonce())
 	r.log.processed = machine.At.Index
 	r.startRaft()
-	r.save(Write{Replace: replaced})
+	if r.writes.replace = replaced; machineLost {
+		// The log is left alone until there is a better one: the machine's files may yet be put back.
+		r.writes.latest = Write{State: r.state(), Trust: trust}
+	} else {
+		r.save(Write{})
+	}
 	r.drain()
 	r.awaitLeader(0)
 	return r

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // eachSeed plays a script on a cluster under load, whose leader it is given with the others.
@@ -220,6 +223,44 @@ func TestWipeWhileAnotherIsRebooting(t *testing.T) {
 		w.run(w.upTo(400 * ms))
 		leader.replaceDisk(blankDisk())
 		leader.start()
+		w.settle(20 * time.Second)
+	})
+}
+
+func TestLogOutlastsAMachineThatIsMissingForAWhile(t *testing.T) {
+	eachSeed(t, 1, ms, func(w *world, n *node, _ []*node) {
+		n.process.replica.KeepBytes = 1 << 10
+		w.run(3 * time.Second)
+		n.kill()
+		machine := n.disk.machine
+		n.disk.machine = replica.Origin()
+		n.start()
+		w.silent(n)
+		n.kill()
+		n.disk.machine = machine
+		n.start()
+		w.settle(time.Second)
+	})
+}
+
+func TestSoleVotersOldDiskDoesNotPassForTheCluster(t *testing.T) {
+	eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
+		for _, name := range []string{"b", "c"} {
+			n := w.newNode(name)
+			n.start()
+			founder.process.replica.Ask(&roster.Change{Verb: roster.Add, Node: n.Member})
+			w.run(time.Second)
+			w.settle(10 * time.Second)
+		}
+		for _, n := range w.nodes {
+			n.powerCut()
+		}
+		founder.replaceDisk(founder.backups[0])
+		founder.start()
+		w.silent(founder)
+		for _, n := range w.nodes {
+			n.start()
+		}
 		w.settle(20 * time.Second)
 	})
 }
