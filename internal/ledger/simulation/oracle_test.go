@@ -52,6 +52,9 @@ func (w *world) checkProcess(p *process) {
 	if other, ok := w.leaders[term]; ok && other != p.replica.Process() {
 		w.fail("two leaders", "%s leads term %d, as another process has", p.Name, term)
 	}
+	if p.disk.log.Term < term && w.sabotage != noSync {
+		w.fail("two leaders", "%s leads term %d, which a crash would make it forget", p.Name, term)
+	}
 	w.leaders[term] = p.replica.Process()
 }
 
