@@ -7,7 +7,7 @@ GO_BUILD := CGO_ENABLED=0 go build -trimpath
 # Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api check-fence dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -43,6 +43,12 @@ test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)
 fuzz-api: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
 	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
+
+# Some minutes and 5 GB of memory: every order of events in a small model of the fence, then a long simulation of the real code.
+check-fence:
+	command -v spin >/dev/null || { apt-get update -q && apt-get install -qy spin; }
+	internal/ledger/fence/check-model.sh
+	go test -count=1 -timeout 2h ./internal/ledger/simulation -seeds 5000
 
 # Static binaries for the machines that nodes run on.
 dist:
