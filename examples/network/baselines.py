@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from concurrent.futures import Executor
 from functools import cache
 
 import numpy as np
@@ -13,14 +14,22 @@ from .task import Task
 _task = cache(Task)
 
 
-def alone(scenario: Scenario, member: Member) -> list[float]:
+class Baselines:
+    """Starts training them all in a pool."""
+
+    def __init__(self, scenario: Scenario, pool: Executor) -> None:
+        self.pooled = pool.submit(_pooled, scenario)
+        self.alone = [pool.submit(_alone, scenario, member) for member in scenario.members]
+
+
+def _alone(scenario: Scenario, member: Member) -> list[float]:
     """Each class's AUROC for a site that trains on its own cases only. They overfit within a few rounds."""
     task = _task(scenario.task, scenario.seed)
     rounds = 4 if member.shape == "trees" else 30 if member.kind == "hospital" else 12
     return _best(task, member.shape, member.number, own_lesson(member.cases(task), 0), rounds, every=1)
 
 
-def pooled(scenario: Scenario) -> list[float]:
+def _pooled(scenario: Scenario) -> list[float]:
     """The same for the student's model, given every site's cases and twice the student's training."""
     task = _task(scenario.task, scenario.seed)
     lessons = [own_lesson(member.cases(task), 0) for member in scenario.members]

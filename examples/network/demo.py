@@ -13,6 +13,7 @@ import logitx
 import numpy as np
 
 from . import machine
+from .baselines import Baselines
 from .cluster import Cluster, local_cluster
 from .learners import STUDENT
 from .outcome import GROUPS, Outcome, is_clinic, outcome
@@ -32,7 +33,7 @@ SCENARIOS = (
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--plot", type=Path, default=Path("out/demo.png"), help="where to save the plot")
-    machine.exit_on_sigterm()
+    machine.exit_on_signal()
     raise SystemExit(0 if demo(SCENARIOS, parser.parse_args().plot) else 1)
 
 
@@ -41,17 +42,17 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
     members = [m for scenario in scenarios for m in scenario.members]
     clinics, satellites = sum(map(is_clinic, members)), sum(m.satellite for m in members)
     print(f"Starting 3 nodes, {len(members) - clinics} hospitals and {clinics} clinics; {satellites} are on satellite.")
-    with local_cluster() as cluster, ExitStack() as stack:
+    with local_cluster() as cluster, machine.pool() as pool, ExitStack() as stack:
         print(f"To watch, open {cluster.dashboard()} and log in with {cluster.admin_file}", flush=True)
         share = machine.CORES / len(members)
         runs = [stack.enter_context(Run(cluster, s, math.ceil(share * len(s.members)))) for s in scenarios]
         for run in runs:
             run.wait_until_ready()
+        baselines = [Baselines(scenario, pool) for scenario in scenarios]
         _play(cluster, runs)
-        print("\nLooking for every receipt in the published versions, and training the baselines.")
+        print("\nLooking for every receipt in the published versions.", flush=True)
         tallies = [_tally(run) for run in runs]
-    with machine.pool() as pool:
-        outcomes = [outcome(run, pool) for run in runs]
+        outcomes = list(map(outcome, runs, baselines))
 
     _print_table(runs, outcomes)
     for run, t in zip(runs, tallies, strict=True):

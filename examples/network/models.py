@@ -70,6 +70,9 @@ class Network:
             # "output + target - probability" has exactly the gradient of cross-entropy.
             output = self._net.predict(features)
             self._net.partial_fit(features, output + np.nan_to_num(targets - sigmoid(output + _PRIOR_LOGIT)))
+        # Weight decay drives unused weights into subnormal numbers, which make training three times slower.
+        for weights in self._net.coefs_:
+            weights[np.abs(weights) < 1e-6] = 1e-6
 
     def logits(self, features: Array) -> Array:
         logits: Array = self._net.predict(features) + _PRIOR_LOGIT

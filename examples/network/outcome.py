@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
-from . import baselines
+from .baselines import Baselines
 from .learners import STUDENT
 from .run import Run
 from .scenario import SHAPES, Member
@@ -65,14 +63,10 @@ GROUPS: Sequence[tuple[str, Callable[[Member], bool]]] = (
 )
 
 
-def outcome(run: Run, pool: Executor) -> Outcome:
-    scenario = run.scenario
-    task = Task(scenario.task, scenario.seed)
-    pooled = pool.submit(baselines.pooled, scenario)
-    sites = []
-    for member, scores in zip(
-        scenario.members, pool.map(partial(baselines.alone, scenario), scenario.members), strict=True
-    ):
-        alone, joined, seen = np.array(scores), np.array(run.curves[member.name][-1][1]), member.cases(task).seen
+def outcome(run: Run, baselines: Baselines) -> Outcome:
+    task, sites = Task(run.scenario.task, run.scenario.seed), []
+    for member, scores in zip(run.scenario.members, baselines.alone, strict=True):
+        alone, joined = np.array(scores.result()), np.array(run.curves[member.name][-1][1])
+        seen = member.cases(task).seen
         sites.append(SiteScore(member, alone.mean(), joined.mean(), alone[seen].mean(), joined[seen].mean()))
-    return Outcome(sites, run.auroc(STUDENT), float(np.mean(pooled.result())))
+    return Outcome(sites, run.auroc(STUDENT), float(np.mean(baselines.pooled.result())))

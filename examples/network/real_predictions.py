@@ -27,7 +27,7 @@ def main() -> None:
     parser.add_argument("--random", type=int, default=20, help="how many random orders to try")
     parser.add_argument("--order", action="append", default=[], help="a further order, such as 2,0,1,...")
     options = parser.parse_args()
-    machine.exit_on_sigterm()
+    machine.exit_on_signal()
     with np.load(options.file) as file:
         real, labels = file["logits"].astype(np.float32), file["labels"]
     # Two with their signs inverted, and one with its classes in reverse.

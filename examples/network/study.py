@@ -16,6 +16,7 @@ import logitx
 import numpy as np
 
 from . import machine
+from .baselines import Baselines
 from .cluster import Cluster, local_cluster
 from .learners import CONSENSUS, STUDENT
 from .outcome import GROUPS, Outcome, clinics, is_clinic, outcome
@@ -61,7 +62,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=[*PARTS, "full"], default=[*PARTS, "full"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3, 4, 5])
     options = parser.parse_args()
-    machine.exit_on_sigterm()
+    machine.exit_on_signal()
 
     # Arms that are compared run side by side, so that they meet the same load on the machine.
     arms = {s.name: s for part in reversed(options.parts) for s in PARTS.get(part, {}).values()}
@@ -124,7 +125,7 @@ def _table(title: str, head: Sequence[str], rows: Iterable[Sequence[str]]) -> No
 
 def _print_outcomes(title: str, runs: Sequence[Run]) -> None:
     with machine.pool() as pool:
-        ends: list[Outcome] = [outcome(run, pool) for run in runs]
+        ends: list[Outcome] = list(map(outcome, runs, [Baselines(run.scenario, pool) for run in runs]))
     rows = [[name, *(_spread(o.mean(s, among) for o in ends) for s in ("alone", "exchange"))] for name, among in GROUPS]
     rows += [["student", "", _spread(o.student for o in ends)], ["pooled data", "", _spread(o.pooled for o in ends)]]
     _table(title, ["", "alone", "in the exchange"], rows)
