@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -50,6 +51,7 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 		if schedules == nil {
 			return misuse(cmd, fmt.Errorf("no schedule's name matches %q", *only))
 		}
+		debug.SetGCPercent(300) // the clients of all schedules share this process
 		slog.SetLogLoggerLevel(slog.LevelWarn)
 		cmd.PrintErrf("playing %d schedules from seed %d, %d at once\n", *runs, *first, *parallel)
 

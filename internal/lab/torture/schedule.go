@@ -60,7 +60,8 @@ func NewSchedule(seed uint64) Schedule {
 		scenario := all[seed/scenarioEvery%uint64(len(all))]
 		s.Name, s.script, nodes, narrow = scenario.name, scenario.script, scenario.nodes, scenario.narrow
 	} else {
-		s.Faults = d.faults(nodes)
+		narrow = d.IntN(4) == 0
+		s.Faults = d.faults(nodes, narrow)
 	}
 	s.Workload = d.workload(nodes)
 	if narrow {
@@ -128,9 +129,12 @@ var kinds = []cluster.Kind{
 var dataDirs = []string{server.PayloadDir, server.LedgerDir, server.StateDir}
 
 // faults draws a plan: from a few faults that a cluster should hardly notice, to a hail.
-func (d dice) faults(nodes int) (plan []cluster.Fault) {
+func (d dice) faults(nodes int, narrow bool) (plan []cluster.Fault) {
 	// Leaving kinds out lets the rest meet each other more often.
 	var chosen []cluster.Kind
+	if narrow { // which is there to catch a node that has yet to copy its payloads
+		chosen = []cluster.Kind{cluster.Wipe, cluster.Wipe, cluster.Rollback}
+	}
 	for range 2 + d.IntN(8) {
 		chosen = append(chosen, oneOf(d, kinds...))
 	}
