@@ -12,6 +12,12 @@ import (
 // maxUncounted makes Apply wait when the log is replayed faster than uses can be counted.
 const maxUncounted = 4 << 20
 
+// readSlackMs lets a read that began just inside the window finish. One that is slower still is refused, and retried.
+const readSlackMs = 2000
+
+// cutoffAt is the cut-off when the ledger's clock reads clockMs.
+func cutoffAt(clockMs uint64) uint64 { return clockMs - min(clockMs, exchange.GraceMs) }
+
 // uses tells the payload store, in the ledger's order but behind it, which payloads receipts use.
 // A tick can end a hundred thousand at once, and no receipt need wait for that.
 type uses struct {
@@ -61,7 +67,7 @@ func (q *uses) count() {
 				if u.UntilMs == 0 {
 					q.payloads.Hold(u.Digest, u.Shard, at.first)
 				} else {
-					q.payloads.Release(u.Digest, u.UntilMs)
+					q.payloads.Release(u.Digest, cutoffAt(u.UntilMs+readSlackMs))
 				}
 			}
 			// Only now, with every use up to this entry counted, is an unused payload known to be unused.

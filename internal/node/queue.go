@@ -13,7 +13,7 @@ import (
 const (
 	// batchEvery spaces batches out under load. Each costs two syncs on every node whatever its size,
 	// so a few milliseconds of waiting buy most of the throughput. An upload to an idle node does not wait.
-	batchEvery    = 5 * time.Millisecond
+	batchEvery    = 8 * time.Millisecond
 	maxBatchBytes = 2 << 20
 )
 

@@ -15,7 +15,7 @@ const (
 	maxCommitBytes = 16 << 20
 	// commitGap is the least time between the starts of two commits, unless a whole chunk is waiting.
 	// A sync costs processor time and half a page of padding, however little it carries.
-	commitGap = 2 * time.Millisecond
+	commitGap = 4 * time.Millisecond
 )
 
 // dispatch starts commits until the store closes.

@@ -40,6 +40,7 @@ func (s *Store) reclaim() {
 	for _, g := range all {
 		totalBytes += g.fileBytes.Load()
 	}
+	s.uncache(all, cutoff)
 	crowded := totalBytes > s.space.freeBytes.Load()
 	for _, g := range all {
 		if !g.sealed.Load() || s.ctx.Err() != nil || s.failed() != nil {
@@ -60,6 +61,23 @@ func (s *Store) reclaim() {
 	// One at a time, so that dead segments and uploads never wait long behind the copying.
 	if sparsest != nil && s.compact(sparsest) {
 		s.drop(sparsest, !tight && !sparsest.damaged.Load())
+	}
+}
+
+// uncache gives up the cached pages of segments that nobody will blend again, at the pace of new writes.
+// Those writes then get memory that was in use a moment ago. On a VM, memory that has been free for
+// seconds must first be had back from the host, which makes a write several times dearer.
+func (s *Store) uncache(all []*segment, cutoff uint64) {
+	written := s.writtenBytes.Load()
+	s.uncachedBytes = max(s.uncachedBytes, written-4*s.options.SegmentBytes)
+	cold := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool {
+		return !g.sealed.Load() || g.uncached || g.newest >= cutoff || 16*g.heldBytes.Load() > g.recordBytes
+	})
+	slices.SortFunc(cold, func(a, b *segment) int { return cmp.Compare(a.newest, b.newest) })
+	for ; len(cold) > 0 && s.uncachedBytes < written; cold = cold[1:] {
+		dropCache(cold[0].reader)
+		cold[0].uncached = true
+		s.uncachedBytes += cold[0].recordBytes
 	}
 }
 

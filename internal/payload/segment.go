@@ -34,6 +34,7 @@ type segment struct {
 	records        []record // until the index is on disk
 	unindexed      bool
 
+	uncached    bool
 	sweptAt     time.Time
 	sweptCutoff uint64
 	sparseSince uint64 // the cutoff at which it became worth compacting, or 0

@@ -77,10 +77,11 @@ type Store struct {
 
 	writtenBytes, compactedBytes, damaged atomic.Int64
 
-	reclaiming sync.Mutex      // held while sealed segments are examined, changed or dropped
-	ctx        context.Context // ends at Close
-	stop       context.CancelFunc
-	background sync.WaitGroup
+	reclaiming    sync.Mutex      // held while sealed segments are examined, changed or dropped
+	uncachedBytes int64           // trails writtenBytes; under reclaiming
+	ctx           context.Context // ends at Close
+	stop          context.CancelFunc
+	background    sync.WaitGroup
 }
 
 // Open opens the store in dir, which it creates if need be.
