@@ -180,7 +180,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	last := f.up.Verbatim || isFinal(answer)
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
-		s.window = min(s.window+1, s.maxWindow)
+		s.pace(now.Sub(f.sent))
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
 	}

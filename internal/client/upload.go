@@ -72,6 +72,9 @@ func (p Path) Time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / p.BytesPerS * float64(time.Second))
 }
 
+// slowAnswer is longer than a cluster takes to answer while it keeps up.
+const slowAnswer = 500 * time.Millisecond
+
 // answerBytes is about the size of a refusal, which for a small upload takes the link longer than its frame.
 const answerBytes = 400
 
@@ -79,9 +82,8 @@ const answerBytes = 400
 // TCP's own queue, a lost packet and a slow answer, and no more, because a failed node wastes what is in flight.
 func (p Path) Window(frameBytes int) int {
 	const (
-		slowAnswer = 500 * time.Millisecond
-		maxBytes   = 4 << 20
-		maxFrames  = 1024
+		maxBytes  = 4 << 20
+		maxFrames = 1024
 	)
 	bytes := float64(maxBytes)
 	if p.BytesPerS > 0 {

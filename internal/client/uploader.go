@@ -167,6 +167,19 @@ func (u *Uploader) putBack(up *Upload) {
 	u.again = slices.Insert(u.again, at, up)
 }
 
+// pace moves the window by how long an answer took. When a cluster is slow, more in flight gains nothing: it
+// waits in socket buffers, and those of hundreds of sites run the kernel short, which stalls every connection
+// for many seconds. So the rest of a backlog waits here. The caller holds u.mu.
+func (u *Uploader) pace(took time.Duration) {
+	const leastBytes = 128 << 10
+	least := min(leastBytes/u.FrameBytes+firstWindow, 32)
+	if took <= slowAnswer+2*u.Path.RTT || u.window < least {
+		u.window = min(u.window+1, u.maxWindow)
+	} else if u.window > least {
+		u.window--
+	}
+}
+
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
 func (u *Uploader) holdOff(refusal error) {
 	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
