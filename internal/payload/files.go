@@ -123,7 +123,7 @@ func (s *Store) recordsOf(g *segment) []record {
 	}
 	s.options.Log.Warn("an index of payloads is damaged, and will be written again", "file", s.path(g.mark, indexKind))
 	s.table.each(func(p *part) {
-		for d, e := range p.entries {
+		for d, e := range p.entries.all() {
 			if e.segment == g.id {
 				records = append(records, record{digest: d, stamp: e.stamp, offset: e.offset, size: e.size, group: e.group})
 			}

@@ -131,9 +131,9 @@ func (s *Store) sweep(g *segment) {
 		d := &records[i].digest
 		p := s.table.lock(d)
 		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
-		if e := p.entries[*d]; e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && p.pins[*d] == 0 {
-			g.count(&e, -1)
-			delete(p.entries, *d)
+		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && p.pins[pinOf(d)] == 0 {
+			g.count(e, -1)
+			p.entries.remove(d)
 		}
 		p.mu.Unlock()
 	}

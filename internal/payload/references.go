@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -15,7 +14,7 @@ import (
 func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
-	e := p.entries[d]
+	e, _ := p.entries.obtain(&d)
 	if e.segment == 0 {
 		old, known := p.missing[d]
 		if !known {
@@ -31,15 +30,14 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 		s.segments.get(e.segment).heldBytes.Add(e.bytes())
 	}
 	e.references++
-	p.entries[d] = e
 }
 
 // Release takes a reference away. The payload, if it is here, stays until a cutoff passes keepUntil.
 func (s *Store) Release(d wire.Digest, keepUntil uint64) {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
-	e := p.entries[d]
-	if e.references == 0 {
+	e := p.entries.find(&d)
+	if e == nil || e.references == 0 {
 		if s.counted.Load() {
 			// Carrying on with wrong counts would reclaim a payload that is still needed.
 			panic(fmt.Sprintf("payload %x was released more often than it was held", d[:]))
@@ -55,11 +53,9 @@ func (s *Store) Release(d wire.Digest, keepUntil uint64) {
 			g.heldBytes.Add(-e.bytes())
 		}
 	} else if e.references == 0 {
-		delete(p.entries, d)
+		p.entries.remove(&d)
 		p.closeGap(d)
-		return
 	}
-	p.entries[d] = e
 }
 
 // Recount replaces all references with those that each makes. Everything here stays until a cutoff passes
@@ -69,9 +65,9 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 	s.counted.Store(false)
 	s.cutoff.Store(0) // it was ordered for the old references
 	s.table.each(func(p *part) {
-		for d, e := range p.entries {
+		for d, e := range p.entries.all() {
 			if e.segment == 0 {
-				delete(p.entries, d)
+				p.entries.remove(&d)
 				continue
 			}
 			g := s.segments.get(e.segment)
@@ -80,28 +76,11 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 			}
 			e.references, e.keep = 0, max(e.keep, keepUntil)
 			g.raiseKeep(e.keep)
-			p.entries[d] = e
 		}
 		p.missing, p.lost, p.bloated = map[wire.Digest]gap{}, 0, false
 	})
 	each(s.Hold)
 	s.counted.Store(true)
-}
-
-// Pin keeps payloads, those that arrive later too, until unpin is called.
-func (s *Store) Pin(ds []wire.Digest) (unpin func()) {
-	ds = slices.Clone(ds)
-	change := func(by int) {
-		for _, d := range ds {
-			p := s.table.lock(&d)
-			if p.pins[d] += by; p.pins[d] == 0 {
-				delete(p.pins, d)
-			}
-			p.mu.Unlock()
-		}
-	}
-	change(+1)
-	return sync.OnceFunc(func() { change(-1) })
 }
 
 // Collect lets the background reclaim the unreferenced payloads whose stamp and keepUntil are below cutoff.

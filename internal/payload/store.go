@@ -189,7 +189,7 @@ func (s *Store) Stats() Stats {
 		stats.LiveBytes += g.heldBytes.Load()
 	}
 	s.table.each(func(p *part) {
-		stats.Payloads += len(p.entries) - len(p.missing)
+		stats.Payloads += p.entries.count - len(p.missing)
 		stats.Missing += len(p.missing)
 		stats.Lost += p.lost
 	})

@@ -36,19 +36,18 @@ type table struct {
 
 type part struct {
 	mu      sync.Mutex
-	entries map[wire.Digest]entry
+	entries entries
 	missing map[wire.Digest]gap // exactly the entries with no segment
-	pins    map[wire.Digest]int
+	pins    map[pin]int
 	lost    int      // of missing
 	bloated bool     // missing has been large, and maps do not shrink
-	_       [16]byte // fills a cache line
+	_       [32]byte // fills two cache lines
 }
 
 func (t *table) init() {
 	t.began = time.Now()
 	for i := range t.parts {
-		p := &t.parts[i]
-		p.entries, p.missing, p.pins = map[wire.Digest]entry{}, map[wire.Digest]gap{}, map[wire.Digest]int{}
+		t.parts[i].missing = map[wire.Digest]gap{}
 	}
 }
 
@@ -72,7 +71,10 @@ func (t *table) each(do func(*part)) {
 func (t *table) get(d *wire.Digest) entry {
 	p := t.lock(d)
 	defer p.mu.Unlock()
-	return p.entries[*d]
+	if e := p.entries.find(d); e != nil {
+		return *e
+	}
+	return entry{}
 }
 
 func (p *part) closeGap(d wire.Digest) {
@@ -92,17 +94,16 @@ func (s *Store) place(g *segment, records []record) {
 	for i := range records {
 		r := &records[i]
 		p := s.table.lock(&r.digest)
-		e, known := p.entries[r.digest]
+		e, known := p.entries.obtain(&r.digest)
 		if e.segment == 0 || r.stamp >= e.stamp {
 			if e.segment != 0 {
-				s.segments.get(e.segment).count(&e, -1)
+				s.segments.get(e.segment).count(e, -1)
 			} else if known {
 				p.closeGap(r.digest)
 			}
 			e.segment, e.offset, e.size, e.group = g.id, r.offset, r.size, r.group
 			e.stamp, e.keep = r.stamp, max(e.keep, r.stamp)
-			g.count(&e, +1)
-			p.entries[r.digest] = e
+			g.count(e, +1)
 		}
 		p.mu.Unlock()
 	}
@@ -112,18 +113,17 @@ func (s *Store) place(g *segment, records []record) {
 func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
-	e := p.entries[d]
-	if e.segment != g.id || e.offset != offset {
+	e := p.entries.find(&d)
+	if e == nil || e.segment != g.id || e.offset != offset {
 		return false
 	}
-	g.count(&e, -1)
+	g.count(e, -1)
 	s.damaged.Add(1)
 	if e.references == 0 {
-		delete(p.entries, d)
+		p.entries.remove(&d)
 		return true
 	}
 	e.segment = 0
-	p.entries[d] = e
 	// Which entry first needed it is not kept, so the earliest is assumed.
 	p.missing[d] = gap{index: 0, since: time.Since(s.table.began), group: e.group}
 	return true
