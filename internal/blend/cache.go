@@ -1,10 +1,8 @@
 package blend
 
 import (
-	"bytes"
 	"container/list"
 	"sync"
-	"unsafe"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -34,8 +32,7 @@ type shard struct {
 	halfLife uint32
 	sums     *sums   // may be nil
 	labels   *Labels // nil if sums and voices are of no use
-	voices   []Voice
-	weights  []byte // what voices' Evidence and Audit point into
+	voices   kept
 }
 
 // NewCache returns a cache that holds about maxBytes at most.
@@ -79,7 +76,7 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, voi
 		return nil, err
 	}
 	s.number, s.labels = number, s.sums.labels()
-	s.keep(voices)
+	s.voices.set(voices, shape.Classes)
 	// Sums are four times the size of labels, and of no use where most voices change between two reads.
 	if paid := cheaper && 2*changes <= len(voices); !paid && len(voices) < manyVoices {
 		s.dropSums()
@@ -105,57 +102,38 @@ func (s *shard) difference(voices []Voice) (gone, fresh []Voice, cheaper bool) {
 	moved := positions.Get().(map[uint64]int)
 	defer positions.Put(moved)
 	clear(moved)
-	stays := make([]bool, len(s.voices))
-	for i := range s.voices {
-		if stays[i] = i < len(voices) && same(&s.voices[i], &voices[i]); !stays[i] {
-			moved[s.voices[i].Version] = i
+	old := &s.voices
+	stays := make([]bool, len(old.heads))
+	for i := range old.heads {
+		if stays[i] = i < len(voices) && old.same(i, &voices[i]); !stays[i] {
+			moved[old.heads[i].version] = i
 		}
 	}
 	var added []int
 	for i := range voices {
-		if i < len(s.voices) && same(&s.voices[i], &voices[i]) {
+		if i < len(stays) && old.same(i, &voices[i]) {
 			continue
 		}
-		if at, ok := moved[voices[i].Version]; ok && !stays[at] && same(&s.voices[at], &voices[i]) {
+		if at, ok := moved[voices[i].Version]; ok && !stays[at] && old.same(at, &voices[i]) {
 			stays[at] = true
 		} else {
 			added = append(added, i)
 		}
 	}
-	removed := len(s.voices) - (len(voices) - len(added))
+	removed := len(stays) - (len(voices) - len(added))
 	if changes := removed + len(added); changes > 0 && changes >= len(voices) {
 		return nil, nil, false
 	}
 	gone, fresh = make([]Voice, 0, removed), make([]Voice, 0, len(added))
-	for i := range s.voices {
+	for i := range stays {
 		if !stays[i] {
-			gone = append(gone, s.voices[i])
+			gone = append(gone, old.voice(i))
 		}
 	}
 	for _, i := range added {
 		fresh = append(fresh, voices[i])
 	}
 	return gone, fresh, true
-}
-
-func same(a, b *Voice) bool {
-	return a.Version == b.Version && a.Digest == b.Digest && a.Generation == b.Generation &&
-		bytes.Equal(a.Evidence, b.Evidence) && bytes.Equal(a.Audit, b.Audit)
-}
-
-// keep copies voices, with their weights.
-func (s *shard) keep(voices []Voice) {
-	classes := s.shape.Classes
-	if need := 2 * classes * len(voices); cap(s.weights) < need {
-		s.voices, s.weights = make([]Voice, 0, len(voices)*5/4), make([]byte, need*5/4)
-	}
-	s.voices = append(s.voices[:0], voices...)
-	for i := range s.voices {
-		v, room := &s.voices[i], s.weights[2*classes*i:][:2*classes]
-		copy(room, v.Evidence)
-		copy(room[classes:], v.Audit)
-		v.Evidence, v.Audit = room[:classes], room[classes:]
-	}
 }
 
 // use returns the shard under key, which becomes the most recently used.
@@ -174,7 +152,7 @@ func (c *Cache) use(key uint64) *shard {
 // account records the size of s, whose lock is held, and evicts what no longer fits.
 func (c *Cache) account(s *shard) {
 	const bytesPerLabel, overheadBytes = 2 + 1, 512 // an exact label and a compact one
-	size := int64(overheadBytes + bytesPerLabel*s.shape.Values() + cap(s.weights) + cap(s.voices)*int(unsafe.Sizeof(Voice{})))
+	size := int64(overheadBytes + bytesPerLabel*s.shape.Values() + s.voices.bytes())
 	if s.sums != nil {
 		size += 8 * int64(len(s.sums.totals))
 	}

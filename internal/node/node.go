@@ -23,9 +23,10 @@ import (
 
 const (
 	// patience bounds one request on a node that is in touch with a majority. Losing touch ends it sooner.
-	patience        = 8 * time.Second
-	watchEvery      = 25 * time.Millisecond
-	blendCacheBytes = 384 << 20
+	patience   = 8 * time.Second
+	watchEvery = 25 * time.Millisecond
+	// blendCacheBytes holds 4,000 shards of 634 sites. A reader who goes through more than fit finds none of them.
+	blendCacheBytes = 512 << 20
 )
 
 // Parts is what a node is made of.
