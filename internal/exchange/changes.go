@@ -147,7 +147,7 @@ func (s *State) LoadSlot(r Row) error {
 	}
 	sh := &e.shards[r.Shard]
 	i, _ := sh.find(r.Site)
-	sh.addSeat(i, r.Site, len(r.Weights))
+	e.addSeat(sh, i, r.Site)
 	sh.slots[sh.seats[i].slot] = r.Receipt
 	copy(e.row(r.Shard, i).Weights, r.Weights)
 	if r.Fate == Live {

@@ -76,7 +76,15 @@ func (sh *shard) find(site uint32) (int, bool) {
 	return lo, lo < len(sh.seats) && sh.seats[lo].site == site
 }
 
-func (sh *shard) addSeat(i int, site uint32, weightBytes int) {
+func (e *Exchange) addSeat(sh *shard, i int, site uint32) {
+	weightBytes := 2 * len(e.Classes)
+	if n := len(sh.slots); n == cap(sh.slots) {
+		// Slots are much of a node's memory, and append would leave room for sites that do not exist.
+		room := min(n+n/3+8, len(e.Sites)+len(e.Sites)/32)
+		sh.seats = append(make([]seat, 0, room), sh.seats...)
+		sh.slots = append(make([]Receipt, 0, room), sh.slots...)
+		sh.weights = append(make([]byte, 0, room*weightBytes), sh.weights...)
+	}
 	sh.seats = slices.Insert(sh.seats, i, seat{site: site, slot: uint32(len(sh.slots))})
 	sh.slots = append(sh.slots, Receipt{})
 	sh.weights = append(sh.weights, make([]byte, weightBytes)...)

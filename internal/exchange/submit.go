@@ -114,7 +114,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
 		c.Archived, c.archivedShards = append(c.Archived, Archived{e.era(), c.keep(old)}), append(c.archivedShards, u.Shard)
 	} else {
-		sh.addSeat(i, u.Site, 2*len(e.Classes))
+		e.addSeat(sh, i, u.Site)
 	}
 	sh.slots[sh.seats[i].slot], sh.seats[i].liveGeneration = r, r.Generation
 	row := e.row(u.Shard, i)

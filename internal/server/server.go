@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,10 +114,9 @@ func checkUnused(cfg *config.Node, fs vfs.FS) error {
 func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	env = env.withDefaults()
 	env.Log = env.Log.With("node", cfg.Name)
-	if os.Getenv("GOGC") == "" {
-		// Nearly all of the heap has no pointers, so collecting often is cheap, and doubling it is not.
-		debug.SetGCPercent(40)
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go limitGarbage(ctx)
 	if err := makeDir(env.FS, cfg.DataDir); err != nil {
 		return err
 	}
