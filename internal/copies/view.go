@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
@@ -40,6 +41,10 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 }
 
 func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
+	if data := inlog.Unwritten(items[i].Digest); data != nil {
+		use(i, data)
+		return true
+	}
 	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 

@@ -44,7 +44,11 @@ func (l *Ledger) carryOut(out replica.Output) {
 	if len(out.Messages) > 0 {
 		l.transport.Send(out.Messages)
 	}
-	l.writes.push(out.Writes...)
+	if l.cfg.Sideloader != nil {
+		l.loaded.push(out.Writes...)
+	} else {
+		l.writes.push(out.Writes...)
+	}
 	if out.ResetMachine {
 		l.jobs.push(job{do: (*applier).reset})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -113,13 +114,21 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
-	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
-	if err != nil {
-		return err
+	record := &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Uploads: records}
+	var propose func() *ledger.Proposal
+	if inlog.On {
+		propose = b.n.Ledger.Prepare(inlog.Parts(exchange.Command{Record: record}.Encode(), items))
+	} else {
+		holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
+		if err != nil {
+			return err
+		}
+		record.Holders = holders
+		command := exchange.Command{Record: record}.Encode()
+		propose = func() *ledger.Proposal { return b.n.Ledger.Propose(command) }
 	}
-	command := exchange.Command{Record: &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Holders: holders, Uploads: records}}.Encode()
 	<-b.turn
-	proposal := b.n.Ledger.Propose(command)
+	proposal := propose()
 	b.passTurn()
 	o, err := outcome(ctx, proposal)
 	if err != nil {
