@@ -500,6 +500,7 @@ paths:
               properties:
                 peer: {type: string, description: "host:port, for other nodes."}
                 public: {type: string, description: "https://host:port"}
+                zone: {type: string, description: "The one that a new node joins, in a cluster that has zones."}
                 replace: {type: boolean, default: false}
             example: {peer: "127.0.0.4:7444", public: "https://127.0.0.4:7443"}
       responses:
@@ -512,7 +513,39 @@ paths:
       x-roles: [admin]
       summary: Take a node out, unless too few sound ones would remain
       responses:
-        "204": {description: It is not a member.}
+        "204": {description: "It is not a member or, in a zone, is leaving."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/placement:
+    get:
+      operationId: placement
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: Which nodes hold which shards, in a cluster with zones
+      description: It is advice. Any node takes any request, but a holder does it with less work.
+      responses:
+        "200":
+          description: The layout. With no zones, every node holds every shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, zones]
+                properties:
+                  epoch: {allOf: [$ref: "#/components/schemas/Count"], description: Higher in a later layout.}
+                  zones:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, addresses, slices]
+                      properties:
+                        name: {type: string}
+                        addresses: {type: array, items: {type: string}}
+                        slices:
+                          type: array
+                          items: {type: integer, minimum: 0}
+                          description: Indexes into `addresses`. The one for a shard is at its number modulo the length.
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
@@ -1046,6 +1079,9 @@ components:
         leads: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}
         applied: {$ref: "#/components/schemas/Count"}
+        zone: {type: string, description: Absent if the cluster has no zones.}
+        share: {type: number, description: "In a zone, the part of the shards that the node answers for."}
+        leaving: {type: boolean, description: "It has been removed from its zone, and must run until it is no longer listed."}
         payload_bytes: {$ref: "#/components/schemas/Count"}
         free_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean}

@@ -37,6 +37,8 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	findMax := flags.Bool("find-max", false, "search for the largest scale that keeps p99 within 1 s, and report a full run at it")
 	duration := flags.Duration("duration", 0, "override the file's duration")
 	seed := flags.Int64("seed", 0, "override the file's seed")
+	nodes := flags.Int("nodes", 0, "override the file's number of nodes")
+	zones := flags.Int("zones", 0, "override the file's number of zones")
 	historyFile := flags.String("history", "", "keep the record in `FILE` for \"logitx check\"; compressed if it ends in .zst")
 	asJSON := flags.Bool("json", false, "print one JSON object")
 	running := flags.String("cluster", "", "drive a running cluster, with the administrator's credentials in `FILE`")
@@ -57,6 +59,12 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 		}
 		if flags.Changed("seed") {
 			w.Seed = *seed
+		}
+		if flags.Changed("nodes") {
+			w.Cluster.Nodes = *nodes
+		}
+		if flags.Changed("zones") {
+			w.Cluster.Zones = *zones
 		}
 		if !(o.Scale > 0) || math.IsInf(o.Scale, 0) {
 			return misuse(cmd, errors.New("--scale must be a number above 0"))

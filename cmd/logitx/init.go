@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,9 +24,14 @@ func initCommand() *cobra.Command {
 A HOST is the name or address by which sites will reach a node. The nodes are named node1, node2 and so on,
 unless it is written NAME=HOST. If nodes reach each other by another, add it: HOST,PEER. Either may have a :PORT.
 
+Every node holds everything, unless the hosts are put in 3 or 5 zones: places that fail apart. The nodes of a zone
+then divide the uploads among them, and the cluster survives the loss of any minority of the zones. End each HOST
+with @ZONE, or have --zones deal them out in turn.
+
 DIR gets NAME.json for each host, admin.json, and authority.json, which no node needs. Keep the last two safe.`,
-		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org\n" +
+			"  logitx init --dir setup lx1@north lx2@north lx3@east lx4@east lx5@south lx6@south",
+		Args: cobra.MinimumNArgs(1),
 	}
 	setUp := setUpFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, hosts []string) error { return setUp(hosts, "logitx create", config.Init) }
@@ -38,12 +45,16 @@ type founding func(dir string, nodes []config.Address, edits ...func(*config.Nod
 func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found founding) error {
 	dir, edit := requiredFlag(cmd, "dir", "the set-up `DIR` to write"), nodeFlags(cmd)
 	publicCA := cmd.Flags().String("public-ca", "", "with --public-cert: a PEM `FILE` of its issuer, for clients to trust (default their system's)")
+	zones := zonesFlag(cmd)
 	return func(hosts []string, create string, found founding) error {
 		var nodes []config.Address
 		for i, host := range hosts {
 			nodes = append(nodes, parseHost(fmt.Sprint("node", i+1), host))
 		}
-		if len(nodes)%2 == 0 {
+		if *zones != 0 && slices.ContainsFunc(nodes, func(n config.Address) bool { return n.Zone != "" }) {
+			return misuse(cmd, errors.New("give either --zones or each host's @ZONE"))
+		}
+		if config.Deal(nodes, *zones); len(nodes)%2 == 0 && nodes[0].Zone == "" {
 			cmd.PrintErrf("logitx: %d nodes survive no more failures than %d\n", len(nodes), len(nodes)-1)
 		}
 		issuer, err := readIssuer(*publicCA)
@@ -76,6 +87,10 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 	}
 }
 
+func zonesFlag(cmd *cobra.Command) *int {
+	return cmd.Flags().Int("zones", 0, "deal the nodes in turn into 3 or 5 zones, named a, b, c and so on")
+}
+
 // nodeFlags adds the flags that shape a new node's file, and returns what applies them.
 func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	f := cmd.Flags()
@@ -91,17 +106,18 @@ func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	}
 }
 
-// parseHost reads [NAME=]HOST[:PORT][,PEER[:PORT]]. Package config checks the result.
+// parseHost reads [NAME=]HOST[:PORT][,PEER[:PORT]][@ZONE]. Package config checks the result.
 func parseHost(name, s string) config.Address {
 	if given, rest, ok := strings.Cut(s, "="); ok {
 		name, s = given, rest
 	}
+	s, zone, _ := strings.Cut(s, "@")
 	public, peer, ok := strings.Cut(strings.TrimPrefix(s, "https://"), ",")
 	public = withPort(public, "7443")
 	if !ok {
 		peer, _, _ = net.SplitHostPort(public)
 	}
-	return config.Address{Name: name, Public: "https://" + public, Peer: withPort(peer, "7444")}
+	return config.Address{Name: name, Public: "https://" + public, Peer: withPort(peer, "7444"), Zone: zone}
 }
 
 func withPort(host, port string) string {

@@ -19,7 +19,9 @@ func nodeCommand() *cobra.Command {
 		Use: "add NAME HOST --dir DIR", Short: "Add a node, which gets a vote once it has caught up", Args: arguments(2),
 		Long: `Add a node to the running cluster, and write its file into the set-up directory. HOST is as for "logitx init".
 Once started, the node copies everything from the others, and only then gets a vote. Add two, to go from 1 to 3 or
-from 3 to 5: an even number survives no more failures than one fewer.`,
+from 3 to 5: an even number survives no more failures than one fewer.
+
+In a cluster with zones, end HOST with @ZONE. The node takes over an even share of that zone's uploads, and gets no vote.`,
 		Example: "  logitx node add node4 lx4.example.org --dir setup",
 	}
 	replace := &cobra.Command{
@@ -43,12 +45,15 @@ func placeCommand(cmd *cobra.Command, replace bool) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := c.PlaceNode(ctx, self.Name, wire.Placement{Peer: self.Peer, Public: self.Public, Replace: replace}); err != nil {
+		if err := c.PlaceNode(ctx, self.Name, wire.Placement{Peer: self.Peer, Public: self.Public, Zone: self.Zone, Replace: replace}); err != nil {
 			return err
 		}
 		var others []config.Address
 		for _, n := range before.Nodes {
-			others = append(others, config.Address{Name: n.Name, Peer: n.Peer, Public: n.Address})
+			others = append(others, config.Address{Name: n.Name, Peer: n.Peer, Public: n.Address, Zone: n.Zone})
+			if n.Name == self.Name {
+				self.Zone = n.Zone
+			}
 		}
 		path, err := config.AddNode(*dir, self, others, edit)
 		if err == nil {
@@ -68,7 +73,10 @@ func removeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "remove NAME", Short: "Take a node out of the cluster, dead or alive", Args: arguments(1),
 		Long: `Take a node out of the cluster, dead or alive. That is refused if too few sound nodes would remain.
-Its certificate stays valid until it expires, so destroy its file along with its disk.`,
+Its certificate stays valid until it expires, so destroy its file along with its disk.
+
+In a cluster with zones, the others of its zone first take over its uploads, and its vote if it has one.
+If it is alive, keep it running until "logitx status" no longer lists it.`,
 	}
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		before, err := c.Status(ctx)
@@ -83,7 +91,11 @@ Its certificate stays valid until it expires, so destroy its file along with its
 			cmd.Printf("%s was not a member\n", args[0])
 			return nil
 		}
-		cmd.Printf("%s is no longer a member, and can be stopped\n", args[0])
+		if before.Nodes[0].Zone != "" {
+			cmd.Printf("%s is handing its uploads over. \"logitx status --wait\" returns once it has gone, and can be stopped.\n", args[0])
+		} else {
+			cmd.Printf("%s is no longer a member, and can be stopped\n", args[0])
+		}
 		return readdress(cmd, c, address, "")
 	})
 }

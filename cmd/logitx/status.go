@@ -87,6 +87,9 @@ func printStatus(w io.Writer, s wire.Status) error {
 		} else if n.Voter {
 			role = "voter"
 		}
+		if n.Zone != "" {
+			role = fmt.Sprintf("%s, %.0f%% of zone %s", role, 100*n.Share, n.Zone)
+		}
 		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, formatBytes(n.FreeBytes)}
 	})
 	if err != nil || len(s.Exchanges) == 0 {

@@ -44,6 +44,7 @@ func (a *API) routes() []route {
 	site, admin := []wire.Role{wire.RoleSite}, []wire.Role{wire.RoleAdmin}
 	all := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin}
 	return []route{
+		{"GET /v1/placement", all, a.placement},
 		{"GET " + x, all, a.exchange},
 		{"GET " + x + "/generation", all, a.generation},
 		{"GET " + x + "/manifest", all, a.manifest},

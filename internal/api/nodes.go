@@ -9,13 +9,18 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+func (a *API) placement(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	layout, err := a.node.Layout(c)
+	return reply(w, layout, err)
+}
+
 func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var p wire.Placement
 	if err := readJSON(w, r, maxSiteBody, &p); err != nil {
 		return err
 	}
-	change := ledger.Change{Verb: ledger.Add, Node: ledger.Member{Name: r.PathValue("name"), Peer: p.Peer, Public: p.Public}}
-	if err := (config.Address{Name: change.Node.Name, Peer: p.Peer, Public: p.Public}).Check(); err != nil {
+	change := ledger.Change{Verb: ledger.Add, Node: ledger.Member{Name: r.PathValue("name"), Peer: p.Peer, Public: p.Public, Zone: p.Zone}}
+	if err := (config.Address{Name: change.Node.Name, Peer: p.Peer, Public: p.Public, Zone: p.Zone}).Check(); err != nil {
 		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
 	if p.Replace {

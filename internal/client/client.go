@@ -40,6 +40,7 @@ type Client struct {
 	tls         *tls.Config
 	tickets     []ticket // by node
 	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
+	layout      atomic.Pointer[layout]
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 }
@@ -73,6 +74,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
+	c.layout.Store(new(layout))
 	c.preferred.Store(rand.Int32N(int32(c.Nodes())))
 	return c, nil
 }

@@ -29,7 +29,7 @@ type Query struct {
 
 // Version reads a version at whichever node answers.
 func (c *Client) Version(ctx context.Context, exchange string, q Query) (*wire.Version, error) {
-	return AtAnyNode(ctx, c, func(ctx context.Context, node int) (*wire.Version, error) {
+	return Along(ctx, c, c.ShardRoute(q.Shard, int(c.preferred.Load()), NoNode), func(ctx context.Context, node int) (*wire.Version, error) {
 		return c.VersionAt(ctx, node, exchange, q, new(bytes.Buffer))
 	})
 }

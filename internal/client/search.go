@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -103,10 +104,15 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 }
 
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
+// Those that hold the same shards come before those that would have to pass every upload on.
 func (u *Uploader) route(first, lookups int) Route {
 	r := Route{nodes: []int{first}, notBefore: u.notBefore}
-	for _, node := range rand.Perm(u.c.Nodes()) {
-		if node != first {
+	var spares []int
+	for _, i := range rand.Perm(len(u.spares)) {
+		spares = append(spares, u.spares[i])
+	}
+	for _, node := range append(spares, rand.Perm(u.c.Nodes())...) {
+		if !slices.Contains(r.nodes, node) {
 			r.nodes = append(r.nodes, node)
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,27 +18,46 @@ func (p Path) Stripes() int {
 }
 
 // Stripes are Uploaders that share a link. Each shard keeps to one of them, and so to its order.
-type Stripes []*Uploader
+type Stripes struct {
+	uploaders []*Uploader
+	bySlice   []*Uploader
+}
 
-// NewStripes makes n Uploaders that share o.Path.
-func (c *Client) NewStripes(o UploaderOptions, n int) Stripes {
-	o.Path.BytesPerS /= float64(n)
-	stripes := make(Stripes, n)
-	for i := range stripes {
-		stripes[i] = c.NewUploader(o)
+// NewStripes makes n Uploaders that share o.Path. If the client has learnt of zones and the link is fast, it instead
+// makes one for each node in the zone of o.Home. On a slow link, more connections would cost more than they save.
+func (c *Client) NewStripes(o UploaderOptions, n int) (s Stripes) {
+	zones, home := *c.layout.Load(), o.Home%c.Nodes()
+	if len(zones) == 0 || o.Path.BytesPerS > 0 {
+		o.Path.BytesPerS /= float64(n)
+		for range n {
+			s.uploaders = append(s.uploaders, c.NewUploader(o))
+		}
+		s.bySlice = s.uploaders
+		return s
 	}
-	return stripes
+	for slice, holder := range zones[zones.zoneOf(home)] {
+		if o.Home = holder; holder == NoNode {
+			o.Home = home
+		}
+		at := slices.IndexFunc(s.uploaders, func(u *Uploader) bool { return u.Home == o.Home })
+		if at < 0 {
+			at, s.uploaders = len(s.uploaders), append(s.uploaders, c.NewUploader(o))
+			s.uploaders[at].spares = zones.holders(uint32(slice), home)
+		}
+		s.bySlice = append(s.bySlice, s.uploaders[at])
+	}
+	return s
 }
 
 // Submit is that of the upload's Uploader.
-func (s Stripes) Submit(up *Upload) { s[int(up.Shard)%len(s)].Submit(up) }
+func (s Stripes) Submit(up *Upload) { s.bySlice[int(up.Shard)%len(s.bySlice)].Submit(up) }
 
 // Run runs every Uploader; connected is the first one's.
 func (s Stripes) Run(ctx context.Context, connected func()) error {
 	others, ctx := errgroup.WithContext(ctx)
-	for _, u := range s[1:] {
+	for _, u := range s.uploaders[1:] {
 		others.Go(func() error { return u.Run(ctx, nil) })
 	}
-	others.Go(func() error { return s[0].Run(ctx, connected) })
+	others.Go(func() error { return s.uploaders[0].Run(ctx, connected) })
 	return others.Wait()
 }

@@ -25,6 +25,7 @@ type UploaderOptions struct {
 type Uploader struct {
 	c *Client
 	UploaderOptions
+	spares    []int // the nodes that hold the same shards as Home, in other zones
 	maxWindow int
 	wake      chan struct{} // there may be something to send
 

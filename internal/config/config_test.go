@@ -15,8 +15,8 @@ import (
 )
 
 var addresses = []Address{
-	{"north", "10.0.0.1:7444", "https://north.example.org:7443"},
-	{"south", "127.0.0.1:7444", "https://127.0.0.1:7443"},
+	{Name: "north", Peer: "10.0.0.1:7444", Public: "https://north.example.org:7443"},
+	{Name: "south", Peer: "127.0.0.1:7444", Public: "https://127.0.0.1:7443"},
 }
 
 func must[T any](v T, err error) T {
@@ -73,7 +73,7 @@ func TestInit(t *testing.T) {
 func TestOnlyAClustersNodesAreItsPeers(t *testing.T) {
 	dir, _, north, south := setUp(t)
 	_, _, stranger, _ := setUp(t)
-	later := must(Load(must(AddNode(dir, Address{"east", "10.0.0.3:7444", "https://east:7443"}, addresses))))
+	later := must(Load(must(AddNode(dir, Address{Name: "east", Peer: "10.0.0.3:7444", Public: "https://east:7443"}, addresses))))
 	if later.MayCreate {
 		t.Error("a later node could create a disk")
 	}

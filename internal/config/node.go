@@ -26,6 +26,8 @@ type Address struct {
 	Peer string `json:"peer"`
 	// Public is https://host:port, for sites, readers and administrators.
 	Public string `json:"public"`
+	// Zone is set for every node of a cluster, or for none.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Node is a node's file. It lives outside the data directory, so a node whose disk is wiped
@@ -134,6 +136,33 @@ func (n *Node) check() error {
 // A node's name is a DNS name in its certificate, and a file name.
 var nodeName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
+var zoneName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// Deal puts the nodes in so many zones, named a, b and so on, in turn.
+func Deal(nodes []Address, zones int) {
+	for i := 0; i < len(nodes) && zones > 0; i++ {
+		nodes[i].Zone = ZoneName(i % zones)
+	}
+}
+
+// ZoneName is what Deal calls a zone, from 0.
+func ZoneName(i int) string { return string(rune('a' + i)) }
+
+// CheckFounders says what is wrong with the zones of a cluster's first nodes, if anything.
+func CheckFounders(nodes []Address) error {
+	zones := map[string]bool{}
+	for _, a := range nodes {
+		zones[a.Zone] = true
+	}
+	switch {
+	case zones[""] && len(zones) > 1:
+		return errors.New("either every node is in a zone, or none is")
+	case !zones[""] && len(zones) != 3 && len(zones) != 5:
+		return fmt.Errorf("a cluster has 3 or 5 zones with a node in each, not %d", len(zones))
+	}
+	return nil
+}
+
 // Check says what is wrong with the name or the addresses, if anything.
 func (a Address) Check() error { return checkAddresses([]Address{a}) }
 
@@ -148,6 +177,9 @@ func checkAddresses(nodes []Address) error {
 		}
 		if u, err := url.Parse(a.Public); err != nil || u.Hostname() == "" || a.Public != "https://"+u.Host {
 			return fmt.Errorf("the public address of %s must be https://host:port, not %q", a.Name, a.Public)
+		}
+		if a.Zone != "" && !zoneName.MatchString(a.Zone) {
+			return fmt.Errorf("the zone of %s must be lower-case letters, digits and dashes, not %q", a.Name, a.Zone)
 		}
 		for _, s := range []string{a.Name, a.Peer, a.Public} {
 			if seen[s] {

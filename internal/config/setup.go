@@ -61,6 +61,9 @@ func (a authority) found(dir string, nodes []Address, edits []func(*Node)) (wire
 	if len(nodes) == 0 {
 		return wire.Credentials{}, errors.New("a cluster needs at least one node")
 	}
+	if err := CheckFounders(nodes); err != nil {
+		return wire.Credentials{}, err
+	}
 	admin := wire.Credentials{Format: wire.Format, Role: wire.RoleAdmin, Name: "admin", CA: a.Certificate, Token: wire.NewToken()}
 	a.AdminTokenHash = wire.HashToken(admin.Token)
 	var files []*Node

@@ -1,4 +1,4 @@
-// Package copies puts payloads on a majority of the nodes before their record is proposed, finds them on
+// Package copies puts payloads on a majority of the nodes, or zones, before their record is proposed, finds them on
 // peers when they are not here, and fetches in the background what this node has missed.
 //
 // Nothing here waits for any one node. Whatever a slow or absent node is not given, it fetches for itself
@@ -61,6 +61,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	store.SetWitness(cluster.Witness)
 	network.Handle(pushService, c.servePushes)
 	network.Handle(fetchService, c.serveFetches)
+	network.Handle(pinService, c.servePins)
 	c.background.Go(c.watch)
 	c.background.Go(c.repair)
 	return c
@@ -74,14 +75,6 @@ func (c *Copies) Close() error {
 	c.background.Wait()
 	c.store.SetWitness(nil)
 	return nil
-}
-
-// holders is the one place that says which nodes keep a group's payloads. Every node keeps them all.
-func holders(m *ledger.Membership, _ uint32) []ledger.Member {
-	if m == nil {
-		return nil
-	}
-	return m.Members
 }
 
 // linkTo returns the link to a peer, which it starts if need be.

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The two services. Integers are little-endian; a format's number is in its service's name.
+// The services. Integers are little-endian; a format's number is in its service's name.
 //
 // On pushService the caller streams pushes, and is answered in any order:
 //
@@ -29,9 +29,12 @@ import (
 //
 //	request: count u32 | digests
 //	reply:   for each digest: size u32, or absent | data
+//
+// On pinService the caller sends requests as for a fetch, and gets no reply. One with no digests is a heartbeat.
 const (
 	pushService  = "payloads/push/1"
 	fetchService = "payloads/fetch/1"
+	pinService   = "payloads/pin/1"
 
 	pushHeaderBytes = 4 + 8
 	itemHeaderBytes = 4 + 4 + 32

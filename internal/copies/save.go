@@ -39,17 +39,53 @@ func (w waiter) tell(replica uint64, o outcome) { w.results <- result{w.holder, 
 // saving is the state of one Save.
 type saving struct {
 	*Copies
-	items   []payload.Item
 	stamp   uint64
-	holders []ledger.Member
-	push    *push // nil until a peer needs it
+	slices  ledger.Slices // of all the items
+	holders []holder
+	parcels []*parcel
 	results chan result
-	retryAt []time.Time // by holder; zero while it is being tried, or once it has counted
-	full    []bool
 }
 
-// Save returns as soon as a majority of m has synced the items, with the replicas that have. The other holders
-// get them in the background. The items' groups must have the same holders.
+// holder is a member that is to have some of the items.
+type holder struct {
+	*ledger.Member
+	*parcel
+	retryAt time.Time // zero while it is being tried, or once it has counted
+	full    bool
+}
+
+// parcel is the items in some slices. Members that hold the same ones share it.
+type parcel struct {
+	slices ledger.Slices
+	items  []payload.Item
+	push   *push // nil until a peer needs it
+}
+
+// deal finds the holders of the items.
+func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
+	for i := range items {
+		s.slices.Add(items[i].Group)
+	}
+	for i := range m.Members {
+		held := m.Members[i].Held().And(s.slices)
+		if held.IsZero() {
+			continue
+		}
+		at := slices.IndexFunc(s.parcels, func(p *parcel) bool { return p.slices == held })
+		if at < 0 {
+			p := &parcel{slices: held, items: items}
+			if held != s.slices {
+				p.items = slices.DeleteFunc(slices.Clone(items), func(item payload.Item) bool { return !held.Has(item.Group) })
+			}
+			at, s.parcels = len(s.parcels), append(s.parcels, p)
+		}
+		s.holders = append(s.holders, holder{Member: &m.Members[i], parcel: s.parcels[at]})
+	}
+	s.results = make(chan result, len(s.holders))
+}
+
+// Save returns as soon as a majority of m has synced each of the items, with the replicas that have synced
+// all that they hold of them. The other holders get theirs in the background.
 //
 // It fails with payload.ErrDiskFull if too many nodes are full, with ErrNewMembership, or when ctx ends.
 // done is called once, when the items are no longer used: no later than the return, however slow any node is.
@@ -60,12 +96,14 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 	if len(items) == 0 || m == nil {
 		return nil, errors.New("saving payloads: there are none, or there is no membership")
 	}
-	s := saving{Copies: c, items: items, stamp: stamp, holders: holders(m, items[0].Group)}
-	s.results, s.retryAt, s.full = make(chan result, len(s.holders)), make([]time.Time, len(s.holders)), make([]bool, len(s.holders))
+	s := saving{Copies: c, stamp: stamp}
+	s.deal(m, items)
 	defer func() {
-		if s.push != nil {
-			s.push.settled.Store(true)
-			s.push.release()
+		for _, p := range s.parcels {
+			if p.push != nil {
+				p.push.settled.Store(true)
+				p.push.release()
+			}
 		}
 	}()
 	for i := range s.holders {
@@ -78,28 +116,28 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 	for {
 		select {
 		case r := <-s.results:
-			s.full[r.holder] = r.outcome == diskFull
 			holder := &s.holders[r.holder]
+			holder.full = r.outcome == diskFull
 			switch {
 			case r.outcome == synced && r.replica == holder.Replica:
-				if replicas = append(replicas, r.replica); m.IsMajority(replicas) {
+				if replicas = append(replicas, r.replica); m.Covers(replicas, s.slices) {
 					return replicas, nil
 				}
-			case r.outcome == diskFull && !m.IsMajority(s.notFull()):
+			case r.outcome == diskFull && !m.Covers(s.notFull(), s.slices):
 				return nil, fmt.Errorf("saving payloads on a majority: at %s, %w", holder.Name, payload.ErrDiskFull)
-			case !holder.Voter: // cannot count, and fetches what it lacks
+			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
 			case r.outcome == lost:
-				s.retryAt[r.holder] = time.Now().Add(retryLost)
+				holder.retryAt = time.Now().Add(retryLost)
 				timer.Reset(s.untilRetry())
 			default:
-				s.retryAt[r.holder] = time.Now().Add(retryRefused)
+				holder.retryAt = time.Now().Add(retryRefused)
 			}
 		case now := <-timer.C:
 			if current := c.cluster.Membership(); current != nil && current.Epoch > m.Epoch {
 				return nil, ErrNewMembership
 			}
-			for i, at := range s.retryAt {
-				if !at.IsZero() && !at.After(now) {
+			for i := range s.holders {
+				if at := s.holders[i].retryAt; !at.IsZero() && !at.After(now) {
 					if err := s.try(i); err != nil {
 						return nil, err
 					}
@@ -108,7 +146,7 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 			timer.Reset(s.untilRetry())
 		case <-ctx.Done():
 			err := fmt.Errorf("saving payloads on a majority: %d of %d nodes have them: %w", len(replicas), len(s.holders), ctx.Err())
-			if slices.Contains(s.full, true) {
+			if len(s.notFull()) < len(s.holders) {
 				err = fmt.Errorf("%w, and at another %w", err, payload.ErrDiskFull)
 			}
 			return nil, err
@@ -120,21 +158,21 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 
 // try sends the items to a holder without waiting for anything. Exactly one result follows.
 func (s *saving) try(i int) (err error) {
-	s.retryAt[i] = time.Time{}
-	w, c := waiter{s.results, i}, s.Copies
-	if s.holders[i].Name == c.self {
+	h, w, c := &s.holders[i], waiter{s.results, i}, s.Copies
+	h.retryAt = time.Time{}
+	if h.Name == c.self {
 		tell := func(err error) { w.tell(c.outcomeOf(err)) }
-		if err := c.store.TryAppend(s.items, s.stamp, tell); err != nil {
+		if err := c.store.TryAppend(h.items, s.stamp, tell); err != nil {
 			tell(err)
 		}
 		return nil
 	}
-	if s.push == nil {
-		if s.push, err = newPush(s.items, s.stamp); err != nil {
+	if h.push == nil {
+		if h.push, err = newPush(h.items, s.stamp); err != nil {
 			return err
 		}
 	}
-	c.linkTo(&s.holders[i]).offer(s.push, w)
+	c.linkTo(h.Member).offer(h.push, w)
 	return nil
 }
 
@@ -154,7 +192,7 @@ func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
 
 func (s *saving) notFull() (replicas []uint64) {
 	for i := range s.holders {
-		if !s.full[i] {
+		if !s.holders[i].full {
 			replicas = append(replicas, s.holders[i].Replica)
 		}
 	}
@@ -163,8 +201,8 @@ func (s *saving) notFull() (replicas []uint64) {
 
 func (s *saving) untilRetry() time.Duration {
 	wait := retryRefused
-	for _, at := range s.retryAt {
-		if !at.IsZero() {
+	for i := range s.holders {
+		if at := s.holders[i].retryAt; !at.IsZero() {
 			wait = min(wait, time.Until(at))
 		}
 	}

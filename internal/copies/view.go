@@ -19,7 +19,7 @@ var ErrUnreachable = errors.New("a node that may have the payload cannot be reac
 const viewPatience = 150 * time.Millisecond
 
 // View calls use once with the bytes of each item, checked, from this node or else from its peers. The calls
-// are serial, in any order, and over when View returns. The items' groups must have the same holders.
+// are serial, in any order, and over when View returns.
 //
 // It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
 func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
@@ -116,10 +116,15 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	return g.rest(), why
 }
 
-// sources returns the peers that hold a group and have been heard from lately, the likeliest to answer first.
+// sources returns the peers that have been heard from lately, the likeliest to give a group's payloads first.
+// Those that do not hold the group come last: what ended before its slice moved is still with them.
 func (c *Copies) sources(group uint32) (links []*link, all bool) {
-	members, turn := holders(c.cluster.Membership(), group), int(c.turn.Add(1)%(1<<30))
-	var prompt, late []*link
+	m, turn := c.cluster.Membership(), int(c.turn.Add(1)%(1<<30))
+	if m == nil {
+		return nil, false
+	}
+	members := m.Members
+	var prompt, late, others []*link
 	all = len(members) > 0
 	for i := range members {
 		if members[i].Name == c.self {
@@ -128,12 +133,14 @@ func (c *Copies) sources(group uint32) (links []*link, all bool) {
 		switch l := c.linkTo(&members[i]); {
 		case l.quiet() > silence:
 			all = false
-		case l.quiet() > 2*heartbeat || !members[i].Voter:
+		case !members[i].Held().Has(group):
+			others = append(others, l)
+		case l.quiet() > 2*heartbeat || !members[i].Kept().Has(group):
 			late = append(late, l)
 		default:
 			prompt = append(prompt, l)
 		}
 	}
 	turn %= max(len(prompt), 1)
-	return slices.Concat(prompt[turn:], prompt[:turn], late), all
+	return slices.Concat(prompt[turn:], prompt[:turn], late, others), all
 }

@@ -26,6 +26,8 @@ type Options struct {
 	Dir string
 	// Nodes is the size of the cluster; 0 means as many as Dir has, or one.
 	Nodes int
+	// Zones is how many a new cluster has, if any.
+	Zones int
 	// Program is the logitx executable.
 	Program string
 	// Out is told that the cluster is ready, and Log everything else.
@@ -54,7 +56,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer lock.Close()
-	if c.admin, err = c.dir.open(o.Nodes); err != nil {
+	if c.admin, err = c.dir.open(o.Nodes, o.Zones); err != nil {
 		return err
 	}
 	defer c.stop()

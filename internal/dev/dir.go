@@ -46,9 +46,9 @@ func (d dir) lock() (*os.File, error) {
 }
 
 // open returns the credentials of the cluster in d, after making it if there is none.
-func (d dir) open(nodes int) (wire.Credentials, error) {
+func (d dir) open(nodes, zones int) (wire.Credentials, error) {
 	if _, err := os.Lstat(d.madeFile()); errors.Is(err, fs.ErrNotExist) {
-		return d.create(cmp.Or(nodes, 1))
+		return d.create(cmp.Or(nodes, zones, 1), zones)
 	}
 	if err := d.retract(); err != nil {
 		return wire.Credentials{}, err
@@ -68,7 +68,7 @@ func (d dir) retract() error {
 	return nil
 }
 
-func (d dir) create(nodes int) (admin wire.Credentials, err error) {
+func (d dir) create(nodes, zones int) (admin wire.Credentials, err error) {
 	for _, path := range []string{config.AuthorityFile(string(d)), d.adminFile(), d.file(nodeName(0))} {
 		if _, err := os.Lstat(path); err == nil {
 			return admin, fmt.Errorf("%s exists, but \"logitx dev\" has not finished making a cluster there\nNext: choose another directory, or empty this one", path)
@@ -78,6 +78,7 @@ func (d dir) create(nodes int) (admin wire.Credentials, err error) {
 	if err != nil {
 		return admin, err
 	}
+	config.Deal(addresses, zones)
 	if admin, err = config.Init(string(d), addresses); err != nil {
 		return admin, err
 	}

@@ -33,6 +33,8 @@ type (
 	Member = roster.Member
 	// Membership lists the nodes. It is never modified.
 	Membership = roster.Membership
+	// Slices is a part of the payloads.
+	Slices = roster.Slices
 )
 
 // Config is what Open needs.

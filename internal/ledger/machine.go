@@ -1,6 +1,11 @@
 package ledger
 
-import "io"
+import (
+	"bytes"
+	"io"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+)
 
 // Entry is a committed command.
 type Entry struct {
@@ -16,6 +21,27 @@ type Entry struct {
 type Mark struct {
 	Index  uint64
 	Opaque []byte
+}
+
+// MarkReader finds the memberships in a run of marks, and decodes each only once.
+type MarkReader struct {
+	encoded    []byte
+	membership *Membership
+}
+
+// Membership returns the one in force at a mark: the same pointer for as long as that does not change.
+func (r *MarkReader) Membership(m Mark) (*Membership, error) {
+	if encoded := replica.EncodedMembership(m.Opaque); r.membership == nil || !bytes.Equal(encoded, r.encoded) {
+		if len(m.Opaque) == 0 {
+			m = Mark{}
+		}
+		mark, err := decodeMark(m)
+		if err != nil {
+			return nil, err
+		}
+		r.encoded, r.membership = encoded, mark.Membership
+	}
+	return r.membership, nil
 }
 
 // Machine is what the ledger's commands are applied to.

@@ -35,7 +35,9 @@ type Clock struct {
 
 // Machine implements ledger.Machine. Its locks are taken in the order of their fields.
 type Machine struct {
-	uses uses
+	// These belong to the goroutine that applies.
+	uses  uses
+	marks ledger.MarkReader
 
 	storeMu sync.RWMutex // written only to swap the store's contents
 	store   *state.Store
@@ -51,9 +53,9 @@ type Machine struct {
 	resets atomic.Uint64
 }
 
-// New loads the saved state.
-func New(store *state.Store, payloads *payload.Store) (*Machine, error) {
-	m := &Machine{store: store, uses: uses{payloads: payloads}}
+// New loads the saved state of the node named self.
+func New(self string, store *state.Store, payloads *payload.Store) (*Machine, error) {
+	m := &Machine{store: store, uses: uses{self: self, payloads: payloads}}
 	return m, m.load()
 }
 
@@ -62,7 +64,11 @@ func (m *Machine) load() error {
 	if err != nil {
 		return err
 	}
-	m.uses.recount(st, at.Index)
+	members, err := m.marks.Membership(ledger.Mark(at))
+	if err != nil {
+		return err
+	}
+	m.uses.recount(st, at.Index, members)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state, m.mark, m.saved = st, ledger.Mark(at), at.Index
@@ -171,7 +177,7 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 			panic(fmt.Errorf("entry %d of the ledger: %w", e.Index, err))
 		}
 		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
-		if r := c.Record; r == nil || inlog.On || r.Epoch == e.Membership.Epoch && e.Membership.IsMajority(r.Holders) {
+		if r := c.Record; r == nil || inlog.On || r.Epoch == e.Membership.Epoch && e.Membership.Covers(r.Holders, slicesOf(r)) {
 			commands[i] = c
 		}
 	}
@@ -192,10 +198,21 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	if st.ClockMs != m.Clock().Ms {
 		m.clock.Store(&Clock{st.ClockMs, time.Now()})
 	}
-	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs()})
+	members, err := m.marks.Membership(mark)
+	if err != nil {
+		panic(err) // the ledger has just encoded it
+	}
+	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs()}, st, members)
 	if unsaved > maxUnsaved {
 		m.Saved(func(*state.Store) {})
 	}
+}
+
+func slicesOf(r *exchange.Record) (s ledger.Slices) {
+	for i := range r.Uploads {
+		s.Add(r.Uploads[i].Shard)
+	}
+	return s
 }
 
 // Checkpoint implements ledger.Machine.

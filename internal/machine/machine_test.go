@@ -24,7 +24,7 @@ func newMachine(t *testing.T) (*Machine, *payload.Store) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	payloads := must(payload.Open(vfs.Default, dir+"/payloads", payload.Options{Log: log}))
 	store := must(state.Open(vfs.Default, dir+"/state", log))
-	m := must(New(store, payloads))
+	m := must(New("a", store, payloads))
 	t.Cleanup(func() {
 		m.uses.counting.Wait()
 		payloads.Close()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -18,9 +19,12 @@ const readSlackMs = 2000
 // cutoffAt is the cut-off when the ledger's clock reads clockMs.
 func cutoffAt(clockMs uint64) uint64 { return clockMs - min(clockMs, exchange.GraceMs) }
 
-// uses tells the payload store, in the ledger's order but behind it, which payloads receipts use.
+// uses tells the payload store, in the ledger's order but behind it, which of the payloads
+// that this node holds receipts use.
 // A tick can end a hundred thousand at once, and no receipt need wait for that.
 type uses struct {
+	self     string
+	members  *ledger.Membership // as of the last add or recount
 	payloads *payload.Store
 	counted  atomic.Uint64 // up to this index
 	counting sync.WaitGroup
@@ -36,10 +40,29 @@ type usesAt struct {
 	uses        []exchange.Use
 	first, last uint64
 	cutoffMs    uint64
+	// held is the slices whose uses count here.
+	held ledger.Slices
+	// moved is set if the entries changed the members of zones. Then shifted takes up
+	// or lets go of the payloads in slices that this node has gained or lost.
+	moved   bool
+	shifted []exchange.Use
 }
 
-// add and recount are for the goroutine that applies.
-func (q *uses) add(u usesAt) {
+// add and recount are for the goroutine that applies. st and members are as the entries left them.
+func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
+	u.held, u.moved = q.members.HeldBy(q.self), members != q.members && members.Zoned()
+	q.members = members
+	if held := members.HeldBy(q.self); held != u.held {
+		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.KeptUntilMs(), 1)
+		st.EachUse(func(use exchange.Use) {
+			if lost.Has(use.Shard) {
+				use.UntilMs = untilMs
+			} else if !gained.Has(use.Shard) {
+				return
+			}
+			u.shifted = append(u.shifted, use)
+		})
+	}
 	q.mu.Lock()
 	q.queue, q.uncounted = append(q.queue, u), q.uncounted+len(u.uses)
 	start, wait := !q.running, q.uncounted > maxUncounted
@@ -64,11 +87,15 @@ func (q *uses) count() {
 		}
 		for _, at := range queue {
 			for _, u := range at.uses {
-				if u.UntilMs == 0 {
-					q.payloads.Hold(u.Digest, u.Shard, at.first)
-				} else {
-					q.payloads.Release(u.Digest, cutoffAt(u.UntilMs+readSlackMs))
+				if at.held.Has(u.Shard) {
+					q.tell(u, at.first)
 				}
+			}
+			for _, u := range at.shifted {
+				q.tell(u, 0) // as in recount
+			}
+			if at.moved {
+				q.payloads.Reconsider() // those that were asked for a payload may have handed it on
 			}
 			// Only now, with every use up to this entry counted, is an unused payload known to be unused.
 			q.payloads.Collect(at.cutoffMs)
@@ -77,14 +104,28 @@ func (q *uses) count() {
 	}
 }
 
+func (q *uses) tell(u exchange.Use, index uint64) {
+	if u.UntilMs == 0 {
+		q.payloads.Hold(u.Digest, u.Shard, index)
+	} else {
+		q.payloads.Release(u.Digest, cutoffAt(u.UntilMs+readSlackMs))
+	}
+}
+
 // recount starts again from a state that stands at index.
-func (q *uses) recount(st *exchange.State, index uint64) {
+func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Membership) {
 	q.counting.Wait()
+	q.members = members
+	held := members.HeldBy(q.self)
 	q.counted.Store(0)
 	q.payloads.Recount(st.KeptUntilMs(), func(hold func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is
 		// whole up to its readmission, and the snapshot that it is sent is usually of a later index.
-		st.EachUse(func(u exchange.Use) { hold(u.Digest, u.Shard, 0) })
+		st.EachUse(func(u exchange.Use) {
+			if held.Has(u.Shard) {
+				hold(u.Digest, u.Shard, 0)
+			}
+		})
 	})
 	q.counted.Store(index)
 }

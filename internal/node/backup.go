@@ -50,6 +50,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 		unpins[shard] = n.Payloads.Pin(digests)
 		defer unpins[shard]()
 	}
+	defer n.Copies.PinAtPeers(live)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	if err == nil {

@@ -38,6 +38,11 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	if err := n.take(c, q, cut); err != nil {
 		return n.refusal(err)
 	}
+	digests := map[uint32][]wire.Digest{}
+	for _, v := range cut.versions {
+		digests[v.Shard] = v.Digests
+	}
+	defer n.Copies.PinAtPeers(digests)()
 	out, err := wire.NewPartWriter(w, wire.MediaExport, cut.head)
 	var r reading
 	var part []byte

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
@@ -43,20 +42,24 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 			s.Exchanges = append(s.Exchanges, e.Describe())
 		}
 	})
-	// A node that is being replaced still has a seat, which counts as failed.
-	seats := len(slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return !m.Voter && !m.Heir }))
-	summarise(&s, seats)
+	var leaderTerm uint64
+	for _, n := range s.Nodes {
+		if n.Leads && n.Term >= leaderTerm {
+			s.Leader, leaderTerm = n.Name, n.Term
+		}
+	}
+	if m := (&ledger.Membership{Members: members}); m.Zoned() {
+		summariseZones(&s, m)
+	} else {
+		summarise(&s, m.Seats()) // a node that is being replaced still has a seat, which counts as failed
+	}
 	return s
 }
 
 func summarise(s *wire.Status, seats int) {
 	var sound int
-	var leaderTerm uint64
 	var troubles []string
 	for _, n := range s.Nodes {
-		if n.Leads && n.Term >= leaderTerm {
-			s.Leader, leaderTerm = n.Name, n.Term
-		}
 		if n.State == wire.NodeSound && n.Voter {
 			sound++
 		}
@@ -85,7 +88,7 @@ func troublesOf(n wire.NodeStatus) (troubles []string) {
 	}[n.State]; words != "" {
 		troubles = append(troubles, fmt.Sprintf("%s %s: %s.", n.Name, words, n.Why))
 	}
-	if n.State == wire.NodeSound && !n.Voter {
+	if n.State == wire.NodeSound && !n.Voter && n.Zone == "" {
 		troubles = append(troubles, fmt.Sprintf("%s is new, and has no vote yet.", n.Name))
 	}
 	if n.DiskFull {

@@ -136,6 +136,20 @@ func (s *Store) GiveUp(d wire.Digest) {
 	}
 }
 
+// Reconsider undoes every GiveUp.
+func (s *Store) Reconsider() {
+	s.table.each(func(p *part) {
+		if p.lost == 0 {
+			return
+		}
+		for d, g := range p.missing {
+			g.lost = false
+			p.missing[d] = g
+		}
+		p.lost = 0
+	})
+}
+
 // IsMissing says whether d is referenced and not here.
 func (s *Store) IsMissing(d wire.Digest) bool {
 	e := s.table.get(&d)

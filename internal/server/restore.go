@@ -61,7 +61,11 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 	if err := store.Restore(parts.Reader(wire.PartState)); err != nil {
 		return err
 	}
-	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts); err != nil {
+	founders, err := new(ledger.MarkReader).Membership(at)
+	if err != nil {
+		return err
+	}
+	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts, founders.HeldBy(cfg.Name)); err != nil {
 		return err
 	}
 	if parts.Checksum != cfg.Restore.Backup {
@@ -82,7 +86,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 }
 
 // stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
-func stagePayloads(env Env, dir string, parts *wire.PartReader) (err error) {
+func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Slices) (err error) {
 	const batchBytes = 8 << 20
 	payloads, err := payload.Open(env.FS, dir, payload.Options{Log: env.Log})
 	if err != nil {
@@ -100,6 +104,9 @@ func stagePayloads(env Env, dir string, parts *wire.PartReader) (err error) {
 		shard, content, err := wire.ParseUpload(slices.Clone(data))
 		if err != nil {
 			return err
+		}
+		if !held.Has(shard) {
+			continue
 		}
 		batch = append(batch, payload.Item{Digest: content.Digest(), Group: shard, Data: content})
 		if bytes += len(content); bytes >= batchBytes {

@@ -56,7 +56,7 @@ func (env Env) withDefaults() Env {
 }
 
 func member(a config.Address) ledger.Member {
-	return ledger.Member{Name: a.Name, Peer: a.Peer, Public: a.Public}
+	return ledger.Member{Name: a.Name, Peer: a.Peer, Public: a.Public, Zone: a.Zone}
 }
 
 func members(cfg *config.Node) []ledger.Member {
@@ -99,6 +99,9 @@ func Create(cfg *config.Node, env Env) error {
 func checkUnused(cfg *config.Node, fs vfs.FS) error {
 	if !cfg.MayCreate {
 		return fmt.Errorf("%s is not a founding node, or has been created before: it gets its data from the others", cfg.Name)
+	}
+	if err := config.CheckFounders(cfg.Nodes); err != nil {
+		return err
 	}
 	if err := makeDir(fs, cfg.DataDir); err != nil {
 		return err
@@ -204,12 +207,12 @@ func openMachine(cfg *config.Node, env Env, payloads *payload.Store) (*state.Sto
 	var m *machine.Machine
 	store, err := state.Open(env.FS, env.FS.PathJoin(cfg.DataDir, StateDir), env.Log)
 	if err == nil {
-		m, err = machine.New(store, payloads)
+		m, err = machine.New(cfg.Name, store, payloads)
 	}
 	if errors.Is(err, state.ErrDamaged) {
 		env.Log.Error("setting the saved state aside", "error", err)
 		if err = store.SetAside(); err == nil {
-			m, err = machine.New(store, payloads)
+			m, err = machine.New(cfg.Name, store, payloads)
 		}
 	}
 	if err != nil && store != nil {

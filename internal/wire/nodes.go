@@ -7,8 +7,26 @@ type Placement struct {
 	// Peer is host:port, for other nodes, and Public is https://host:port.
 	Peer   string `json:"peer"`
 	Public string `json:"public"`
+	// Zone is the one that a new node joins, in a cluster that has zones.
+	Zone string `json:"zone,omitempty"`
 	// Replace gives the name of an existing node to a new machine.
 	Replace bool `json:"replace,omitempty"`
+}
+
+// Layout says which nodes hold which shards. It is advice: any node takes any request.
+type Layout struct {
+	// Epoch is higher in a later layout.
+	Epoch uint64 `json:"epoch"`
+	// Zones is empty if every node holds every shard.
+	Zones []Zone `json:"zones"`
+}
+
+// Zone is some nodes that between them hold every shard once.
+type Zone struct {
+	Name      string   `json:"name"`
+	Addresses []string `json:"addresses"`
+	// Slices has indexes into Addresses. The one for a shard is at its number modulo the length.
+	Slices []int `json:"slices"`
 }
 
 // Override asks one node to go on without a lost majority. Unless confirmed, it only asks what that would mean.

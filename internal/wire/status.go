@@ -9,7 +9,7 @@ type Status struct {
 	// Healthy is true if, besides, every node is sound and none has long been missing a payload.
 	Healthy bool   `json:"healthy"`
 	Leader  string `json:"leader"`
-	// Survives is how many more nodes may fail now.
+	// Survives is how many more nodes may fail now or, if there are zones, how many zones.
 	Survives int `json:"survives"`
 	// Summary says all this in words.
 	Summary   []string     `json:"summary"`
@@ -38,6 +38,12 @@ type NodeStatus struct {
 	Leads   bool   `json:"leads"`
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
+
+	// Zone is empty if the cluster has none. Share is then 0, and otherwise the part of the shards that the node answers for.
+	Zone  string  `json:"zone,omitempty"`
+	Share float64 `json:"share,omitempty"`
+	// Leaving is set on a node that has been removed from a zone, and must run until it is no longer listed.
+	Leaving bool `json:"leaving,omitempty"`
 
 	PayloadBytes    int64 `json:"payload_bytes"`
 	FreeBytes       int64 `json:"free_bytes"`

@@ -103,7 +103,7 @@ func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
 	span := func(do cluster.Kind, node int, from, to time.Duration) cluster.Span {
 		return cluster.Span{Fault: cluster.Fault{Do: do}, Nodes: []int{node}, Began: start.Add(from * time.Second), Ended: start.Add(to * time.Second)}
 	}
-	excused := withoutMajority(3, []cluster.Span{
+	excused := withoutMajority(workload.Cluster{Nodes: 3}, []cluster.Span{
 		span(cluster.Kill, 1, 0, 5), span(cluster.Pause, 1, 2, 3), span(cluster.Slow, 3, 0, 50), span(cluster.Wipe, 2, 12, 13),
 	}, start)
 	if diff := cmp.Diff([]load.Span{{From: 12 * time.Second, To: 15 * time.Second}}, excused); diff != "" {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/lab/link"
 	"github.com/lanternway/logitx/internal/lab/load"
+	"github.com/lanternway/logitx/internal/lab/workload"
 )
 
 func (r *run) plan() (plan []cluster.Fault) {
@@ -21,7 +23,7 @@ func (r *run) plan() (plan []cluster.Fault) {
 }
 
 func (r *run) startCluster(ctx context.Context) (err error) {
-	o := cluster.Options{Nodes: r.w.Cluster.Nodes, Link: link.Spec(r.w.Cluster.Link), Plan: r.plan(), Seed: uint64(r.w.Seed)}
+	o := cluster.Options{Nodes: r.w.Cluster.Nodes, Zones: r.w.Cluster.Zones, Link: link.Spec(r.w.Cluster.Link), Plan: r.plan(), Seed: uint64(r.w.Seed)}
 	if r.Configure != nil {
 		r.Configure(&o)
 	}
@@ -54,7 +56,9 @@ func (r *run) playFaults(ctx context.Context) (err error) {
 const returnTime = 10 * time.Second
 
 // withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been sound.
-func withoutMajority(nodes int, spans []cluster.Span, start time.Time) []load.Span {
+// With zones, each of them stands for a node, and is out if any of its nodes is.
+func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) []load.Span {
+	nodes := cmp.Or(c.Zones, c.Nodes)
 	out := map[int][]load.Span{} // by node
 	var edges []time.Duration
 	for _, s := range spans {
@@ -63,6 +67,9 @@ func withoutMajority(nodes int, spans []cluster.Span, start time.Time) []load.Sp
 		}
 		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start) + returnTime}
 		for _, node := range s.Nodes {
+			if c.Zones > 0 {
+				node %= c.Zones
+			}
 			out[node] = append(out[node], span)
 		}
 		edges = append(edges, span.From, span.To)

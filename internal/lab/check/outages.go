@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,7 @@ func newOutages(r *history.Record) *outages {
 	o := &outages{cutOff: map[uint16][]span{}, halted: map[uint16][]span{}}
 	out := map[uint16][]span{}
 	var edges []time.Duration
+	voters := cmp.Or(r.Zones, r.Nodes)
 	countable := time.Duration(math.MaxInt64) // until when the record shows what a majority is
 	for _, f := range r.Faults {
 		inner := span{f.From + r.Slack + settling, f.To - r.Slack}
@@ -49,18 +51,20 @@ func newOutages(r *history.Record) *outages {
 		default:
 			continue
 		}
-		out[f.Node], edges = append(out[f.Node], inner), append(edges, inner.from, inner.to)
+		if r.Zones == 0 || int(f.Node) <= voters {
+			out[f.Node], edges = append(out[f.Node], inner), append(edges, inner.from, inner.to)
+		}
 	}
 	slices.Sort(edges)
 	for i := 1; i < len(edges) && edges[i] <= countable; i++ {
-		between, left := history.Call{Sent: edges[i-1], Done: edges[i]}, r.Nodes
+		between, left := history.Call{Sent: edges[i-1], Done: edges[i]}, voters
 		for _, spans := range out {
 			if covered(spans, &between) {
 				left--
 			}
 		}
 		switch n := len(o.noMajority); {
-		case 2*left > r.Nodes || r.Nodes == 0:
+		case 2*left > voters || voters == 0:
 		case n > 0 && o.noMajority[n-1].to == between.Sent:
 			o.noMajority[n-1].to = between.Done
 		default:

@@ -32,6 +32,8 @@ const startTimeout = 2 * time.Minute
 // Options describe a cluster.
 type Options struct {
 	Nodes int
+	// Zones, if not 0, is how many the nodes are dealt into, in turn. The first of each votes.
+	Zones int
 	// Link lies between each two nodes.
 	Link link.Spec
 	// Plan has every kind of fault that may be injected, and the greatest Age. Nodes get only the hooks that these
@@ -159,6 +161,9 @@ func (c *Cluster) newNode() (*node, error) {
 		addrs[i], c.ports = addr, append(c.ports, hold)
 	}
 	n.address = config.Address{Name: nameOf(n.number), Peer: addrs[0], Public: "https://" + addrs[1]}
+	if zones := c.options.Zones; zones > 0 {
+		n.address.Zone = config.ZoneName((n.number - 1) % zones)
+	}
 	c.nodes = append(c.nodes, n)
 	return n, nil
 }

@@ -45,7 +45,7 @@ const (
 	// Leader is the live node that leads, or a random live one if none does within leaderPatience.
 	Leader = "leader"
 	Random = "random"
-	// Minority is as many random nodes as the cluster can lose.
+	// Minority is as many random nodes as the cluster can lose, or all the nodes of as many zones.
 	Minority = "minority"
 	All      = "all"
 )
@@ -125,6 +125,10 @@ func (c *Cluster) pick(ctx context.Context, target string, random *rand.Rand) ([
 	case Random:
 		return shuffled[:1], nil
 	case Minority:
+		if zones := c.options.Zones; zones > 0 {
+			lost := random.Perm(zones)[:zones/2]
+			return slices.DeleteFunc(nodes, func(n *node) bool { return !slices.Contains(lost, (n.number-1)%zones) }), nil
+		}
 		return shuffled[:(len(nodes)-1)/2], nil
 	case Leader:
 		asking, cancel := context.WithTimeout(ctx, leaderPatience)

@@ -17,6 +17,8 @@ type Header struct {
 	// Sites names every site of the run, on any load machine. Events refer to a site by its index here.
 	Sites []string `json:"sites"`
 	Nodes int      `json:"nodes"`
+	// Zones is how many the cluster has, if any. Where the record has faults, the first so many nodes are the voters.
+	Zones int `json:"zones,omitempty"`
 	// Parts is how many load machines shared the run; 0 if that is not known.
 	Parts int `json:"parts,omitempty"`
 	// Start is the wall clock at time 0 of the record.

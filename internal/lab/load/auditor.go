@@ -109,11 +109,12 @@ func (a *auditor) followAll(ctx context.Context) {
 // readBack reads the labels and list of a version that lists the sample, at a node that did not give the receipt.
 func (a *auditor) readBack(ctx context.Context, s *sample) {
 	q := client.Query{Shard: s.Shard, Labels: wire.ExactLabels, List: true}
-	f, err := a.fetch(ctx, a.anywhere(s.node), q, s.version)
+	elsewhere := func() client.Route { return a.client.ShardRoute(s.Shard, rand.IntN(a.client.Nodes()), s.node) }
+	f, err := a.fetch(ctx, elsewhere(), q, s.version)
 	if err == nil && !f.lists {
 		// It has been replaced already, or has expired.
 		q.Number = s.version
-		own, ownErr := a.fetch(ctx, a.anywhere(s.node), q, s.version)
+		own, ownErr := a.fetch(ctx, elsewhere(), q, s.version)
 		if refusal := wire.AsRefusal(ownErr); refusal != nil && refusal.Reason == wire.TooOld {
 			f.lists = true // whether the newest rightly leaves it out is for the checker to say
 		} else {

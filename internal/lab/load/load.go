@@ -39,6 +39,7 @@ type Load struct {
 	shape    wire.Shape
 	exchange wire.Exchange
 	admin    *client.Client
+	layout   wire.Layout
 	recorder *history.Recorder
 
 	groups  []*group

@@ -84,7 +84,7 @@ func (r *reader) fetchOne(ctx context.Context, shard uint32, turn int, due time.
 			defer r.client.Close()
 		}
 	}
-	f, err := r.fetch(ctx, r.client.Route(node, client.NoNode), q, 0)
+	f, err := r.fetch(ctx, r.client.ShardRoute(shard, node, client.NoNode), q, 0)
 	if unanswered(err) != nil {
 		r.count(due, never)
 	} else {

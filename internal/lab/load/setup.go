@@ -33,6 +33,9 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	if l.exchange, err = admin.CreateExchange(ctx, l.charter()); err != nil {
 		return nil, fmt.Errorf("creating the exchange: %w", err)
 	}
+	if l.layout, err = admin.LearnLayout(ctx); err != nil {
+		return nil, fmt.Errorf("asking which nodes hold which shards: %w", err)
+	}
 	for _, shard := range l.random("ranks", 0).Perm(w.Exchange.Shards) {
 		l.ranks = append(l.ranks, uint32(shard))
 	}
@@ -41,7 +44,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 		return nil, fmt.Errorf("enrolling the sites: %w", err)
 	}
 	l.recorder = history.NewRecorder(history.Header{
-		Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Start: began,
+		Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Zones: len(l.layout.Zones), Start: began,
 		Parts: o.Parts, ClockError: wire.Duration(o.ClockError),
 	})
 	if err := l.enrolReaders(ctx); err != nil {
@@ -62,6 +65,15 @@ func (l *Load) charter() wire.NewExchange {
 	return wire.NewExchange{Settings: s}
 }
 
+// newClient spares the cluster the same question from every client.
+func (l *Load) newClient(credentials wire.Credentials, o client.Options) (*client.Client, error) {
+	c, err := client.New(credentials, o)
+	if err == nil {
+		c.ShareLayout(l.admin)
+	}
+	return c, err
+}
+
 func (l *Load) mine(index int) bool { return index%l.Parts == l.Part }
 
 // enrolSites makes this machine's sites, and returns the names of every machine's.
@@ -79,6 +91,9 @@ func (l *Load) enrolSites(ctx context.Context) (names []string, err error) {
 			Name: names[index], TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: fmt.Sprintf("region-%d", index%8+1),
 		})
 		sockets -= g.sockets()
+		if zones := l.layout.Zones; len(zones) > 0 && g.path.BytesPerS == 0 {
+			sockets -= len(zones[0].Addresses) - 1
+		}
 		s, err := l.newSite(g, index, credentials, sockets < 0)
 		l.sites, g.sites = append(l.sites, s), append(g.sites, s)
 		return err
@@ -135,7 +150,7 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 		credentials := l.admin.NewCredentials(wire.RoleReader, name, l.exchange)
 		enrol = append(enrol, wire.Enrolment{Name: name, TokenHash: wire.HashToken(credentials.Token)})
 		// Enough that reads of a third of a second each do not queue here.
-		return client.New(credentials, client.Options{ConnsPerNode: int(min(max(32, perS/3/float64(l.admin.Nodes())), 256))})
+		return l.newClient(credentials, client.Options{ConnsPerNode: int(min(max(32, perS/3/float64(l.admin.Nodes())), 256))})
 	}
 	var uploadsPerS float64
 	for _, g := range l.groups {

@@ -30,7 +30,9 @@ type Workload struct {
 
 // Cluster is the nodes and the link between any two of them.
 type Cluster struct {
-	Nodes int  `toml:"nodes"`
+	Nodes int `toml:"nodes"`
+	// Zones, if not 0, is how many the nodes are dealt into, in turn.
+	Zones int  `toml:"zones"`
 	Link  Link `toml:"link"`
 }
 

@@ -90,6 +90,9 @@ func (e *MarkEncoder) Encode(m Mark) []byte {
 	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8+len(e.encoded)), m.At.Term), e.encoded...)
 }
 
+// EncodedMembership is the part of an encoded mark that changes only with the membership.
+func EncodedMembership(mark []byte) []byte { return mark[min(8, len(mark)):] }
+
 // DecodeMark reverses Encode.
 func DecodeMark(index uint64, data []byte) (Mark, error) {
 	mark := Origin()

@@ -108,7 +108,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case report.Ticket != 0 && report.Ticket != member.Ticket:
 			tickets[member.Name] = report.Ticket
 		case next != nil:
-		case !member.Voter && r.current(member):
+		case !member.Voter && m.MayVote(member) && r.current(member):
 			next = m.Promote(member.Name)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
@@ -122,7 +122,23 @@ func (r *Replica) nextMembership() *roster.Membership {
 	if len(tickets) > 0 {
 		return m.Readmit(tickets)
 	}
+	if next == nil && m.Zoned() {
+		return r.nextMove()
+	}
 	return next
+}
+
+// nextMove carries on what adding a machine to a zone, or removing one, has begun.
+func (r *Replica) nextMove() *roster.Membership {
+	m := r.membership
+	for _, member := range m.Members {
+		if next := m.Dismiss(member); next != nil {
+			if next, _ = r.allow(next, member.Name, r.now-quorumTicks); next != nil {
+				return next
+			}
+		}
+	}
+	return m.Move(r.current)
 }
 
 // current says whether a member is sound, and has every payload from before the last change.
@@ -134,9 +150,23 @@ func (r *Replica) current(member roster.Member) bool {
 // grant returns the membership after a change, or neither that nor an error if it has to wait.
 func (r *Replica) grant(change roster.Change, askedAt int64) (*roster.Membership, error) {
 	next, err := change.Apply(r.membership)
-	if err != nil || len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() {
-		return next, err
+	if err != nil {
+		return nil, err
 	}
+	return r.allow(next, change.Node.Name, askedAt)
+}
+
+// allow is grant for a membership in which the named node may have lost its seat or its disk.
+func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*roster.Membership, error) {
+	var givenUp roster.Slices
+	was, _ := r.membership.Named(name)
+	if _, stays := next.Replica(was.Replica); !stays {
+		givenUp = was.Holds
+	}
+	if len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() && givenUp.IsZero() {
+		return next, nil
+	}
+	enough := func(replicas []uint64) bool { return next.IsMajority(replicas) && next.Covers(replicas, givenUp) }
 	var sound, current []uint64
 	for _, member := range next.Members {
 		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
@@ -148,9 +178,9 @@ func (r *Replica) grant(change roster.Change, askedAt int64) (*roster.Membership
 		}
 	}
 	switch {
-	case !next.IsMajority(sound) && r.now-r.leading.since > quorumTicks:
-		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", change.Node.Name)
-	case !next.IsMajority(current): // or two removals in a row could leave a payload on a minority
+	case !enough(sound) && r.now-r.leading.since > quorumTicks:
+		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", name)
+	case !enough(current): // or two removals in a row could leave a payload on a minority
 		return nil, nil
 	case !next.Votes(r.id):
 		r.handOver(r.successor(0), "this node is to leave")

@@ -15,6 +15,8 @@ func (r *Replica) PlanOverride() (string, error) {
 	switch {
 	case r.frozen > 0:
 		return "", errors.New("this node is busy with an override")
+	case r.known.Zoned():
+		return "", errors.New("no node of a cluster with zones has all of the uploads, so none can go on alone; put the disks back, or restore a backup")
 	case r.now < patienceTicks:
 		return "", errors.New("this node has only just started, and has yet to hear from the others; try again in a few seconds")
 	case last.Index == 0:

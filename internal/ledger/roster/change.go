@@ -22,13 +22,16 @@ const (
 // Change is an operator's request. It states a goal, so it is safe to repeat.
 type Change struct {
 	Verb Verb
-	// Node has a name, and unless it is to be removed, its addresses.
+	// Node has a name, and unless it is to be removed, its addresses. One that is added to a zone names it.
 	Node Member
 }
 
 func (c Change) String() string {
 	switch c.Verb {
 	case Add:
+		if c.Node.Zone != "" {
+			return fmt.Sprintf("add %s at %s to zone %s", c.Node.Name, c.Node.Peer, c.Node.Zone)
+		}
 		return fmt.Sprintf("add %s at %s", c.Node.Name, c.Node.Peer)
 	case Replace:
 		return fmt.Sprintf("replace %s with a machine at %s", c.Node.Name, c.Node.Peer)
@@ -40,19 +43,22 @@ func (c Change) String() string {
 func (c Change) Done(m *Membership) bool {
 	member, ok := m.Named(c.Node.Name)
 	if c.Verb == Remove {
-		return !ok
+		return !ok || member.Leaving
 	}
-	return ok && member.Peer == c.Node.Peer && member.Public == c.Node.Public
+	return ok && member.Peer == c.Node.Peer && member.Public == c.Node.Public &&
+		!member.Leaving && (c.Node.Zone == "" || c.Node.Zone == member.Zone)
 }
 
 // Apply returns the membership after a change that is not Done. At most one voter differs.
 func (c Change) Apply(m *Membership) (*Membership, error) {
 	next, name := m.next(), c.Node.Name
 	i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Name == name })
-	fresh := Member{Name: name, Peer: c.Node.Peer, Public: c.Node.Public, Replica: next.newReplica(0)}
+	fresh := Member{Name: name, Peer: c.Node.Peer, Public: c.Node.Public, Zone: c.Node.Zone, Replica: next.newReplica(0)}
 	other, taken := m.find(func(member Member) bool { return member.Peer == fresh.Peer && member.Name != name })
 	heir, replacing := m.find(func(member Member) bool { return member.Heir && member.Name != name })
-	switch {
+	switch err := c.checkZone(m, i); {
+	case err != nil:
+		return nil, err
 	case taken:
 		return nil, fmt.Errorf("%s already has the address %s", other.Name, other.Peer)
 	case c.Verb == Add && i >= 0:
@@ -60,23 +66,32 @@ func (c Change) Apply(m *Membership) (*Membership, error) {
 	case c.Verb == Add && len(m.Members) == maxMembers:
 		return nil, errors.New("the cluster has as many nodes as it can have")
 	case c.Verb == Add:
-		next.Members = append(next.Members, fresh)
+		if next.Members = append(next.Members, fresh); m.Zoned() {
+			next.rebalance(fresh.Zone)
+		}
 	case i < 0:
 		return nil, fmt.Errorf("%s is not a member", name)
+	case c.Verb == Remove && m.Zoned():
+		next.Members[i].Leaving = true
+		next.rebalance(m.Members[i].Zone)
 	case m.Members[i].Voter && len(m.Voters()) == 1:
 		return nil, fmt.Errorf("%s is the only voter; add another node first", name)
 	case m.Members[i].Voter && replacing:
 		return nil, fmt.Errorf("the new %s has not caught up yet; wait for it, or remove it", heir.Name)
 	case c.Verb == Remove:
-		next.Members = slices.Delete(next.Members, i, i+1)
-		next.Former = append(slices.Clip(m.Former), name)
+		next.drop(name)
 	case m.Members[i].Peer == fresh.Peer:
 		next.Members[i].Public = fresh.Public
 	default:
-		fresh.Heir = m.Members[i].Voter || m.Members[i].Heir
+		fresh.Heir, fresh.Zone, fresh.Share = m.Members[i].seated(), m.Members[i].Zone, m.Members[i].Share
 		next.Members[i] = fresh
 	}
 	return next, nil
+}
+
+func (m *Membership) drop(name string) {
+	m.Members = slices.DeleteFunc(m.Members, func(member Member) bool { return member.Name == name })
+	m.Former = append(slices.Clip(m.Former), name)
 }
 
 // Readmit returns the membership in which the named nodes have these tickets.

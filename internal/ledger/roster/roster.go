@@ -32,13 +32,19 @@ type Member struct {
 	Public string // https://host:port for clients
 	// Replica is the node's id in Raft. No other machine ever gets the same one.
 	Replica uint64
-	// Voter is false for a new machine until it has caught up.
+	// Voter is false for a new machine until it has caught up, and for all but one member of a zone.
 	Voter bool `json:",omitzero"`
 	// Heir is set on a new machine that replaces a voter. Its seat counts towards
 	// the size of a majority at once, so that payloads get no fewer copies meanwhile.
 	Heir bool `json:",omitzero"`
 	// Ticket is the random number with which the node last asked to be readmitted.
 	Ticket uint64 `json:",omitzero"`
+
+	// Zone is set for every member of a cluster, or for none.
+	Zone string `json:",omitzero"`
+	Share
+	// Leaving is set on a member of a zone from its removal until it has handed everything over.
+	Leaving bool `json:",omitzero"`
 }
 
 // Address is where the member listens for its peers.
@@ -46,7 +52,7 @@ func (m Member) Address() Address { return Address{m.Name, m.Peer} }
 
 // Membership lists the nodes, each name once. It is never modified.
 type Membership struct {
-	// Epoch rises with every change of members, and with every readmission of a
+	// Epoch rises with every change of members or their shares, and with every readmission of a
 	// node that could not show its disk to be current.
 	Epoch   uint64
 	Members []Member
@@ -66,8 +72,9 @@ func Found(founders []Member) *Membership {
 	m := &Membership{Epoch: 1, Members: slices.Clone(founders)}
 	slices.SortFunc(m.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	for i, f := range m.Members {
-		m.Members[i] = Member{Name: f.Name, Peer: f.Peer, Public: f.Public, Replica: m.newReplica(i), Voter: true}
+		m.Members[i] = Member{Name: f.Name, Peer: f.Peer, Public: f.Public, Zone: f.Zone, Replica: m.newReplica(i), Voter: true}
 	}
+	m.divide()
 	return m
 }
 
@@ -91,7 +98,7 @@ func (m *Membership) IsMajority(replicas []uint64) bool {
 func (m *Membership) Seats() int {
 	seats := 0
 	for _, member := range m.Members {
-		if member.Voter || member.Heir {
+		if member.seated() {
 			seats++
 		}
 	}

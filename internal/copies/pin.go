@@ -1,0 +1,90 @@
+package copies
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// pinsLast is how long a peer keeps the pins of a node that has gone quiet.
+const pinsLast = time.Minute
+
+// PinAtPeers has the holders of the groups that this node does not hold keep these payloads, until unpin is called.
+// It does not wait for them. A pin that is lost, as when a peer restarts, can only make a later View fail.
+func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var pinning sync.WaitGroup
+	m := c.cluster.Membership()
+	here := m.HeldBy(c.self)
+	for i := range m.Members {
+		var digests []wire.Digest
+		theirs := m.Members[i].Held().Without(here)
+		for group, some := range groups {
+			if theirs.Has(group) {
+				digests = append(digests, some...)
+			}
+		}
+		if len(digests) > 0 {
+			l := c.linkTo(&m.Members[i])
+			pinning.Go(func() {
+				for l.pin(ctx, digests); sleep(ctx, dialEvery); {
+					l.pin(ctx, digests)
+				}
+			})
+		}
+	}
+	return func() {
+		cancel()
+		pinning.Wait()
+	}
+}
+
+// pin holds the pins for as long as one connection lasts.
+func (l *link) pin(ctx context.Context, digests []wire.Digest) {
+	conn, err := l.dial(ctx, pinService)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	var request []byte
+	send := func(digests []wire.Digest) bool {
+		request = le.AppendUint32(request[:0], uint32(len(digests)))
+		for i := range digests {
+			request = append(request, digests[i][:]...)
+		}
+		_, err := conn.Write(request)
+		return err == nil
+	}
+	for some := range slices.Chunk(digests, maxFetchDigests) {
+		if !send(some) {
+			return
+		}
+	}
+	for sleep(ctx, heartbeat) && send(nil) {
+	}
+}
+
+func (c *Copies) servePins(_ string, raw net.Conn) {
+	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
+	conn := &impatient{Conn: raw, patience: pinsLast}
+	for count := make([]byte, 4); ; {
+		if _, err := io.ReadFull(conn, count); err != nil || le.Uint32(count) > maxFetchDigests {
+			return
+		}
+		digests := make([]wire.Digest, le.Uint32(count))
+		for i := range digests {
+			if _, err := io.ReadFull(conn, digests[i][:]); err != nil {
+				return
+			}
+		}
+		if len(digests) > 0 {
+			defer c.store.Pin(digests)()
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A slice moves within its zone in three memberships, so that the zone is at no moment without its payloads:
+//
+//  1. It is due to the new member, which begins to fetch it. The old one's copy still counts.
+//  2. Once the new one has all from before that, it keeps the slice. The old one still holds it, since
+//     what was recorded between the two may be there alone.
+//  3. Once the new one has all from before that too, the old one lets go.
+//
+// No step waits for the old member, so a dead one is removed in the same way.
+
+// Move returns the membership after every step that can be taken now, or nil if there is none.
+// current says whether a member is sound, and misses nothing that it holds from before m.
+func (m *Membership) Move(current func(Member) bool) *Membership {
+	if !slices.ContainsFunc(m.Members, func(member Member) bool { return !member.Settled() }) {
+		return nil
+	}
+	next := m.next()
+	for _, taker := range m.Members {
+		if !current(taker) {
+			continue
+		}
+		for _, member := range next.in(taker.Zone) {
+			if member.Name == taker.Name {
+				member.Keeps = member.Keeps.Or(taker.Due)
+			} else {
+				member.Keeps = member.Keeps.Without(taker.Due)
+				member.Holds = member.Holds.Without(taker.Keeps.And(taker.Due))
+			}
+		}
+	}
+	if slices.Equal(next.Members, m.Members) {
+		return nil
+	}
+	return next
+}
+
+// MayVote says whether a member that has no vote is to get one once it has caught up. In a zone that is so for
+// the heir of its voter, or once that voter has nothing left to hand over. Only one zone at a time has two
+// seats, so a majority of the voters always spans a majority of the zones.
+func (m *Membership) MayVote(member Member) bool {
+	if member.Zone == "" || member.Heir || member.Leaving {
+		return !member.Leaving
+	}
+	return m.Seats() == len(m.Zones()) && !slices.ContainsFunc(m.in(member.Zone), func(other *Member) bool {
+		return other.seated() && !other.spent()
+	})
+}
+
+// Dismiss returns the membership without a leaving member, or nil while that is still needed.
+func (m *Membership) Dismiss(member Member) *Membership {
+	succeeded := func(other *Member) bool { return other.Voter && other.Name != member.Name }
+	if !member.spent() || member.seated() && !slices.ContainsFunc(m.in(member.Zone), succeeded) {
+		return nil
+	}
+	next := m.next()
+	next.drop(member.Name)
+	return next
+}
+
+func (m *Member) seated() bool { return m.Voter || m.Heir }
+func (m *Member) spent() bool  { return m.Leaving && m.Holds.IsZero() }
+
+// checkZone says what is wrong, as to zones, with a change to the member at i.
+func (c Change) checkZone(m *Membership, i int) error {
+	zone := c.Node.Zone
+	switch {
+	case !m.Zoned() && zone != "":
+		return errors.New("this cluster has no zones; they are chosen when a cluster is founded or restored")
+	case !m.Zoned():
+	case i < 0 && c.Verb == Add && !slices.Contains(m.Zones(), zone):
+		return fmt.Errorf("a new node must join one of the zones %s", strings.Join(m.Zones(), ", "))
+	case i < 0:
+	case m.Members[i].Leaving:
+		return fmt.Errorf("%s is being removed; wait until it has gone", c.Node.Name)
+	case zone != "" && zone != m.Members[i].Zone:
+		return fmt.Errorf("%s is in zone %s; to move it, remove it and add it again", c.Node.Name, m.Members[i].Zone)
+	case c.Verb == Remove && !slices.ContainsFunc(m.in(m.Members[i].Zone), func(other *Member) bool { return !other.Leaving && other != &m.Members[i] }):
+		return fmt.Errorf("%s is the last node of zone %s; add another there first, or replace it", c.Node.Name, m.Members[i].Zone)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxZones is the most zones that a cluster can have.
+const MaxZones = 5
+
+// Share is a member's part of the payloads in a cluster with zones. Within a zone, each slice is
+// due to exactly one member and kept by exactly one. The three sets differ only while slices move.
+type Share struct {
+	// Due is what the member is to keep in the end.
+	Due Slices `json:",omitzero"`
+	// Keeps is what it answers for: its copy is the one that counts for the zone.
+	Keeps Slices `json:",omitzero"`
+	// Holds is what it is sent, fetches and retains: both of those, and what it has handed
+	// over to a member that has yet to show that it has all of it.
+	Holds Slices `json:",omitzero"`
+}
+
+// Settled says whether nothing is moving to or from the member.
+func (s Share) Settled() bool { return s.Holds == s.Keeps && s.Keeps == s.Due }
+
+// Held is the one place that says which payloads a member holds. With no zones, that is all of them.
+func (m *Member) Held() Slices {
+	if m.Zone == "" {
+		return Everything
+	}
+	return m.Holds
+}
+
+// Kept is the payloads of which the member's copy counts towards a majority.
+func (m *Member) Kept() Slices {
+	if m.Zone == "" && m.Voter {
+		return Everything
+	}
+	return m.Keeps
+}
+
+// Zoned says whether the cluster has zones. That never changes, nor do the zones.
+func (m *Membership) Zoned() bool { return len(m.Members) > 0 && m.Members[0].Zone != "" }
+
+// Zones names the zones, in order.
+func (m *Membership) Zones() (zones []string) {
+	for i := range m.Members {
+		if zone := m.Members[i].Zone; zone != "" && !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
+		}
+	}
+	slices.Sort(zones)
+	return zones
+}
+
+// HeldBy is what the node of that name is to hold, be it a member or not.
+func (m *Membership) HeldBy(name string) Slices {
+	if !m.Zoned() {
+		return Everything
+	}
+	member, _ := m.Named(name)
+	return member.Holds
+}
+
+// Covers says whether the replicas keep each of the slices for a majority: of the zones if there
+// are any, and otherwise of the voters.
+func (m *Membership) Covers(replicas []uint64, wanted Slices) bool {
+	if !m.Zoned() {
+		return m.IsMajority(replicas)
+	}
+	return m.Spare(replicas, wanted) >= 0
+}
+
+// Spare is by how many zones the replicas exceed a majority, for the worst off of the slices.
+func (m *Membership) Spare(replicas []uint64, wanted Slices) int {
+	atLeast, zones := [MaxZones + 1]Slices{Everything}, 0
+	for i := range m.Members {
+		member := &m.Members[i]
+		if member.Keeps.Has(0) {
+			zones++
+		}
+		if slices.Contains(replicas, member.Replica) {
+			for n := MaxZones; n > 0; n-- {
+				atLeast[n] = atLeast[n].Or(atLeast[n-1].And(member.Keeps))
+			}
+		}
+	}
+	copies := MaxZones
+	for !wanted.Without(atLeast[copies]).IsZero() {
+		copies--
+	}
+	return copies - (zones/2 + 1)
+}
+
+// divide gives the founders their shares, and the vote to the first of each zone.
+func (m *Membership) divide() {
+	for _, zone := range m.Zones() {
+		members := m.in(zone)
+		// So that node2 comes before node10.
+		slices.SortStableFunc(members, func(a, b *Member) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+		for slice := range Everything.All() {
+			members[int(slice)%len(members)].Due.Add(slice)
+		}
+		for i, member := range members {
+			member.Keeps, member.Holds, member.Voter = member.Due, member.Due, i == 0
+		}
+	}
+}
+
+// in points to the members of a zone.
+func (m *Membership) in(zone string) (members []*Member) {
+	for i := range m.Members {
+		if m.Members[i].Zone == zone {
+			members = append(members, &m.Members[i])
+		}
+	}
+	return members
+}
+
+// rebalance evens out what is due to the members of a zone, and moves no more than that takes.
+func (m *Membership) rebalance(zone string) {
+	free := Everything
+	var staying []*Member
+	for _, member := range m.in(zone) {
+		if member.Leaving {
+			member.Due = Slices{}
+		} else {
+			staying = append(staying, member)
+		}
+	}
+	// By their slices and not their names, so that zones which were alike and grow alike stay alike.
+	slices.SortStableFunc(staying, func(a, b *Member) int {
+		return cmp.Or(cmp.Compare(b.Due.Len(), a.Due.Len()), slices.Compare(a.Due[:], b.Due[:]))
+	})
+	fill := func(i int, from Slices) {
+		quota := (SliceCount + len(staying) - 1 - i) / len(staying)
+		for slice := range from.All() {
+			if staying[i].Due.Len() < quota {
+				staying[i].Due.Add(slice)
+			}
+		}
+		free = free.Without(staying[i].Due)
+	}
+	for i, member := range staying {
+		had := member.Due
+		member.Due = Slices{}
+		fill(i, had)
+	}
+	for i, member := range staying {
+		fill(i, free)
+		member.Holds = member.Holds.Or(member.Due)
+	}
+}
