@@ -200,6 +200,39 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/placement:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: placement
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: Which nodes hold which shards, in a cluster with zones
+      description: It is advice. Any node takes any request, but a holder does it with less work.
+      responses:
+        "200":
+          description: The layout. With no zones, every node holds every shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, zones]
+                properties:
+                  epoch: {allOf: [$ref: "#/components/schemas/Count"], description: Higher in a later layout.}
+                  zones:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, addresses, slices]
+                      properties:
+                        name: {type: string}
+                        addresses: {type: array, items: {type: string}}
+                        slices:
+                          type: array
+                          items: {type: integer, minimum: 0}
+                          description: Indexes into `addresses`. The one for a shard is at its number modulo the length.
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/shards:
     parameters: [$ref: "#/components/parameters/exchange"]
     get:
@@ -514,38 +547,6 @@ paths:
       summary: Take a node out, unless too few sound ones would remain
       responses:
         "204": {description: "It is not a member or, in a zone, is leaving."}
-        4XX: {$ref: "#/components/responses/Refused"}
-        "503": {$ref: "#/components/responses/NotNow"}
-
-  /v1/placement:
-    get:
-      operationId: placement
-      tags: [reading]
-      x-roles: [site, reader, admin]
-      summary: Which nodes hold which shards, in a cluster with zones
-      description: It is advice. Any node takes any request, but a holder does it with less work.
-      responses:
-        "200":
-          description: The layout. With no zones, every node holds every shard.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [epoch, zones]
-                properties:
-                  epoch: {allOf: [$ref: "#/components/schemas/Count"], description: Higher in a later layout.}
-                  zones:
-                    type: array
-                    items:
-                      type: object
-                      required: [name, addresses, slices]
-                      properties:
-                        name: {type: string}
-                        addresses: {type: array, items: {type: string}}
-                        slices:
-                          type: array
-                          items: {type: integer, minimum: 0}
-                          description: Indexes into `addresses`. The one for a shard is at its number modulo the length.
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 

@@ -44,10 +44,10 @@ func (a *API) routes() []route {
 	site, admin := []wire.Role{wire.RoleSite}, []wire.Role{wire.RoleAdmin}
 	all := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin}
 	return []route{
-		{"GET /v1/placement", all, a.placement},
 		{"GET " + x, all, a.exchange},
 		{"GET " + x + "/generation", all, a.generation},
 		{"GET " + x + "/manifest", all, a.manifest},
+		{"GET " + x + "/placement", all, a.placement},
 		{"GET " + x + "/shards", all, a.shards},
 		{"GET " + x + "/shards/{shard}", all, a.version},
 		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},

@@ -13,8 +13,8 @@ import (
 type layout [][]int
 
 // LearnLayout asks which nodes hold which shards, and from then on prefers them.
-func (c *Client) LearnLayout(ctx context.Context) (wire.Layout, error) {
-	l, err := call[wire.Layout](ctx, c, http.MethodGet, "/v1/placement", nil)
+func (c *Client) LearnLayout(ctx context.Context, exchange string) (wire.Layout, error) {
+	l, err := call[wire.Layout](ctx, c, http.MethodGet, ExchangePath(exchange)+"/placement", nil)
 	if err != nil {
 		return l, err
 	}

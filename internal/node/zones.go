@@ -12,7 +12,7 @@ import (
 
 // Layout says which nodes hold which shards.
 func (n *Node) Layout(c Caller) (wire.Layout, error) {
-	if err := n.ReadCluster(c, func(*exchange.State) {}); err != nil {
+	if err := n.Read(c, func(*exchange.Exchange) error { return nil }); err != nil {
 		return wire.Layout{}, err
 	}
 	m := n.Ledger.Membership()

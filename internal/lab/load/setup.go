@@ -33,7 +33,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	if l.exchange, err = admin.CreateExchange(ctx, l.charter()); err != nil {
 		return nil, fmt.Errorf("creating the exchange: %w", err)
 	}
-	if l.layout, err = admin.LearnLayout(ctx); err != nil {
+	if l.layout, err = admin.LearnLayout(ctx, l.Exchange); err != nil {
 		return nil, fmt.Errorf("asking which nodes hold which shards: %w", err)
 	}
 	for _, shard := range l.random("ranks", 0).Perm(w.Exchange.Shards) {

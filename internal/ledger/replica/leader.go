@@ -27,6 +27,8 @@ type leading struct {
 	progressAt int64
 	// unfit rises while a handover is called for, and falls while not.
 	unfit int
+	// beating is set while the heartbeats that time calls for go out.
+	beating bool
 }
 
 // Request is a change of membership on its way to the leader.
@@ -73,8 +75,10 @@ func (r *Replica) tickLeader() {
 		r.stepDown()
 		return
 	}
+	r.leading.beating = true
 	r.raft.Tick()
 	r.drain()
+	r.leading.beating = false
 	if r.log.commit == r.log.lastIndex() {
 		r.leading.progressAt = r.now
 	}

@@ -121,6 +121,11 @@ func (r *Replica) dispatch(m *pb.Message) {
 		if to, ok := r.known.Replica(m.GetTo()); ok {
 			r.out.Snapshots = append(r.out.Snapshots, Offer{to.Address(), r.id, to.Replica, m.GetTerm(), r.known.Lineage})
 		}
+	case pb.MsgHeartbeat:
+		// Raft confirms each read by a heartbeat to all, but counts only the voters' answers.
+		if r.leading.beating || !r.membership.Zoned() || r.membership.Votes(m.GetTo()) {
+			r.send(m)
+		}
 	default:
 		r.send(m)
 	}
