@@ -11,7 +11,8 @@ then be fetched. That breaks as soon as it takes longer than the window. So a no
 The node takes only the numbers under the lock, since copying 2.5 million receipts there would stop every upload
 meanwhile. It then rebuilds each list, from the archive if the shard has moved on, and pins its payloads. The gap is
 safe because a replaced payload stays for the window and 10 s more. If a node is slower than that, the export fails and
-starts again; it is never wrong. A backup is a Pebble snapshot of the state, and the payloads that are live in it.
+starts again; it is never wrong. Each list is rebuilt once more when its turn comes, since keeping them all took too much
+memory ([full-size.md](full-size.md)), so an export must end within the horizon. A backup is a Pebble snapshot of the state, and the payloads that are live in it.
 
 The other way was to stop collecting while a backup runs. At the target that keeps 175 MB more each second. Pins keep
 at most the backup itself, and are let go shard by shard.

@@ -32,7 +32,11 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	var rows io.ReadCloser
 	var err error
 	n.Machine.Saved(func(s *state.Store) {
+		var last uint32
 		rows, err = s.SnapshotWithUses(func(u exchange.Use) {
+			if u.Shard != last { // they come by shard, and room to grow would be half as much again
+				live[last], last = slices.Clone(live[last]), u.Shard
+			}
 			live[u.Shard] = append(live[u.Shard], u.Digest)
 			head.Uploads++
 		})
@@ -60,6 +64,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 		if err == nil {
 			err = n.writeSurvivors(out, shard, live[shard])
 			unpins[shard]()
+			delete(live, shard)
 		}
 	}
 	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Each export holds the lists of a whole exchange in memory, and keeps their payloads on the disk.
+	// Each export pins the payloads of a whole exchange, which takes memory and keeps them on the disk.
 	maxExports    = 2
 	uploadsAtOnce = 32
 )
@@ -23,8 +23,8 @@ type ExportQuery struct {
 	Uploads bool
 }
 
-// Export writes versions as they all were at one instant, however long that takes. Once it has begun to write,
-// it reports a failure in the stream.
+// Export writes versions as they all were at one instant, which may take as long as the horizon. Once it has begun to
+// write, it reports a failure in the stream.
 func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	if q.Uploads && c.Role != wire.RoleAdmin {
 		return wire.Refuse(wire.Forbidden, "only an administrator may have the uploads")
@@ -33,7 +33,7 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	if n.exports.Add(1) > maxExports {
 		return wire.Refuse(wire.Overloaded, "node %s is serving %d exports already", n.Self.Name, maxExports)
 	}
-	cut := &cut{head: wire.Cut{Uploads: q.Uploads}}
+	cut := &cut{head: wire.Cut{Uploads: q.Uploads}, resets: n.Machine.Resets()}
 	defer cut.release()
 	if err := n.take(c, q, cut); err != nil {
 		return n.refusal(err)
@@ -47,7 +47,11 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	var r reading
 	var part []byte
 	for i := 0; i < len(cut.versions) && err == nil; i++ {
-		v := cut.versions[i]
+		var v *exchange.Version
+		if v, err = n.rebuild(c, cut, i); err != nil {
+			break
+		}
+		v.PastWindow = false // its payloads are pinned
 		var exact *wire.Version
 		if exact, err = n.exact(cut.charter, v, &r); err != nil {
 			break
@@ -62,11 +66,12 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	return nil
 }
 
-// A cut is some versions whose payloads are pinned.
+// A cut is some versions whose payloads are pinned. It keeps no lists, which would double a node's state.
 type cut struct {
 	head     wire.Cut
 	charter  *exchange.Charter
-	versions []*exchange.Version
+	versions []Query
+	resets   uint64
 	unpins   []func()
 }
 
@@ -79,17 +84,15 @@ func (c *cut) release() {
 // take notes only the numbers at one instant, since copying every list would hold up the ledger. What is replaced
 // before its turn comes is still there: its list for the horizon, and its payloads for longer than the window.
 func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
-	var wanted []Query
-	resets := n.Machine.Resets()
 	err := n.Read(c, func(e *exchange.Exchange) error {
 		cut.charter, cut.head.Exchange = &e.Charter, e.Describe()
 		if q.Shard != nil {
-			wanted = []Query{{Shard: *q.Shard, Number: q.Number}}
+			cut.versions = []Query{{Shard: *q.Shard, Number: q.Number}}
 			return nil
 		}
 		for shard := range e.Shards {
 			if number := e.NewestNumber(shard); number != 0 {
-				wanted = append(wanted, Query{Shard: shard, Number: number})
+				cut.versions = append(cut.versions, Query{Shard: shard, Number: number})
 			}
 		}
 		return nil
@@ -97,29 +100,25 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 	if err != nil {
 		return err
 	}
-	for _, want := range wanted {
-		v, err := n.rebuild(c, want)
+	for i := range cut.versions {
+		v, err := n.rebuild(c, cut, i)
 		switch {
-		case n.Machine.Resets() != resets:
-			return machine.ErrReset
-		case err != nil && q.Shard == nil:
+		case err != nil && err != machine.ErrReset && q.Shard == nil:
 			return wire.Refuse(wire.Unavailable, "node %s was too slow to take a cut: %v", n.Self.Name, err)
 		case err != nil:
 			return err
-		case q.Shard == nil:
-			v.PastWindow = false // if a payload has really gone, reading it fails
-		case v.PastWindow:
+		case v.PastWindow && q.Shard != nil: // of a whole cut, if a payload has really gone, reading it fails
 			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window", v.Number)
 		}
-		cut.versions, cut.unpins = append(cut.versions, v), append(cut.unpins, n.Payloads.Pin(v.Digests))
+		cut.versions[i].Number, cut.unpins = v.Number, append(cut.unpins, n.Payloads.Pin(v.Digests))
 		cut.head.Receipts += len(v.List)
 	}
 	return nil
 }
 
-// rebuild gives a version from the state as applied here, with no barrier.
-func (n *Node) rebuild(c Caller, q Query) (v *exchange.Version, err error) {
-	archive := n.Machine.Archive()
+// rebuild gives a cut's version i from the state as applied here, with no barrier.
+func (n *Node) rebuild(c Caller, cut *cut, i int) (v *exchange.Version, err error) {
+	q, archive := cut.versions[i], n.Machine.Archive()
 	v = new(exchange.Version)
 	var past *exchange.Past
 	n.Machine.View(func(s *exchange.State) {
@@ -134,6 +133,9 @@ func (n *Node) rebuild(c Caller, q Query) (v *exchange.Version, err error) {
 	})
 	if past != nil {
 		v, err = past.Version(archive, q.Number)
+	}
+	if n.Machine.Resets() != cut.resets {
+		return nil, machine.ErrReset
 	}
 	return v, err
 }

@@ -8,9 +8,14 @@ import (
 )
 
 // pin is the start of a digest, since a backup pins millions. Should two share one, both are kept.
-type pin uint64
+type pin struct {
+	part byte
+	key  uint32
+}
 
-func pinOf(d *wire.Digest) pin { return pin(binary.LittleEndian.Uint64(d[:])) }
+func pinOf(d *wire.Digest) pin { return pin{d[0], binary.LittleEndian.Uint32(d[1:])} }
+
+func (p *part) pinned(d *wire.Digest) bool { return p.pins[pinOf(d).key] > 0 }
 
 // Pin keeps payloads, those that arrive later too, until unpin is called.
 func (s *Store) Pin(ds []wire.Digest) (unpin func()) {
@@ -22,15 +27,15 @@ func (s *Store) Pin(ds []wire.Digest) (unpin func()) {
 	return sync.OnceFunc(func() { s.table.changePins(pins, -1) })
 }
 
-func (t *table) changePins(pins []pin, by int) {
+func (t *table) changePins(pins []pin, by int32) {
 	for _, k := range pins {
-		p := &t.parts[byte(k)] // the digest's first byte
+		p := &t.parts[k.part]
 		p.mu.Lock()
 		if p.pins == nil {
-			p.pins = map[pin]int{}
+			p.pins = map[uint32]int32{}
 		}
-		if p.pins[k] += by; p.pins[k] == 0 {
-			delete(p.pins, k)
+		if p.pins[k.key] += by; p.pins[k.key] == 0 {
+			delete(p.pins, k.key)
 		}
 		if len(p.pins) == 0 {
 			p.pins = nil // maps do not shrink

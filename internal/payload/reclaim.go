@@ -131,7 +131,7 @@ func (s *Store) sweep(g *segment) {
 		d := &records[i].digest
 		p := s.table.lock(d)
 		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
-		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && p.pins[pinOf(d)] == 0 {
+		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && !p.pinned(d) {
 			g.count(e, -1)
 			p.entries.remove(d)
 		}

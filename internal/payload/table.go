@@ -38,10 +38,10 @@ type part struct {
 	mu      sync.Mutex
 	entries entries
 	missing map[wire.Digest]gap // exactly the entries with no segment
-	pins    map[pin]int
-	lost    int      // of missing
-	bloated bool     // missing has been large, and maps do not shrink
-	_       [32]byte // fills two cache lines
+	pins    map[uint32]int32    // by pin.key
+	lost    int                 // of missing
+	bloated bool                // missing has been large, and maps do not shrink
+	_       [32]byte            // fills two cache lines
 }
 
 func (t *table) init() {
