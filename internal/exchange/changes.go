@@ -66,9 +66,18 @@ func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Arch
 // saved by the next call, which reuses its memory.
 func (s *State) TakeChanges() *Changes {
 	c, spent := s.changes, s.taken
-	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots[:0], Archived: spent.Archived[:0], archivedShards: spent.archivedShards[:0]}
+	s.changes = &Changes{Uses: c.Uses, Slots: reuse(spent.Slots), Archived: reuse(spent.Archived), archivedShards: spent.archivedShards[:0]}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	return c
+}
+
+// reuse lets go of the room that a burst has left, which after a large expiry is hundreds of megabytes.
+func reuse[T any](spent []T) []T {
+	const smallRows = 1 << 19
+	if cap(spent) > max(smallRows, 3*len(spent)) {
+		return make([]T, 0, len(spent))
+	}
+	return spent[:0]
 }
 
 // TakeUses returns the uses since the last call, in order.

@@ -90,7 +90,7 @@ func (e *Exchange) tick() {
 	// The rows also get room for the uploads that follow before the next save.
 	c.Uses = slices.Grow(c.Uses, receipts)
 	if cap(c.Slots)-len(c.Slots) < receipts {
-		c.Slots = slices.Grow(c.Slots, 3*receipts)
+		c.Slots = slices.Grow(c.Slots, receipts+min(2*receipts, 1<<18))
 	}
 	for _, number := range expiring {
 		e.newVersion(&e.shards[number])

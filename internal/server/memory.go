@@ -8,11 +8,12 @@ import (
 	"time"
 )
 
-// Garbage may grow to maxGarbageBytes between two collections, within these percentages of the live heap.
+// Garbage may grow until the heap has heapBytes, within these percentages of what is live. At full size, with what
+// the runtime adds, that keeps a node under 2 GB.
 const (
-	maxGarbageBytes           = 256 << 20
-	minPercent, maxPercent    = 10, 40
-	garbageAdjustmentInterval = 250 * time.Millisecond
+	heapBytes              = 1600 << 20
+	minPercent, maxPercent = 8, 40
+	adjustEvery            = 100 * time.Millisecond
 )
 
 // limitGarbage runs until ctx ends, unless the operator has set GOGC. Nearly all of the heap has no pointers, so
@@ -22,9 +23,9 @@ func limitGarbage(ctx context.Context) {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent, tick := 0, time.Tick(garbageAdjustmentInterval); ctx.Err() == nil; <-tick {
+	for percent, tick := 0, time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
 		metrics.Read(live)
-		if p := min(max(int(100*maxGarbageBytes/max(live[0].Value.Uint64(), 1)), minPercent), maxPercent); p != percent {
+		if p := min(max(int(100*heapBytes/max(live[0].Value.Uint64(), 1))-100, minPercent), maxPercent); p != percent {
 			percent = p
 			debug.SetGCPercent(p)
 		}
