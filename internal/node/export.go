@@ -38,11 +38,7 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	if err := n.take(c, q, cut); err != nil {
 		return n.refusal(err)
 	}
-	digests := map[uint32][]wire.Digest{}
-	for _, v := range cut.versions {
-		digests[v.Shard] = v.Digests
-	}
-	defer n.Copies.PinAtPeers(digests)()
+	defer n.Copies.PinAtPeers(cut.elsewhere)()
 	out, err := wire.NewPartWriter(w, wire.MediaExport, cut.head)
 	var r reading
 	var part []byte
@@ -72,7 +68,9 @@ type cut struct {
 	charter  *exchange.Charter
 	versions []Query
 	resets   uint64
-	unpins   []func()
+	// elsewhere has the payloads of the shards that other machines of the zone hold.
+	elsewhere map[uint32][]wire.Digest
+	unpins    []func()
 }
 
 func (c *cut) release() {
@@ -100,6 +98,8 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 	if err != nil {
 		return err
 	}
+	here := n.Ledger.Membership().HeldBy(n.Self.Name)
+	cut.elsewhere = map[uint32][]wire.Digest{}
 	for i := range cut.versions {
 		v, err := n.rebuild(c, cut, i)
 		switch {
@@ -112,6 +112,9 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 		}
 		cut.versions[i].Number, cut.unpins = v.Number, append(cut.unpins, n.Payloads.Pin(v.Digests))
 		cut.head.Receipts += len(v.List)
+		if !here.Has(v.Shard) {
+			cut.elsewhere[v.Shard] = v.Digests
+		}
 	}
 	return nil
 }

@@ -108,7 +108,7 @@ func (s *Store) Missing(age time.Duration) []Item {
 		index  uint64
 		group  uint32
 	}
-	var all []wanted
+	all := make([]wanted, 0, s.Stats().Missing) // millions, after a wipe
 	before := time.Since(s.table.began) - age
 	s.table.each(func(p *part) {
 		for d, g := range p.missing {
