@@ -13,7 +13,7 @@ import (
 
 // flushInterval is how long proposals and reads gather on a busy node; an idle one sends
 // at once. Every batch costs each node a sync and several messages, whatever its size.
-const flushInterval = 3 * time.Millisecond
+const flushInterval = 6 * time.Millisecond
 
 // step tells the replica of something, and carries out what follows from it.
 func (l *Ledger) step(event func(r *replica.Replica)) {
