@@ -77,7 +77,7 @@ func (r *Replica) forgetLeader() {
 // Disconnected reports that a peer's connection was closed from the other end. If that
 // was the leader, its process has most likely died, and there is no need to wait it out.
 func (r *Replica) Disconnected(name string) {
-	if r.frozen == 0 && r.follows(name) {
+	if r.peer(name).hungUp = true; r.frozen == 0 && r.follows(name) {
 		r.forgetLeader()
 	}
 }
@@ -125,7 +125,7 @@ func (r *Replica) noteLeader() {
 		r.reads.resend()
 	case status.RaftState == raft.StateCandidate:
 		// Longer each time, so that voters with very slow disks are waited for in the end.
-		r.awaitLeader(2*staggerTicks<<min(e.failures, 4) + r.Rand.Int64N(staggerTicks))
+		r.awaitLeader(2 * staggerTicks << min(e.failures, 4))
 		e.failures++
 	case status.GetVote() != raft.None && status.GetTerm() != e.term:
 		r.awaitLeader(quorumTicks << min(e.failures, 3)) // for the one that it has just voted for

@@ -86,7 +86,8 @@ func (r *Replica) Receive(from roster.Address, m Message) {
 		r.peer(from.Name).ackedAt = r.now
 		r.step(m.Raft)
 	case pb.MsgApp:
-		if !r.overfull() {
+		// A straggler from a dead leader would have this node wait out its silence after all.
+		if !r.overfull() && !r.peer(from.Name).hungUp {
 			r.step(skipCommitted(m.Raft, r.log.commit))
 		}
 	default:

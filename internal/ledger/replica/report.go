@@ -51,6 +51,8 @@ type peer struct {
 	heardAt int64
 	// ackedAt is when it last answered this leader's heartbeat.
 	ackedAt int64
+	// hungUp is set from the closing of its connection until its next report.
+	hungUp bool
 	// askedAt is when its request was first heard.
 	askedAt int64
 	refusal *Refusal
@@ -152,7 +154,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 	if report.Request != nil && (p.Request == nil || p.Request.ID != report.Request.ID) {
 		p.askedAt = r.now
 	}
-	p.Report, p.heardAt = *report, r.now
+	p.Report, p.heardAt, p.hungUp = *report, r.now, false
 	if report.Epoch > r.known.Epoch { // its membership is still to come
 		return
 	}
