@@ -190,3 +190,10 @@ func TestPlayRecordsWhatHappened(t *testing.T) {
 		t.Error("a fault is still in force")
 	}
 }
+
+func TestIsolationCoversNodesThatAreAddedLater(t *testing.T) {
+	a := &Active{Span: Span{Fault: Fault{Do: Isolate, Target: "2,3"}, Nodes: []int{2, 3}}}
+	if err := a.findPeers(5); err != nil || !slices.Equal(a.peers[:4], []int{1, 4, 5, 6}) {
+		t.Errorf("nodes 2 and 3 of 5 are cut from %v: %v", a.peers, err)
+	}
+}

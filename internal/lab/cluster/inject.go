@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/disk"
@@ -25,12 +26,12 @@ func (a *Active) apply(n *node, step int) error {
 		return n.change(func() { n.pauses += step })
 	case Isolate:
 		for _, peer := range a.peers {
-			s.silences[n.number][peer.number].Add(int32(step))
+			s.silences[n.number][peer].Add(int32(step))
 		}
 		fallthrough
 	case Cut:
 		for _, peer := range a.peers {
-			s.silences[peer.number][n.number].Add(int32(step))
+			s.silences[peer][n.number].Add(int32(step))
 		}
 	case Slow:
 		trouble.SyncDelayNanos.Add(int64(step) * int64(f.By))
@@ -52,18 +53,21 @@ func (a *Active) apply(n *node, step int) error {
 	return nil
 }
 
-// findPeers settles whose packets an Isolate or a Cut drops.
-func (a *Active) findPeers(all []*node) error {
+// findPeers settles whose packets an Isolate or a Cut drops. That includes nodes which are added while it lasts.
+func (a *Active) findPeers(nodes int) error {
 	switch f := a.Fault; {
-	case f.Do == Isolate && f.Target != All:
-		a.peers = slices.DeleteFunc(all, func(n *node) bool { return slices.Contains(a.nodes, n) })
 	case f.Do == Isolate, f.Do == Cut && f.Peer == All:
-		a.peers = all
+		for peer := 1; peer <= maxNodes; peer++ {
+			if f.Do == Cut || f.Target == All || !slices.Contains(a.Nodes, peer) {
+				a.peers = append(a.peers, peer)
+			}
+		}
 	case f.Do == Cut:
-		a.peers = slices.DeleteFunc(all, func(n *node) bool { return fmt.Sprint(n.number) != f.Peer })
-		if len(a.peers) == 0 {
+		peer, _ := strconv.Atoi(f.Peer)
+		if peer < 1 || peer > nodes {
 			return fmt.Errorf("a cut's peer is all or a node's number, not %q", f.Peer)
 		}
+		a.peers = []int{peer}
 	}
 	return nil
 }

@@ -22,8 +22,9 @@ type Span struct {
 // Active is a fault that has begun.
 type Active struct {
 	Span
-	nodes, peers []*node
-	ending       sync.Once
+	nodes  []*node
+	peers  []int
+	ending sync.Once
 }
 
 // Begin puts a fault in force now, whatever its At, and until End, whatever its For.
@@ -44,13 +45,13 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 	if a.nodes, err = c.pick(ctx, f.Target, rand.New(rand.NewPCG(c.options.Seed, serial<<8))); err != nil {
 		return nil, err
 	}
-	if err := a.findPeers(c.all()); err != nil {
-		return nil, err
-	}
 	for _, n := range a.nodes {
 		a.Nodes = append(a.Nodes, n.number)
 	}
 	slices.Sort(a.Nodes)
+	if err := a.findPeers(len(c.all())); err != nil {
+		return nil, err
+	}
 
 	a.Began = time.Now()
 	err = a.each(func(n *node) error {
