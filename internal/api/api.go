@@ -4,6 +4,7 @@ package api
 import (
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -90,8 +91,10 @@ func (a *API) routes() []route {
 // New makes the handler of a node's public port.
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
-	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak.
-	a.gate = admit.New(admit.Limits{Bytes: 32 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak, which grows with its cores.
+	// More would only be a longer queue for a site that sends little.
+	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)
+	a.gate = admit.New(admit.Limits{Bytes: room, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	a.Metrics.Watch(a.report)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
