@@ -180,7 +180,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	last := f.up.Verbatim || isFinal(answer)
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
-		s.pace(now.Sub(f.sent))
+		s.pace(now.Sub(f.sent), len(s.flight)+1)
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
 	}

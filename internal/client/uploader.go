@@ -171,12 +171,13 @@ func (u *Uploader) putBack(up *Upload) {
 // pace moves the window by how long an answer took. When a cluster is slow, more in flight gains nothing: it
 // waits in socket buffers, and those of hundreds of sites run the kernel short, which stalls every connection
 // for many seconds. So the rest of a backlog waits here. The caller holds u.mu.
-func (u *Uploader) pace(took time.Duration) {
+func (u *Uploader) pace(took time.Duration, flying int) {
 	const leastBytes = 128 << 10
 	least := min(leastBytes/u.FrameBytes+firstWindow, 32)
-	if took <= slowAnswer+2*u.Path.RTT || u.window < least {
+	switch slow := took > slowAnswer+2*u.Path.RTT; {
+	case u.window < least, !slow && 2*flying > u.window: // a window that is not in use has proved nothing
 		u.window = min(u.window+1, u.maxWindow)
-	} else if u.window > least {
+	case slow && u.window > least:
 		u.window--
 	}
 }
