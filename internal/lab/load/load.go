@@ -126,10 +126,11 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 
 	// Even with no drain, the last upload gets the time that the target allows it.
 	l.sleepUntil(ctx, l.w.Duration)
-	l.waitFor(ctx, l.w.Duration+max(l.w.Drain, Target), &l.owed)
+	deadline := l.w.Duration + max(l.w.Drain, Target)
+	l.waitFor(ctx, deadline, &l.owed)
 	l.ended = l.now()
 	stop()
-	l.waitFor(ctx, l.ended+5*Target, &l.auditor.owed)
+	l.waitFor(ctx, min(deadline+5*Target, l.ended+patienceUntimed/2), &l.auditor.owed)
 	stopReading()
 	clients.Wait()
 	return context.Cause(ctx)

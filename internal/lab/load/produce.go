@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/history"
@@ -95,7 +96,9 @@ func (s *site) make(due time.Duration, backlog bool) {
 func (s *site) nextIdentity() history.Upload {
 	m, shard, known := &s.model, s.picker.next(), s.knownGeneration()
 	if _, repeat := m.shards[shard]; repeat || known != m.trainedIn {
-		lag := s.group.Lag[0] + s.random.IntN(s.group.Lag[1]-s.group.Lag[0]+1)
+		// When a generation ends is not up to the seed, so this draw must not move the site's others.
+		draw := rand.New(rand.NewPCG(s.l.seed<<20+uint64(s.index), m.revision))
+		lag := s.group.Lag[0] + draw.IntN(s.group.Lag[1]-s.group.Lag[0]+1)
 		*m = model{revision: m.revision + 1, generation: uint32(max(1, int(known)-lag)), trainedIn: known, shards: map[uint32]struct{}{}}
 	}
 	m.shards[shard] = struct{}{}

@@ -41,7 +41,7 @@ func (r *reader) read(ctx context.Context) {
 	case r.limited:
 		atOnce = 2
 	case closedLoop:
-		atOnce = 4
+		atOnce = 16
 	}
 	if r.site != nil && !closedLoop {
 		r.turn = max(r.turn, int(l.now().Seconds()*r.rate))
