@@ -72,7 +72,7 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	defer f.Close()
 	err = c.Download(ctx, "/v1/backup", patience, func(body io.Reader) (err error) {
 		if err = f.Truncate(0); err == nil {
-			s, err = Check(io.TeeReader(body, io.NewOffsetWriter(f, 0)))
+			s, err = Check(io.TeeReader(body, &steadyWriter{file: f}))
 		}
 		return err
 	})
@@ -87,6 +87,22 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 		return s, err
 	}
 	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+}
+
+// steadyWriter writes a file from its start, and syncs as it goes. One sync of gigabytes at the end would hold up
+// every other on that disk, which may be a node's.
+type steadyWriter struct {
+	file       *os.File
+	at, synced int64
+}
+
+func (w *steadyWriter) Write(b []byte) (int, error) {
+	const stepBytes = 16 << 20
+	n, err := w.file.WriteAt(b, w.at)
+	if w.at += int64(n); err == nil && w.at-w.synced >= stepBytes {
+		w.synced, err = w.at, w.file.Sync()
+	}
+	return n, err
 }
 
 // Declare numbers a new history that goes on from a backup. It takes up to a second, so that the next gets another.
