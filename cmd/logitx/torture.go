@@ -21,7 +21,7 @@ import (
 func tortureCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "torture", Short: "Play seeded schedules of faults on local clusters, and check the promises",
-		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, under load. Each takes about 20 s.
+		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, or of zones, under load. Each takes about 20 s.
 The clients' record is checked against the four promises, and once the faults are lifted the cluster must
 become whole and make progress, unaided. docs/torture.md has the faults and the scenarios.
 
@@ -34,6 +34,8 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	runs := flags.Int("runs", 8, "how many schedules to play")
 	parallel := flags.Int("parallel", max(1, runtime.GOMAXPROCS(0)/3), "how many to play at once")
 	first := flags.Uint64("seed", 0, "the first schedule's seed; the others count up from it (default: a new one)")
+	zoned := flags.Bool("zones", false, "begin at a new seed of 1000000000 or more, where the clusters have zones")
+	cmd.MarkFlagsMutuallyExclusive("seed", "zones")
 	repeat := flags.Bool("repeat", false, "play the same seed each time, to bring a failure back")
 	only := flags.String("only", "", "skip the seeds whose schedule's name does not match this `REGEXP`")
 	flags.StringVar(&options.KeepDir, "keep", "torture-failures", "the `DIR` in which failures are kept")
@@ -41,7 +43,10 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	asJSON := flags.Bool("json", false, "print a line of JSON for each schedule")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {
-			*first = rand.Uint64N(1e9)
+			*first = rand.Uint64N(torture.FirstZoned * 0.99)
+		}
+		if *zoned {
+			*first += torture.FirstZoned
 		}
 		wanted, err := regexp.Compile(*only)
 		if err != nil || *runs < 1 || *parallel < 1 {

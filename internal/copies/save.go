@@ -208,3 +208,18 @@ func (s *saving) untilRetry() time.Duration {
 	}
 	return wait
 }
+
+// BeyondReach is the slices whose keepers have long been silent in half of the zones or more. It is empty with no zones.
+func (c *Copies) BeyondReach() ledger.Slices {
+	m := c.cluster.Membership()
+	if m == nil || !m.Zoned() {
+		return ledger.Slices{}
+	}
+	var heard []uint64
+	for i := range m.Members {
+		if member := &m.Members[i]; member.Name == c.self || c.linkTo(member).quiet() <= silence {
+			heard = append(heard, member.Replica)
+		}
+	}
+	return m.Uncovered(heard)
+}

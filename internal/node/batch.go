@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,7 +67,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 			}
 		}
 	})
-	if len(fresh) > 0 {
+	if fresh = b.withinReach(fresh); len(fresh) > 0 {
 		if err = b.record(ctx, fresh); err != nil {
 			open = fresh
 		} else {
@@ -96,6 +97,21 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	}
 	b.answer(judged)
 	return open, err
+}
+
+// withinReach refuses the uploads whose holders are gone in too many zones. They would hold up all the others.
+func (b *batch) withinReach(uploads []*Upload) []*Upload {
+	beyond := b.n.Copies.BeyondReach()
+	if beyond.IsZero() {
+		return uploads
+	}
+	return slices.DeleteFunc(uploads, func(u *Upload) bool {
+		if beyond.Has(u.record.Shard) {
+			u.sink.Answered(0, wire.Refuse(wire.NoQuorum, "node %s cannot reach shard %d in a majority of the zones", b.n.Self.Name, u.record.Shard))
+			return true
+		}
+		return false
+	})
 }
 
 // aheadOfUs is true of a model from the next generation, which the site may have seen at a faster node.

@@ -50,9 +50,12 @@ func summariseZones(s *wire.Status, m *ledger.Membership) {
 		troubles = slices.Concat(troubles, troublesOf(*n), movesOf(member))
 	}
 	zones, majority := len(m.Zones()), m.Seats()/2+1
-	spareVoters, spareCopies := voters-majority, m.Spare(sound, roster.Everything)
+	spareVoters, spareCopies := voters-majority, m.Spare(sound)
 	if m.Seats() > zones && spareVoters > 0 {
 		spareVoters-- // one zone has two votes for a moment
+	}
+	if m.Seats() < zones {
+		troubles = append(troubles, fmt.Sprintf("Only %d of the zones have a voter yet.", m.Seats()))
 	}
 	s.Serving = s.Leader != "" && spareVoters >= 0 && spareCopies >= 0
 	s.Healthy, s.Survives = s.Serving && len(troubles) == 0, max(min(spareVoters, spareCopies), 0)

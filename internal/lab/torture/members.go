@@ -41,7 +41,7 @@ func (s *stage) swap() {
 	s.begin(cluster.Fault{Do: cluster.Kill}, dead...) // for good
 }
 
-// add starts one more node, and returns once it votes.
+// add starts one more node, and returns once it votes or, in a zone, is a member.
 func (s *stage) add() {
 	node, address, err := s.cluster.AddNode()
 	if s.fail(err); err != nil {
@@ -49,8 +49,11 @@ func (s *stage) add() {
 	}
 	s.members = append(s.members, node)
 	s.change(node, func(ctx context.Context, admin *client.Client) error {
-		return admin.PlaceNode(ctx, address.Name, wire.Placement{Peer: address.Peer, Public: address.Public})
+		return admin.PlaceNode(ctx, address.Name, wire.Placement{Peer: address.Peer, Public: address.Public, Zone: address.Zone})
 	})
+	if s.zones > 0 {
+		return
+	}
 	s.expect(fmt.Sprintf("node %d becomes a voter", node), func(ctx context.Context) error {
 		return s.cluster.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return sound(n) && n.Voter })
 	})

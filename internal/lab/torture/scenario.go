@@ -43,13 +43,10 @@ func scenarios() (all []scenario) {
 	)
 }
 
-// cast deals the nodes into a largest minority and the rest, in random order.
+// cast deals the nodes into a largest minority and the rest, in random order. The nodes of a zone stay together.
 func (s *stage) cast() (minority, majority []int) {
-	all := s.random.Perm(s.nodes)
-	for i := range all {
-		all[i]++
-	}
-	return all[:s.nodes/2], all[s.nodes/2:]
+	units := s.random.Perm(s.units())
+	return s.in(units[:len(units)/2]...), s.in(units[len(units)/2:]...)
 }
 
 // leaveBehind cuts a minority off, and returns once the others have issued receipts that it lacks.
@@ -73,7 +70,10 @@ func (s *stage) leaveBehind(minority []int) (heal func()) {
 func (s *stage) fence(loss cluster.Fault, away cluster.Kind) {
 	c, majority := s.cast()
 	lost := 1 + s.random.IntN(len(c))
-	a, b := majority[:lost], majority[lost:]
+	s.fenceWith(majority[:lost], majority[lost:], c, loss, away)
+}
+
+func (s *stage) fenceWith(a, b, c []int, loss cluster.Fault, away cluster.Kind) {
 	began := time.Now()
 	healC := s.leaveBehind(c)
 	returnB := s.begin(cluster.Fault{Do: away}, b...)

@@ -55,15 +55,21 @@ func NewSchedule(seed uint64) Schedule {
 	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, 16<<10, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
 	s.SyncDelay = oneOf(d, 0, 2*time.Millisecond, 10*time.Millisecond)
 	nodes, narrow := oneOf(d, 3, 3, 5), false
-	if seed%scenarioEvery == 0 {
-		all := scenarios()
-		scenario := all[seed/scenarioEvery%uint64(len(all))]
+	every := uint64(scenarioEvery)
+	if seed >= FirstZoned {
+		nodes, every, s.Name = oneOf(d, 6, 6, 7, 9), scenarioEvery/2, "zones/"+Random
+	}
+	if seed%every == 0 {
+		all := scenariosOf(seed)
+		scenario := all[seed/every%uint64(len(all))]
 		s.Name, s.script, nodes, narrow = scenario.name, scenario.script, scenario.nodes, scenario.narrow
 	} else {
 		narrow = d.IntN(4) == 0
 		s.Faults = d.faults(nodes, narrow)
 	}
-	s.Workload = d.workload(nodes)
+	if s.Workload = d.workload(nodes); seed >= FirstZoned {
+		s.Workload.Cluster.Zones = zoneCount
+	}
 	if narrow {
 		s.Workload.Cluster.Link.Kbit = 60_000
 		s.Workload.Exchange = workload.Exchange{Shards: 400, Classes: 14, ItemsPerShard: 500, Prefill: 8, Generation: 10 * time.Second, StalenessBound: 16}
@@ -73,12 +79,19 @@ func NewSchedule(seed uint64) Schedule {
 	return s
 }
 
+func scenariosOf(seed uint64) []scenario {
+	if seed >= FirstZoned {
+		return zoneScenarios()
+	}
+	return scenarios()
+}
+
 // Schedules returns those of the first n seeds from first on whose names match; nil if no name can.
 func Schedules(first uint64, n int, name *regexp.Regexp) (found []Schedule) {
-	if !name.MatchString(Random) && !slices.ContainsFunc(scenarios(), func(s scenario) bool { return name.MatchString(s.name) }) {
+	if !name.MatchString(NewSchedule(first|1).Name) && !slices.ContainsFunc(scenariosOf(first), func(s scenario) bool { return name.MatchString(s.name) }) {
 		return nil
 	}
-	for seed := first; len(found) < n; seed++ {
+	for seed := first; len(found) < n && (seed != FirstZoned || seed == first); seed++ {
 		if s := NewSchedule(seed); name.MatchString(s.Name) {
 			found = append(found, s)
 		}

@@ -19,6 +19,7 @@ type stage struct {
 	ctx     context.Context
 	cluster *cluster.Cluster
 	nodes   int
+	zones   int // or 0
 	random  *rand.Rand
 	start   time.Time
 
@@ -123,7 +124,9 @@ func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []i
 	case cluster.All:
 		return nil
 	case cluster.Minority:
-		count = (s.nodes - 1) / 2
+		if count = (s.units() - 1) / 2; s.zones > 0 {
+			return s.in(s.unitOf(order[0] + 1))
+		}
 	case cluster.Leader:
 		// Waiting a little makes it likely to hit a leader that has only just been elected.
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -141,18 +144,18 @@ func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []i
 	return nodes
 }
 
-// awaitRoomForDamage waits until the nodes can lose data and leave the damaged ones a minority, and counts them in.
+// awaitRoomForDamage waits until the nodes can lose data and leave the damaged ones, or their zones, a minority, and counts them in.
 // A node is damaged until it says that it is sound, so one that says so too early is soon found out.
 func (s *stage) awaitRoomForDamage(ctx context.Context, nodes []int) (room bool) {
 	for ctx.Err() == nil {
 		s.locked(func() {
-			damaged := 0
+			damaged := map[int]bool{}
 			for node := 1; node <= s.nodes; node++ {
 				if s.damaged[node] > 0 || slices.Contains(nodes, node) {
-					damaged++
+					damaged[s.unitOf(node)] = true
 				}
 			}
-			if room = 2*damaged < s.nodes; room {
+			if room = 2*len(damaged) < s.units(); room {
 				for _, node := range nodes {
 					s.damaged[node]++
 				}

@@ -115,6 +115,7 @@ func (p *play) configure(o *cluster.Options) {
 func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) ([]cluster.Span, error) {
 	s := &p.stage
 	s.ctx, s.cluster, s.start, s.nodes = ctx, c, start, p.Workload.Cluster.Nodes
+	s.zones = p.Workload.Cluster.Zones
 	s.random, s.damaged = rand.New(rand.NewPCG(p.Seed, 1)), map[int]int{}
 	for node := range s.nodes {
 		s.members = append(s.members, node+1)

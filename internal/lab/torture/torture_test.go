@@ -49,6 +49,14 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
+func TestLosingAZone(t *testing.T) {
+	t.Parallel()
+	s := Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0]
+	if o := playHere(t, s, nil); len(o.Violations) > 0 || o.Faults == 0 || o.VersionsChecked == 0 {
+		t.Errorf("%+v", o)
+	}
+}
+
 func TestASeedDecidesItsSchedule(t *testing.T) {
 	names, played := map[string]bool{}, map[cluster.Kind]bool{}
 	for _, s := range Schedules(12345, 200, regexp.MustCompile("")) {

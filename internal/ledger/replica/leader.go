@@ -172,7 +172,8 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*r
 	}
 	enough := func(replicas []uint64) bool { return next.IsMajority(replicas) && next.Covers(replicas, givenUp) }
 	var sound, current []uint64
-	for _, member := range next.Members {
+	// What was heard under a name speaks for the machine that has it now, not for one that is to replace it.
+	for _, member := range r.membership.Members {
 		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
 			sound = append(sound, member.Replica)
 		}

@@ -15,8 +15,6 @@ func (r *Replica) PlanOverride() (string, error) {
 	switch {
 	case r.frozen > 0:
 		return "", errors.New("this node is busy with an override")
-	case r.known.Zoned():
-		return "", errors.New("no node of a cluster with zones has all of the uploads, so none can go on alone; put the disks back, or restore a backup")
 	case r.now < patienceTicks:
 		return "", errors.New("this node has only just started, and has yet to hear from the others; try again in a few seconds")
 	case last.Index == 0:
@@ -43,6 +41,9 @@ func (r *Replica) PlanOverride() (string, error) {
 	risk := "Every node answers, and none has a newer ledger; but disks that were lost or rolled back may have had one."
 	if len(absent) > 0 {
 		risk = fmt.Sprintf("%s did not answer, and may hold later entries; if still running out of reach, they may even be adding more.", strings.Join(absent, " and "))
+	}
+	if r.known.Zoned() {
+		risk += " No node has all of the uploads, so those for a shard resume only once its nodes run in a majority of the zones, if need be with empty disks."
 	}
 	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
 		"Receipts, versions and administrative acts after that entry are given up. "+

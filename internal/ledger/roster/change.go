@@ -126,6 +126,7 @@ func (m *Membership) Override(survivor string, fork Position, salt uint32) *Memb
 		next.Members[i] = Member{
 			Name: member.Name, Peer: member.Peer, Public: member.Public,
 			Replica: next.newReplica(i), Voter: member.Name == survivor,
+			Zone: member.Zone, Share: member.Share, Leaving: member.Leaving,
 		}
 	}
 	return next

@@ -43,15 +43,14 @@ func (m *Membership) Move(current func(Member) bool) *Membership {
 }
 
 // MayVote says whether a member that has no vote is to get one once it has caught up. In a zone that is so for
-// the heir of its voter, or once that voter has nothing left to hand over. Only one zone at a time has two
-// seats, so a majority of the voters always spans a majority of the zones.
+// the heir of its voter, once that voter has nothing left to hand over, and if an override has left it none.
+// Only one zone at a time has two seats, so a majority of the voters spans a majority of the zones.
 func (m *Membership) MayVote(member Member) bool {
 	if member.Zone == "" || member.Heir || member.Leaving {
 		return !member.Leaving
 	}
-	return m.Seats() == len(m.Zones()) && !slices.ContainsFunc(m.in(member.Zone), func(other *Member) bool {
-		return other.seated() && !other.spent()
-	})
+	seats := slices.DeleteFunc(m.in(member.Zone), func(other *Member) bool { return !other.seated() })
+	return len(seats) == 0 || len(seats) == 1 && seats[0].spent() && m.Seats() == len(m.Zones())
 }
 
 // Dismiss returns the membership without a leaving member, or nil while that is still needed.

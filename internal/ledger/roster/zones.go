@@ -68,15 +68,32 @@ func (m *Membership) Covers(replicas []uint64, wanted Slices) bool {
 	if !m.Zoned() {
 		return m.IsMajority(replicas)
 	}
-	return m.Spare(replicas, wanted) >= 0
+	return m.Uncovered(replicas).And(wanted).IsZero()
+}
+
+// Uncovered is the slices that the replicas do not keep for a majority of the zones.
+func (m *Membership) Uncovered(replicas []uint64) Slices {
+	atLeast, majority := m.copies(replicas)
+	return Everything.Without(atLeast[majority])
 }
 
 // Spare is by how many zones the replicas exceed a majority, for the worst off of the slices.
-func (m *Membership) Spare(replicas []uint64, wanted Slices) int {
-	atLeast, zones := [MaxZones + 1]Slices{Everything}, 0
+func (m *Membership) Spare(replicas []uint64) int {
+	atLeast, majority := m.copies(replicas)
+	fewest := MaxZones
+	for atLeast[fewest] != Everything {
+		fewest--
+	}
+	return fewest - majority
+}
+
+// copies gives, for each n, the slices that the replicas keep for at least n zones.
+func (m *Membership) copies(replicas []uint64) (atLeast [MaxZones + 1]Slices, majority int) {
+	atLeast[0] = Everything
+	zones := 0
 	for i := range m.Members {
 		member := &m.Members[i]
-		if member.Keeps.Has(0) {
+		if member.Keeps.Has(0) { // true of one member in each zone
 			zones++
 		}
 		if slices.Contains(replicas, member.Replica) {
@@ -85,11 +102,7 @@ func (m *Membership) Spare(replicas []uint64, wanted Slices) int {
 			}
 		}
 	}
-	copies := MaxZones
-	for !wanted.Without(atLeast[copies]).IsZero() {
-		copies--
-	}
-	return copies - (zones/2 + 1)
+	return atLeast, zones/2 + 1
 }
 
 // divide gives the founders their shares, and the vote to the first of each zone.

@@ -24,7 +24,7 @@ func randomRun(w *world) {
 	w.keepBytes = pick(w, 1<<10, 4<<10, 1<<20)
 	w.delay, w.jitter = pick(w, ms/4, ms/4, 10*ms, 50*ms), pick(w, ms, 20*ms)
 	w.lossPercent = pick(w, 0, 0, 2, 10)
-	n := &nemesis{world: w, changes: w.chance(40)}
+	n := &nemesis{world: w, changes: w.chance(40) || w.membership.Zoned()}
 	gap := pick(w, 300*ms, time.Second, 3*time.Second)
 	w.load(300)
 	w.run(time.Second)
@@ -50,6 +50,9 @@ func randomRun(w *world) {
 	}
 	w.lossPercent = 0
 	w.runUntil(time.Minute, func() bool { n.ask(); return n.change == nil })
+	if w.membership.Zoned() { // a move is several rounds of repair, each at one peer chosen at random
+		w.runUntil(2*time.Minute, w.settled)
+	}
 	w.settle(30 * time.Second)
 	if n.change != nil {
 		w.fail("stuck", "%+v was never done", *n.change)
@@ -146,6 +149,9 @@ func (n *nemesis) loseDisk(target *node) {
 // affordable says whether, with this disk lost too, the losses are a minority of the
 // voters, both before and after the change.
 func (n *nemesis) affordable(target *node, change *roster.Change) bool {
+	if n.membership.Zoned() {
+		return n.affordableInZones(target, change)
+	}
 	voters, lost := len(n.voters()), 0
 	for _, member := range n.members() {
 		if member.unrecovered || member == target {
@@ -159,6 +165,10 @@ func (n *nemesis) affordable(target *node, change *roster.Change) bool {
 }
 
 func (n *nemesis) plan(target *node) {
+	if n.membership.Zoned() {
+		n.planInZone(target)
+		return
+	}
 	size := len(n.members())
 	change := &roster.Change{Verb: pick(n.world, roster.Add, roster.Add, roster.Remove, roster.Replace), Node: target.Member}
 	if change.Verb == roster.Add && size >= 5 || change.Verb == roster.Replace && len(n.voters()) < 3 || !n.affordable(nil, change) {
@@ -224,7 +234,7 @@ func (w *world) leader() *node {
 // settle demands that every member becomes a sound voter, unaided, and answers.
 func (w *world) settle(limit time.Duration) {
 	if !w.runUntil(limit, func() bool {
-		return len(w.voters()) == len(w.members()) && !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.ready() })
+		return w.settled() && !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.ready() })
 	}) {
 		w.stuck("not every member is a sound voter")
 	}

@@ -61,6 +61,10 @@ func (w *world) checkProcess(p *process) {
 // checkPayloads demands that the sound voters that lack a payload are no majority: or the
 // loss of a minority more, which the operator is then entitled to, could take its last copy.
 func (w *world) checkPayloads() {
+	if w.membership.Zoned() {
+		w.checkZones()
+		return
+	}
 	voters := w.voters()
 	for _, u := range w.uploads {
 		lacking := 0
@@ -93,16 +97,21 @@ func (w *world) voters() []*node {
 func (p *process) upload() {
 	w, m, payload := p.w, p.mark.Membership, p.w.unique()
 	var holders []uint64
+	var slice roster.Slices
+	slice.Add(uint32(payload))
 	for _, member := range m.Members {
+		if !member.Held().Has(uint32(payload)) {
+			continue
+		}
 		w.send(p.node, w.at(member.Address()), false, func(holder *process) {
 			holder.after(holder.syncTime+w.upTo(5*ms), func() {
 				holder.store(payload)
 				id, sound := holder.replica.Sound()
 				w.send(holder.node, p.node, false, func(caller *process) {
-					if caller != p || !sound || m.IsMajority(holders) {
+					if caller != p || !sound || m.Covers(holders, slice) {
 						return
 					}
-					if holders = append(holders, id); m.IsMajority(holders) && p.ready() {
+					if holders = append(holders, id); m.Covers(holders, slice) && p.ready() {
 						p.replica.Propose(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, payload), m.Epoch))
 					}
 				})
@@ -112,8 +121,9 @@ func (p *process) upload() {
 }
 
 func (p *process) missing(index uint64) (payloads []uint64) {
+	held := p.mark.Membership.HeldBy(p.Name)
 	for _, u := range p.w.uploads {
-		if u.index <= index && !p.disk.payloads[u.payload] {
+		if u.index <= index && held.Has(uint32(u.payload)) && !p.disk.payloads[u.payload] {
 			payloads = append(payloads, u.payload)
 		}
 	}
@@ -126,6 +136,7 @@ func (p *process) repair() {
 	if !w.chance(10) {
 		return
 	}
+	p.letGo()
 	if missing := p.missing(p.mark.At.Index); len(missing) > 0 {
 		w.send(p.node, pick(w, w.members()...), false, func(peer *process) {
 			found := slices.DeleteFunc(missing, func(payload uint64) bool { return !peer.disk.payloads[payload] })

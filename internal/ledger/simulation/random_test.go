@@ -17,8 +17,14 @@ var (
 	narrate = flag.Bool("narrate", false, "print every fault and what the nodes log")
 )
 
+// firstZoned is the lowest seed whose cluster has zones.
+const firstZoned = 1_000_000_000
+
 func playRandom(seed uint64, s sabotage) (*world, error) {
 	w := newWorld(seed, []int{3, 5, 3, 1, 3, 5}[seed%6], s)
+	if seed >= firstZoned {
+		w = newZonedWorld(seed, []int{6, 4, 6, 7}[seed%4], []int{3, 3, 3, 5}[seed%4], s)
+	}
 	if *narrate {
 		w.trace = os.Stdout
 	}
@@ -45,10 +51,13 @@ func search(from, count uint64, s sabotage, found func(seed uint64, w *world, er
 	workers.Wait()
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T)          { playSeeds(t, *first) }
+func TestRandomFaultsWithZones(t *testing.T) { playSeeds(t, firstZoned+*first) }
+
+func playSeeds(t *testing.T, from uint64) {
 	var failures, entries, terms int
 	var hours float64
-	search(*first, *seeds, "", func(seed uint64, w *world, err error) bool {
+	search(from, *seeds, "", func(seed uint64, w *world, err error) bool {
 		entries, terms, hours = entries+len(w.history), terms+len(w.leaders), hours+w.now.Hours()
 		if err != nil {
 			failures++

@@ -51,14 +51,20 @@ type way struct {
 	clear, clogged time.Duration
 }
 
-func newWorld(seed uint64, size int, s sabotage) *world {
+func newWorld(seed uint64, size int, s sabotage) *world { return newZonedWorld(seed, size, 0, s) }
+
+func newZonedWorld(seed uint64, size, zones int, s sabotage) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), sabotage: s, trace: io.Discard,
 		keepBytes: 1 << 20, delay: ms / 4, jitter: ms, ways: map[[2]*node]*way{},
 	}
 	var founders []roster.Member
 	for i := range size {
-		founders = append(founders, w.newNode(string(rune('a'+i))).Member)
+		n := w.newNode(string(rune('a' + i)))
+		if zones > 0 {
+			n.Zone = fmt.Sprint("zone", i%zones)
+		}
+		founders = append(founders, n.Member)
 	}
 	membership := roster.Found(founders)
 	w.oracle = oracle{membership: membership, leaders: map[uint64]uint64{}}

@@ -1,0 +1,81 @@
+package copies
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// startZones has n0, n1 and n2 hold the even groups, each in its zone, and n3, n4 and n5 the odd ones.
+func startZones(t *testing.T) (nodes []*node, even, odd []payload.Item) {
+	nodes = startNodes(t, 6, "")
+	members := slices.Clone(nodes[0].Membership().Members)
+	for i := range members {
+		members[i].Zone = string(rune('a' + i%3))
+	}
+	m := roster.Found(members)
+	for i := range members {
+		m.Members[i].Replica = members[i].Replica
+	}
+	nodes[0].membership.Store(m)
+	even, odd = newItems(3, 100), newItems(3, 100)
+	for i := range even {
+		even[i].Group, odd[i].Group = uint32(2*i), uint32(2*i+1)
+	}
+	return nodes, even, odd
+}
+
+func TestEachItemGoesToItsHoldersAlone(t *testing.T) {
+	nodes, even, odd := startZones(t)
+	all := slices.Concat(even, odd)
+	_, err := nodes[0].save(t.Context(), all)
+	must(t, err)
+	for i, n := range nodes {
+		own, others := even, odd
+		if i >= 3 {
+			own, others = odd, even
+		}
+		n.hold(own)
+		eventually(t, "a holder has its items", func() bool { return n.has(own) })
+		if n.has(others[:1]) {
+			t.Errorf("n%d was sent what it does not hold", i)
+		}
+	}
+	seen := 0
+	if must(t, nodes[1].View(t.Context(), all, func(int, []byte) { seen++ })); seen != len(all) {
+		t.Errorf("saw %d of %d", seen, len(all))
+	}
+}
+
+func TestAMajorityOfNodesIsNoMajorityOfZones(t *testing.T) {
+	nodes, even, odd := startZones(t)
+	nodes[4].fenced.Store(true)
+	nodes[5].outages.Add(1)
+	_, err := nodes[0].save(t.Context(), even)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if replicas, err := nodes[0].save(ctx, slices.Concat(even, odd)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("saved on %v: %v", replicas, err)
+	}
+	nodes[4].outages.Add(1)
+	eventually(t, "the odd groups alone are beyond reach", func() bool {
+		beyond := nodes[0].BeyondReach()
+		return beyond.Has(1) && !beyond.Has(0)
+	})
+}
+
+func TestPinsAtPeersKeepWhatNoReceiptUses(t *testing.T) {
+	nodes, _, odd := startZones(t)
+	holder := nodes[3]
+	unpin := nodes[0].PinAtPeers(map[uint32][]wire.Digest{1: {odd[0].Digest}})
+	eventually(t, "the holder has the pin", func() bool { return holder.store.Pinned(odd[0].Digest) })
+	unpin()
+	eventually(t, "the pin has gone", func() bool { return !holder.store.Pinned(odd[0].Digest) })
+}

@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// settled says whether no member is still to get a vote, or slices, or to leave.
+func (w *world) settled() bool {
+	m := w.membership
+	if !m.Zoned() {
+		return len(w.voters()) == len(w.members())
+	}
+	return len(w.voters()) == len(m.Zones()) &&
+		!slices.ContainsFunc(m.Members, func(member roster.Member) bool { return !member.Settled() || member.Leaving })
+}
+
+// letGo deletes at once what the node no longer holds, where a real one would keep it for a while.
+func (p *process) letGo() {
+	if m := p.mark.Membership; m.Zoned() && m.Epoch == p.w.membership.Epoch {
+		held := m.HeldBy(p.Name)
+		for payload := range p.disk.payloads {
+			if !held.Has(uint32(payload)) {
+				delete(p.disk.payloads, payload)
+			}
+		}
+	}
+}
+
+// checkZones demands each payload of a majority of the zones. It is forgiven only to a holder that is recovering.
+func (w *world) checkZones() {
+	zones, nodes := len(w.membership.Zones()), w.members()
+	for _, u := range w.uploads {
+		having := map[string]bool{}
+		for i, member := range w.membership.Members {
+			if n := nodes[i]; member.Holds.Has(uint32(u.payload)) && (n.unrecovered || n.disk.payloads[u.payload]) {
+				having[member.Zone] = true
+			}
+		}
+		if 2*len(having) <= zones {
+			w.fail("lost payload", "the payload of entry %d is only in %v", u.index, having)
+		}
+	}
+}
+
+// affordableInZones says whether, with this disk lost too, the losses are in a minority of the zones.
+func (n *nemesis) affordableInZones(target *node, change *roster.Change) bool {
+	lost, lostVoters := map[string]bool{}, 0
+	for _, member := range n.members() {
+		if member.unrecovered || member == target {
+			lost[member.Zone] = true
+			// Both voters of a zone that is handing its vote on are half of four: see docs/design.md.
+			if now, _ := n.membership.Named(member.Name); now.Voter || n.membership.MayVote(now) || n.leavingVoterIn(member.Zone) {
+				lostVoters++
+			}
+		}
+	}
+	zones := len(n.membership.Zones())
+	if change != nil && change.Verb == roster.Replace {
+		zones--
+	}
+	return 2*len(lost) < zones && 2*lostVoters < zones
+}
+
+func (n *nemesis) leavingVoterIn(zone string) bool {
+	return slices.ContainsFunc(n.membership.Members, func(m roster.Member) bool {
+		return m.Zone == zone && (m.Voter || m.Heir) && (m.Leaving || n.change != nil && n.change.Node.Name == m.Name)
+	})
+}
+
+func (n *nemesis) planInZone(target *node) {
+	change := &roster.Change{Verb: pick(n.world, roster.Add, roster.Remove, roster.Remove, roster.Replace), Node: target.Member}
+	if change.Verb != roster.Remove {
+		if change.Node.Peer = "elsewhere"; change.Verb == roster.Add {
+			change.Node.Name = string(rune('a' + len(n.nodes)))
+		}
+	}
+	if _, err := change.Apply(n.membership); err != nil || !n.affordable(nil, change) {
+		return
+	}
+	if change.Verb != roster.Remove {
+		fresh := n.newNode(change.Node.Name)
+		fresh.Zone, fresh.unrecovered = target.Zone, change.Verb == roster.Replace
+		change.Node = fresh.Member
+		n.lasting("wait with the start of "+fresh.Peer, fresh.start)
+	}
+	n.logf("ask to %s", change)
+	n.change = change
+}
