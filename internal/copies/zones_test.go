@@ -72,10 +72,23 @@ func TestAMajorityOfNodesIsNoMajorityOfZones(t *testing.T) {
 }
 
 func TestPinsAtPeersKeepWhatNoReceiptUses(t *testing.T) {
-	nodes, _, odd := startZones(t)
+	nodes, _, _ := startZones(t)
 	holder := nodes[3]
-	unpin := nodes[0].PinAtPeers(map[uint32][]wire.Digest{1: {odd[0].Digest}})
-	eventually(t, "the holder has the pin", func() bool { return holder.store.Pinned(odd[0].Digest) })
-	unpin()
-	eventually(t, "the pin has gone", func() bool { return !holder.store.Pinned(odd[0].Digest) })
+	holder.store.Collect(1000)
+	// Nothing says when a pin has arrived, so a try in which it came too late is repeated.
+	eventually(t, "a pinned payload outlasts another", func() bool {
+		items := newItems(2, 100)
+		holder.hold(items)
+		must(t, holder.store.Put(items, 1))
+		unpin := nodes[0].PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}})
+		defer unpin()
+		time.Sleep(100 * time.Millisecond)
+		holder.store.Release(items[0].Digest, 1)
+		holder.store.Release(items[1].Digest, 1)
+		eventually(t, "the other is collected", func() bool { return !holder.has(items[1:]) })
+		kept := holder.has(items[:1])
+		unpin()
+		eventually(t, "the pin has gone", func() bool { return !holder.has(items[:1]) })
+		return kept
+	})
 }
