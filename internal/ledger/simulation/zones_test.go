@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -87,4 +90,35 @@ func (n *nemesis) planInZone(target *node) {
 	}
 	n.logf("ask to %s", change)
 	n.change = change
+}
+
+// Nodes d and e keep the same slices in two zones, and have no vote. While e is dead, d's disk must stay.
+func TestNoReplacementLeavesASliceInOneZone(t *testing.T) {
+	w := newZonedWorld(1, 6, 3, "")
+	if err := w.play(func(w *world) {
+		w.load(50)
+		w.settle(10 * time.Second)
+		d, e, fresh := w.nodes[3], w.nodes[4], w.newNode("d")
+		fresh.start()
+		replace := func() (done bool, refusal error) {
+			asked := w.leader().process
+			asked.do(func() { asked.replica.Ask(&roster.Change{Verb: roster.Replace, Node: fresh.Member}) })
+			w.runUntil(10*time.Second, func() bool { done, refusal = asked.replica.Answer(); return done || refusal != nil })
+			return done, refusal
+		}
+		e.kill()
+		if done, refusal := replace(); done || refusal == nil {
+			w.fail("lost payload", "the replacement was not refused")
+		}
+		e.start()
+		w.settle(30 * time.Second)
+		d.kill()
+		if done, refusal := replace(); !done {
+			w.stuck(fmt.Sprint("not replaced: ", refusal))
+		}
+		fresh.unrecovered = true
+		w.settle(30 * time.Second)
+	}); err != nil {
+		t.Fatal(err)
+	}
 }
