@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -31,17 +30,19 @@ func (s *Search) Wants(r *Receipt) bool {
 // TakeChanges but one. It lets rows be saved in large batches, with nobody waiting for them.
 func (s *State) SearchRecent(exchange, shard uint32, searches []Search) {
 	for _, c := range [...]*Changes{s.changes, s.taken} {
-		for i := len(c.archivedShards) - 1; i >= 0; i-- {
-			if c.archivedShards[i] != shard || c.Archived[i].Exchange != exchange {
-				continue
-			}
-			r := &c.Archived[i].Row
-			j, ok := slices.BinarySearchFunc(searches, r.Site, func(s Search, site uint32) int { return cmp.Compare(s.Site, site) })
-			if ok && searches[j].Wants(&r.Receipt) {
-				searches[j].Found = new(*r)
+		for i := range searches {
+			search := &searches[i]
+			for n := c.lastArchived[slotKey(exchange, shard, search.Site)]; n != 0 && search.Found == nil; n = c.archivedBefore[n-1] {
+				if r := &c.Archived[n-1].Row; search.Wants(&r.Receipt) {
+					search.Found = new(*r)
+				}
 			}
 		}
 	}
+}
+
+func slotKey(exchange, shard, site uint32) uint64 {
+	return (uint64(exchange)*maxShards+uint64(shard))*MaxSites + uint64(site)
 }
 
 func searchOne(a Archive, exchange, shard uint32, s Search) (*Row, error) {

@@ -22,8 +22,9 @@ type Changes struct {
 	Uses []Use
 
 	weights []byte
-	// archivedShards repeats the shard of each archived row, to be searched without touching the rows.
-	archivedShards []uint32
+	// The archived rows of each slot form a chain, from its last. Rows are numbered from 1.
+	lastArchived   map[uint64]int32
+	archivedBefore []int32
 }
 
 // Keyed is a row of one exchange.
@@ -59,6 +60,15 @@ func (c *Changes) keep(r Row) Row {
 	return r
 }
 
+func (c *Changes) archive(era uint32, r Row) {
+	if c.lastArchived == nil {
+		c.lastArchived = map[uint64]int32{}
+	}
+	key := slotKey(r.Exchange, r.Shard, r.Site)
+	c.Archived, c.archivedBefore = append(c.Archived, Archived{era, c.keep(r)}), append(c.archivedBefore, c.lastArchived[key])
+	c.lastArchived[key] = int32(len(c.Archived))
+}
+
 // Unsaved is roughly how many rows TakeChanges would return.
 func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Archived) }
 
@@ -66,7 +76,8 @@ func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Arch
 // saved by the next call, which reuses its memory.
 func (s *State) TakeChanges() *Changes {
 	c, spent := s.changes, s.taken
-	s.changes = &Changes{Uses: c.Uses, Slots: reuse(spent.Slots), Archived: reuse(spent.Archived), archivedShards: spent.archivedShards[:0]}
+	s.changes = &Changes{Uses: c.Uses, Slots: reuse(spent.Slots), Archived: reuse(spent.Archived), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
+	clear(spent.lastArchived)
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	return c
 }

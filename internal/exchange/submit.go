@@ -112,7 +112,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 		}
 		old := e.row(u.Shard, i)
 		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
-		c.Archived, c.archivedShards = append(c.Archived, Archived{e.era(), c.keep(old)}), append(c.archivedShards, u.Shard)
+		c.archive(e.era(), old)
 	} else {
 		e.addSeat(sh, i, u.Site)
 	}
