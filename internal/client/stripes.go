@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,12 +53,25 @@ func (c *Client) NewStripes(o UploaderOptions, n int) (s Stripes) {
 // Submit is that of the upload's Uploader.
 func (s Stripes) Submit(up *Upload) { s.bySlice[int(up.Shard)%len(s.bySlice)].Submit(up) }
 
-// Run runs every Uploader; connected is the first one's.
+// Run runs every Uploader. If connected is not nil, it opens a stream to each of their homes at once, and then calls that.
 func (s Stripes) Run(ctx context.Context, connected func()) error {
-	others, ctx := errgroup.WithContext(ctx)
-	for _, u := range s.uploaders[1:] {
-		others.Go(func() error { return u.Run(ctx, nil) })
+	running, ctx := errgroup.WithContext(ctx)
+	var waiting atomic.Int32
+	waiting.Store(int32(len(s.uploaders)))
+	one := func() {
+		if waiting.Add(-1) == 0 {
+			connected()
+		}
 	}
-	others.Go(func() error { return s.uploaders[0].Run(ctx, connected) })
-	return others.Wait()
+	for i, u := range s.uploaders {
+		opened := one
+		if connected == nil {
+			opened = nil
+		} else if i > 0 && u.Home == s.uploaders[0].Home {
+			opened = nil
+			one()
+		}
+		running.Go(func() error { return u.Run(ctx, opened) })
+	}
+	return running.Wait()
 }
