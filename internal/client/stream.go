@@ -23,6 +23,10 @@ type stream struct {
 	heard  time.Time // the last answer, or the end of the last idle spell
 	// flowing is true if heard is an answer.
 	flowing bool
+	// crowded is true if the last answer was halfway to slow while uploads waited behind it.
+	crowded bool
+	// leaving ends the stream once what is in flight has been answered.
+	leaving bool
 	// interrupt, if not nil, is called when an answer comes.
 	interrupt func()
 }
@@ -126,7 +130,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
-	for len(ups) < limit && len(s.flight) < s.window {
+	for len(ups) < limit && len(s.flight) < s.window && !s.leaving {
 		up := s.take()
 		if up == nil {
 			break
@@ -181,6 +185,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
 		s.pace(now.Sub(f.sent), len(s.flight)+1)
+		s.crowded = now.Sub(f.sent) > slowAnswer/2+2*s.Path.RTT && len(s.queue) > 0
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
 	}
@@ -192,10 +197,13 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	if len(s.queue)+len(s.again) > 0 {
 		s.nudge()
 	}
+	left := s.leaving && len(s.flight) == 0
 	s.mu.Unlock()
 	f.up.Body.Tried(Attempt{Node: s.conn.node, Sent: f.sent, Done: now, Answer: answer, Last: last})
 	if leave {
 		return answer.Refusal
+	} else if left {
+		return errLeft
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ type UploaderOptions struct {
 	Exchange   string
 	FrameBytes int
 	Path       Path
-	// Home is the node to use while it is well. Give sites different ones to spread them evenly.
+	// Home is the node to use while it is well and keeps up. Give sites different ones to spread them evenly.
 	Home int
 	// Linger is how long an idle stream stays open. The default is a little less than a node allows.
 	Linger time.Duration
@@ -33,6 +33,7 @@ type Uploader struct {
 	node       int         // where the last stream went
 	notBefore  []time.Time // by node
 	impatience int         // how often in a row a silent node was left
+	moves      int         // how often in a row a crowded home was given up
 	ask        bool        // what was put back is to be looked up before it goes again
 
 	mu     sync.Mutex

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -38,6 +39,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 			return nil
 		case flying > 0 && s.Path.BytesPerS > 0:
 			// Going home now would waste what is on the link.
+		case s.moveIfCrowded():
 		case s.conn.node != s.Home && time.Now().After(homeAt):
 			if next := s.tryHome(ctx); next != nil {
 				return next
@@ -52,6 +54,26 @@ func (s *stream) watch(ctx context.Context) *conn {
 			timer.Reset(min(silence, s.Linger))
 		}
 	}
+}
+
+// moveIfCrowded now and then makes another node the home of a site whose backlog waits on a slow one, so that
+// load drains from the weakest machine. Each move makes the next rarer: when all are crowded, none helps.
+func (s *stream) moveIfCrowded() bool {
+	const maxMoves = 4
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.crowded {
+		s.moves = 0
+	}
+	if !s.crowded || s.leaving || len(s.flight) == 0 || s.c.Nodes() == 1 || rand.N(4<<s.moves) != 0 {
+		return s.leaving
+	}
+	next := s.route(s.conn.node, 0).nodes[1]
+	if i := slices.Index(s.spares, next); i >= 0 {
+		s.spares[i] = s.Home
+	}
+	s.Home, s.node, s.leaving, s.moves = next, next, true, min(s.moves+1, maxMoves)
+	return true
 }
 
 // patience is how long the stream may be quiet with so many uploads in flight. On a full link a lost
