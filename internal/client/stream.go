@@ -67,7 +67,6 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	for _, f := range s.flight {
 		u.putBack(f.up)
 	}
-	u.window = max(u.window, firstWindow)
 	// Asking idles the link for a round trip. If answers were flowing up to a cut, less than that has arrived unanswered.
 	u.ask = !s.flowing || wire.AsRefusal(cause) != nil || done.Sub(s.heard) > u.Path.RTT/2+u.Path.Time(u.FrameBytes)
 	switch refusal := wire.AsRefusal(cause); {
@@ -76,7 +75,11 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	case !nodeAtFault(cause):
 		u.holdOff(cause)
 	case refusal != nil:
-		u.notBefore[n.node], u.window = done.Add(jittered(waitAfter(cause))), firstWindow
+		u.notBefore[n.node] = done.Add(jittered(waitAfter(cause)))
+		// A lookup shows that the next node has a majority, but not that it can store anything.
+		if refusal.Reason != wire.NoQuorum && refusal.Reason != wire.CatchingUp {
+			u.window = firstWindow
+		}
 	case !errors.Is(cause, errLeft):
 		u.notBefore[n.node] = done.Add(jittered(waitAfter(cause)))
 	}
@@ -190,7 +193,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		s.holdOff(answer.Refusal)
 	}
 	if leave {
-		s.window = 0 // nothing may overtake the refused upload
+		s.leaving = true // nothing may overtake the refused upload
 	} else if s.interrupt != nil {
 		s.interrupt()
 	}

@@ -198,3 +198,29 @@ func TestABacklogLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
 		t.Errorf("moved: %v; %d frames for %d uploads; in order: %v", moved.Load(), len(c.frames), uploads, slices.IsSorted(c.accepted))
 	}
 }
+
+// Starting again from two cost the uploads in flight five more commits' time, just when a failover had used up their 3 s.
+func TestAFailoverKeepsTheWindow(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+		if node == 0 {
+			return wire.Refuse(wire.NoQuorum, "")
+		}
+		return nil
+	}}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	const uploads = 10
+	last := make(chan Attempt, uploads)
+	for revision := uint64(1); revision <= uploads; revision++ {
+		u.Submit(&Upload{Revision: revision, Generation: 1, Body: &testBody{revision, last}})
+	}
+	var running sync.WaitGroup
+	running.Go(func() { _ = u.Run(t.Context(), nil) })
+	t.Cleanup(running.Wait)
+	first := <-last
+	for range uploads - 1 {
+		if a := <-last; a.Sent.After(first.Done) {
+			t.Errorf("revision %d was held back until the first was answered", a.Answer.Revision)
+		}
+	}
+}
