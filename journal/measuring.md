@@ -74,3 +74,49 @@ a real clinic should expect a tenth or more on top.
 
 In `day.toml` only 51% of what the remote sites send is counted payload. Over a third of their uploads are stale, and the Go client sends
 those to be refused, which is what tests the bound. The Python client asks first.
+
+## Overload
+
+With everything squeezed onto three cores, `headline.toml` did not merely fall behind: one upload waited 31 s from its first
+sending. The client was at fault. Its window could grow to 4 MB a site whether or not it was used, so when the cluster slowed,
+634 sites put their backlogs into socket buffers. A site that then moved to another node sent all of that again. With the nodes
+on two cores the kernel also ran short of socket memory, dropped 5,910 packets on loopback, and TCP backed off.
+
+Now the window grows only while it is in use and answers take under half a second, and otherwise shrinks to 20 uploads (b1f4255,
+951af64). The backlog waits at the site. On the node, the room for admitted uploads was a fixed 32 MB, which on a small machine
+is most of a second of queue in front of every light site. It now follows the cores (3b21860).
+
+`logitx bench workloads/overload.toml --cluster FILE --scale X` on an 8-core VM, with the three nodes of `logitx dev` held to two
+of its cores. One run each; none had a violation.
+
+| | offered a second | counted a second | longest gap | light sites' p99 | sendings in vain | largest node |
+| --- | --- | --- | --- | --- | --- | --- |
+| at first | 38,000 | 17,991 | 15.4 s | 4.0 s | 255,993 | 0.80 GB |
+| a window that shrinks | 61,000 | 17,507 | 3.5 s | 2.5 s | 21,676 | 0.90 GB |
+| and 8 MB of room | 61,000 | 18,645 | 1.0 s | 0.95 s | 15,961 | 0.73 GB |
+| all three changes, within capacity | 17,800 | 17,626 | 0.5 s | 0.48 s | 0 | 0.53 GB |
+| just past it | 20,300 | 19,381 | 0.8 s | 0.70 s | 0 | 0.64 GB |
+| three times it | 56,000 | 18,116 | 1.8 s | 1.6 s | 17,350 | 0.60 GB |
+
+So three times capacity keeps 93% of the peak, in the same memory. (Most sendings in vain in the later rows are those in flight when
+the run ends.) A light site still waits 1 to 1.6 s there: that is better than the flood's 25 s, and not yet short. The 300 senders
+that take 7 s over each upload finished in 27.2 to 27.6 s at all three loads. On three cores, `headline.toml` now counts 18,421 a
+second instead of 15,720, and its longest gap is 2.6 s. Its Zipf sites still fall further behind than the others; I did not find out why.
+
+## Many sites, and students
+
+`national.toml`, in two parts against `logitx dev` on one 8-core VM: 20,000 sites connected at once, 5,000 single uploads a second,
+p99 24 ms, no miss, and the joined record passed `logitx check`. Each node held 6,750 connections in 0.93 GB. If all 20,000 are cut and
+return in the same instant, their handshakes take the busy 32-core machine 7.5 s. It was 9.2 s while a site raced
+a second handshake after 300 ms.
+
+`students.toml` reads all 4,000 shards again and again under 25,000 uploads a second. Every read waits for a barrier, so a pass
+depends on how many the student keeps going. With 4 it took 3.4 s and with 16 2.1 s, on the VM. With 64 it took 0.5 and 0.9 s in two runs on the
+busy 32-core machine, where 16 took 2.1 to 4.4 s. The target of 2 s is thus met only by a student that reads in parallel.
+
+## What the generator costs
+
+At 25,000 uploads and 2,000 reads a second it first took 10.7 CPU-seconds for 100,000 uploads on the 32-core machine, and later 6.3 to 7.5, though
+the machine was never equally busy. On the VM it takes 3.9 to 4.7, under a third of what the three nodes do. Most is system calls and
+goroutine wake-ups, about one write and one read for each upload. Reading receipts with `encoding/json` was 7% of it, and is now done by
+hand. Waking all sites on a 1 ms grid gained nothing that I could measure, and was dropped.

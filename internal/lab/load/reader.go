@@ -17,6 +17,7 @@ type reader struct {
 	caller
 	site   *site // nil unless it is a site's
 	rate   float64
+	peers  int // the size of its group
 	picker picker
 	turn   int
 
@@ -25,8 +26,8 @@ type reader struct {
 	inTime int // answered within the run's duration
 }
 
-func (l *Load) newReader(c caller, rate float64, pick workload.Pick, curve curve, random *rand.Rand) *reader {
-	return &reader{caller: c, rate: rate, picker: picker{order: pick.Order, curve: curve, ranks: l.ranks, random: random}}
+func (l *Load) newReader(c caller, peers int, rate float64, pick workload.Pick, curve curve, random *rand.Rand) *reader {
+	return &reader{caller: c, peers: peers, rate: rate, picker: picker{order: pick.Order, curve: curve, ranks: l.ranks, random: random}}
 }
 
 // read makes the fetches that fall due from now to the end of the run's duration, and waits for them.
@@ -41,7 +42,7 @@ func (r *reader) read(ctx context.Context) {
 	case r.limited:
 		atOnce = 2
 	case closedLoop:
-		atOnce = 16
+		atOnce = max(2, 64/r.peers) // each fetch waits for a read barrier, so a few would measure only that
 	}
 	if r.site != nil && !closedLoop {
 		r.turn = max(r.turn, int(l.now().Seconds()*r.rate))

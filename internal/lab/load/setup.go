@@ -171,7 +171,7 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 			if c, err = add(fmt.Sprintf("reader-%d", index), spec.Rate); err != nil {
 				return err
 			}
-			l.readers = append(l.readers, l.newReader(caller{l: l, client: c}, spec.Rate, spec.Pick, curve, l.random("reader", index)))
+			l.readers = append(l.readers, l.newReader(caller{l: l, client: c}, spec.Count, spec.Rate, spec.Pick, curve, l.random("reader", index)))
 		}
 	}
 	for batch := range slices.Chunk(enrol, 1000) {

@@ -66,7 +66,7 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.assigned.Store(new([]uint32))
 	s.picker = picker{order: g.Pick.Order, curve: g.curve, ranks: l.ranks, random: s.random, assigned: &s.assigned}
 	if g.Reads > 0 {
-		s.reader = l.newReader(s.caller, g.Reads, g.Pick, g.curve, l.random("reads", index))
+		s.reader = l.newReader(s.caller, g.Count, g.Reads, g.Pick, g.curve, l.random("reads", index))
 		s.reader.site, s.reader.picker.assigned = s, &s.assigned
 	}
 	s.absences = g.absences(l.w.Duration, l.random("spells", index))
