@@ -26,7 +26,9 @@ func (e *Exchange) enrol(en *Enrol) (string, *wire.Refusal) {
 	names := make([]string, len(fresh))
 	for i, n := range fresh {
 		names[i] = n.Name
-		a := Account{Name: n.Name, TokenHash: n.TokenHash}
+		// An override can give up an enrolment, whose ID is then used again. Starting from the history's
+		// number keeps a request of the earlier owner that is still open from passing for one of this account.
+		a := Account{Name: n.Name, TokenHash: n.TokenHash, Serial: e.state.History}
 		if en.Role == wire.RoleReader {
 			e.saveReader(e.addReader(a))
 		} else {

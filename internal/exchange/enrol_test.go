@@ -1,0 +1,33 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A node that was ahead of an override's survivor may still have a stream open from a site that the override gave up.
+func TestAPrincipalOfALostHistoryIsNobodyInTheNext(t *testing.T) {
+	enrol := func(h *harness, site string, classes ...string) exchange.Principal {
+		h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: classes, Shards: 1, ItemsPerShard: 1}}}))
+		h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: site, TokenHash: wire.HashToken(site)}}}}))
+		p, _ := h.state.Principal(wire.HashToken(site))
+		return p
+	}
+	lost := enrol(newHarness(t), "lost", "a", "b")
+	h := newHarness(t)
+	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1000}})
+	later := enrol(h, "later", "a")
+
+	upload := func(p exchange.Principal, evidence ...byte) exchange.Verdict {
+		v, _ := h.submit(0, exchange.Upload{Exchange: p.Exchange, Site: p.ID, Serial: p.Serial, Revision: 1, Generation: 1, Evidence: evidence})
+		return v
+	}
+	if v := upload(lost, 1, 1); v.Refusal == nil || v.Refusal.Reason != wire.BadToken {
+		t.Errorf("the lost site's upload got %+v", v)
+	}
+	if v := upload(later, 1); v.Version == 0 {
+		t.Errorf("the later site's upload got %+v", v.Refusal)
+	}
+}
