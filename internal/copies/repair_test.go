@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/payload"
@@ -50,6 +51,8 @@ func TestViewSaysWhyItFailed(t *testing.T) {
 	nodes[2].outages.Add(1)
 	if err := view(t, nodes[0], items); !errors.Is(err, ErrUnreachable) {
 		t.Fatal(err)
+	} else if strings.Contains(err.Error(), items[1].Digest.String()[:8]) {
+		t.Errorf("a reader would learn the digest of a site's upload: %v", err)
 	}
 }
 

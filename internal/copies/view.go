@@ -35,7 +35,8 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
 	// They may have arrived meanwhile.
 	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
-		return fmt.Errorf("fetching %d payloads, such as %x: %w", len(wanted), items[wanted[0]].Digest[:], err)
+		// Readers are shown this error, and a digest would let one confirm a guess at an upload.
+		return fmt.Errorf("fetching %d payloads of shard %d: %w", len(wanted), items[wanted[0]].Group, err)
 	}
 	return nil
 }
