@@ -971,7 +971,7 @@ components:
       type: object
       required: [enrol]
       properties:
-        enrol: {type: array, items: {$ref: "#/components/schemas/Enrolment"}}
+        enrol: {type: array, maxItems: 65536, items: {$ref: "#/components/schemas/Enrolment"}}
     Enrolment:
       type: object
       required: [name, token_hash]

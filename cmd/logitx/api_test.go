@@ -90,6 +90,26 @@ func TestEveryFormOfAVersionIsAsDescribed(test *testing.T) {
 	}
 }
 
+func TestAdministrativeRequestsThatMustNotReachTheLedger(test *testing.T) {
+	t := newTour(test)
+	for _, c := range []struct {
+		route, body string
+		want        int
+	}{
+		{"rotateAdminToken", "{}", http.StatusBadRequest},
+		// Each of these is several times larger as a command than as a request.
+		{"enrolReaders", `{"enrol":[{}` + strings.Repeat(",{}", 1<<16) + `]}`, http.StatusRequestEntityTooLarge},
+		{"createExchange", `{"name":"` + strings.Repeat("<", 5<<20) + `"}`, http.StatusRequestEntityTooLarge},
+	} {
+		r := t.example(t.route(c.route), t.token("admin.json"))
+		r.ContentLength = int64(len(c.body))
+		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.body)), nil }
+		if resp, body := t.send(t.route(c.route), r); resp.StatusCode != c.want {
+			t.Errorf("%s: want %d, got %d %.300s", c.route, c.want, resp.StatusCode, body)
+		}
+	}
+}
+
 func TestLimits(test *testing.T) {
 	t := newTour(test)
 	site, admin := t.token("site.json"), t.token("admin.json")

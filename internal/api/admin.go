@@ -39,6 +39,9 @@ func (a *API) rotateAdmin(w http.ResponseWriter, r *http.Request, c node.Caller)
 	if err := readJSON(w, r, maxAdminBody, &body); err != nil {
 		return err
 	}
+	if body.TokenHash == (wire.Digest{}) {
+		return wire.Refuse(wire.Malformed, "the body needs the new token's hash")
+	}
 	return noContent(w, a.node.Administer(c, exchange.Act{AdminTokenHash: &body.TokenHash}))
 }
 
@@ -90,6 +93,9 @@ func (a *API) enrol(role wire.Role) handler {
 		var e wire.Enrolments
 		if err := readJSON(w, r, maxAdminBody, &e); err != nil {
 			return err
+		}
+		if len(e.Enrol) > exchange.MaxSites {
+			return wire.Refuse(wire.TooLarge, "%d enrolments; the limit is %d", len(e.Enrol), exchange.MaxSites).With("limit", exchange.MaxSites)
 		}
 		if err := a.node.Administer(c, exchange.Act{Enrol: &exchange.Enrol{Role: role, List: e.Enrol}}); err != nil {
 			return err

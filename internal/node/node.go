@@ -27,6 +27,9 @@ const (
 	watchEvery = 25 * time.Millisecond
 	// blendCacheBytes holds 4,000 shards of 634 sites. A reader who goes through more than fit finds none of them.
 	blendCacheBytes = 512 << 20
+	// maxCommandBytes has room for the largest valid request. The rules check a request only once it is in the
+	// log, and an invalid one can grow when encoded, past what nodes take from each other.
+	maxCommandBytes = 24 << 20
 )
 
 // Parts is what a node is made of.
@@ -136,11 +139,7 @@ func (n *Node) refusal(err error) error {
 	return wire.Refuse(wire.Unavailable, "node %s could not finish: %v", n.Self.Name, err)
 }
 
-// propose returns the outcome of a command, which is then applied here.
-func (n *Node) propose(ctx context.Context, c exchange.Command) (exchange.Outcome, error) {
-	return outcome(ctx, n.Ledger.Propose(c.Encode()))
-}
-
+// outcome waits until a proposed command has been applied here.
 func outcome(ctx context.Context, p *ledger.Proposal) (exchange.Outcome, error) {
 	result, err := p.Wait(ctx)
 	o, _ := result.(exchange.Outcome)
@@ -149,10 +148,14 @@ func outcome(ctx context.Context, p *ledger.Proposal) (exchange.Outcome, error) 
 
 // command proposes c until its outcome is known, and gives its refusal as an error.
 func (n *Node) command(c exchange.Command) error {
+	encoded := c.Encode()
+	if len(encoded) > maxCommandBytes {
+		return wire.Refuse(wire.TooLarge, "the request makes a command of %d bytes", len(encoded)).With("limit", maxCommandBytes)
+	}
 	ctx, cancel := n.inContact()
 	defer cancel()
 	for {
-		o, err := n.propose(ctx, c)
+		o, err := outcome(ctx, n.Ledger.Propose(encoded))
 		if errors.Is(err, ledger.ErrUnknown) && ctx.Err() == nil {
 			continue
 		}
