@@ -1,5 +1,6 @@
 """Proxies, credentials that do not work, overload, and nodes that do not answer."""
 
+import itertools
 import signal
 import time
 from contextlib import closing
@@ -84,19 +85,17 @@ def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: 
         httpx.Response(413, text="too large"),
         httpx.Response(200, json={"ok": True}),
     ]
-    times: list[float] = []
+    times: list[tuple[float, bool]] = []
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        if not (canned and request.url.path.endswith("/uploads")):
-            return forward()
-        times.append(time.monotonic())
-        return canned.pop(0)
+        times.append((time.monotonic(), request.url.path.endswith("/uploads")))
+        return canned.pop(0) if canned and times[-1][1] else forward()
 
     proxy.meddle = meddle
     with logitx.Site(file) as site:
         submit(site, 1, [0])
         assert outcomes(drain(site)) == [(0, 1)]
-    assert times[1] - times[0] >= 0.7
+    assert next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) >= 0.7
 
 
 def test_an_address_that_leads_nowhere(cluster: Cluster, file: Path) -> None:

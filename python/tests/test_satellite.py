@@ -19,7 +19,7 @@ from steps import assert_holds, drain
 import logitx
 from lab.cluster import Cluster, Link
 
-SHARDS, MODELS = 16, 2
+SHARDS, MODELS = 20, 3
 LEAST_FAULTS = 3
 
 
