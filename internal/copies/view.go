@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/inlog"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
@@ -47,6 +48,23 @@ func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bo
 		return true
 	}
 	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+}
+
+// Keeper is a peer that keeps a group which this node does not hold, and that is there: if possible the one in
+// this node's zone. It is nil if this node holds the group, or if there is none.
+func (c *Copies) Keeper(group uint32) (keeper *ledger.Member) {
+	m := c.cluster.Membership()
+	if m == nil || m.HeldBy(c.self).Has(group) {
+		return nil
+	}
+	self, _ := m.Named(c.self)
+	for i := range m.Members {
+		member := &m.Members[i]
+		if member.Keeps.Has(group) && (keeper == nil || member.Zone == self.Zone) && c.linkTo(member).quiet() <= 2*heartbeat {
+			keeper = member
+		}
+	}
+	return keeper
 }
 
 // gathering is the state of one gather.

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/activity"
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/delegate"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
@@ -50,9 +51,10 @@ type Parts struct {
 // Node serves one node's clients.
 type Node struct {
 	Parts
-	blends  *blend.Cache
-	queue   uploadQueue
-	contact atomic.Pointer[contact]
+	blends    *blend.Cache
+	delegates *delegate.Delegates
+	queue     uploadQueue
+	contact   atomic.Pointer[contact]
 
 	// Recent is filled by the API.
 	Recent     *activity.Log
@@ -75,6 +77,7 @@ func New(p Parts) *Node {
 	n := &Node{Parts: p, Recent: activity.NewLog(), blends: blend.NewCache(blendCacheBytes)}
 	n.queue.arrived = make(chan struct{}, 1)
 	n.beginContact().end(ledger.ErrFenced)
+	n.delegates = delegate.New(p.Network, n.blendHere)
 	n.statuses = newPoll(n, "status", func(struct{}) wire.NodeStatus { return n.OwnStatus() })
 	n.activities = newPoll(n, "activity", n.ownActivity)
 	return n

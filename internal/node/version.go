@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/delegate"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -103,13 +104,28 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 	for i, l := range v.List {
 		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Evidence: l.Evidence, Audit: l.Audit})
 	}
+	job := delegate.Job{Voices: r.voices, Head: delegate.Head{
+		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: newest,
+		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
+	}}
+	if keeper := n.Copies.Keeper(v.Shard); keeper != nil {
+		ctx, cancel := n.inContact()
+		defer cancel()
+		if labels, err := n.delegates.Ask(ctx, keeper.Name, keeper.Peer, &job); err == nil {
+			return labels, nil
+		}
+	}
+	return n.blendHere(&job)
+}
+
+func (n *Node) blendHere(j *delegate.Job) (*blend.Labels, error) {
 	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error {
-		return n.contents(v.Shard, digests, use)
+		return n.contents(j.Shard, digests, use)
 	}
-	if !newest { // an old version must not displace the sums that the next reader needs
-		return blend.Blend(charter.Shape(), *charter.HalfLife, r.voices, fetch)
+	if !j.Newest { // an old version must not displace the sums that the next reader needs
+		return blend.Blend(j.Shape(), j.HalfLife, j.Voices, fetch)
 	}
-	return n.blends.Blend(uint64(charter.ID)<<32|uint64(v.Shard), v.Number, charter.Shape(), *charter.HalfLife, r.voices, fetch)
+	return n.blends.Blend(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Voices, fetch)
 }
 
 // contents reads payloads of one shard, from peers if need be.

@@ -1,0 +1,54 @@
+package delegate
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/peer/peertest"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
+	job := &Job{Head{Exchange: 1, Shard: 2, Number: 3, Newest: true, Classes: 2, Items: 1, HalfLife: 4}, []blend.Voice{
+		{Version: 5, Digest: wire.Digest{6}, Generation: 7, Evidence: []byte{8, 9}, Audit: []byte{10, 11}},
+		{Version: 12, Digest: wire.Digest{31: 13}, Generation: 14, Evidence: []byte{15, 16}, Audit: []byte{17, 18}},
+	}}
+	authority := peertest.NewAuthority(t)
+	start := func(name string) (*Delegates, string) {
+		network, err := peer.Listen(name, "127.0.0.1:0", authority.TLS(name), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { network.Close() })
+		return New(network, func(got *Job) (*blend.Labels, error) {
+			if !cmp.Equal(got, job) {
+				return nil, errors.New("another job")
+			}
+			return &blend.Labels{Present: []byte{1, 0}, Exact: []byte{1, 2, 3, 4}}, nil
+		}), network.Addr()
+	}
+	asker, _ := start("asker")
+	_, holder := start("holder")
+	for range 2 {
+		if labels, err := asker.Ask(t.Context(), "holder", holder, &Job{Head: job.Head}); err == nil {
+			t.Errorf("a job that failed gave %v", labels.Exact)
+		}
+		for answers := 0; answers < 2; { // a busy machine may run out of patience
+			labels, err := asker.Ask(t.Context(), "holder", holder, job)
+			if err != nil && !errors.Is(err, net.ErrClosed) && !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatal(err)
+			} else if err != nil {
+				continue
+			}
+			if answers++; string(labels.Present) != "\x01\x00" || string(labels.Exact) != "\x01\x02\x03\x04" {
+				t.Errorf("%v and %v", labels.Present, labels.Exact)
+			}
+		}
+	}
+}
