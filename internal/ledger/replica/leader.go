@@ -112,7 +112,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case report.Ticket != 0 && report.Ticket != member.Ticket:
 			tickets[member.Name] = report.Ticket
 		case next != nil:
-		case !member.Voter && m.MayVote(member) && r.current(member):
+		case !member.Voter && m.MayVote(member) && (r.current(member) || r.mayInherit(member, report)):
 			next = m.Promote(member.Name)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
@@ -149,6 +149,13 @@ func (r *Replica) nextMove() *roster.Membership {
 func (r *Replica) current(member roster.Member) bool {
 	report, ok := r.recent(member.Name)
 	return ok && report.Trust == fence.Sound && report.Whole >= r.membership.At.Index
+}
+
+// mayInherit says whether the heir of a zone's voter has the log. Its vote says nothing of payloads, so the
+// cluster need not be a voter short for as long as those take.
+func (r *Replica) mayInherit(member roster.Member, report Report) bool {
+	return member.Heir && member.Zone != "" && report.Trust == fence.Voting &&
+		report.Ticket == member.Ticket && report.Commit.Index >= r.membership.At.Index
 }
 
 // grant returns the membership after a change, or neither that nor an error if it has to wait.

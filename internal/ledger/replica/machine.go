@@ -69,6 +69,10 @@ func (r *Replica) checkSound() {
 	if r.fence.Trust() != fence.Voting || r.writes.witnessed < fence.Voting {
 		return
 	}
+	// Nor may another go while this node's zone has no vote.
+	if self, _ := r.membership.Replica(r.id); self.Heir && self.Zone != "" {
+		return
+	}
 	r.fence.Whole(r.machine.whole)
 	// The only voter has nobody to fetch from: what it lacks is lost, and waiting cures nothing.
 	if len(r.membership.Voters()) == 1 && r.membership.Votes(r.id) && !r.membership.Zoned() {

@@ -122,3 +122,23 @@ func TestNoReplacementLeavesASliceInOneZone(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Sound tells the operator that another disk may go. With a voter short, that would be half of the votes.
+func TestTheHeirOfAZonesVoterIsSoundOnlyOnceItVotes(t *testing.T) {
+	w := newZonedWorld(1, 6, 3, "")
+	if err := w.play(func(w *world) {
+		w.load(50)
+		w.settle(10 * time.Second)
+		asked := w.leader().process
+		old := w.voters()[slices.IndexFunc(w.voters(), func(n *node) bool { return n != asked.node })]
+		fresh := w.newNode(old.Name)
+		fresh.unrecovered = true
+		fresh.start()
+		asked.do(func() { asked.replica.Ask(&roster.Change{Verb: roster.Replace, Node: fresh.Member}) })
+		if !w.runUntil(30*time.Second, func() bool { return !fresh.unrecovered }) || !slices.Contains(w.voters(), fresh) {
+			w.stuck("the heir is not sound, or is so without a vote")
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
