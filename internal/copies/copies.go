@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
 )
@@ -100,7 +100,7 @@ func (c *Copies) watch() {
 		if m := c.cluster.Membership(); m != nil {
 			c.matchLinks(m)
 		}
-		if !sleep(c.ctx, heartbeat) {
+		if !pace.Sleep(c.ctx, heartbeat) {
 			return
 		}
 	}
@@ -119,15 +119,5 @@ func (c *Copies) matchLinks(m *ledger.Membership) {
 			l.stop()
 			delete(c.links, to)
 		}
-	}
-}
-
-// sleep is false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

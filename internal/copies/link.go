@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/peer"
 )
 
@@ -115,7 +116,7 @@ func (l *link) run() {
 			l.stream(conn)
 			l.closeIdle(0) // they went the same way
 		}
-		sleep(l.ctx, redialAfter)
+		pace.Sleep(l.ctx, redialAfter)
 	}
 	l.drop(func(*push) bool { return true })
 	l.closeIdle(0)

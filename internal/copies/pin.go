@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 		if len(digests) > 0 {
 			l := c.linkTo(&m.Members[i])
 			pinning.Go(func() {
-				for l.pin(ctx, digests); sleep(ctx, dialEvery); {
+				for l.pin(ctx, digests); pace.Sleep(ctx, dialEvery); {
 					l.pin(ctx, digests)
 				}
 			})
@@ -66,7 +67,7 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest) {
 			return
 		}
 	}
-	for sleep(ctx, heartbeat) && send(nil) {
+	for pace.Sleep(ctx, heartbeat) && send(nil) {
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
@@ -28,7 +29,7 @@ const (
 // repair fetches missing payloads until Close.
 func (c *Copies) repair() {
 	var warned time.Time
-	for pause := repairEvery; sleep(c.ctx, pause); {
+	for pause := repairEvery; pace.Sleep(c.ctx, pause); {
 		age := repairEvery
 		if _, sound := c.cluster.Replica(); sound {
 			age = inFlightFor

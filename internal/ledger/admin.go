@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // Refusal is the reason, in words, why a change of membership was not made.
@@ -51,7 +52,7 @@ func (l *Ledger) Change(ctx context.Context, change Change) error {
 		if done || err != nil {
 			return err
 		}
-		if !sleep(ctx, replica.TickInterval) {
+		if !pace.Sleep(ctx, replica.TickInterval) {
 			return ctx.Err()
 		}
 	}
@@ -79,7 +80,7 @@ func (l *Ledger) Override(ctx context.Context, command []byte) error {
 		}
 	})
 	for err == nil && l.Ready() != nil {
-		if !sleep(ctx, replica.TickInterval) {
+		if !pace.Sleep(ctx, replica.TickInterval) {
 			err = ctx.Err()
 		}
 	}

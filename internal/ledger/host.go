@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/logstore"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // flushInterval is how long proposals and reads gather on a busy node; an idle one sends
@@ -79,22 +80,8 @@ func (r receiver) Disconnected(name string) {
 	r.l.step(func(r *replica.Replica) { r.Disconnected(name) })
 }
 
-// every calls f until the ledger stops.
-func (l *Ledger) every(interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			f()
-		case <-l.ctx.Done():
-			return
-		}
-	}
-}
-
 func (l *Ledger) tick() {
-	l.every(replica.TickInterval, func() {
+	pace.Every(l.ctx, replica.TickInterval, func() {
 		l.step(func(r *replica.Replica) {
 			r.Tick()
 			if r.WholeWanted() != 0 {
@@ -112,7 +99,7 @@ func (l *Ledger) write() {
 		if errors.Is(err, logstore.ErrFull) {
 			// To the cluster this is a stalled disk, which it can do without.
 			l.cfg.Log.Error("waiting for space", "error", err)
-			for errors.Is(err, logstore.ErrFull) && sleep(l.ctx, 200*time.Millisecond) {
+			for errors.Is(err, logstore.ErrFull) && pace.Sleep(l.ctx, 200*time.Millisecond) {
 				err = l.store.Save(writes, stamps)
 			}
 		}
@@ -128,7 +115,7 @@ func (l *Ledger) write() {
 }
 
 func (l *Ledger) syncTally() {
-	l.every(5*time.Second, func() {
+	pace.Every(l.ctx, 5*time.Second, func() {
 		if err := l.witness.SyncTally(); err != nil {
 			l.fail(err)
 		}
@@ -152,15 +139,6 @@ func (l *Ledger) stop() {
 	l.cancel()
 	l.summary.Store(&summary{err: ErrClosed})
 	l.abandon(ErrClosed)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // queue never blocks those who push. The replica bounds what it hands out.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // snapshotPause follows a snapshot that failed, before Raft may offer another.
@@ -31,7 +32,7 @@ func (l *Ledger) sendSnapshot(offer replica.Offer) {
 	}
 	if err == nil {
 		l.cfg.Log.Info("sent a snapshot", "to", offer.Address.Name, "index", mark.Index, "took", time.Since(began))
-	} else if sleep(l.ctx, snapshotPause) {
+	} else if pace.Sleep(l.ctx, snapshotPause) {
 		l.cfg.Log.Warn("could not send a snapshot", "to", offer.Address.Name, "error", err)
 	}
 	l.step(func(r *replica.Replica) {

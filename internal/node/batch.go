@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -44,7 +45,7 @@ func (b *batch) run() {
 		if open, err = b.try(ctx, open); len(open) == 0 {
 			return
 		}
-		if err == nil && !sleep(ctx, retryAfter) {
+		if err == nil && !pace.Sleep(ctx, retryAfter) {
 			err = ctx.Err()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 
 // keepTime moves the ledger's clock while this node leads. Any node could: Advance ignores all but the first.
 func (n *Node) keepTime(ctx context.Context) {
-	for wait := time.Duration(0); sleep(ctx, wait); {
+	for wait := time.Duration(0); pace.Sleep(ctx, wait); {
 		if wait = clockRetry; n.Ledger.Ready() != nil || !n.Ledger.Leads() {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
@@ -101,7 +102,7 @@ func (n *Node) beginContact() *contact {
 
 // watch turns the loss of a majority into the end of every request's context: hanging is not refusing.
 func (n *Node) watch(ctx context.Context) {
-	for sleep(ctx, watchEvery) {
+	for pace.Sleep(ctx, watchEvery) {
 		c := n.contact.Load()
 		if err := n.Ledger.Ready(); err != nil {
 			c.end(err)
@@ -175,15 +176,4 @@ func asError(r *wire.Refusal) error {
 		return nil
 	}
 	return r
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -94,6 +95,6 @@ func (n *Node) gather(ctx context.Context) {
 			uploads, turn = uploads[count:], b.next
 			batches.Go(b.run)
 		}
-		sleep(ctx, batchEvery)
+		pace.Sleep(ctx, batchEvery)
 	}
 }

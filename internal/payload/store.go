@@ -17,10 +17,10 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -90,9 +90,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.background.Go(func() { s.every(spaceInterval, s.measureSpace) })
-	s.background.Go(func() { s.every(reclaimInterval, s.reclaim) })
-	s.background.Go(func() { s.every(scrubInterval, s.scrub) })
+	s.background.Go(func() { pace.Every(s.ctx, spaceInterval, s.measureSpace) })
+	s.background.Go(func() { pace.Every(s.ctx, reclaimInterval, s.reclaim) })
+	s.background.Go(func() { pace.Every(s.ctx, scrubInterval, s.scrub) })
 	return s, nil
 }
 
@@ -114,19 +114,6 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.measureSpace()
 	s.background.Go(s.dispatch)
 	return s, nil
-}
-
-func (s *Store) every(interval time.Duration, do func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-			do()
-		}
-	}
 }
 
 // Close waits for the syncs in progress and fails the writes that have not begun.

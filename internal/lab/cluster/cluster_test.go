@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func patient(t *testing.T) context.Context {
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
 	for ctx := patient(t); !done(); {
-		if !sleep(ctx, statusPoll) {
+		if !pace.Sleep(ctx, statusPoll) {
 			t.Fatal("gave up waiting for", what)
 		}
 	}
@@ -172,7 +173,7 @@ func TestPlayRecordsWhatHappened(t *testing.T) {
 	c := StartTest(t, Options{Nodes: 3, Plan: plan})
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		for sleep(ctx, statusPoll) && !strings.Contains(c.nodes[0].logEnd(), "ends: cut") {
+		for pace.Sleep(ctx, statusPoll) && !strings.Contains(c.nodes[0].logEnd(), "ends: cut") {
 		}
 		cancel()
 	}()

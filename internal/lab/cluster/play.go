@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // Span is a fault as it really happened.
@@ -99,12 +101,12 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, plan []Fault) ([]Sp
 	var playing sync.WaitGroup
 	for i, f := range plan {
 		playing.Go(func() {
-			if !sleep(ctx, time.Until(start.Add(f.At))) {
+			if !pace.Sleep(ctx, time.Until(start.Add(f.At))) {
 				return
 			}
 			a, err := c.begin(ctx, f, first+uint64(i))
 			if a != nil {
-				sleep(ctx, time.Until(a.Began.Add(f.For)))
+				pace.Sleep(ctx, time.Until(a.Began.Add(f.For)))
 				err = errors.Join(err, a.End())
 				spans[i] = a.Span
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (c *Cluster) WaitSound(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for sleep(ctx, statusPoll) {
+		for pace.Sleep(ctx, statusPoll) {
 			if crashes := c.Crashes(); len(crashes) > 0 {
 				cancel(fmt.Errorf("%s", crashes[0].Detail))
 			}
@@ -101,17 +102,8 @@ func (n *node) await(ctx context.Context, admin *client.Client, want func(all wi
 				last = err.Error()
 			}
 		}
-		if !sleep(ctx, statusPoll) {
+		if !pace.Sleep(ctx, statusPoll) {
 			return fmt.Errorf("%s: %w", last, context.Cause(ctx))
 		}
 	}
-}
-
-// sleep is false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func (a *auditor) askGeneration(ctx context.Context) error {
 
 func (a *auditor) watchGeneration(ctx context.Context) {
 	every := min(max(time.Duration(a.l.exchange.GenerationPeriod)/10, 10*time.Millisecond), 100*time.Millisecond)
-	for sleep(ctx, every) {
+	for pace.Sleep(ctx, every) {
 		_ = a.askGeneration(ctx) // sites carry on with the last one known
 	}
 }
@@ -128,7 +129,7 @@ func (a *auditor) readBack(ctx context.Context, s *sample) {
 
 // spotCheck asks about a few earlier receipts while the run goes on.
 func (a *auditor) spotCheck(ctx context.Context) {
-	for sleep(ctx, 100*time.Millisecond) {
+	for pace.Sleep(ctx, 100*time.Millisecond) {
 		if samples := a.sampled(); len(samples) > 0 {
 			_ = a.askAbout(ctx, samples[rand.IntN(len(samples))].receipt) // the record has the outcome
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -146,7 +147,7 @@ func (l *Load) withdraw(ctx context.Context) {
 
 // waitFor returns once a count is zero, or at the deadline.
 func (l *Load) waitFor(ctx context.Context, deadline time.Duration, count *atomic.Int64) {
-	for count.Load() > 0 && l.now() < deadline && sleep(ctx, 10*time.Millisecond) {
+	for count.Load() > 0 && l.now() < deadline && pace.Sleep(ctx, 10*time.Millisecond) {
 	}
 }
 
@@ -166,7 +167,7 @@ func (l *Load) now() time.Duration { return time.Since(l.start) }
 
 // sleepUntil waits for the run's clock to show t; false if ctx ended first.
 func (l *Load) sleepUntil(ctx context.Context, t time.Duration) bool {
-	return l.awaitStart(ctx) && sleep(ctx, t-l.now())
+	return l.awaitStart(ctx) && pace.Sleep(ctx, t-l.now())
 }
 
 func (l *Load) awaitStart(ctx context.Context) bool {
@@ -181,16 +182,6 @@ func (l *Load) awaitStart(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // random returns the generator for one purpose of one client, so that none depends on how the others are scheduled.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const probePatience = 7 * time.Second
 // probe keeps asking one node about the latest receipt. Real clients turn away from a node in trouble,
 // so without this the record would seldom show what such a node says, or that it hangs.
 func (a *auditor) probe(ctx context.Context, node int, every time.Duration, ask func(context.Context, int, receipt)) {
-	for sleep(ctx, every) {
+	for pace.Sleep(ctx, every) {
 		if samples := a.sampled(); len(samples) > 0 {
 			asking, cancel := context.WithTimeout(ctx, probePatience)
 			ask(asking, node, samples[len(samples)-1].receipt)

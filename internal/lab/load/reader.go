@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (r *reader) read(ctx context.Context) {
 	defer fetches.Wait()
 	for ; ; r.turn++ {
 		due, ok := dueAt(r.turn, r.rate, l.w.Duration, r.picker.random)
-		if !ok || !sleep(ctx, due-l.now()) && (r.site != nil || closedLoop) {
+		if !ok || !pace.Sleep(ctx, due-l.now()) && (r.site != nil || closedLoop) {
 			return
 		}
 		select {

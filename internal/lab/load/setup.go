@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -198,7 +199,7 @@ func (l *Load) Meet(ctx context.Context, stage string) error {
 		if len(slices.DeleteFunc(readers, func(r wire.Reader) bool { return !strings.HasPrefix(r.Name, stage+"-") })) == l.Parts {
 			return nil
 		}
-		sleep(ctx, 20*time.Millisecond)
+		pace.Sleep(ctx, 20*time.Millisecond)
 	}
 	return fmt.Errorf("waiting for the other load machines: %w", err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/link"
 	"github.com/lanternway/logitx/internal/lab/workload"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -190,7 +191,7 @@ func (s *site) keepUp(ctx context.Context) {
 	}
 	// An assignment is asked for again only once the site could have worked through the last.
 	round := time.Duration(float64(len(*s.assigned.Load())) / s.group.Rate * float64(time.Second))
-	for asked := l.now(); sleep(ctx, wait) && l.now() < l.w.Duration; wait = every {
+	for asked := l.now(); pace.Sleep(ctx, wait) && l.now() < l.w.Duration; wait = every {
 		if s.group.Pick.Order == workload.Assigned && l.now()-asked >= round {
 			asked = l.now()
 			if err := s.askAssignments(ctx, s.client); err != nil && ctx.Err() == nil {

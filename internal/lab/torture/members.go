@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func (s *stage) grow() {
 // swap puts a new node in the place of a dead one, which later comes back for a while with its old disk.
 func (s *stage) swap() {
 	dead, rest := s.cast()
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	revive := s.begin(cluster.Fault{Do: cluster.PowerCut}, dead...)
 	s.add()
 	s.change(dead[0], func(ctx context.Context, admin *client.Client) error {
@@ -37,7 +38,7 @@ func (s *stage) swap() {
 	restart := s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, rest[0])
 	revive()
 	restart()
-	sleep(s.ctx, 3*time.Second)
+	pace.Sleep(s.ctx, 3*time.Second)
 	s.begin(cluster.Fault{Do: cluster.Kill}, dead...) // for good
 }
 
@@ -72,9 +73,9 @@ func (s *stage) change(node int, request func(context.Context, *client.Client) e
 	began := time.Now()
 	go func() {
 		defer close(struck)
-		sleep(s.ctx, blow.At)
+		pace.Sleep(s.ctx, blow.At)
 		defer s.begin(blow, leader...)()
-		sleep(s.ctx, blow.For)
+		pace.Sleep(s.ctx, blow.For)
 	}()
 	s.expect(fmt.Sprintf("the change for node %d is made", node), func(ctx context.Context) error { return request(ctx, admin) })
 	<-struck

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // scenario is a sequence of faults that chance would seldom find.
@@ -51,17 +52,17 @@ func (s *stage) cast() (minority, majority []int) {
 
 // leaveBehind cuts a minority off, and returns once the others have issued receipts that it lacks.
 func (s *stage) leaveBehind(minority []int) (heal func()) {
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	heal = s.begin(cluster.Fault{Do: cluster.Isolate}, minority...)
 	s.expect("the majority elects a leader", func(ctx context.Context) error {
 		for {
 			if leader, err := s.cluster.Leader(ctx); err != nil || !slices.Contains(minority, leader) {
 				return err
 			}
-			sleep(ctx, 50*time.Millisecond)
+			pace.Sleep(ctx, 50*time.Millisecond)
 		}
 	})
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	return heal
 }
 
@@ -85,7 +86,7 @@ func (s *stage) fenceWith(a, b, c []int, loss cluster.Fault, away cluster.Kind) 
 	lostAt := time.Now()
 	healC()
 	restartA()
-	sleep(s.ctx, 6*time.Second) // several elections' time
+	pace.Sleep(s.ctx, 6*time.Second) // several elections' time
 	s.note(history.Unsound, lostAt, a...)
 	returnB()
 }
@@ -98,29 +99,29 @@ func (s *stage) blackout() {
 	restartLast := s.begin(cluster.Fault{Do: cluster.Kill}, ahead[1:]...)
 	heal()
 	restartAll()
-	sleep(s.ctx, 3*time.Second)
+	pace.Sleep(s.ctx, 3*time.Second)
 	restartLast()
 }
 
 // restartBesideDead restarts processes while a minority is dead. That must not need the dead, nor an operator.
 func (s *stage) restartBesideDead() {
 	dead, rest := s.cast()
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	revive := s.begin(cluster.Fault{Do: cluster.PowerCut}, dead...)
 	defer revive()
 	for _, restarted := range [][]int{rest[:1], rest} {
-		sleep(s.ctx, 2*time.Second)
+		pace.Sleep(s.ctx, 2*time.Second)
 		s.begin(cluster.Fault{Do: cluster.Kill}, restarted...)()
 		s.expect("restarted nodes serve beside dead ones", s.cluster.WaitSound)
 	}
-	sleep(s.ctx, time.Second)
+	pace.Sleep(s.ctx, time.Second)
 }
 
 // rot keeps flipping bits anywhere on one node's disk, and restarting it. It must rejoin each time, and the cluster lean on it.
 func (s *stage) rot() {
 	rotting, others := s.cast()
 	d := dice{s.random}
-	for time.Since(s.start) < faultTime-3*time.Second && s.broken == nil && sleep(s.ctx, d.between(time.Second/2, 2*time.Second)) {
+	for time.Since(s.start) < faultTime-3*time.Second && s.broken == nil && pace.Sleep(s.ctx, d.between(time.Second/2, 2*time.Second)) {
 		restart := s.begin(cluster.Fault{Do: oneOf(d, cluster.Kill, cluster.PowerCut)}, rotting...)
 		flip := cluster.Fault{Do: cluster.FlipBit, In: oneOf(d, dataDirs...)}
 		for range oneOf(d, 1, 3, 20) {
@@ -130,12 +131,12 @@ func (s *stage) rot() {
 		s.expect("a node with a damaged disk rejoins", s.cluster.WaitSound)
 	}
 	defer s.begin(cluster.Fault{Do: cluster.Pause}, others[0])()
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 }
 
 // relay wipes every node, each as soon as the one before says that it is sound.
 func (s *stage) relay() {
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	for _, i := range s.random.Perm(s.nodes) {
 		if s.broken != nil {
 			return

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -47,15 +48,6 @@ func (s *stage) fail(err error) {
 	}
 }
 
-// sleep is false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // begin puts a fault in force on the given nodes, or with none on its own target. The result lifts it.
 func (s *stage) begin(f cluster.Fault, nodes ...int) (end func()) {
 	if len(nodes) > 0 {
@@ -87,7 +79,7 @@ func (s *stage) play(plan []cluster.Fault) {
 	for _, f := range plan {
 		order := s.random.Perm(s.nodes)
 		playing.Go(func() {
-			if !sleep(window, time.Until(s.start.Add(f.At))) {
+			if !pace.Sleep(window, time.Until(s.start.Add(f.At))) {
 				return
 			}
 			nodes := s.pick(window, f.Target, order)
@@ -97,7 +89,7 @@ func (s *stage) play(plan []cluster.Fault) {
 				return
 			}
 			end := s.begin(f, nodes...)
-			sleep(window, f.For)
+			pace.Sleep(window, f.For)
 			end()
 			// Nobody can tell when a flipped bit has been found, so that node stays damaged.
 			if destroys && f.Do != cluster.FlipBit {
@@ -164,7 +156,7 @@ func (s *stage) awaitRoomForDamage(ctx context.Context, nodes []int) (room bool)
 		if room {
 			return true
 		}
-		sleep(ctx, 10*time.Millisecond)
+		pace.Sleep(ctx, 10*time.Millisecond)
 	}
 	return false
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/lab/load"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // Options adjust how schedules are played.
@@ -85,7 +86,7 @@ func watchOwnDelays(ctx context.Context) (worst func() time.Duration) {
 	result := make(chan time.Duration)
 	go func() {
 		var late time.Duration
-		for at := time.Now(); sleep(ctx, nap); at = time.Now() {
+		for at := time.Now(); pace.Sleep(ctx, nap); at = time.Now() {
 			late = max(late, time.Since(at)-nap)
 		}
 		result <- late

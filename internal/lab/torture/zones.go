@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -67,10 +68,10 @@ func (s *stage) firstAndOthers() (a, b, c int) {
 // loseZone loses every machine of a zone for good. One new machine takes their place, and then a second zone is wiped.
 func (s *stage) loseZone() {
 	a, b, _ := s.firstAndOthers()
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	lost := s.in(a)
 	s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, lost...)
-	sleep(s.ctx, 4*time.Second)
+	pace.Sleep(s.ctx, 4*time.Second)
 	s.add()
 	s.remove(lost...)
 	s.wipeZone(b)
@@ -78,7 +79,7 @@ func (s *stage) loseZone() {
 
 // relayZones wipes every zone, each as soon as the one before says that it is sound.
 func (s *stage) relayZones() {
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	for _, zone := range s.random.Perm(s.zones) {
 		s.wipeZone(zone)
 	}
@@ -86,11 +87,11 @@ func (s *stage) relayZones() {
 
 // growZones gives each zone a second machine, and wipes the zone of one while it is being filled.
 func (s *stage) growZones() {
-	sleep(s.ctx, time.Second)
+	pace.Sleep(s.ctx, time.Second)
 	wiped := s.random.IntN(s.zones)
 	for zone := range s.zones {
 		if s.add(); zone == wiped {
-			sleep(s.ctx, dice{s.random}.between(0, time.Second))
+			pace.Sleep(s.ctx, dice{s.random}.between(0, time.Second))
 			s.wipeZone(zone)
 		}
 	}
@@ -114,7 +115,7 @@ func (s *stage) handOver() {
 
 // shrinkZones takes a machine out of each zone, its voter or the other, and then wipes a zone.
 func (s *stage) shrinkZones() {
-	sleep(s.ctx, 2*time.Second)
+	pace.Sleep(s.ctx, 2*time.Second)
 	var leaving []int
 	for zone := range s.zones {
 		leaving = append(leaving, oneOf(dice{s.random}, s.in(zone)...))
@@ -164,7 +165,7 @@ func (s *stage) awaitStatus(want func(wire.Status) bool) func(context.Context) e
 		}
 		defer admin.Close()
 		var last []string
-		for node := 0; sleep(ctx, 20*time.Millisecond); node = (node + 1) % admin.Nodes() {
+		for node := 0; pace.Sleep(ctx, 20*time.Millisecond); node = (node + 1) % admin.Nodes() {
 			asking, cancel := context.WithTimeout(ctx, 2*time.Second)
 			status, err := admin.StatusAt(asking, node)
 			if cancel(); err == nil && want(status) {
