@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (
@@ -69,11 +71,7 @@ func (l *Logins) Failed(remote string) (delay time.Duration, report bool) {
 // Hold delays an answer, which costs less than being asked again at once. With too many held already, it does not.
 func (l *Logins) Hold(ctx context.Context, delay time.Duration) {
 	defer l.held.Add(-1)
-	if l.held.Add(1) > maxHeld {
-		return
-	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if l.held.Add(1) <= maxHeld {
+		pace.Sleep(ctx, delay)
 	}
 }
