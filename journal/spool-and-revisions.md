@@ -61,8 +61,8 @@ What remains:
 `tests/test_satellite.py` runs a clinic behind 256 kbit/s, 600 ms and 0.5% loss. The clinic is killed every 5 s or so, the
 leader as often, and the link goes down or silent every 7 s. Afterwards every version that each shard ever had must be one of
 the spool's receipts, each of another model. It passed all of 13 runs with different seeds; the longest had 30 kills of the
-clinic, 36 of the leader and 25 outages. (The first four had 60 uploads and took 90 to 165 s; it now starts with 32, to be
-quicker.) With a planted bug, a spool that renumbers its models at each start, one run failed on a shard's versions, and
+clinic, 36 of the leader and 25 outages. (The first four started with 60 uploads and took 90 to 165 s, the rest with 32.
+It has [60 again](changed-tests.md).) With a planted bug, a spool that renumbers its models at each start, one run failed on a shard's versions, and
 another had not finished after 200 s.
 
 With the client's node paused, 10 shards got their receipts in 1.1 to 1.3 s, against 0.06 s with none paused (14 trials,

@@ -1,0 +1,49 @@
+# Tests that were changed
+
+When a fault test fails, the system is to be fixed. A test may be replaced only if it was wrong, by one as strict, and someone who did
+not make the change checks it. This is the record of that check. It covers the changes that their authors reported, and those found
+by reading every commit that took lines out of a test, the lab, the checker or a workload.
+
+## Undone
+
+| commit | change | why it was undone |
+| --- | --- | --- |
+| eee2ba3 | `test_satellite.py` began with 16 shards and 2 models, not 20 and 3 | Reported. The test had never failed, and the cut only saved time; less work meets fewer faults. One run with the full work passed in 142 s, with 30 kills of the clinic, 34 of the leader and 19 outages. |
+| 1d3871b | after `overloaded`, `test_network.py` timed the next upload, not the next request | Not reported. A client that polled or looked up during the wait would have passed. The old assertion passed 6 runs of 6. |
+
+## Reported, and kept
+
+| commit | change | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- | --- |
+| 7c7fd27 | which exits of a node count as crashes | Yes. A node that was given a failed sync and took a moment to stop was blamed if the fault had been lifted by then. | Stricter. Any exit during the fault used to be excused; now only that of a process whose sync really failed. |
+| dfee969 | the simulation's `awaitAnswers` also asks each ready node itself | Yes. It failed a node that the random load had not asked. | Yes. The limits are the same, and a receipt and a read are still required of every node. The gaps that it reports no longer include the wait for the load. |
+| be7171c | the simulation plans no replacement among two voters | Yes. The one voter left is no majority of two seats, so the ledger must refuse (`grant` in `replica/leader.go`). | Yes. The old demand could never be met. The change was made before the test's first commit, so only the result could be checked. |
+| 9ae3636 | `too_old` for an upload that never counted | Yes. Once the row below a kept revision is forgotten, a node cannot know which revision that row had. P1 asks for "too old to tell" there. | Yes for an upload with a receipt, whose rule is unchanged. For one without, a later revision must have been sent a horizon earlier; the new test shows a refusal on each side of that. |
+| 2305bef | with zones, the checker counts a majority among the voters, and `bench` excuses a gap when a majority of the zones have a faulty node | It did not know zones. Counting all nodes would have blamed a ledger that rightly went on without its non-voters. | Unchanged without zones. With them it asks what P4 promises, and no more: failed nodes in two zones excuse a gap even if they share no slice. The checker does not know the slices, so a receipt given with too few keepers is found only if its payload is then lost; the simulation checks that directly. |
+| aacdb8e | an isolated node is also cut off from nodes added later | The fault was: it was recorded as an isolation and was not one. | Stricter. |
+
+`TestRandomFaultsWithZones` failed on new seeds because a zone's new voter was sound before it had its vote. That was fixed in the
+ledger (9653bd7), and the test was left alone.
+
+## Not reported, and kept
+
+| commit | change | verdict |
+| --- | --- | --- |
+| eee884f | `TestASlowLinkAsksBeforeItSendsAgain` loses the answer to the first upload, not the fifth | The client changed on purpose in that commit: it no longer asks when answers flowed right up to the cut. With the fifth, the outcome depends on timing, though it passed 20 runs of 20. Nothing tests the side on which the client does not ask. |
+| a9231e6 | a repair test waits for the lag to show, where it looked once | As strict: the lag is still required, and `Whole` must still be false, now later. |
+| 014e027 | the test of pins at peers repeats a try in which the pin came late | Stricter. It looked at a flag; now the payload must outlast a collection, which without a pin it cannot. |
+| 8e135ba | the checker's own test reads compact labels in 1 read of 50, not 1 of 3 | No easier to pass: every planted bug must still be found, from fewer reads. |
+| 8078eaf | the checker stops counting majorities at the first change of members | No earlier run had such a change. It is a gap: after one, an answer without a majority is noticed only if it is wrong. |
+| 7c7fd27, 8078eaf, 3a839fe, 592fb20 | more draws and scenarios in torture | They only add faults. A seed names another schedule after each, so a seed is of use only with its commit. |
+| 2a87ad4 | the simulation gives a cluster with zones 2 more minutes to finish moving slices | New with that test; the 30 s without zones are as before. |
+| f719a60, 1d3871b | tests moved to other files | The failover tests are the same line for line. The Python tests keep their names, but for one that a test of a real restore replaced. |
+
+## Benchmarks
+
+These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
+
+- **The student's reads** went from 4 at once to 16 (c314e47) and 64 (89e5774), and only with 64 is the target of 2 s met.
+  [measuring.md](measuring.md) gives all three figures. This is the load generator's behaviour for every reader with no rate limit.
+- **`overload.toml`** went from 4,000 shards to 400 (b1f4255), to keep the disk from filling. It then has a tenth of the live
+  uploads, so its memory figure shows that overload adds little, and not what a full-size node needs.
+- **Samples that are late** are followed for up to 15 s after a run, not 5 (c314e47). They count with their real wait.
