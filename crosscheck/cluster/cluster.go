@@ -1,0 +1,168 @@
+// Package cluster runs real nodes on this machine, and does harm to them.
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lanternway/logitx/crosscheck/api"
+)
+
+// A Cluster is a set of `logitx serve` processes. Its methods keep their first error, for Err.
+type Cluster struct {
+	Admin   *api.Client
+	Err     error
+	binary  string
+	dir     string
+	memory  string  // holds the witnesses
+	zones   [][]int // what fails together: each node alone, if there are no zones
+	network *network
+	nodes   []*exec.Cmd
+}
+
+// Start sets up a cluster in dir. The process must be in a network namespace of its own: see Isolate.
+func Start(binary, dir string, nodes, zones int) (*Cluster, error) {
+	c := &Cluster{binary: binary, dir: dir, nodes: make([]*exec.Cmd, nodes)}
+	if c.memory, c.Err = os.MkdirTemp("/dev/shm", "crosscheck-"); c.Err != nil {
+		return nil, c.Err
+	}
+	c.network, c.Err = newNetwork(nodes)
+	args := []string{"init", "--dir", dir, "--data-dir", filepath.Join(dir, "{name}", "data")}
+	if zones > 0 {
+		args = append(args, "--zones", fmt.Sprint(zones))
+	} else {
+		zones = nodes
+	}
+	c.zones = make([][]int, zones)
+	for n := range nodes {
+		args = append(args, address(n))
+		c.zones[n%zones] = append(c.zones[n%zones], n)
+	}
+	c.keep(run(binary, args...))
+	for _, n := range c.all() {
+		c.keep(SetWitness(c.path(n, ".json"), c.witness(n)))
+		c.keep(run(binary, "create", "--config", c.path(n, ".json")))
+	}
+	if c.Err == nil {
+		c.start(c.all())
+		c.Admin, c.Err = api.Open(filepath.Join(dir, "admin.json"))
+	}
+	if c.Err != nil {
+		c.Stop()
+	}
+	return c, c.Err
+}
+
+// SetWitness has a node keep its witness in dir.
+func SetWitness(file, dir string) error {
+	data, err := os.ReadFile(file)
+	var config api.Object
+	if err = errors.Join(err, json.Unmarshal(data, &config), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	config["witness_dir"] = dir
+	data, _ = json.Marshal(config)
+	return os.WriteFile(file, data, 0o600)
+}
+
+// Stop ends the nodes and deletes their disks. Their logs stay.
+func (c *Cluster) Stop() {
+	c.kill(c.all())
+	for _, n := range c.all() {
+		os.RemoveAll(c.path(n, ""))
+	}
+	os.RemoveAll(c.memory)
+}
+
+func (c *Cluster) keep(err error) {
+	if c.Err == nil {
+		c.Err = err
+	}
+}
+
+func (c *Cluster) all() []int { return slices.Concat(c.zones...) }
+
+func (c *Cluster) path(node int, suffix string) string {
+	return filepath.Join(c.dir, fmt.Sprint("node", node+1, suffix))
+}
+
+func (c *Cluster) witness(node int) string { return filepath.Join(c.memory, fmt.Sprint(node)) }
+
+func (c *Cluster) start(nodes []int) {
+	for _, n := range nodes {
+		log, err := os.OpenFile(c.path(n, ".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		c.keep(err)
+		cmd := c.network.command(n, c.binary, "serve", "--config", c.path(n, ".json"))
+		cmd.Stderr = log
+		if c.keep(cmd.Start()); cmd.Process != nil {
+			c.nodes[n] = cmd
+		}
+		log.Close()
+	}
+}
+
+func (c *Cluster) signal(nodes []int, signal syscall.Signal) {
+	for _, n := range nodes {
+		if c.nodes[n] != nil {
+			c.keep(c.nodes[n].Process.Signal(signal))
+		}
+	}
+}
+
+func (c *Cluster) kill(nodes []int) {
+	c.signal(nodes, syscall.SIGKILL)
+	for _, n := range nodes {
+		if cmd := c.nodes[n]; cmd != nil {
+			if cmd.Wait(); cmd.ProcessState.Exited() {
+				c.keep(fmt.Errorf("node%d ended by itself: see %s", n+1, c.path(n, ".log")))
+			}
+			c.nodes[n] = nil
+		}
+	}
+}
+
+// AwaitHealth waits until the cluster says that every node is sound and whole, and gives the leader.
+func AwaitHealth(ctx context.Context, admin *api.Client) (leader int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 90*time.Second)
+	defer cancel()
+	err = admin.Insist(ctx, 0, func(int) error {
+		for node := range admin.Addresses {
+			var status struct {
+				Healthy bool
+				Summary []string
+				Nodes   []struct {
+					Address string
+					Leads   bool
+				}
+			}
+			if err := admin.JSON(node, "GET", "/v1/status", nil, &status); err != nil {
+				return err
+			} else if !status.Healthy {
+				return fmt.Errorf("the cluster did not become healthy: %s", strings.Join(status.Summary, " "))
+			}
+			for _, n := range status.Nodes {
+				if n.Leads {
+					leader = max(0, slices.Index(admin.Addresses, n.Address))
+				}
+			}
+		}
+		return nil
+	})
+	return leader, err
+}
+
+func run(program string, args ...string) error {
+	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w: %s", program, strings.Join(args, " "), err, out)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+const (
+	resumeS = 3.0 // promised
+	refuseS = 5.0 // promised
+
+	// The promises give no time for coming back from the loss of a majority, so this one is ours.
+	recoverS = 30.0
+	// A fault is recorded once it is wholly in force, which takes a moment.
+	onsetS = 1.5
+)
+
+// checkGaps measures the time between new receipts in each shard of the pulse.
+func (v *Verdict) checkGaps(pulse []*record.Op) {
+	r := v.record
+	times := make([][]float64, r.Exchanges[record.Pulse].Shards)
+	for _, op := range pulse {
+		if op.Kind == record.Send && op.Reason == "" && op.End < r.End {
+			times[op.Shard] = append(times[op.Shard], op.End)
+		}
+	}
+	longest := make([]float64, len(r.Faults))
+	for shard, ends := range times {
+		last := r.Begin
+		for _, end := range append(ends, r.End) {
+			from, excused := last, false
+			last = end
+			for _, f := range r.Faults {
+				if f.NoMajority && from < f.End+onsetS && end > f.Begin-onsetS {
+					from, excused = max(from, f.End), true
+				}
+			}
+			for i, f := range slices.Backward(r.Faults) {
+				if f.Begin < end {
+					longest[i] = max(longest[i], end-from)
+					break
+				}
+			}
+			if excused {
+				v.expect(end-from <= recoverS, "P4 the cluster resumes by itself", nil, "shard %d: %.2f s [%s]", shard, end-from, v.when(from))
+				continue
+			}
+			v.LongestGapS = max(v.LongestGapS, end-from)
+			v.expect(end-from <= resumeS, "P4 every shard gives receipts again within 3 s", nil, "shard %d: %.2f s [%s]", shard, end-from, v.when(from))
+		}
+	}
+	for i, f := range r.Faults {
+		what := "longest gap"
+		if f.NoMajority {
+			what = "resumed after"
+		}
+		v.Notes = append(v.Notes, fmt.Sprintf("at %5.1f s for %4.1f s, %s %.2f s: %s", f.Begin-r.Begin, f.End-f.Begin, what, longest[i], f.Name))
+	}
+}
+
+// checkFault looks at the requests that began while a fault was in force.
+func (v *Verdict) checkFault(f record.Fault, ops []*record.Op) {
+	for _, op := range ops {
+		if op.Start < f.Begin || op.Start > f.End || op.Node < 0 || slices.Contains(f.Down, op.Node) {
+			continue
+		}
+		// Only the pulse's uploads are sure to be new. A receipt that was issued earlier may be repeated by anyone.
+		fresh := op.Kind == record.Newest || op.Kind == record.Send && op.Exchange == record.Pulse
+		took := op.End - op.Start
+		switch cutOff := slices.Contains(f.CutOff, op.Node); {
+		case cutOff:
+			if fresh && op.End < f.End {
+				v.expect(!op.Answered(), "P4 a cut-off node gives no receipt and no newest version", op, "")
+			}
+			if (fresh || op.Kind == record.Send) && op.Start+refuseS < f.End {
+				v.expect(took <= refuseS, "P4 a cut-off node refuses within 5 s", op, "%.2f s", took)
+				v.SlowestRefusal = max(v.SlowestRefusal, took)
+			}
+			if fresh && op.Start > f.Begin+refuseS && op.End < f.End {
+				v.expect(op.Status != 0, "P4 a cut-off node gives a retryable reason", op, "")
+			}
+		case !f.NoMajority && op.Start > f.Begin+resumeS && op.End < f.End:
+			// A broken frame may end the response before the rest of it has been read, so silence counts only for the others.
+			v.expect(op.Answered() || op.Status == 429 || op.Reason == record.Silent && op.Kind == record.Send && !fresh,
+				"P4 after 3 s every node of the majority serves, labels too", op, "")
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+var damageReasons = map[string]string{"header": "bad_checksum", "body": "bad_checksum", "cut": "cut_stream", "short": "wrong_shape"}
+
+// checkUploads holds the answers to uploads and lookups against the receipts.
+func (h *history) checkUploads() {
+	voices := map[[2]int][]*receipt{}
+	for _, r := range h.receipts {
+		voices[[2]int{r.Site, r.Shard}] = append(voices[[2]int{r.Site, r.Shard}], r)
+	}
+	for _, list := range voices {
+		slices.SortFunc(list, func(a, b *receipt) int { return a.Revision - b.Revision })
+	}
+	for _, op := range h.ops {
+		if op.Kind != record.Send && op.Kind != record.LookUp || !op.Answered() {
+			continue
+		}
+		r := h.receipts[identityOf(op.Upload)]
+		switch {
+		case op.Damage != "":
+			h.expect(op.Reason == damageReasons[op.Damage], "P1 a damaged frame is refused", op, "")
+		case op.Reason == "":
+			h.expect(r.Upload == op.Upload, "P1 other content is refused as a conflict", op, "%+v has the receipt", r.Upload)
+			h.expect(op.Version == r.entry.Version && op.ID == h.x.ReceiptID(op.Upload, op.Version) && op.Digest == r.digest,
+				"P1 an upload always gets the same receipt", op, "first version %d", r.entry.Version)
+		case r != nil && r.Upload == op.Upload:
+			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.entry.Version)
+			// Undoing a withdrawal is the one thing that lifts a final refusal.
+			lifted := op.Reason == "withdrawn" && h.withdrawals[op.Site] != nil && h.withdrawals[op.Site].undoing < r.known
+			h.expect(!op.Final || lifted, "P1 a finally refused upload is never listed", op, "it has version %d", r.entry.Version)
+		case op.Reason == "conflict":
+			h.expect(r != nil && r.sent < op.End, "P1 other content is refused as a conflict", op, "nothing conflicts")
+		default:
+			h.expect(r == nil || !h.existed(r, op.Start), "P1 other content is refused as a conflict", op, "")
+			h.expect(true, "P1 a finally refused upload is never listed", op, "")
+			list := voices[[2]int{op.Site, op.Shard}]
+			i, _ := slices.BinarySearchFunc(list, op.Revision+1, func(r *receipt, revision int) int { return r.Revision - revision })
+			h.expect(h.justified(op, list[i:]), "P3 a refusal's reason is true, and the first that applies", op,
+				"the generation was from %d to %d", h.clock.at(op.Start), h.ceiling(op.End))
+		}
+	}
+}
+
+// existed says whether any answer had shown the receipt's version, or a later one, by then.
+func (h *history) existed(r *receipt, t float64) bool {
+	return h.shards[r.Shard].seen.at(t) >= r.entry.Version
+}
+
+// justified goes through the rules in their order. Later has the site's receipts for later revisions of the shard.
+func (h *history) justified(op *record.Op, later []*receipt) bool {
+	if w := h.withdrawals[op.Site]; op.Reason == "withdrawn" {
+		return w != nil && w.asked < op.End && op.Start < w.undone
+	} else if h.withdrawnThroughout(op.Site, op.Start, op.End) {
+		return false
+	}
+	low, high := max(1, h.clock.at(op.Start)), h.ceiling(op.End)
+	timely := op.Generation >= low-h.x.Bound && op.Generation <= high
+	switch op.Reason {
+	case "stale":
+		return op.Generation < high-h.x.Bound
+	case "future_generation":
+		return op.Generation > low
+	case "superseded":
+		return timely && len(later) > 0 && later[0].sent < op.End
+	case "not_received":
+		return timely && op.Kind == record.LookUp && (len(later) == 0 || !h.existed(later[0], op.Start))
+	}
+	return false
+}

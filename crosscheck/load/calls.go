@@ -1,0 +1,154 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/lanternway/logitx/crosscheck/api"
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+// send posts one site's uploads, and gives those that are worth sending again. Damage is done to the last frame.
+func (l *Load) send(exchange, node int, uploads []record.Upload, damage string) (again []record.Upload) {
+	x := l.Record.Exchanges[exchange]
+	var body []byte
+	ops := make([]*record.Op, len(uploads))
+	for i, u := range uploads {
+		ops[i] = &record.Op{Kind: record.Send, Exchange: exchange, Node: node, Upload: u}
+		switch frame := x.Frame(u); {
+		case damage != "" && i == len(uploads)-1:
+			ops[i].Damage = damage
+			body = append(body, damages[damage](frame)...)
+		case (u.Revision+node)%5 == 0: // by node, so that a retry may come in the other encoding
+			body = append(body, frame.Packed()...)
+		default:
+			body = append(body, frame.Plain()...)
+		}
+	}
+	start, answered := record.Now(), 0
+	for _, op := range ops {
+		op.Start = start
+	}
+	err := l.sites[exchange][uploads[0].Site].Upload(node, x.Name, bytes.NewReader(body), func(a api.Answer) {
+		if answered == len(ops) {
+			l.finish(&record.Op{Kind: record.Probe, Start: start}, fmt.Errorf("%w: more answers than frames", api.ErrGarbled))
+			return
+		}
+		l.answer(ops[answered], a)
+		answered++
+	})
+	if err == nil {
+		err = errors.New("the response ended early")
+	}
+	for _, op := range ops[answered:] {
+		l.finish(op, err)
+	}
+	for _, op := range ops {
+		if op.Reason != "" && !op.Final && op.Damage == "" {
+			again = append(again, op.Upload)
+		}
+	}
+	return again
+}
+
+var damages = map[string]func(api.Frame) []byte{
+	"header": func(f api.Frame) []byte { b := f.Plain(); b[4] ^= 1; return b },
+	"body":   func(f api.Frame) []byte { b := f.Plain(); b[len(b)-5] ^= 1; return b },
+	"cut":    func(f api.Frame) []byte { b := f.Plain(); return b[:len(b)-1] },
+	"short":  func(f api.Frame) []byte { return f.Encode(1, 0, f.Values[1:]) },
+}
+
+func (l *Load) answer(op *record.Op, a api.Answer) {
+	switch {
+	case op.Damage == "" && (a.Shard != op.Shard || a.Revision != op.Revision):
+		l.finish(op, fmt.Errorf("%w: the answer is for shard %d, revision %d", api.ErrGarbled, a.Shard, a.Revision))
+	case a.Receipt != nil:
+		op.ID, op.Version, op.Digest = a.Receipt.ID, a.Receipt.Version, a.Receipt.Digest
+		l.finish(op, nil)
+	default:
+		l.finish(op, a.Refusal)
+	}
+}
+
+// lookUp asks about one site's uploads.
+func (l *Load) lookUp(exchange, node int, uploads []record.Upload) error {
+	x := l.Record.Exchanges[exchange]
+	var frames []api.Frame
+	for _, u := range uploads {
+		frames = append(frames, x.Frame(u))
+	}
+	start := record.Now()
+	answers, err := l.sites[exchange][uploads[0].Site].LookUp(node, x.Name, frames...)
+	for i, u := range uploads {
+		op := &record.Op{Kind: record.LookUp, Exchange: exchange, Node: node, Start: start, Upload: u}
+		if err != nil {
+			l.finish(op, err)
+		} else {
+			l.answer(op, answers[i])
+		}
+	}
+	return err
+}
+
+// read fetches a version: the newest if number is 0, and then only if it is not the one that is held.
+func (l *Load) read(exchange, node, shard, number int, form string, held api.Version) (api.Version, error) {
+	op := &record.Op{Kind: record.Earlier, Exchange: exchange, Node: node, Start: record.Now(), Form: form, Version: number}
+	op.Shard = shard
+	if number == 0 {
+		op.Kind, op.Version = record.Newest, held.Number
+	}
+	v, err := l.readers[exchange].Version(node, l.Record.Exchanges[exchange].Name, shard, number, form, held.ETag)
+	if err == nil {
+		describe(op, v)
+	}
+	return v, l.finish(op, err)
+}
+
+func describe(op *record.Op, v api.Version) {
+	op.Shard, op.Version, op.Clock, op.List = v.Shard, v.Number, v.Generation, record.ListSum(v.List)
+	if op.Form != "none" {
+		op.Labels = record.LabelSum(v.Labels)
+	}
+}
+
+// instant asks for the generation and every shard's newest version number.
+func (l *Load) instant(exchange, node int) (*record.Op, error) {
+	op := &record.Op{Kind: record.Instant, Exchange: exchange, Node: node, Start: record.Now()}
+	var out struct {
+		Generation int
+		Versions   []int
+	}
+	err := l.readers[exchange].JSON(node, "GET", api.Path(l.Record.Exchanges[exchange].Name, "/shards"), nil, &out)
+	op.Clock, op.Versions = out.Generation, out.Versions
+	return op, l.finish(op, err)
+}
+
+// export is recorded as an instant, and a read of each shard.
+func (l *Load) export(node int) {
+	x := l.Record.Exchanges[record.Busy]
+	all := &record.Op{Kind: record.Instant, Node: node, Start: record.Now(), Form: "export", Versions: make([]int, x.Shards)}
+	versions, err := l.readers[record.Busy].Export(node, x.Name)
+	for _, v := range versions {
+		op := &record.Op{Kind: record.Newest, Node: node, Start: all.Start, Form: "exact"}
+		describe(op, v)
+		l.finish(op, nil)
+		all.Versions[v.Shard] = v.Number
+	}
+	l.finish(all, err)
+}
+
+// about asks, as its site, for the fate or the content of the receipt that an earlier operation got.
+func (l *Load) about(kind string, node int, receipt *record.Op) error {
+	op := &record.Op{Kind: kind, Exchange: receipt.Exchange, Node: node, Start: record.Now(), Upload: receipt.Upload, Version: receipt.Version}
+	site, path := l.sites[op.Exchange][op.Site], api.Path(l.Record.Exchanges[op.Exchange].Name, "/receipts/%s", receipt.ID)
+	if kind == record.Content {
+		content, err := site.Get(node, path+"/content")
+		op.Digest = api.Digest(content)
+		return l.finish(op, err)
+	}
+	var fate api.Fate
+	err := site.JSON(node, "GET", path, nil, &fate)
+	op.ID, op.Digest, op.Fate, op.EndVersion = fate.ID, fate.Digest, fate.Fate, fate.EndVersion
+	return l.finish(op, err)
+}

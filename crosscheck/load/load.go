@@ -1,0 +1,131 @@
+// Package load plays sites, readers and an operator against a running cluster, and records every answer.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/crosscheck/api"
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+// Options size a run.
+type Options struct {
+	Seed                          uint64
+	Rate                          int // new uploads a second, before retries
+	Sites, Shards, Classes, Items int
+	Period                        time.Duration
+}
+
+// A Load has two exchanges of its own on the cluster.
+type Load struct {
+	Record  *record.Record
+	options Options
+	admin   *api.Client
+	sites   [2][]*api.Client
+	readers [2]*api.Client
+	clock   atomic.Int64 // the busy exchange's generation, as last heard
+	work    sync.WaitGroup
+}
+
+// New creates the exchanges and enrols their sites.
+func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
+	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
+	l := &Load{options: o, admin: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
+		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
+			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: 5},
+		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
+			Bound: 4, PeriodS: 86400, WindowS: 5},
+	}}}
+	l.clock.Store(1)
+	for i, x := range l.Record.Exchanges {
+		if err := admin.Insist(ctx, 0, func(node int) error { return l.create(node, x) }); err != nil {
+			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
+		}
+		for site := range x.Sites {
+			l.sites[i] = append(l.sites[i], admin.As(admin.TokenOf(x.Name, record.SiteName(site)), i == record.Busy && site%2 == 0))
+		}
+		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"), false)
+	}
+	return l, nil
+}
+
+func (l *Load) create(node int, x record.Exchange) error {
+	var classes, sites []string
+	for c := range x.Classes {
+		classes = append(classes, fmt.Sprint("class-", c))
+	}
+	for site := range x.Sites {
+		sites = append(sites, record.SiteName(site))
+	}
+	err := l.admin.JSON(node, "POST", "/v1/exchanges", api.Object{
+		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
+		"staleness_bound": x.Bound, "half_life": x.HalfLife, "evidence_cap": 1 << (record.ExchangeCap - 1),
+		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"),
+	}, nil)
+	if err == nil {
+		err = errors.Join(l.admin.Enrol(node, x.Name, "site", sites...), l.admin.Enrol(node, x.Name, "reader", "reader"))
+	}
+	for site, name := range sites {
+		if code := record.Cap(site); err == nil && code != record.ExchangeCap {
+			err = l.admin.JSON(node, "PATCH", api.Path(x.Name, "/sites/%s", name), api.Object{"evidence_cap": 1 << (code - 1)}, nil)
+		}
+	}
+	return err
+}
+
+// Run applies the load until ctx ends, and then waits for the requests in flight.
+func (l *Load) Run(ctx context.Context) {
+	l.Record.Begin = record.Now()
+	for site := range l.options.Sites {
+		l.work.Go(func() { l.playSite(ctx, site) })
+	}
+	for node := range l.Record.Nodes {
+		l.work.Go(func() { l.playPulse(ctx, node) })
+		l.work.Go(func() { l.playClock(ctx, node) })
+		for reader := range 4 {
+			l.work.Go(func() { l.playReader(ctx, node, reader) })
+		}
+	}
+	l.work.Go(func() { l.playWithdrawals(ctx) })
+	l.work.Go(func() { l.playTokens(ctx) })
+	<-ctx.Done()
+	l.Record.End = record.Now()
+	l.work.Wait()
+}
+
+func (l *Load) random(stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(l.options.Seed, uint64(stream)))
+}
+
+// finish records an operation with the outcome err, and passes that on.
+func (l *Load) finish(op *record.Op, err error) error {
+	refusal, refused := errors.AsType[*api.Refusal](err)
+	switch {
+	case refused:
+		op.Reason, op.Status, op.Final, op.Detail = refusal.Reason, refusal.Status, refusal.Final, refusal.Detail
+	case errors.Is(err, api.ErrNotModified):
+		op.Reason = record.NotModified
+	case errors.Is(err, api.ErrGarbled):
+		op.Reason, op.Detail = record.Garbled, err.Error()
+	case err != nil:
+		op.Reason, op.Detail = record.Silent, err.Error()
+	}
+	l.Record.Add(op)
+	return err
+}
+
+// rest waits, and says whether to go on.
+func rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

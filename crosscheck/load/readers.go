@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/logitx/crosscheck/api"
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+// playClock keeps asking one node for the generation, which sites then use.
+func (l *Load) playClock(ctx context.Context, node int) {
+	for rest(ctx, 40*time.Millisecond) {
+		if op, err := l.instant(record.Busy, node); err == nil {
+			l.clock.Store(max(l.clock.Load(), int64(op.Clock)))
+		}
+	}
+}
+
+// playReader asks one node about receipts, mostly those that some node has only just issued.
+func (l *Load) playReader(ctx context.Context, node, reader int) {
+	random := l.random(-1 - node*16 - reader)
+	var held api.Version
+	for rest(ctx, 10*time.Millisecond) {
+		ops := l.Record.Snapshot()
+		i := len(ops) - 1 - []int{0, 0, random.IntN(20000), random.IntN(len(ops) + 1)}[random.IntN(4)]
+		for i >= 0 && (ops[i].Kind != record.Send || ops[i].Reason != "" || ops[i].Exchange != record.Busy) {
+			i--
+		}
+		if i < 0 {
+			continue
+		}
+		receipt, form := ops[i], []string{"exact", "exact", "exact", "none", "none", "compact"}[random.IntN(6)]
+		switch n := random.IntN(200); {
+		case n < 50:
+			l.read(record.Busy, node, receipt.Shard, 0, form, api.Version{})
+		case n < 80:
+			held, _ = l.read(record.Busy, node, random.IntN(l.options.Shards), 0, "exact", api.Version{})
+		case n < 100:
+			l.read(record.Busy, node, held.Shard, 0, "exact", held)
+		case n < 135:
+			l.read(record.Busy, node, receipt.Shard, receipt.Version+random.IntN(2), form, api.Version{})
+		case n < 165:
+			l.about(record.Fate, node, receipt)
+		case n < 180:
+			l.about(record.Content, node, receipt)
+		case n < 199:
+			l.lookUp(record.Busy, node, []record.Upload{receipt.Upload})
+		case reader == 0:
+			l.export(node)
+		}
+	}
+}
+
+// playWithdrawals withdraws every other site once, and soon admits it again. If the withdrawal took several
+// tries it stays, because an earlier try might still take effect after the undoing.
+func (l *Load) playWithdrawals(ctx context.Context) {
+	for site := 1; site < l.options.Sites && rest(ctx, 2*l.options.Period); site += 2 {
+		if l.withdraw(ctx, record.Withdraw, site) == 1 && rest(ctx, 2*l.options.Period) {
+			l.withdraw(ctx, record.Readmit, site)
+		}
+	}
+}
+
+func (l *Load) withdraw(ctx context.Context, kind string, site int) (tries int) {
+	op := &record.Op{Kind: kind, Node: -1, Start: record.Now(), Upload: record.Upload{Site: site}}
+	path := api.Path(l.Record.Exchanges[record.Busy].Name, "/sites/%s", record.SiteName(site))
+	l.finish(op, l.admin.Insist(ctx, site/2, func(node int) error {
+		tries++
+		return l.admin.JSON(node, "PATCH", path, api.Object{"withdraw": kind == record.Withdraw}, nil)
+	}))
+	return tries
+}
+
+// playTokens enrols a reader, tries its token at every node, revokes or replaces it, and tries it again.
+func (l *Load) playTokens(ctx context.Context) {
+	x := l.Record.Exchanges[record.Busy].Name
+	for n := 0; rest(ctx, l.options.Period/2); n++ {
+		name := fmt.Sprint("passing-", n)
+		reader := l.admin.As(l.admin.TokenOf(x, name), true)
+		try := func(kind string) {
+			done := make(chan error, l.Record.Nodes)
+			for node := range l.Record.Nodes {
+				l.work.Go(func() {
+					op := &record.Op{Kind: kind, Node: node, Start: record.Now(), ID: name}
+					_, err := reader.Get(node, api.Path(x, "%s", []string{"", "/generation", "/shards"}[n%3]))
+					done <- l.finish(op, err)
+				})
+			}
+			<-done
+		}
+		if l.admin.Insist(ctx, n, func(node int) error { return l.admin.Enrol(node, x, "reader", name) }) != nil {
+			continue
+		}
+		try(record.Enrolled)
+		rest(ctx, l.options.Period/4)
+		change := []api.Object{{"revoke": true}, {"token_hash": api.Digest([]byte(reader.Token + "2"))}}[n%2]
+		ending := &record.Op{Kind: record.Revoke, Node: -1, Start: record.Now(), ID: name}
+		if l.finish(ending, l.admin.Insist(ctx, n+1, func(node int) error {
+			return l.admin.JSON(node, "PATCH", api.Path(x, "/readers/%s", name), change, nil)
+		})) == nil {
+			try(record.Revoked)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+// Package record holds what clients sent and got back, and the faults that happened meanwhile.
+package record
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+var began = time.Now()
+
+// Now is the time in Unix seconds, by a monotonic clock.
+func Now() float64 { return float64(began.UnixMicro())/1e6 + time.Since(began).Seconds() }
+
+// The kinds of operation.
+const (
+	Send     = "upload"
+	LookUp   = "lookup"
+	Newest   = "newest version"
+	Earlier  = "version by number"
+	Instant  = "all shards"
+	Fate     = "fate"
+	Content  = "content"
+	Withdraw = "withdraw"
+	Readmit  = "undo withdraw"
+	Enrolled = "new token"
+	Revoke   = "revoke"
+	Revoked  = "revoked token"
+	Probe    = "probe"
+)
+
+// Reasons of our own, beside those of refusals.
+const (
+	Silent      = "no answer"
+	Garbled     = "garbled"
+	NotModified = "not modified"
+)
+
+// An Op is one question and its answer. Each frame of a request is an Op.
+type Op struct {
+	Kind       string
+	Exchange   int // a place in Record.Exchanges
+	Node       int
+	Start, End float64
+	Upload     `json:",omitzero"` // what was sent or asked about; of a read, only the shard
+	Damage     string             `json:",omitempty"` // what was done to the frame
+	Form       string             `json:",omitempty"` // of the labels asked for
+
+	Reason string `json:",omitempty"` // empty for a yes
+	Status int    `json:",omitempty"`
+	Final  bool   `json:",omitempty"`
+	Detail string `json:",omitempty"`
+
+	Version    int    `json:",omitempty"` // of the receipt, or the one that was read
+	Clock      int    `json:",omitempty"` // the generation of the version, or of the instant
+	ID, Digest string `json:",omitempty"`
+	List       string `json:",omitempty"` // ListSum
+	Labels     string `json:",omitempty"` // LabelSum
+	Fate       string `json:",omitempty"`
+	EndVersion int    `json:",omitempty"`
+	Versions   []int  `json:",omitempty"`
+}
+
+// Answered says whether the operation got an answer that tells something about the exchange.
+func (o *Op) Answered() bool {
+	return o.Reason != Silent && o.Reason != Garbled && o.Status != 503 && o.Status != 429
+}
+
+// A Fault was wholly in force from Begin to End. Nodes count from 0, in the order of the credentials.
+type Fault struct {
+	Name       string
+	Begin, End float64
+	Down       []int `json:",omitempty"` // nothing is asked of these
+	CutOff     []int `json:",omitempty"` // these run, and must refuse
+	NoMajority bool  `json:",omitempty"` // the cluster may wait
+}
+
+// A Record is one run.
+type Record struct {
+	Nodes      int
+	Exchanges  []Exchange
+	Begin, End float64 // of the load
+	Faults     []Fault
+	Ops        []*Op `json:"-"`
+	mu         sync.Mutex
+}
+
+// Add takes an operation that has just ended. It must not change afterwards.
+func (r *Record) Add(op *Op) {
+	op.End = Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Ops = append(r.Ops, op)
+}
+
+// Snapshot gives the operations so far.
+func (r *Record) Snapshot() []*Op {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.Ops
+}
+
+// Save writes gzipped JSON: a line for the run, and one for each operation.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	out := json.NewEncoder(zipped)
+	err = out.Encode(r)
+	for i := 0; err == nil && i < len(r.Ops); i++ {
+		err = out.Encode(r.Ops[i])
+	}
+	return errors.Join(err, zipped.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zipped, err := gzip.NewReader(bufio.NewReader(file))
+	if err != nil {
+		return nil, err
+	}
+	in, r := json.NewDecoder(zipped), new(Record)
+	for err = in.Decode(r); err == nil; {
+		op := new(Op)
+		if err = in.Decode(op); err == nil {
+			r.Ops = append(r.Ops, op)
+		}
+	}
+	if err != io.EOF {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return r, nil
+}
