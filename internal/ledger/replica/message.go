@@ -31,6 +31,9 @@ func (m Message) Bulk() bool {
 	return m.Raft != nil && (m.Raft.GetType() == pb.MsgApp || m.Raft.GetType() == pb.MsgProp)
 }
 
+// reappendTicks lie between two sendings of a large append.
+const reappendTicks = 4
+
 const (
 	kindReport = iota + 1
 	kindRaft
@@ -122,6 +125,10 @@ func (r *Replica) dispatch(m *pb.Message) {
 		if to, ok := r.known.Replica(m.GetTo()); ok {
 			r.out.Snapshots = append(r.out.Snapshots, Offer{to.Address(), r.id, to.Replica, m.GetTerm(), r.known.Lineage})
 		}
+	case pb.MsgApp:
+		if !r.repeatsTooSoon(m) {
+			r.send(m)
+		}
 	case pb.MsgHeartbeat:
 		// Raft confirms each read by a heartbeat to all, but counts only the voters' answers.
 		if r.leading.beating || !r.membership.Zoned() || r.membership.Votes(m.GetTo()) {
@@ -130,6 +137,25 @@ func (r *Replica) dispatch(m *pb.Message) {
 	default:
 		r.send(m)
 	}
+}
+
+// repeatsTooSoon is true of a large append that has only just been sent. Until a follower acknowledges one, Raft
+// sends it again for every answer to a heartbeat, and each read brings one. The copies would fill a narrow link.
+func (r *Replica) repeatsTooSoon(m *pb.Message) bool {
+	const largeBytes = 16 << 10
+	bytes := 0
+	for _, e := range m.GetEntries() {
+		bytes += entryBytes(e)
+	}
+	if bytes < largeBytes {
+		return false
+	}
+	p, after := r.peer(r.nameOf(m.GetTo())), roster.Position{Term: m.GetTerm(), Index: m.GetIndex()}
+	if p.appendedAfter == after && r.now-p.appendedAt < reappendTicks {
+		return true
+	}
+	p.appendedAfter, p.appendedAt = after, r.now
+	return false
 }
 
 func (r *Replica) send(m *pb.Message) {

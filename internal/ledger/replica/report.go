@@ -56,6 +56,9 @@ type peer struct {
 	// askedAt is when its request was first heard.
 	askedAt int64
 	refusal *Refusal
+	// appendedAfter has the term and previous index of the last large append that it was sent, at appendedAt.
+	appendedAfter roster.Position
+	appendedAt    int64
 }
 
 func (r *Replica) peer(name string) *peer {
