@@ -133,7 +133,7 @@ func badInput(t *testing.T, r *uploadRig) {
 		{other[:100], "cut_stream"},
 		{frame(1, 1, wire.Shape{Classes: 2, Items: 1 << 20}, 0, wire.Plain), "too_large"},
 		{bomb(), "wrong_shape"},
-		{[]byte("this is not a frame, but only some text"), "unknown_format"},
+		{[]byte("this is not a frame, but only some text"), "bad_checksum"},
 	} {
 		want := []string{fmt.Sprint(i + 1), c.reason}
 		if got := r.upload(i%3, frame(0, uint64(i+1), rigShape, 0, wire.Plain), c.frame); !slices.Equal(got, want) {

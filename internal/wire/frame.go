@@ -114,12 +114,12 @@ func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
 	h := fr.header[:]
 	fr.lost = true
 	switch {
-	case h[0] != Format:
-		return Frame{}, Refuse(UnknownFormat, "frame format %d; this node reads format %d", h[0], Format)
 	case fr.cut:
 		return Frame{}, Refuse(CutStream, "the stream ended inside a frame's header")
 	case le.Uint32(h[24:]) != crc32.ChecksumIEEE(h[:24]):
 		return Frame{}, Refuse(BadChecksum, "a frame's header does not match its checksum")
+	case h[0] != Format: // last, since this refusal is final and damage must not earn it
+		return Frame{}, Refuse(UnknownFormat, "frame format %d; this node reads format %d", h[0], Format)
 	}
 	f := Frame{Shard: le.Uint32(h[4:]), Revision: le.Uint64(h[8:])}
 	// The slack lets a frame of a somewhat wrong shape be skipped, so that those after it still count.

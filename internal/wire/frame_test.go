@@ -65,6 +65,8 @@ func TestBadFrameSparesItsNeighbours(t *testing.T) {
 		return b
 	}
 	shaped := func(s Shape, e Encoding) []byte { return AppendFrame(nil, testFrame(1, s), s.Classes, e) }
+	later := flipped(0)
+	le.PutUint32(later[24:], crc32.ChecksumIEEE(later[:24]))
 	unnumbered := testFrame(1, testShape)
 	unnumbered.Revision = 0
 	for name, c := range map[string]struct {
@@ -74,7 +76,8 @@ func TestBadFrameSparesItsNeighbours(t *testing.T) {
 	}{
 		"body":       {flipped(40), BadChecksum, true},
 		"header":     {flipped(21), BadChecksum, false},
-		"format":     {flipped(0), UnknownFormat, false},
+		"first byte": {flipped(0), BadChecksum, false},
+		"format":     {later, UnknownFormat, false},
 		"items":      {shaped(Shape{3, 49}, Plain), WrongShape, true},
 		"classes":    {shaped(Shape{2, 75}, Plain), WrongShape, true},
 		"few packed": {shaped(Shape{3, 49}, Packed), WrongShape, true},
