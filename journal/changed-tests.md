@@ -36,6 +36,7 @@ ledger (9653bd7), and the test was left alone.
 | 8078eaf | the checker stops counting majorities at the first change of members | No earlier run had such a change. It is a gap: after one, an answer without a majority is noticed only if it is wrong. |
 | 7c7fd27, 8078eaf, 3a839fe, 592fb20 | more draws and scenarios in torture | They only add faults. A seed names another schedule after each, so a seed is of use only with its commit. |
 | 2a87ad4 | the simulation gives a cluster with zones 2 more minutes to finish moving slices | New with that test; the 30 s without zones are as before. |
+| e3ac180 | after fuzzing the API, the test lists the sites, where it waited for a healthy status | Weaker, and not a fault test. The list still needs a majority, so a cluster that stopped serving is noticed. |
 | f719a60, 1d3871b | tests moved to other files | The failover tests are the same line for line. The Python tests keep their names, but for one that a test of a real restore replaced. |
 
 ## Benchmarks
