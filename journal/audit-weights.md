@@ -35,7 +35,7 @@ PYTHONPATH=examples .venv/bin/python -m network.real_predictions chest_xray_8_de
 | orders that beat the best single model | 22 of 25 | 25 of 25 |
 
 The two worst orders came from trying all 40,320 orders of the real models in a throw-away numpy copy of the rule, which gave the same four digits for both.
-There, about 1% of orders missed under the first rule and none under the second. Commit d38f1e6 made the change; its parent has the first rule.
+There, over 1% of orders missed under the first rule and none under the second. Commit d38f1e6 made the change; its parent has the first rule.
 
 ## The options
 
@@ -52,7 +52,7 @@ the synthetic task on two seeds, the best with a loss near 0.80 and an AUROC of 
 - **Headroom below the first model** is up to 0.003 better in the worst order of strong models. But it must remember who was first, and needs a further rule for when the headroom ends. We left it.
 - **Weighing old receipts again** when the bar moves would be exact. It would also make a new version of every shard at each new best score, and end "a receipt's weights are fixed". Not built.
 
-So for models better than 0.903 the order still matters, by up to 0.009 above, though no order came near the best single model's 0.823. It lasts
+So for models better than 0.903 the order still matters, with the worst drawn 0.007 below the median, though no order came near the best single model's 0.823. It lasts
 until each site's next model, which is weighed against the settled bar.
 
 ## What audit weights do not stop
@@ -62,7 +62,7 @@ until each site's next model, which is weighed against the settled bar.
 - **A heavy site that is honest only on the audit items.** Unsolved. The operator's remedies are `logitx site cap` and `withdraw`, once somebody notices.
 - **Audit labels that have gone out of date.** They favour models that have not adapted. An exchange's audit labels cannot be replaced; that takes a new exchange.
 - **Probing.** No route returns the labels, but a site is told its loss to three digits, and may have any number of revisions scored. Moving one item's logit by 16
-  moves the loss by more than 0.01, so a hostile site could read the labels off item by item (reasoned, not run), then set a bar that leaves everyone else with weight 1.
+  moves the loss by some 0.01 or more, so a hostile site could read the labels off item by item (reasoned, not run), then set a bar that leaves everyone else with weight 1.
   The weights alone, which every list shows, would leak the same more slowly. Do not use labels that must stay secret from the sites.
 - **Not being scored.** Such a model gets weight 1 and not 0, so that a site whose audit upload is late still counts. With a claim of 1,024 cases it weighs as much as a
   best model with 8. The evidence cap bounds that.

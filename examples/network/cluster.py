@@ -11,7 +11,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -84,11 +84,11 @@ class Cluster:
             raise RuntimeError(f"link {name}: {answer['error']}")
 
     def leader(self) -> str:
-        return str(json.loads(self.admin("status", "--json"))["leader"])
+        return str(self._status()["leader"])
 
     def dashboard(self) -> str:
         """At a node that does not lead, so that it outlives the leader."""
-        nodes = json.loads(self.admin("status", "--json"))["nodes"]
+        nodes = self._status()["nodes"]
         return next(f"{node['address']}/dashboard/" for node in nodes if not node["leads"])
 
     def kill(self, node: str) -> None:
@@ -96,6 +96,16 @@ class Cluster:
 
     def restart(self, node: str) -> None:
         self._start("serve", "--config", self._nodes / f"{node}.json")
+
+    def _status(self) -> Any:
+        """Waits out an election, or a stalled machine."""
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
+            with suppress(RuntimeError):
+                if (status := json.loads(self.admin("status", "--json")))["leader"]:
+                    return status
+            time.sleep(0.1)
+        raise RuntimeError("the cluster has no leader")
 
     def _start(self, *arguments: object, talks: bool = False) -> subprocess.Popen[str]:
         with (self.directory / "log").open("a") as log:

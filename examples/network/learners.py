@@ -111,7 +111,7 @@ class _Worker:
                 if due:
                     generation = site.generation()
                     if count % 8 == 0 or not shards:
-                        shards = _assignments(site, member.capacity)
+                        shards = _assignments(site, member)
                 first_round = self._scenario.round_deadline is not None and open_round == 1
                 consensus = site.labels(shards, refresh=due and not first_round)
                 with self._processor:
@@ -167,9 +167,9 @@ class _Worker:
         return self._task.test_auroc(model.logits(self._task.test_features(era)), era)
 
 
-def _assignments(site: logitx.Site, capacity: int) -> list[logitx.Shard]:
+def _assignments(site: logitx.Site, member: Member) -> list[logitx.Shard]:
     try:
-        return site.assignments(capacity, timeout_s=5)
+        return site.assignments(member.capacity, timeout_s=5 if member.away else 60)
     except logitx.UnreachableError:  # it has never been online
         return []
 

@@ -70,7 +70,7 @@ class Network:
             # "output + target - probability" has exactly the gradient of cross-entropy.
             output = self._net.predict(features)
             self._net.partial_fit(features, output + np.nan_to_num(targets - sigmoid(output + _PRIOR_LOGIT)))
-        # Weight decay drives unused weights into subnormal numbers, which make training three times slower.
+        # Weight decay drives unused weights into subnormal numbers, which make training several times slower.
         for weights in self._net.coefs_:
             weights[np.abs(weights) < 1e-6] = 1e-6
 

@@ -40,8 +40,7 @@ def _over_time(axes: Axes, run: Run, outcome: Outcome, killed_at: float) -> None
         ([m.name for m in s.members if clinics(satellite=False)(m)], _BLUE, "clinics on land lines"),
         ([m.name for m in s.members if clinics(satellite=True)(m)], _SKY, "clinics on satellite"),
     ):
-        all_heard = max(min((at for at, _ in run.curves[name]), default=np.inf) for name in names)
-        means = [np.mean([run.auroc(name, t) for name in names]) if t >= all_heard else np.nan for t in ticks]
+        means = [np.mean([run.auroc(name, t) for name in names]) for t in ticks]
         axes.plot(seconds, np.array(means), color=color, label=label)
     alone = outcome.mean("alone", is_clinic)
     axes.axhline(alone, color=_GREY, linestyle=":", label="clinics alone")

@@ -1,4 +1,4 @@
-"""The study of journal/learning-study.md: prints its tables. It takes about 40 minutes on 8 cores."""
+"""The study of journal/learning-study.md: prints its tables. It takes about 35 minutes on 8 cores."""
 
 from __future__ import annotations
 
