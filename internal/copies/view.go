@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 )
@@ -43,10 +42,6 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 }
 
 func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
-	if data := inlog.Unwritten(items[i].Digest); data != nil {
-		use(i, data)
-		return true
-	}
 	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 

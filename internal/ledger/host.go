@@ -45,11 +45,7 @@ func (l *Ledger) carryOut(out replica.Output) {
 	if len(out.Messages) > 0 {
 		l.transport.Send(out.Messages)
 	}
-	if l.cfg.Sideloader != nil {
-		l.loaded.push(out.Writes...)
-	} else {
-		l.writes.push(out.Writes...)
-	}
+	l.writes.push(out.Writes...)
 	if out.ResetMachine {
 		l.jobs.push(job{do: (*applier).reset})
 	}

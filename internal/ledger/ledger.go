@@ -52,10 +52,6 @@ type Config struct {
 	// KeepBytes of applied log are kept, in memory too, so that a node that falls
 	// behind by less needs no snapshot. The default is 64 MiB.
 	KeepBytes int
-	// Sideloader may be nil.
-	Sideloader Sideloader
-	// Window multiplies the bytes that Raft keeps in flight.
-	Window uint64
 	// Fail is called when the disk has failed, after which the ledger promises nothing more.
 	// The default ends the process.
 	Fail func(error)
@@ -72,8 +68,6 @@ type Ledger struct {
 	running   sync.WaitGroup
 
 	writes        queue[replica.Write]
-	loaded        queue[replica.Write]
-	unloaded      queue[unloaded]
 	jobs          queue[job]
 	checkpoints   queue[struct{}]
 	checkpointing sync.Mutex
@@ -116,9 +110,6 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Window > 1 && cfg.Sideloader == nil {
-		store.SetSegmentBytes(64 << 20) // so that the spares cover a trim
-	}
 	w, trust, err := witness.Open(cfg.FS, cfg.WitnessDir, cfg.Dir, cfg.Cluster, found.Stamps)
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -135,13 +126,9 @@ func Open(cfg Config) (_ *Ledger, err error) {
 		admin:     make(chan struct{}, 1),
 		proposals: map[uint64]*Proposal{}, offers: map[uint64]bool{},
 	}
-	if cfg.Sideloader != nil {
-		l.loaded, l.unloaded = newQueue[replica.Write](), newQueue[unloaded]()
-		reload(cfg.Sideloader, found.Disk.Entries)
-	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	config := replica.Config{
-		Self: cfg.Self.Address(), KeepBytes: cmp.Or(cfg.KeepBytes, 64<<20), Log: cfg.Log, Window: cfg.Window,
+		Self: cfg.Self.Address(), KeepBytes: cmp.Or(cfg.KeepBytes, 64<<20), Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	for _, seed := range cfg.Seeds {
@@ -154,10 +141,6 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	l.step(func(*replica.Replica) {})
 	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, applier.run} {
 		l.running.Go(loop)
-	}
-	if cfg.Sideloader != nil {
-		l.running.Go(l.unload)
-		l.running.Go(l.release)
 	}
 	l.transport.Listen(receiver{l})
 	l.transport.AcceptStreams(l.takeSnapshot)

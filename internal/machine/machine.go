@@ -3,7 +3,6 @@
 package machine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
@@ -116,7 +114,6 @@ func (m *Machine) save() (index uint64) {
 	}
 	changes := m.state.TakeChanges()
 	m.mu.Unlock()
-	inlog.AwaitWritten() // no row reaches the disk before its payload
 	if err := m.store.Save(changes, state.Position(mark)); err != nil {
 		panic(fmt.Errorf("saving the state at index %d: %w", mark.Index, err))
 	}
@@ -163,21 +160,13 @@ func (m *Machine) Mark() ledger.Mark {
 func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	commands := make([]exchange.Command, len(entries))
 	for i, e := range entries {
-		command := e.Command
-		if inlog.On {
-			plain, items, stampMs := inlog.Split(command)
-			if command = plain; inlog.Twice && items != nil {
-				inlog.WriteBehind(m.uses.payloads, items, stampMs)
-			}
-			command = bytes.Clone(command) // or the state's evidence would keep whole entries alive
-		}
-		c, err := exchange.Decode(command)
+		c, err := exchange.Decode(e.Command)
 		if err != nil {
 			// Skipping it would make this node's answers differ from the others'.
 			panic(fmt.Errorf("entry %d of the ledger: %w", e.Index, err))
 		}
 		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
-		if r := c.Record; r == nil || inlog.On || r.Epoch == e.Membership.Epoch && e.Membership.Covers(r.Holders, slicesOf(r)) {
+		if r := c.Record; r == nil || r.Epoch == e.Membership.Epoch && e.Membership.Covers(r.Holders, slicesOf(r)) {
 			commands[i] = c
 		}
 	}

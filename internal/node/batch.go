@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
@@ -131,21 +130,13 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
-	record := &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Uploads: records}
-	var propose func() *ledger.Proposal
-	if inlog.On {
-		propose = b.n.Ledger.Prepare(inlog.Parts(exchange.Command{Record: record}.Encode(), items))
-	} else {
-		holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
-		if err != nil {
-			return err
-		}
-		record.Holders = holders
-		command := exchange.Command{Record: record}.Encode()
-		propose = func() *ledger.Proposal { return b.n.Ledger.Propose(command) }
+	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
+	if err != nil {
+		return err
 	}
+	command := exchange.Command{Record: &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Holders: holders, Uploads: records}}.Encode()
 	<-b.turn
-	proposal := propose()
+	proposal := b.n.Ledger.Propose(command)
 	b.passTurn()
 	o, err := outcome(ctx, proposal)
 	if err != nil {

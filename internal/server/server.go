@@ -17,7 +17,6 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/inlog"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -160,16 +159,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 		return fmt.Errorf("opening the port for other nodes: %w", err)
 	}
 	defer network.Close()
-	var sideloader ledger.Sideloader
-	var window uint64
-	if inlog.On {
-		env.KeepLogBytes, window = cmp.Or(env.KeepLogBytes, inlog.KeepLogBytes), 4
-	}
-	if inlog.Once {
-		sideloader = inlog.Sideloader{Store: payloads}
-	}
 	l, err := ledger.Open(ledger.Config{
-		Sideloader: sideloader, Window: window,
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, LedgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
 		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log, KeepBytes: env.KeepLogBytes,
 	})

@@ -49,9 +49,6 @@ type Store struct {
 	buffer  []byte
 }
 
-// SetSegmentBytes is for a log with large entries.
-func (s *Store) SetSegmentBytes(n int64) { s.segmentBytes = n }
-
 // Save makes the writes durable, all or none. After any error but ErrFull, nobody knows
 // what the disk holds, and the process must stop.
 func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {

@@ -15,9 +15,6 @@ import (
 // commandHeaderBytes hold the proposing process and the proposal's number in it.
 const commandHeaderBytes = 16
 
-// CommandHeaderBytes come before the command in an entry.
-const CommandHeaderBytes = commandHeaderBytes
-
 func encodeCommand(process, number uint64, command []byte) []byte {
 	data := make([]byte, 0, commandHeaderBytes+len(command))
 	data = binary.LittleEndian.AppendUint64(data, process)

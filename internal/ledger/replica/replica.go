@@ -32,8 +32,6 @@ type Config struct {
 	Seeds []roster.Address
 	// KeepBytes of applied log are kept for peers that fall behind.
 	KeepBytes int
-	// Window multiplies the bytes in flight.
-	Window uint64
 	// Rand must never repeat itself from one start to the next.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -141,8 +139,8 @@ func (r *Replica) startRaft() {
 		MaxCommittedSizePerReady: 8 << 20,
 		// A follower whose every sync takes half a second still keeps up.
 		MaxInflightMsgs:           4096,
-		MaxInflightBytes:          32 << 20 * max(r.Window, 1),
-		MaxUncommittedEntriesSize: 64 << 20 * max(r.Window, 1),
+		MaxInflightBytes:          32 << 20,
+		MaxUncommittedEntriesSize: 64 << 20,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		StepDownOnRemoval:         true,

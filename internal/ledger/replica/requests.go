@@ -74,18 +74,12 @@ func (r *Replica) Process() uint64 { return r.process }
 // Propose queues a command for the next Flush, and returns its number. It is proposed
 // again and again until it is seen committed, or abandoned.
 func (r *Replica) Propose(command []byte) uint64 {
-	return r.ProposeFramed(encodeCommand(0, 0, command))
-}
-
-// ProposeFramed is Propose without the copy: data has CommandHeaderBytes of room before the command.
-func (r *Replica) ProposeFramed(data []byte) uint64 {
 	p := &r.proposals
 	if len(p.open) == 0 {
 		p.progressAt = r.now
 	}
 	p.last++
-	copy(data, encodeCommand(r.process, p.last, nil))
-	p.open = append(p.open, proposal{p.last, &pb.Entry{Data: data}})
+	p.open = append(p.open, proposal{p.last, &pb.Entry{Data: encodeCommand(r.process, p.last, command)}})
 	return p.last
 }
 
