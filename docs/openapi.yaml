@@ -267,6 +267,31 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/labels:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getLabels
+      tags: [reading]
+      x-roles: [site, reader, admin]
+      summary: The newest versions of many shards, without their lists
+      parameters:
+        - name: shards
+          in: query
+          description: At most 128, and at most 1,048,576 values in all.
+          explode: false
+          required: true
+          example: [0, 1]
+          schema: {type: array, minItems: 1, maxItems: 128, items: {$ref: "#/components/schemas/Uint32"}}
+        - {name: labels, in: query, schema: {type: string, enum: [exact, compact, none], default: exact}}
+      responses:
+        "200":
+          description: See "Versions" in docs/api.md.
+          content:
+            application/vnd.logitx.versions:
+              schema: {type: string, format: binary}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/shards/{shard}/versions/{number}:
     parameters:
       - $ref: "#/components/parameters/exchange"

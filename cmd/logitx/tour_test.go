@@ -83,6 +83,9 @@ func (t tour) example(route *routers.Route, token string) *http.Request {
 	path := route.Path
 	for _, p := range slices.Concat(route.PathItem.Parameters, route.Operation.Parameters) {
 		path = strings.ReplaceAll(path, "{"+p.Value.Name+"}", fmt.Sprint(p.Value.Example))
+		if p.Value.In == "query" && p.Value.Required {
+			path += "?" + p.Value.Name + "=" + strings.Trim(string(must(json.Marshal(p.Value.Example))), "[]")
+		}
 	}
 	var body []byte
 	header := http.Header{}

@@ -45,10 +45,10 @@ class Cache:
         with self._database.read() as db:
             return {shard: number for shard, number in db.execute("SELECT shard, number FROM labels")}  # noqa: C416
 
-    def put(self, data: bytes) -> None:
-        version = parse_version(data, self._exchange)
+    def put(self, versions: list[bytes]) -> None:
+        rows = [((v := parse_version(data, self._exchange)).shard, v.number, data) for data in versions]
         with self._database.write() as db:
-            db.execute("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", (version.shard, version.number, data))
+            db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
 
     def drop(self, shard: int) -> None:
         with self._database.write() as db:

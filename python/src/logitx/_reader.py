@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import os
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -20,7 +21,7 @@ from ._link import Link, side_by_side
 from ._progress import Meter
 from ._reference import Reference
 from ._values import Floats
-from ._version import MEDIA_VERSION, Listed, Version, parse_version
+from ._version import MEDIA_VERSION, Listed, Version, parse_version, split_versions
 
 log = logging.getLogger("logitx")
 
@@ -29,6 +30,8 @@ Shards = Iterable[SupportsIndex] | None
 
 OFFLINE_S = 10.0
 """How long a call that can do without the cluster waits for it."""
+QUICK_S = 0.05
+"""An answer within this leaves room for eight at once of four times its size."""
 
 
 class Reader:
@@ -138,11 +141,28 @@ class Reader:
                     cache.drop(shard)
                 elif number != cached.get(shard, 0):
                     changed.append(shard)
-            fetched = side_by_side(lambda shard: self._fetch(f"/shards/{shard}?labels=compact", timeout_s), changed)
-            for done, data in enumerate(fetched, 1):
-                cache.put(data)
-                report(Progress("labels", done, len(changed)))
+            done = 0
+            for versions in self._fetch_labels(changed, timeout_s):
+                cache.put(versions)
+                for _ in versions:
+                    report(Progress("labels", done := done + 1, len(changed)))
         return len(changed)
+
+    def _fetch_labels(self, shards: list[Shard], timeout_s: float) -> Iterator[list[bytes]]:
+        """Asks for more at a time while answers come quickly. A slow link keeps to one, and loses little in a cut."""
+
+        def fetch(some: list[Shard]) -> list[bytes]:
+            return split_versions(self._fetch(f"/labels?labels=compact&shards={','.join(map(str, some))}", timeout_s))
+
+        x, size = self.exchange, 1
+        while shards and 4 * size <= min(64, 2**20 // (x.items_per_shard * len(x.classes))):
+            began = time.monotonic()
+            yield fetch(shards[:size])
+            shards = shards[size:]
+            if time.monotonic() - began > QUICK_S:
+                break
+            size *= 4
+        yield from side_by_side(fetch, [shards[i : i + size] for i in range(0, len(shards), size)])
 
     def _fetch(self, path: str, timeout_s: float) -> bytes:
         return self._link.call("GET", path, timeout_s=timeout_s, headers={"Accept": MEDIA_VERSION}).content

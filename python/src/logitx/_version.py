@@ -16,6 +16,7 @@ MEDIA_VERSION = "application/vnd.logitx.version"
 _EXACT, _COMPACT = 1, 2
 _HEADER = struct.Struct("<BBBxIQIIIII")
 _LISTED = struct.Struct("<QQIB")
+_SIGMOID = 1 / (1 + np.exp(np.arange(256, dtype=np.uint8).view(np.int8) * -FINE))
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,16 @@ def parse_version(data: bytes, exchange: Exchange) -> Version:
         raise LogitxError(f"cannot read a version of {exchange.name}: {error}") from error
 
 
+def split_versions(data: bytes) -> list[bytes]:
+    """The versions in an answer that has many, each after its length."""
+    versions, at = [], 0
+    while at < len(data):
+        start = at + 4
+        at = start + int.from_bytes(data[at:start], "little")
+        versions.append(data[start:at])
+    return versions
+
+
 def _parse(data: bytes, exchange: Exchange) -> Version:
     format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
     if format_ != FORMAT or form not in (_EXACT, _COMPACT):
@@ -61,7 +72,7 @@ def _parse(data: bytes, exchange: Exchange) -> Version:
     if form == _EXACT:
         p = np.frombuffer(labels, "<u2").reshape(classes, items).T / 65535
     else:
-        p = 1 / (1 + np.exp(unpack(labels, classes, items).T * -FINE))
+        p = _SIGMOID.take(unpack(labels, classes, items).T.view(np.uint8))
     p[:, present == 0] = np.nan
     if exchange.single_label:
         p = np.maximum(p, 1e-12)  # all of an item's labels may have been rounded to 0
