@@ -5,17 +5,60 @@ An upload is 7 kB of values and a few dozen bytes that need an order. At 25,000 
 write each byte at most 1.2 times, and hold 2.5 million live uploads (18 GB) yet restart in seconds.
 
 ## Why not through the log
-This is reasoning so far; the design with payloads inside the log has not been built here.
+We chose by reasoning first:
 
 | | inside the log | beside it |
 | --- | --- | --- |
 | sent by the busiest of 3 nodes, at the target | the leader, 2.8 Gbit/s | each node, 0.9 Gbit/s |
-| times a byte is written | twice (log, then state), or once if the log can never be trimmed past a live upload | once |
-| a snapshot | 18 GB | receipts only |
 | syncs before a receipt | one round | two rounds, in series |
-| what must be invented | nothing | repair, a safe rule for collecting, and records that name their holders |
+| what must be invented | little | repair, a safe rule for collecting, and records that name their holders |
 
-The research notes found that rented machines give 0.4-2.7 Gbit/s, which settles it if they are right. The price is the last two rows.
+Then we built the other design in `0497866`, measured it, and removed it in `5721f8a`. It had two forms, chosen by `LOGITX_IN_LOG`:
+
+- **Twice.** The log's file holds the payloads. Each node writes them to its store after applying them, and only a checkpoint waits for that.
+- **Once.** Raft's messages carry the payloads, but a node syncs them into its store, and then only the record into the log's file.
+
+Both kept 512 MiB of log instead of 64 (three seconds at the target), had four times the bytes in flight, and copied a batch outside
+the ledger's lock. For *twice* the log's recycled files were 64 MiB instead of 8. Both used the same store and repair, so snapshots stayed small.
+
+All runs are the headline workload, with the three designs taken in turn, three times; each cell has all three runs. None broke a promise.
+They are short (6 to 14 s), so nothing had expired yet. On one machine the command, at that commit, is
+`internal/inlog/measure.sh bin/logitx beside|once|twice SCALE SECONDS [kill]`; on three it is `logitx bench --cluster` from a fourth,
+for 10 s with a prefill of 3 and a drain of 2 s.
+
+| three 8-core VMs | beside | once | twice |
+| --- | --- | --- | --- |
+| **counted a second, of 50,700 offered** | **46,700, 46,900, 47,900** | 31,900, 31,900, 22,200 | 29,300, 29,500, 26,000 |
+| p99 at 25,400 a second, ms | **46, 42, 49** | 90, 167, 1,191 | 163, 190, 237 |
+| p99 at 12,700, just after a start, ms | 34, 143, 86 | 121, 109, 62 | 98, 78, 57 |
+| bytes written for each payload byte, at 25,400 (median) | 1.05 | 1.06 | 2.4 |
+| the leader's memory at 25,400, MB (median) | **502** | 1,487 | 1,450 |
+| longest gap with the leader killed at 12,700, s | **0.23, 0.25, 0.29** | 0.41, 0.44, 0.49 | 0.37, 0.42, 0.67 |
+
+| one 32-core VM, with the load on it too | beside | once | twice |
+| --- | --- | --- | --- |
+| **counted a second, of 63,400 offered** | **63,000, 63,200, 55,100** | 62,200, 49,000, 52,800 | 53,800, no figure twice (a) |
+| p99 there, ms | **137, 238, 2,081** | 439, 3,475, 3,576 | 4,612 |
+| p50 at 25,400 a second, ms | 28, 20, 21 | 25, 21, 22 | **21, 18, 20** |
+| p99 at 25,400, ms | 91, 36, 37 | 89, 34, 40 | 106, 32, 35 |
+| bytes written for each payload byte, at 25,400 | 1.05 | 1.06 | 2.8 (b) |
+| CPU-seconds for 100,000, at 25,400 | 47, 34, 35 | 40, 33, 35 | 42, 35, 36 |
+| longest gap with the leader killed at 25,400, s | **0.15, 0.19, 0.18** | 0.36, 0.34, 0.30 | 0.29, 0.29, 0.56 |
+
+(a) The script prints nothing when over 1% of uploads are never answered, which is the likely cause; we did not keep the output. The VM's
+host was short of processors in the last two rounds. (b) As the kernel counts it. We expected 2.1, saw that at the highest rate, and did not find the rest.
+
+One 8-core VM, shared with other work for two of the three rounds, agreed: at 25,400 a second p99 was 25, 94 and 56 ms beside the log,
+46, 653 and 68 for *once*, and 34, 3,524 and 318 for *twice*.
+
+**Beside the log stays.** On one machine, below its limit, the designs are level, and the round of syncs that *twice* saves is worth 1 to
+7 ms. Across a network the log's limit is a third lower. We put that down to the leader, which sends every byte twice, down one connection
+to each follower: its processors were not half used, but we did not measure the links. These VMs' traffic goes through tunnels, so a
+faster network would narrow the gap.
+
+We guessed wrong that the log must write each byte twice (*once* does not), and that its leader would be over the limit at the target: it
+carried 25,400 a second, with little to spare. Not tried: clients that send only to the leader, and a log that is read back from disk,
+which would save most of the memory. Neither lowers what the leader sends, and neither lets a cluster grow by [zones](zones.md).
 
 ## The store
 Pebble with separated values would write each payload to its log and again to a blob file, so `payload` has its own segment files.
