@@ -71,9 +71,11 @@ func (s *stage) loseZone() {
 	pace.Sleep(s.ctx, 2*time.Second)
 	lost := s.in(a)
 	s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, lost...)
+	lostAt := time.Now()
 	pace.Sleep(s.ctx, 4*time.Second)
 	s.add()
 	s.remove(lost...)
+	s.note(cluster.Wipe, lostAt, lost...) // a fault that is never lifted is not otherwise recorded
 	s.wipeZone(b)
 }
 

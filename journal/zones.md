@@ -1,0 +1,60 @@
+# Zones
+
+## The problem
+With every node holding everything, each upload's 7 kB crosses every node's network card and disk, so a fourth machine adds nothing.
+Its record in the ledger is about a hundredth of that. All figures here are our own.
+
+## Divide the payloads, and keep one ledger
+A Raft group for each range of shards would divide everything. It would also end the one generation clock, exports of one instant and
+one fence, so we did not build it. With one ledger, every rule and every answer stays as it was, on any node; only "which disks must
+have this payload" changes. The price is a ceiling: each node still applies every record, and keeps every slot in memory. In a profile
+of nine nodes at 12,700 uploads a second, applying took 0.65 of a node's 12 CPU-seconds.
+
+One node of each zone votes, so a commit needs two syncs however many machines there are, and losing a zone loses one vote. Raft
+confirms each read by a heartbeat to every follower; we drop those to nodes whose answer it would not count.
+
+## Shares are in the membership
+Consistent hashing would need no table, but it cannot say "half moved", and gives uneven shares on five machines. Instead each member
+has three sets of 240 slices: due, kept and held. A record already names the epoch and the disks that synced it, so moving a slice
+is one more change of epoch, and the fence needed no new rule. Zones of equal size get the same sets. A node's batch then goes to two
+peers, as without zones, and not to all of them.
+
+A move takes three changes, not two. Between the new keeper's report that it has everything and the switch, more uploads are counted
+on the old keeper alone. Letting go at the switch fails the model in `roster/zones_test.go`.
+
+On a busy 32-core machine, with six nodes and 7,600 uploads a second from two load processes, adding a node took 2.5 s (215 MB), and
+removing the leader 1.0 s. The longest wait for a receipt was 0.27 s, with no violation. In `logitx bench workloads/zones.toml`,
+which kills one zone and wipes one, it was 0.38 s.
+
+## Reads at a node that does not hold the shard
+At first such a node fetched the payloads, which needed no new code. Since cd8aaef it sends the list to a holder and gets the labels: for
+634 voices that is 46 kB out and 14 kB back, against 4.4 MB. It still fetches if the holder fails. For the first two rows the client was
+built to ignore the placement. Two runs each on one 8-core VM, with
+`logitx bench workloads/headline.toml --nodes 9 --zones 3 --scale 0.2 --duration 20s`:
+
+| | CPU-seconds, all nodes | read p99, ms |
+| --- | --- | --- |
+| any node, which fetches payloads | 82.5, 86.9 | 14.5, 16.2 |
+| any node, which asks for labels | 76.4, 84.1 | 11.5, 15.2 |
+| the client goes to a holder | 68.7, 69.8 | 11.1, 10.8 |
+| three nodes, no zones | 35.8, 36.6 | 8.4, 8.4 |
+
+Asking gains little here, where most shards have few voices and the network is free; we kept it for full shards on real networks, which
+we have not measured. Nine nodes use nearly twice the CPU of three at this light load, so zones are not for a cluster that three can carry.
+
+## What went wrong
+- **The guard on replacing a node counted the old machine's word for the new one**, since reports go by name. Found by reading; the
+  random simulation did not find it even with the guard removed, so it has a scenario of its own.
+- **The heir of a voter said "sound" before it had the vote.** An operator may then lose another disk, which was one of two voters; 3 of
+  6,000 simulated runs were reported stuck. In a zone a vote says nothing of payloads, so the heir now votes as soon as it has the log.
+- **A returning voter took 18 s to catch up by 4,600 entries**, while a node without a vote beside it took 0.4 s (torture seed
+  1000000038). Raft repeats an unacknowledged append for every answer to a heartbeat, and only voters get a heartbeat for each read: 182 and
+  237 MB of copies went into a link of 60 Mbit/s. Large appends are now repeated five times a second at most, with or without zones.
+- **The load opened only one of a site's streams before the clock started**, so nine nodes began with a gap of 2.7 s, all handshakes.
+- **`zones/lose` did not record the zone that it destroys**, so when it also killed the leader, torture took the cluster to have a majority.
+
+## Left as it is
+- The Raft host changes one voter at a time, so a vote moves through four voters, two of them in one zone. Joint consensus would close that
+  window of two commits, but the fence's argument would have to be made again.
+- Nothing moves by itself when a node dies. A move copies gigabytes, and most deaths are restarts.
+- Slices are even in number, not in load: one very hot shard still falls on one node of each zone.
