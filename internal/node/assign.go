@@ -22,6 +22,9 @@ type board struct {
 	copiedAt atomic.Pointer[time.Time]
 }
 
+// boardKey has the history because an override can give up an exchange, whose ID is then used again.
+type boardKey struct{ history, exchange uint32 }
+
 // position is all that one request reads of the state.
 type position struct {
 	board  *board
@@ -77,9 +80,10 @@ func (p *position) advise(ask schedule.Request) (plan schedule.Plan, order []uin
 }
 
 func (n *Node) positionOf(e *exchange.Exchange, id uint32) position {
-	b, ok := n.boards.Load(e.ID)
+	key := boardKey{e.Clock().History, e.ID}
+	b, ok := n.boards.Load(key)
 	if !ok {
-		b, _ = n.boards.LoadOrStore(e.ID, &board{Board: schedule.NewBoard(e.Shards)})
+		b, _ = n.boards.LoadOrStore(key, &board{Board: schedule.NewBoard(e.Shards)})
 	}
 	p := position{board: b.(*board), shards: e.Shards, clock: e.Clock(), plans: e.Sites[id].Plans}
 	describe := func(id uint32) schedule.Site {

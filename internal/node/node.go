@@ -61,7 +61,7 @@ type Node struct {
 	Recent     *activity.Log
 	statuses   poll[struct{}, wire.NodeStatus]
 	activities poll[activityQuery, activity.Report]
-	boards     sync.Map // a *board for each exchange's ID
+	boards     sync.Map // a *board for each boardKey
 
 	exports   atomic.Int32
 	backingUp atomic.Bool

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/schedule"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// An override can give up the creation of an exchange, whose ID then goes to another.
+func TestALaterHistoryGetsABoardOfItsOwn(t *testing.T) {
+	var n Node
+	for history, shards := range []uint32{8, 800} {
+		s := exchange.New()
+		s.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: uint32(history)})
+		admin, _ := s.Principal(wire.HashToken("admin"))
+		for i, act := range []exchange.Act{
+			{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}},
+			{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "h", Kind: wire.Hospital, TokenHash: wire.HashToken("h")}}}},
+		} {
+			act.By, act.Nonce = admin, uint64(i)
+			if refusal := s.Administer(&act); refusal != nil {
+				t.Fatal(refusal)
+			}
+		}
+		p := n.positionOf(s.Exchanges[0], 0)
+		if plan, _ := p.advise(schedule.Request{}); plan.Shards.Len() != int(shards) {
+			t.Errorf("a hospital is advised %d shards of %d", plan.Shards.Len(), shards)
+		}
+	}
+}
