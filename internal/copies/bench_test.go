@@ -28,7 +28,7 @@ func BenchmarkSave(b *testing.B) {
 		node, clock := nodes[n/batch%3], uint64(time.Since(start).Milliseconds())
 		node.store.Collect(clock)
 		saves.Go(func() {
-			if _, err := node.Save(b.Context(), node.Membership(), items, clock+1000, nil); err != nil {
+			if _, err := node.Save(b.Context(), node.Membership(), items, clock+1000); err != nil {
 				b.Error(err)
 			}
 		})

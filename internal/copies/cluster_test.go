@@ -130,7 +130,7 @@ func newItems(count, size int) []payload.Item {
 }
 
 func (n *node) save(ctx context.Context, items []payload.Item) ([]uint64, error) {
-	return n.Save(ctx, n.Membership(), items, 1, nil)
+	return n.Save(ctx, n.Membership(), items, 1)
 }
 
 func (n *node) has(items []payload.Item) bool {

@@ -88,11 +88,8 @@ func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 // all that they hold of them. The other holders get theirs in the background.
 //
 // It fails with payload.ErrDiskFull if too many nodes are full, with ErrNewMembership, or when ctx ends.
-// done is called once, when the items are no longer used: no later than the return, however slow any node is.
-func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64, done func()) (replicas []uint64, err error) {
-	if done != nil {
-		defer done()
-	}
+// The items are not used once it has returned, however slow any node is.
+func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64) (replicas []uint64, err error) {
 	if len(items) == 0 || m == nil {
 		return nil, errors.New("saving payloads: there are none, or there is no membership")
 	}

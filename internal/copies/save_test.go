@@ -21,10 +21,10 @@ func TestSaveReturnsAMajorityThatHasThem(t *testing.T) {
 		var savers sync.WaitGroup
 		for i, size := range []int{0, 1, 7000, 7000, 7000, 7000, 100_000, 4 << 20} {
 			savers.Go(func() {
-				n, items, dones := nodes[i%count], newItems(1+i%3, size), 0
-				replicas, err := n.Save(t.Context(), n.Membership(), items, 1, func() { dones++ })
-				if err != nil || dones != 1 || !n.Membership().IsMajority(replicas) {
-					t.Errorf("%d nodes: replicas %v, done %d times, %v", count, replicas, dones, err)
+				n, items := nodes[i%count], newItems(1+i%3, size)
+				replicas, err := n.Save(t.Context(), n.Membership(), items, 1)
+				if err != nil || !n.Membership().IsMajority(replicas) {
+					t.Errorf("%d nodes: replicas %v, %v", count, replicas, err)
 				}
 				for _, replica := range replicas {
 					if holder := nodes[replica-1]; !holder.has(items) || holder.witnessed.Load() == 0 {

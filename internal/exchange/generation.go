@@ -33,7 +33,10 @@ func (s *State) Advance(fromMs, stepMs uint64) {
 }
 
 // CutoffMs is the oldest stamp that a command may still have.
-func (s *State) CutoffMs() uint64 { return s.ClockMs - min(s.ClockMs, GraceMs) }
+func (s *State) CutoffMs() uint64 { return CutoffAt(s.ClockMs) }
+
+// CutoffAt is CutoffMs when the ledger's clock reads clockMs.
+func CutoffAt(clockMs uint64) uint64 { return clockMs - min(clockMs, GraceMs) }
 
 func (s *State) clockS() uint32 { return uint32(s.ClockMs / 1000) }
 

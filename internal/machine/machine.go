@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
 )
@@ -76,16 +77,7 @@ func (m *Machine) load() error {
 
 // Run saves rows until ctx ends.
 func (m *Machine) Run(ctx context.Context) {
-	tick := time.NewTicker(saveEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-			m.Saved(func(*state.Store) {})
-		}
-	}
+	pace.Every(ctx, saveEvery, func() { m.Saved(func(*state.Store) {}) })
 }
 
 // View runs f on the state as applied here. It must be brief, and keep nothing that can change.

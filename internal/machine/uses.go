@@ -16,9 +16,6 @@ const maxUncounted = 4 << 20
 // readSlackMs lets a read that began just inside the window finish. One that is slower still is refused, and retried.
 const readSlackMs = 2000
 
-// cutoffAt is the cut-off when the ledger's clock reads clockMs.
-func cutoffAt(clockMs uint64) uint64 { return clockMs - min(clockMs, exchange.GraceMs) }
-
 // uses tells the payload store, in the ledger's order but behind it, which of the payloads
 // that this node holds receipts use.
 // A tick can end a hundred thousand at once, and no receipt need wait for that.
@@ -108,7 +105,7 @@ func (q *uses) tell(u exchange.Use, index uint64) {
 	if u.UntilMs == 0 {
 		q.payloads.Hold(u.Digest, u.Shard, index)
 	} else {
-		q.payloads.Release(u.Digest, cutoffAt(u.UntilMs+readSlackMs))
+		q.payloads.Release(u.Digest, exchange.CutoffAt(u.UntilMs+readSlackMs))
 	}
 }
 

@@ -130,7 +130,7 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
-	holders, err := b.n.Copies.Save(ctx, members, items, stampMs, nil)
+	holders, err := b.n.Copies.Save(ctx, members, items, stampMs)
 	if err != nil {
 		return err
 	}
