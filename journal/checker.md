@@ -24,6 +24,10 @@ such an upload exists.
 of lists are stored once for each shard, and a list is about a byte a line. Labels are recomputed by adding and
 taking away the difference between one version read and the next.
 
+A record of the headline's size (1.5 million uploads, 150,000 versions read, lists of up to 634) is checked in
+4.0 s on a 32-core machine that was busy with other work, and the process that made and checked it peaked at
+890 MB: `go test ./internal/lab/check -run '^$' -bench Headline -benchtime 1x`. That figure is our own.
+
 ## How we know that it works
 
 The tests have a naive cluster written from the documents, with 39 bugs that can be planted one at a time. Each

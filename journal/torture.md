@@ -1,0 +1,66 @@
+# Torture
+
+[docs/torture.md](../docs/torture.md) says what a schedule does. All figures here are our own, from a 32-core machine
+that was shared with other work (load average 50 to 240), with node data in `/dev/shm`.
+
+## Choices
+
+**Real processes, and the bench's own clients.** The ledger's simulation covers far more interleavings, but only of
+the ledger. Torture is for what lies between the parts, and that is where its one loss of data was.
+
+**A node is damaged until it says that it is sound.** We could have left a safe time between wipes. Taking the
+node's word instead makes that word the thing under test.
+
+**Scenarios beside random schedules.** The case that the fence exists for needs four faults in order on the right
+nodes, which chance would seldom draw.
+
+## Can it fail?
+
+We took one safeguard at a time out of the server (at 29bfdac; the third row at 3a839fe).
+
+| taken out | schedules | failed | |
+| --- | --- | --- | --- |
+| the fence, for a disk that is not empty | 8 `fence/rollback` | 8 | `needs-sound-majority`, `same-receipt`, `never-dropped` and more |
+| the barrier before a read | 8 random | 8 | five by `versions-only-increase`; three did not get past set-up |
+| waiting for payloads before a node is sound | 8 `fence/wipe` and `grow` | none for that reason | |
+| the same, once `relay` and narrow links were added | 2 `relay`, 2 `grow` | both `relay` | `content-kept` |
+
+The miss was our wrong guess: that a light load would do. On loopback a node copies a light load's payloads so
+fast that it makes no difference whether it waits for them. So we added links on which that takes seconds, and
+`relay`. Its first run among other schedules then found the same fault in the real server.
+
+## Failures found
+
+A seed names a schedule only at the commit given.
+
+| seed, commit | what was seen | cause | fix, and its test |
+| --- | --- | --- | --- |
+| 339530204, 3a839fe | **1,670 uploads with receipts were on no node**, after three wipes in turn | A node asks whether it has the payloads needed up to its readmission. A snapshot's payloads counted as needed only from the snapshot's index, which is later. So a node that caught up by snapshot was sound with none | c9fa2bf; `TestASnapshotsPayloadsAreNeededByEarlierEntries` |
+| 459411392 and 459411424, 592fb20 | gaps of 3.2 and 4.4 s after the leader was cut off, at a load average near 180 | The machine was slow, and the Go client made it worse: after `no_quorum` it began again with 2 uploads in flight, so the 45 that were waiting took five commits instead of one | de6cefd; `TestAFailoverKeepsTheWindow` |
+| 1056, a server with a safeguard out | the clients ran out of 20,000 file descriptors | In an outage each waiting read opened a connection: 1,700 for one schedule | 3a839fe bounds them, and the same scenario then peaked at 570. It has no test of its own |
+
+Three more were faults of the lab:
+
+| seed | what was seen | cause | fix |
+| --- | --- | --- | --- |
+| 474495498 | a node stopped by itself | It had been given a failed sync, but ended just after the fault did | 7c7fd27: an exit is expected exactly if a sync of that process failed |
+| 782295688 | `too_old` too early | The checker's rule was wrong ([checker.md](checker.md)) | 9ae3636; `TestTooOldForWhatNeverCounted` |
+| 459411248 | a cut-off node answered | It was not cut off from nodes added afterwards | aacdb8e; `TestIsolationCoversNodesThatAreAddedLater` |
+
+In the first four runs, of 152 schedules with 8 to 12 at once, about 30 failed on waits alone (`gap`, and in some
+`cut-off-does-not-hang`), with gaps of up to 31 s. We traced six. In one, every cluster stalled at the same
+moment on the shared disk. In the others the clients themselves were starved of CPU, and sent late or not at all. We changed
+no limit and no load for these. Torture now says how long it was held up, and still fails.
+
+One cost is known and left: if a node's refusal ends a stream while the Go client is already asking other nodes,
+it starts asking again, which costs a handshake and a lookup.
+
+## Runs in a row
+
+`TMPDIR=/dev/shm/t logitx torture --runs 200 --seed SEED --parallel N`, with the limit of 3 s on gaps:
+
+| commit | seeds | at once | passed | took | receipts | versions recomputed | longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 592fb20 | 459411232 to 459411431 | 8 | 197 (see above) | 9 min 58 s | | | 4.4 s |
+| aacdb8e | 60264635 to 60264834 | 6 | 200 | 11 min 41 s | 1,618,948 | 1,000,886 | 1.9 s |
+| 89e5774 | 956570238 to 956570437 | 8 | 200 | 8 min 44 s | 1,618,956 | 1,006,260 | 1.9 s |
