@@ -100,7 +100,7 @@ func recordOneNode(t *testing.T) *record.Record {
 	admin := serveOneNode(t)
 	_, err := cluster.AwaitHealth(ctx, admin)
 	check(t, err)
-	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond})
+	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond, Window: time.Second})
 	check(t, err)
 	loading, stop := context.WithCancel(ctx)
 	go func() {

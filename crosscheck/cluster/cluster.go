@@ -19,14 +19,15 @@ import (
 
 // A Cluster is a set of `logitx serve` processes. Its methods keep their first error, for Err.
 type Cluster struct {
-	Admin   *api.Client
-	Err     error
-	binary  string
-	dir     string
-	memory  string  // holds the witnesses
-	zones   [][]int // what fails together: each node alone, if there are no zones
-	network *network
-	nodes   []*exec.Cmd
+	Admin    *api.Client
+	Err      error
+	binary   string
+	dir      string
+	memory   string  // holds the witnesses
+	zones    [][]int // what fails together: each node alone, if there are no zones
+	network  *network
+	nodes    []*exec.Cmd
+	enlisted int // machines, since the founding
 }
 
 // Start sets up a cluster in dir. The process must be in a network namespace of its own: see Isolate.
@@ -92,7 +93,7 @@ func (c *Cluster) keep(err error) {
 func (c *Cluster) all() []int { return slices.Concat(c.zones...) }
 
 func (c *Cluster) path(node int, suffix string) string {
-	return filepath.Join(c.dir, fmt.Sprint("node", node+1, suffix))
+	return filepath.Join(c.dir, nodeName(node)+suffix)
 }
 
 func (c *Cluster) witness(node int) string { return filepath.Join(c.memory, fmt.Sprint(node)) }

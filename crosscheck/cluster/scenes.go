@@ -108,13 +108,15 @@ func (s *scene) relay() {
 			return
 		}
 	}
+	time.Sleep(long) // for readers to ask for what was there before
 }
 
-// storm strikes any zone, several times a second, without waiting for anything. Only the victims lose their disks.
+// storm strikes any zone or part of one, several times a second, without waiting for anything. Only the victims lose their disks.
 func (s *scene) storm() {
 	s.during(record.Fault{Down: s.all(), NoMajority: true}, func() {
 		for range 24 {
 			zone := s.zones[s.random.IntN(len(s.zones))]
+			zone = zone[s.random.IntN(len(zone)):]
 			switch s.random.IntN(6) {
 			case 0, 1:
 				harms := []harm{restart, reboot}

@@ -14,6 +14,10 @@ const realTime = "P2 no reader sees less than was seen before it asked"
 func (h *history) checkReads() {
 	var labelled, instants []*record.Op
 	for _, op := range h.ops {
+		if op.Kind == record.Content || op.Form == "exact" {
+			calm := !slices.ContainsFunc(h.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
+			h.expect(!calm || op.Reason != "unavailable", "P2 with no fault in force, labels and content can be had", op, "")
+		}
 		if !op.Answered() {
 			continue
 		}

@@ -19,7 +19,7 @@ type Options struct {
 	Seed                          uint64
 	Rate                          int // new uploads a second, before retries
 	Sites, Shards, Classes, Items int
-	Period                        time.Duration
+	Period, Window                time.Duration
 }
 
 // A Load has two exchanges of its own on the cluster.
@@ -38,7 +38,7 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
 	l := &Load{options: o, admin: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
-			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: 5},
+			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds()},
 		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
 			Bound: 4, PeriodS: 86400, WindowS: 5},
 	}}}

@@ -24,6 +24,7 @@ var probes = map[string]func(*trial){
 	"an idle network ages nobody":                         idleNetwork,
 	"past the horizon a retry is too old, never refused":  pastHorizon,
 	"past the horizon a refused upload stays out":         refusedStaysOut,
+	"lists and labels last from when a version ends":      lasting,
 	"a withdrawn receipt never returns":                   withdrawal,
 	"malformed frames are refused and change nothing":     malformedFrames,
 	"a half-sent upload delays nobody and never counts":   halfSent,

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -88,4 +89,29 @@ func withdrawal(t *trial) {
 	t.want("the newest version", t.newest(0).Number, 2)
 	t.want("a new upload after the undoing", t.send(t.a, frame(0, 3, 1)), "0:3:a")
 	t.want("the fate after that", t.fate(t.a, "0:1:a"), "withdrawn 2")
+}
+
+// The version is the newest for longer than the horizon, which must not count against it.
+func lasting(t *trial) {
+	const horizon, window = 3 * time.Second, 2 * time.Second
+	t.create(api.Object{"horizon": horizon.String(), "window": window.String()})
+	t.send(t.a, frame(0, 1, 1))
+	time.Sleep(horizon + time.Second)
+	replaced := time.Now()
+	t.send(t.a, frame(0, 2, 1))
+	check := func(what string, limit time.Duration, got, want string) {
+		if time.Since(replaced) < limit || got != "too_old" {
+			t.want(fmt.Sprint(what, " after ", time.Since(replaced)), got, want)
+		}
+	}
+	for ; time.Since(replaced) < horizon && t.failures == nil; time.Sleep(20 * time.Millisecond) {
+		check("the labels", window, t.ask(t.reader, "GET", "/shards/0/versions/1?labels=exact", nil, nil), "yes")
+		check("the content", window, reason(t.call(func(node int) error {
+			_, err := t.a.Get(node, api.Path(t.name, "/receipts/%s:0:1:a/content", t.name))
+			return err
+		})), "yes")
+		check("the list", horizon, t.ask(t.reader, "GET", "/shards/0/versions/1", nil, nil), "yes")
+		check("a retry", horizon, t.send(t.a, frame(0, 1, 1)), "0:1:a")
+		check("the fate", horizon, t.fate(t.a, "0:1:a"), "replaced 2")
+	}
 }
