@@ -43,8 +43,8 @@ Asking gains little here, where most shards have few voices and the network is f
 we have not measured. Nine nodes use nearly twice the CPU of three at this light load, so zones are not for a cluster that three can carry.
 
 ## What went wrong
-- **The guard on replacing a node counted the old machine's word for the new one**, since reports go by name. Found by reading; the
-  random simulation did not find it even with the guard removed, so it has a scenario of its own.
+- **The guard on replacing a node counted the old machine's word for the new one**, since reports go by name. Found by reading;
+  200 random simulations did not find it even with the guard removed, so it has a scenario of its own.
 - **The heir of a voter said "sound" before it had the vote.** An operator may then lose another disk, which was one of two voters; 3 of
   6,000 simulated runs were reported stuck. In a zone a vote says nothing of payloads, so the heir now votes as soon as it has the log.
 - **A returning voter took 18 s to catch up by 4,600 entries**, while a node without a vote beside it took 0.4 s (torture seed

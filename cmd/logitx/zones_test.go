@@ -110,3 +110,21 @@ func TestOverrideAfterTwoZonesLoseTheirVoters(t *testing.T) {
 	d.kill(d.pid(1), d.pid(4))
 	settle(d, senders, 2)
 }
+
+func TestShardsThatLoseTwoZonesHoldUpNoOthers(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 6 --zones 3")
+	site := d.senders()[0].site
+	d.kill(d.pid(5), d.pid(6)) // which keep the odd shards, and do not vote
+	await(t, "an odd shard to be refused", func() bool {
+		receipt, err := d.uploadAt(site, 3, 1, 1)
+		if receipt != nil {
+			t.Fatalf("%s was issued with its content in one zone", receipt.ID)
+		}
+		return refused(err, wire.NoQuorum)
+	})
+	d.upload(site, 3, 0, 1)
+	await(t, "status to say so", func() bool { return strings.Contains(d.run("status"), "fewer than 2 zones") })
+	d.serve(5)
+	d.upload(site, 3, 1, 1)
+}
