@@ -20,7 +20,8 @@ is one more change of epoch, and the fence needed no new rule. Zones of equal si
 peers, as without zones, and not to all of them.
 
 A move takes three changes, not two. Between the new keeper's report that it has everything and the switch, more uploads are counted
-on the old keeper alone. Letting go at the switch fails the model in `roster/zones_test.go`.
+on the old keeper alone. Letting go at the switch fails the model in `roster/zones_test.go`. Not waiting for the new keeper at all
+fails that and the simulation, and lost payloads in one of three runs of `torture --only hand-over`.
 
 On a busy 32-core machine, with six nodes and 7,600 uploads a second from two load processes, adding a node took 2.5 s (215 MB), and
 removing the leader 1.0 s. The longest wait for a receipt was 0.27 s, with no violation. In `logitx bench workloads/zones.toml`,

@@ -14,6 +14,9 @@ import (
 // ErrNewMembership means that the membership changed while Save waited. Save again under the new one.
 var ErrNewMembership = errors.New("the membership has changed")
 
+// ErrBeyondReach means that some of the items have come to be BeyondReach. Save the others again.
+var ErrBeyondReach = errors.New("the holders of some payloads are out of reach in too many zones")
+
 const (
 	// A node that a Save still needs is tried again after retryLost if the push may not have reached its
 	// disk, and after retryRefused if it said that it is full or not sound.
@@ -87,7 +90,7 @@ func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 // Save returns as soon as a majority of m has synced each of the items, with the replicas that have synced
 // all that they hold of them. The other holders get theirs in the background.
 //
-// It fails with payload.ErrDiskFull if too many nodes are full, with ErrNewMembership, or when ctx ends.
+// It fails with payload.ErrDiskFull if too many nodes are full, with ErrNewMembership or ErrBeyondReach, or when ctx ends.
 // The items are not used once it has returned, however slow any node is.
 func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64) (replicas []uint64, err error) {
 	if len(items) == 0 || m == nil {
@@ -132,6 +135,9 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 		case now := <-timer.C:
 			if current := c.cluster.Membership(); current != nil && current.Epoch > m.Epoch {
 				return nil, ErrNewMembership
+			}
+			if !c.BeyondReach().And(s.slices).IsZero() {
+				return nil, ErrBeyondReach
 			}
 			for i := range s.holders {
 				if at := s.holders[i].retryAt; !at.IsZero() && !at.After(now) {

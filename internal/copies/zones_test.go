@@ -56,7 +56,7 @@ func TestEachItemGoesToItsHoldersAlone(t *testing.T) {
 func TestAMajorityOfNodesIsNoMajorityOfZones(t *testing.T) {
 	nodes, even, odd := startZones(t)
 	nodes[4].fenced.Store(true)
-	nodes[5].outages.Add(1)
+	nodes[5].fenced.Store(true)
 	_, err := nodes[0].save(t.Context(), even)
 	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
@@ -65,6 +65,10 @@ func TestAMajorityOfNodesIsNoMajorityOfZones(t *testing.T) {
 		t.Errorf("saved on %v: %v", replicas, err)
 	}
 	nodes[4].outages.Add(1)
+	nodes[5].outages.Add(1)
+	if _, err := nodes[0].save(t.Context(), odd); !errors.Is(err, ErrBeyondReach) {
+		t.Error(err)
+	}
 	eventually(t, "the odd groups alone are beyond reach", func() bool {
 		beyond := nodes[0].BeyondReach()
 		return beyond.Has(1) && !beyond.Has(0)

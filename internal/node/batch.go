@@ -74,7 +74,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 			b.answer(fresh)
 		}
 	}
-	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, ledger.ErrUnknown) {
+	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, copies.ErrBeyondReach) || errors.Is(err, ledger.ErrUnknown) {
 		err = nil
 	}
 	if len(known) == 0 {
