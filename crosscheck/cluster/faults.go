@@ -43,7 +43,9 @@ var scenes = map[string]func(*scene){
 	"replace":          (*scene).replace,
 	"remove-add":       (*scene).removeAndAdd,
 	"storm":            (*scene).storm,
-	"pause":            (*scene).pause,
+	"pause":            func(s *scene) { s.pause(long) },
+	"long-pause":       func(s *scene) { s.pause(2 * long) }, // outlasts the 10 s for which stored payloads await their record
+	"flap":             (*scene).flap,
 	"cut":              func(s *scene) { s.cut(true, true) },
 	"mute":             func(s *scene) { s.cut(true, false) },
 	"deaf":             func(s *scene) { s.cut(false, true) },

@@ -29,9 +29,9 @@ func (s *scene) crash(h harm) {
 	s.start(s.victims)
 }
 
-func (s *scene) pause() {
+func (s *scene) pause(d time.Duration) {
 	s.signal(s.victims, syscall.SIGSTOP)
-	s.hold(record.Fault{Down: s.victims}, long)
+	s.hold(record.Fault{Down: s.victims}, d)
 	s.signal(s.victims, syscall.SIGCONT)
 }
 
@@ -48,6 +48,14 @@ func (s *scene) cut(out, in bool) {
 	s.sever(s.victims, s.rest, out, in)
 	s.hold(record.Fault{CutOff: s.victims}, long)
 	s.keep(s.network.heal())
+}
+
+// flap lets the victims be heard just often enough to be taken for alive. Each pause is a fault, and may cost a failover.
+func (s *scene) flap() {
+	for range 10 {
+		s.pause(time.Duration(300+s.random.IntN(600)) * time.Millisecond)
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 // loosen breaks only some links. A majority is left, but which nodes it has is the cluster's choice.
