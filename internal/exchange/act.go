@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -51,6 +52,9 @@ type Amend struct {
 func (s *State) Found(g Genesis) {
 	delete(s.tokens, s.Admin.TokenHash)
 	s.History = g.History
+	for _, e := range s.Exchanges {
+		e.closeWindows(math.MaxUint64) // a backup has only the live payloads
+	}
 	s.Admin = Account{Name: "admin", TokenHash: g.AdminTokenHash, Serial: s.Admin.Serial + 1}
 	s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
 	what := fmt.Sprintf("began history %d", g.History)

@@ -17,7 +17,9 @@ type Changes struct {
 	Slots     []Row
 	Archived  []Archived
 	Forgotten []Forgotten
-	Acts      []wire.Act
+	// Windows adds to windows, and Closed ends them.
+	Windows, Closed []Window
+	Acts            []wire.Act
 	// Uses is not saved: see TakeUses.
 	Uses []Use
 
@@ -42,7 +44,7 @@ type Archived struct {
 // Forgotten says that an exchange's archive before FirstEra is past the horizon.
 type Forgotten struct{ Exchange, FirstEra uint32 }
 
-// Use says that a receipt has begun to use a payload or, with UntilMs, that it will stop then.
+// Use says that a receipt has begun to use a payload or, with UntilMs, that its window closed then.
 type Use struct {
 	Digest  wire.Digest
 	Shard   uint32
@@ -79,6 +81,9 @@ func (s *State) TakeChanges() *Changes {
 	s.changes = &Changes{Uses: c.Uses, Slots: reuse(spent.Slots), Archived: reuse(spent.Archived), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
 	clear(spent.lastArchived)
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
+	for _, e := range s.Exchanges {
+		e.saveWindows(c)
+	}
 	return c
 }
 
@@ -98,9 +103,14 @@ func (s *State) TakeUses() []Use {
 	return uses
 }
 
-// EachUse reports the payload of every live receipt.
+// EachUse reports the payload of every receipt that is live or within its window.
 func (s *State) EachUse(use func(Use)) {
 	for _, e := range s.Exchanges {
+		for _, w := range e.windows {
+			for _, p := range w.Payloads {
+				use(Use{Digest: p.Digest, Shard: p.Shard})
+			}
+		}
 		for number := range e.Shards {
 			for i := range e.shards[number].slots {
 				if r := &e.shards[number].slots[i]; r.Fate == Live {
@@ -149,6 +159,11 @@ func Load(saved *Changes) *State {
 	}
 	for _, a := range saved.Readers {
 		s.Exchanges[a.Exchange].addReader(a.Value)
+	}
+	for _, row := range saved.Windows {
+		w := s.Exchanges[row.Exchange].window(row.UntilMs)
+		w.Payloads = append(w.Payloads, row.Payloads...)
+		w.First = uint32(len(w.Payloads))
 	}
 	for _, e := range s.Exchanges {
 		e.rescore()

@@ -32,6 +32,7 @@ type Exchange struct {
 	siteIDs   map[string]uint32
 	readerIDs map[string]uint32
 	shards    []shard
+	windows   []Window // by UntilMs
 	best      []uint32 // see rescore
 }
 

@@ -26,6 +26,7 @@ func (s *State) Advance(fromMs, stepMs uint64) {
 			e.tick()
 		}
 		e.forget()
+		e.closeWindows(s.ClockMs)
 		if e.Progress != before {
 			e.saveProgress()
 		}
@@ -91,7 +92,10 @@ func (e *Exchange) tick() {
 	// Every node pauses for a tick at the same time, and growing these by steps would double the pause.
 	c := e.state.changes
 	// The rows also get room for the uploads that follow before the next save.
-	c.Uses = slices.Grow(c.Uses, receipts)
+	if receipts > 0 {
+		w := e.window(e.keptUntilMs(&Receipt{EndedAtS: e.state.clockS()}))
+		w.Payloads = slices.Grow(w.Payloads, receipts+receipts/2)
+	}
 	if cap(c.Slots)-len(c.Slots) < receipts {
 		c.Slots = slices.Grow(c.Slots, receipts+min(2*receipts, 1<<18))
 	}

@@ -75,6 +75,11 @@ func (h *harness) save(c *exchange.Changes) {
 		h.slots[[3]uint32{r.Exchange, r.Shard, r.Site}] = r
 	}
 	h.archived = append(h.archived, c.Archived...)
+	s.Windows = append(s.Windows, c.Windows...)
+	slices.SortStableFunc(s.Windows, func(a, b exchange.Window) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
+	for _, closed := range c.Closed {
+		s.Windows = slices.DeleteFunc(s.Windows, func(w exchange.Window) bool { return w.Exchange == closed.Exchange && w.UntilMs == closed.UntilMs })
+	}
 	for _, f := range c.Forgotten {
 		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Era < f.FirstEra })
 	}

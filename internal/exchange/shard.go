@@ -113,16 +113,11 @@ func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
 	sh.seats[i].liveGeneration = 0
 	c := e.state.changes
-	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: shard, UntilMs: e.keptUntilMs(r)})
+	w := e.window(e.keptUntilMs(r))
+	w.Payloads = append(w.Payloads, Payload{r.Digest, shard})
 	if fate != Replaced { // else the slot is about to be overwritten
 		c.Slots = append(c.Slots, c.keep(e.row(shard, i)))
 	}
-}
-
-// keptUntilMs is the end of an ended receipt's window. The slack covers the rounding of EndedAtS,
-// and the step by which the ledger's clock trails real time.
-func (e *Exchange) keptUntilMs(r *Receipt) uint64 {
-	return uint64(r.EndedAtS+1)*1000 + MaxStepMs + ms(e.Window)
 }
 
 // census counts the live receipts that are within the bound, and those past it.

@@ -86,7 +86,7 @@ func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
 		return nil
 	}
 	verdicts := make([]Verdict, len(uploads))
-	s.changes.Uses = slices.Grow(s.changes.Uses, 2*len(uploads))
+	s.changes.Uses = slices.Grow(s.changes.Uses, len(uploads))
 	for i := range uploads {
 		u := &uploads[i]
 		if verdicts[i] = s.Judge(u); verdicts[i] == (Verdict{}) {

@@ -129,7 +129,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 				Site: site, Shard: shard, Revision: uint64(1 + op/8 + rng.IntN(4)), Evidence: []byte{1},
 				Generation: uint32(max(1, int(c.generation)+1-rng.IntN(int(c.bound)+3))),
 			}
-			if u.Digest = digestOf(u.Generation, rng.IntN(2)); len(sent) > 0 && rng.IntN(3) == 0 {
+			if u.Digest = digestOf(site, shard, u.Revision, u.Generation, rng.IntN(2)); len(sent) > 0 && rng.IntN(3) == 0 {
 				u = sent[rng.IntN(len(sent))]
 			}
 			sent = append(sent, u)
@@ -178,6 +178,9 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 				})
 				if !same || got.Number != uint64(number) || got.Generation != want.generation {
 					t.Fatalf("op %d: version %d is %+v, want %+v", op, number, got, want)
+				}
+				if !got.PastWindow && slices.ContainsFunc(got.Digests, func(d wire.Digest) bool { return h.uses[d] == 0 }) {
+					t.Fatalf("op %d: version %d is within its window, but a payload of it is not in use", op, number)
 				}
 				if earlier {
 					seen["earlier list"]++

@@ -55,6 +55,11 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 1, Generation: 1, Digest: content.Digest(), Evidence: []byte{1}},
 	}}})
+	// Its receipt is replaced, and stays within its window.
+	later := wire.NewContent(1, []byte{1}, []byte{8})
+	apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+		{Revision: 2, Generation: 1, Digest: later.Digest(), Evidence: []byte{1}},
+	}}})
 	readmitted := index
 	apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
 
@@ -67,6 +72,9 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	must(wiped.Restore(rows))
 	if wiped.Whole(readmitted) {
 		t.Error("the node is whole without the payload")
+	}
+	if err := payloads.Put([]payload.Item{{Digest: later.Digest(), Data: later}}, 0); err != nil || wiped.Whole(readmitted) {
+		t.Errorf("the node is whole without the replaced payload: %v", err)
 	}
 	if err := payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0); err != nil || !wiped.Whole(readmitted) {
 		t.Errorf("the node is not whole with the payload: %v", err)

@@ -21,6 +21,7 @@ const format = 1
 const (
 	kindAct      = 'a' // number
 	kindCharter  = 'c' // exchange
+	kindWindow   = 'e' // exchange, until, first
 	kindHead     = 'h'
 	kindProgress = 'p' // exchange
 	kindSite     = 'q' // exchange, site
@@ -88,6 +89,7 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	for _, r := range c.Readers {
 		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
 	}
+	note(saveWindows(b, c))
 	// In key order the memtable takes rows several times faster, and a slot that changed often is written once.
 	for i := range lastOfEachKey(len(c.Slots), func(i int) sortKey { return sortKeyOf(&c.Slots[i], 0, 0) }) {
 		r := &c.Slots[i]
@@ -233,7 +235,7 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 	}
 	c := exchange.Changes{Meta: h.Meta}
 	err = errors.Join(scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
-		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers))
+		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers), scanWindows(s.db, &c.Windows))
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

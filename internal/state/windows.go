@@ -1,0 +1,52 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	payloadBytes   = len(wire.Digest{}) + 4
+	payloadsPerRow = 4096
+)
+
+func windowKey(ex uint32, untilMs uint64, first uint32) []byte {
+	return be.AppendUint32(be.AppendUint64(key(nil, kindWindow, ex), untilMs), first)
+}
+
+func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
+	var v []byte
+	for _, w := range c.Windows {
+		for some := range slices.Chunk(w.Payloads, payloadsPerRow) {
+			v = v[:0]
+			for _, p := range some {
+				v = be.AppendUint32(append(v, p.Digest[:]...), p.Shard)
+			}
+			err = errors.Join(err, b.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil))
+			w.First += uint32(len(some))
+		}
+	}
+	for _, w := range c.Closed {
+		err = errors.Join(err, b.DeleteRange(windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0), nil))
+	}
+	return err
+}
+
+func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
+	return scan(db, kindWindow, func(k, v []byte) error {
+		if len(v)%payloadBytes != 0 {
+			return ErrDamaged
+		}
+		w := exchange.Window{Exchange: be.Uint32(k[1:]), UntilMs: be.Uint64(k[5:]), First: be.Uint32(k[13:])}
+		for p := range slices.Chunk(v, payloadBytes) {
+			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(p[len(wire.Digest{}):])})
+		}
+		*rows = append(*rows, w)
+		return nil
+	})
+}
