@@ -21,8 +21,7 @@ func Addresses(n int) ([]config.Address, error) {
 	var free []string
 	for tries := 0; len(free) < 2*n; tries++ {
 		address := fmt.Sprint("127.0.0.1:", 10000+rand.IntN(22000))
-		if l, err := net.Listen("tcp", address); err == nil {
-			defer l.Close()
+		if err := reserve(address); err == nil {
 			free = append(free, address)
 		} else if tries > 1000 {
 			return nil, fmt.Errorf("finding free ports: %w", err)
@@ -33,6 +32,24 @@ func Addresses(n int) ([]config.Address, error) {
 		nodes[i] = config.Address{Name: fmt.Sprint("node", i+1), Public: "https://" + free[2*i], Peer: free[2*i+1]}
 	}
 	return nodes, nil
+}
+
+// reserve checks that a port is free, and keeps other callers on this machine from choosing it for as long as
+// this process lives. The port itself cannot be held, since a node is to bind it: a name for it is held instead.
+func reserve(address string) error {
+	name, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	if err = syscall.Bind(name, &syscall.SockaddrUnix{Name: "@logitx-port-" + address}); err != nil {
+		return errors.Join(err, syscall.Close(name))
+	}
+	// Only now, or the probe could occupy a port that another process is about to bind.
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, syscall.Close(name))
+	}
+	return l.Close()
 }
 
 // Process is a child that cannot outlive this one, however this one ends.
