@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 )
 
 // ErrNotModified is the answer 304.
@@ -56,6 +57,24 @@ func (c *Client) Version(node int, exchange string, shard, number int, labels, e
 	return v, err
 }
 
+// Labels fetches the newest versions of several shards, without their lists.
+func (c *Client) Labels(node int, exchange string, shards []int) (versions []Version, err error) {
+	numbers := strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
+	data, err := c.Get(node, Path(exchange, "/labels?labels=exact&shards=%s", numbers))
+	if err != nil {
+		return nil, err
+	}
+	defer garbledIfShort(&err)
+	for r := reader(data[:len(data):len(data)]); len(r) > 0; {
+		v, err := decodeVersion(r.take(r.number(4)))
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, v)
+	}
+	return versions, nil
+}
+
 // Export fetches every shard's newest version.
 func (c *Client) Export(node int, exchange string) (versions []Version, err error) {
 	data, err := c.Get(node, Path(exchange, "/export"))
@@ -99,7 +118,7 @@ func decodeVersion(data []byte) (v Version, err error) {
 	if labels := r.take(length); head[1] != 0 {
 		v.Labels = decodeLabels(labels, head[1] == 2, present, items)
 	}
-	for range v.Count {
+	for range v.Count * int(head[2]) {
 		e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4)}
 		e.Site, e.Evidence, e.Audit = string(r.take(r.number(1))), r.take(classes), r.take(classes)
 		v.List = append(v.List, e)

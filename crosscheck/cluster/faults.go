@@ -45,6 +45,7 @@ var scenes = map[string]func(*scene){
 	"storm":            (*scene).storm,
 	"pause":            func(s *scene) { s.pause(long) },
 	"long-pause":       func(s *scene) { s.pause(2 * long) }, // outlasts the 10 s for which stored payloads await their record
+	"crawl":            (*scene).crawl,
 	"flap":             (*scene).flap,
 	"cut":              func(s *scene) { s.cut(true, true) },
 	"mute":             func(s *scene) { s.cut(true, false) },

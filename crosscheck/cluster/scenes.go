@@ -58,6 +58,18 @@ func (s *scene) flap() {
 	}
 }
 
+// crawl starves the victims of processor time, in pauses too short for an election. The others could do without them all along.
+func (s *scene) crawl() {
+	s.during(record.Fault{Down: s.all()}, func() {
+		for range 25 {
+			s.signal(s.victims, syscall.SIGSTOP)
+			time.Sleep(350 * time.Millisecond)
+			s.signal(s.victims, syscall.SIGCONT)
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
 // loosen breaks only some links. A majority is left, but which nodes it has is the cluster's choice.
 func (s *scene) loosen(from, to []int, only string) {
 	s.keep(s.network.drop(from, to, only))

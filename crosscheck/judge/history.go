@@ -77,7 +77,7 @@ func newHistory(v *Verdict, x record.Exchange, ops []*record.Op) *history {
 			h.noteReceipt(op, sent[op.Upload])
 			h.clock.raise(op.End, op.Generation)
 		case record.Newest, record.Earlier:
-			if s.clocks[op.Version] == 0 {
+			if s.clocks[op.Version] == 0 && op.List != "" {
 				s.clocks[op.Version], s.sums[op.Version] = op.Clock, op.List
 			}
 		case record.Instant:

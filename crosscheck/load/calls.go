@@ -112,6 +112,25 @@ func describe(op *record.Op, v api.Version) {
 	}
 }
 
+// readMany is recorded as a read of each shard. One that is left out is said to have no version.
+func (l *Load) readMany(node int, shards []int) {
+	start := record.Now()
+	versions, err := l.readers[record.Busy].Labels(node, l.Record.Exchanges[record.Busy].Name, shards)
+	for _, shard := range shards {
+		op := &record.Op{Kind: record.Newest, Node: node, Start: start, Form: "exact", Upload: record.Upload{Shard: shard}}
+		switch {
+		case err != nil:
+			l.finish(op, err)
+		case len(versions) == 0 || versions[0].Shard != shard:
+			l.finish(op, &api.Refusal{Status: 404, Reason: "no_version", Final: true})
+		default:
+			describe(op, versions[0])
+			op.List, versions = "", versions[1:]
+			l.finish(op, nil)
+		}
+	}
+}
+
 // instant asks for the generation and every shard's newest version number.
 func (l *Load) instant(exchange, node int) (*record.Op, error) {
 	op := &record.Op{Kind: record.Instant, Exchange: exchange, Node: node, Start: record.Now()}

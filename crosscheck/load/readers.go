@@ -33,6 +33,8 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 		}
 		receipt, form := ops[i], []string{"exact", "exact", "exact", "none", "none", "compact"}[random.IntN(6)]
 		switch n := random.IntN(200); {
+		case n < 8:
+			l.readMany(node, []int{receipt.Shard, (receipt.Shard + 5) % l.options.Shards, (receipt.Shard + l.options.Shards - 1) % l.options.Shards})
 		case n < 50:
 			l.read(record.Busy, node, receipt.Shard, 0, form, api.Version{})
 		case n < 80:

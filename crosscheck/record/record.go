@@ -60,7 +60,7 @@ type Op struct {
 	Version    int    `json:",omitempty"` // of the receipt, or the one that was read
 	Clock      int    `json:",omitempty"` // the generation of the version, or of the instant
 	ID, Digest string `json:",omitempty"`
-	List       string `json:",omitempty"` // ListSum
+	List       string `json:",omitempty"` // ListSum, unless no list was asked for
 	Labels     string `json:",omitempty"` // LabelSum
 	Fate       string `json:",omitempty"`
 	EndVersion int    `json:",omitempty"`
