@@ -65,7 +65,10 @@ func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) 
 		if s.Fault.Do == cluster.Slow || s.Fault.Do == cluster.Skew || s.Fault.Do == history.Membership {
 			continue
 		}
-		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start) + returnTime}
+		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start)}
+		if !s.Removed {
+			span.To += returnTime
+		}
 		for _, node := range s.Nodes {
 			if c.Zones > 0 {
 				node %= c.Zones

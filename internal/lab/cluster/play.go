@@ -19,6 +19,8 @@ type Span struct {
 	// The fault had no effect before Began or after Ended, and was in force from InForce to Lifting.
 	// At Ended a killed node has been started again, and is not yet sound.
 	Began, InForce, Lifting, Ended time.Time
+	// Removed is set if the fault ended because the nodes left the cluster, so that nothing waits for their return.
+	Removed bool
 }
 
 // Active is a fault that has begun.

@@ -65,9 +65,12 @@ func (s *stage) begin(f cluster.Fault, nodes ...int) (end func()) {
 
 // note adds to the record something that has been true of nodes from then until now.
 func (s *stage) note(what cluster.Kind, from time.Time, nodes ...int) {
+	s.locked(func() { s.spans = append(s.spans, spanSince(what, from, nodes)) })
+}
+
+func spanSince(what cluster.Kind, from time.Time, nodes []int) cluster.Span {
 	now := time.Now()
-	span := cluster.Span{Fault: cluster.Fault{Do: what}, Nodes: nodes, Began: from, InForce: from, Lifting: now, Ended: now}
-	s.locked(func() { s.spans = append(s.spans, span) })
+	return cluster.Span{Fault: cluster.Fault{Do: what}, Nodes: nodes, Began: from, InForce: from, Lifting: now, Ended: now}
 }
 
 // play plays a plan, and returns once all of it is lifted.

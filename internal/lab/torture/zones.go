@@ -75,7 +75,10 @@ func (s *stage) loseZone() {
 	pace.Sleep(s.ctx, 4*time.Second)
 	s.add()
 	s.remove(lost...)
-	s.note(cluster.Wipe, lostAt, lost...) // a fault that is never lifted is not otherwise recorded
+	// A fault that is never lifted is not otherwise recorded.
+	span := spanSince(cluster.Wipe, lostAt, lost)
+	span.Removed = true
+	s.locked(func() { s.spans = append(s.spans, span) })
 	s.wipeZone(b)
 }
 
