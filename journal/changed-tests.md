@@ -11,6 +11,13 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 | eee2ba3 | `test_satellite.py` began with 16 shards and 2 models, not 20 and 3 | Reported. The test had never failed, and the cut only saved time; less work meets fewer faults. One run with the full work passed in 142 s, with 30 kills of the clinic, 34 of the leader and 19 outages. |
 | 1d3871b | after `overloaded`, `test_network.py` timed the next upload, not the next request | Not reported. A client that polled or looked up during the wait would have passed. The old assertion passed 6 runs of 6. |
 
+## Made stricter
+
+ceb88ba put the zone that `zones/lose` loses for good into the record. The old test was wrong: it timed a gap in which that zone was
+dead and the leader, in a second one, had been killed. But the new record also gave the zone the usual 10 s to return after its nodes
+had been removed, which excused any gap when the next zone was wiped. Since f624a19 a removed zone gets no such time. The seed that had
+failed and eight more passed, with gaps of at most 0.3 s.
+
 ## Reported, and kept
 
 | commit | change | was the old one wrong? | is the new one as strict? |
@@ -21,9 +28,13 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 | 9ae3636 | `too_old` for an upload that never counted | Yes. Once the row below a kept revision is forgotten, a node cannot know which revision that row had. P1 asks for "too old to tell" there. | Yes for an upload with a receipt, whose rule is unchanged. For one without, a later revision must have been sent a horizon earlier; the new test shows a refusal on each side of that. |
 | 2305bef | with zones, the checker counts a majority among the voters, and `bench` excuses a gap when a majority of the zones have a faulty node | It did not know zones. Counting all nodes would have blamed a ledger that rightly went on without its non-voters. | Unchanged without zones. With them it asks what P4 promises, and no more: failed nodes in two zones excuse a gap even if they share no slice. The checker does not know the slices, so a receipt given with too few keepers is found only if its payload is then lost; the simulation checks that directly. |
 | aacdb8e | an isolated node is also cut off from nodes added later | The fault was: it was recorded as an isolation and was not one. | Stricter. |
+| 3b88fc5 | the crosscheck's probe past the horizon waits on a replaced receipt, and takes the true answer as well as `too_old` | Yes. A site's last receipt in a shard is never forgotten, and no promise says that it must be. | Yes. A denial or a second receipt still fails, and a replaced receipt must still become `too_old`. Made before the probe's first commit. |
+| bc4f62c | in the crosscheck's `flap`, each of ten pauses is a fault of its own | Yes. P4 gives 3 s after each pause, and the old record gave them once for all ten. | For what is promised. No shard may go 3 s without a receipt, across pauses too. The rule that every other node serves 3 s into a fault cannot apply to pauses this short. Made before the scene's first commit. |
 
 `TestRandomFaultsWithZones` failed on new seeds because a zone's new voter was sound before it had its vote. That was fixed in the
-ledger (9653bd7), and the test was left alone.
+ledger (9653bd7), and the test was left alone. Since its first commit (2a87ad4) it gives a cluster 2 more simulated minutes to finish
+moving slices, for which no time is promised, and never loses both voters of a zone that is handing on its vote, which
+[the design](../docs/design.md#zones) lists as a limit. Runs without zones are as before.
 
 ## Not reported, and kept
 
@@ -35,7 +46,8 @@ ledger (9653bd7), and the test was left alone.
 | 8e135ba | the checker's own test reads compact labels in 1 read of 50, not 1 of 3 | No easier to pass: every planted bug must still be found, from fewer reads. |
 | 8078eaf | the checker stops counting majorities at the first change of members | No earlier run had such a change. It is a gap: after one, an answer without a majority is noticed only if it is wrong. |
 | 7c7fd27, 8078eaf, 3a839fe, 592fb20 | more draws and scenarios in torture | They only add faults. A seed names another schedule after each, so a seed is of use only with its commit. |
-| 2a87ad4 | the simulation gives a cluster with zones 2 more minutes to finish moving slices | New with that test; the 30 s without zones are as before. |
+| 4991248 | a test of saving with two zones out fences both nodes, where one was cut off | As strict. Neither may be counted, and the cut-off case follows with its own error. |
+| 75ff085 | in the naive twin's test, different identities no longer share a digest | Needed for the new check that a payload is in use through its window, which a shared digest would satisfy by chance. |
 | e3ac180 | after fuzzing the API, the test lists the sites, where it waited for a healthy status | Weaker, and not a fault test. The list still needs a majority, so a cluster that stopped serving is noticed. |
 | f719a60, 1d3871b | tests moved to other files | The failover tests are the same line for line. The Python tests keep their names, but for one that a test of a real restore replaced. |
 
