@@ -13,21 +13,33 @@ import (
 const (
 	heapBytes              = 1600 << 20
 	minPercent, maxPercent = 8, 40
+	freeBytes              = 32 << 20
 	adjustEvery            = 100 * time.Millisecond
 )
 
-// limitGarbage runs until ctx ends, unless the operator has set GOGC. Nearly all of the heap has no pointers, so
-// collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
+// limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
+// so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
 func limitGarbage(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent, tick := 0, time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
-		metrics.Read(live)
-		if p := min(max(int(100*heapBytes/max(live[0].Value.Uint64(), 1))-100, minPercent), maxPercent); p != percent {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	sample := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	var percent, limit int64
+	for tick := time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
+		metrics.Read(samples)
+		live, overhead := max(sample(0), 1), sample(1)-sample(2)-sample(3)-sample(4)
+		if p := min(max(100*heapBytes/live-100, minPercent), maxPercent); p != percent {
 			percent = p
-			debug.SetGCPercent(p)
+			debug.SetGCPercent(int(p))
+		}
+		// This limit stays above all that is in use. It only has free pages given back, where the runtime would keep a tenth.
+		if l := (max(heapBytes, live*(100+percent)/100)+overhead)/freeBytes*freeBytes + 2*freeBytes; l != limit {
+			limit = l
+			debug.SetMemoryLimit(l)
 		}
 	}
 }
