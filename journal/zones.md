@@ -54,6 +54,9 @@ we have not measured. Nine nodes use nearly twice the CPU of three at this light
 - **The load opened only one of a site's streams before the clock started**, so nine nodes began with a gap of 2.7 s, all handshakes.
 - **`zones/lose` did not record the zone that it destroys**, so when it also killed the leader, torture took the cluster to have a majority.
 
+The first run of `logitx torture --seed 1000000000 --runs 96` failed twice, for the third and the last of these. Afterwards those 96 and
+16 more passed (ceb88ba, longest gap 1.9 s), then 48 from seed 1000000200 (4991248) and 36 from 1000000300 (5a63105).
+
 ## Left as it is
 - The Raft host changes one voter at a time, so a vote moves through four voters, two of them in one zone. Joint consensus would close that
   window of two commits, but the fence's argument would have to be made again.

@@ -131,7 +131,7 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 }
 
 // sources returns the peers that have been heard from lately, the likeliest to give a group's payloads first.
-// Those that do not hold the group come last: what ended before its slice moved is still with them.
+// Those that do not hold the group come last: they may have what was pinned before its slice moved.
 func (c *Copies) sources(group uint32) (links []*link, all bool) {
 	m, turn := c.cluster.Membership(), int(c.turn.Add(1)%(1<<30))
 	if m == nil {
