@@ -33,7 +33,7 @@ func (s *State) SearchRecent(exchange, shard uint32, searches []Search) {
 		for i := range searches {
 			search := &searches[i]
 			for n := c.lastArchived[slotKey(exchange, shard, search.Site)]; n != 0 && search.Found == nil; n = c.archivedBefore[n-1] {
-				if r := &c.Archived[n-1].Row; search.Wants(&r.Receipt) {
+				if r := &c.Archived.At(int(n) - 1).Row; search.Wants(&r.Receipt) {
 					search.Found = new(*r)
 				}
 			}

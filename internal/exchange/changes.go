@@ -14,8 +14,8 @@ type Changes struct {
 	Progress  []Keyed[Progress]
 	Sites     []Keyed[Profile]
 	Readers   []Keyed[Account]
-	Slots     []Row
-	Archived  []Archived
+	Slots     Rows[Row]
+	Archived  Rows[Archived]
 	Forgotten []Forgotten
 	// Windows adds to windows, and Closed ends them.
 	Windows, Closed []Window
@@ -67,33 +67,41 @@ func (c *Changes) archive(era uint32, r Row) {
 		c.lastArchived = map[uint64]int32{}
 	}
 	key := slotKey(r.Exchange, r.Shard, r.Site)
-	c.Archived, c.archivedBefore = append(c.Archived, Archived{era, c.keep(r)}), append(c.archivedBefore, c.lastArchived[key])
-	c.lastArchived[key] = int32(len(c.Archived))
+	c.Archived.Add(Archived{era, c.keep(r)})
+	c.archivedBefore = append(c.archivedBefore, c.lastArchived[key])
+	c.lastArchived[key] = int32(c.Archived.Len())
+}
+
+// endedSlot is a slot whose receipt has ended, and whose row is not yet among the changes.
+type endedSlot struct{ exchange, shard, site uint32 }
+
+// copyEnded adds the rows of at most n ended slots, as they stand now. A tick can end a hundred thousand,
+// on every node at the same moment, so the copying is spread over the commands that follow.
+func (s *State) copyEnded(n int) {
+	rest := max(len(s.ended)-n, 0)
+	for _, at := range s.ended[rest:] {
+		e := s.Exchanges[at.exchange]
+		i, _ := e.shards[at.shard].find(at.site)
+		s.changes.Slots.Add(s.changes.keep(e.row(at.shard, i)))
+	}
+	s.ended = s.ended[:rest]
 }
 
 // Unsaved is roughly how many rows TakeChanges would return.
-func (s *State) Unsaved() int { return len(s.changes.Slots) + len(s.changes.Archived) }
+func (s *State) Unsaved() int { return s.changes.Slots.Len() + s.changes.Archived.Len() }
 
 // TakeChanges returns what has changed since the last call. It must not be modified, and must have been
 // saved by the next call, which reuses its memory.
 func (s *State) TakeChanges() *Changes {
+	s.copyEnded(len(s.ended))
 	c, spent := s.changes, s.taken
-	s.changes = &Changes{Uses: c.Uses, Slots: reuse(spent.Slots), Archived: reuse(spent.Archived), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
+	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots.emptied(), Archived: spent.Archived.emptied(), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
 	clear(spent.lastArchived)
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)
 	}
 	return c
-}
-
-// reuse lets go of the room that a burst has left, which after a large expiry is hundreds of megabytes.
-func reuse[T any](spent []T) []T {
-	const smallRows = 1 << 19
-	if cap(spent) > max(smallRows, 3*len(spent)) {
-		return make([]T, 0, len(spent))
-	}
-	return spent[:0]
 }
 
 // TakeUses returns the uses since the last call, in order.

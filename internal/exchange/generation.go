@@ -90,14 +90,9 @@ func (e *Exchange) tick() {
 		}
 	}
 	// Every node pauses for a tick at the same time, and growing these by steps would double the pause.
-	c := e.state.changes
-	// The rows also get room for the uploads that follow before the next save.
 	if receipts > 0 {
 		w := e.window(e.keptUntilMs(&Receipt{EndedAtS: e.state.clockS()}))
-		w.Payloads = slices.Grow(w.Payloads, receipts+receipts/2)
-	}
-	if cap(c.Slots)-len(c.Slots) < receipts {
-		c.Slots = slices.Grow(c.Slots, receipts+min(2*receipts, 1<<18))
+		w.Payloads, e.state.ended = slices.Grow(w.Payloads, receipts+receipts/2), slices.Grow(e.state.ended, receipts)
 	}
 	for _, number := range expiring {
 		e.newVersion(&e.shards[number])

@@ -71,10 +71,13 @@ func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
 	s.Meta, s.Charters, s.Acts = c.Meta, append(s.Charters, c.Charters...), append(s.Acts, c.Acts...)
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
-	for _, r := range c.Slots {
+	for i := range c.Slots.Len() {
+		r := *c.Slots.At(i)
 		h.slots[[3]uint32{r.Exchange, r.Shard, r.Site}] = r
 	}
-	h.archived = append(h.archived, c.Archived...)
+	for i := range c.Archived.Len() {
+		h.archived = append(h.archived, *c.Archived.At(i))
+	}
 	s.Windows = append(s.Windows, c.Windows...)
 	slices.SortStableFunc(s.Windows, func(a, b exchange.Window) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 	for _, closed := range c.Closed {

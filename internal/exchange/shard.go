@@ -112,11 +112,10 @@ func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	r := &sh.slots[sh.seats[i].slot]
 	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
 	sh.seats[i].liveGeneration = 0
-	c := e.state.changes
 	w := e.window(e.keptUntilMs(r))
 	w.Payloads = append(w.Payloads, Payload{r.Digest, shard})
 	if fate != Replaced { // else the slot is about to be overwritten
-		c.Slots = append(c.Slots, c.keep(e.row(shard, i)))
+		e.state.ended = append(e.state.ended, endedSlot{e.ID, shard, r.Site})
 	}
 }
 

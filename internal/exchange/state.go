@@ -21,6 +21,7 @@ type State struct {
 	tokens map[wire.Digest]Principal
 	// changes is being gathered; taken may be on its way to the disk.
 	changes, taken *Changes
+	ended          []endedSlot
 }
 
 // Meta is the part of the state that belongs to no exchange.

@@ -85,6 +85,7 @@ func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
 	if stampMs < s.CutoffMs() {
 		return nil
 	}
+	s.copyEnded(512)
 	verdicts := make([]Verdict, len(uploads))
 	s.changes.Uses = slices.Grow(s.changes.Uses, len(uploads))
 	for i := range uploads {
@@ -119,7 +120,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	sh.slots[sh.seats[i].slot], sh.seats[i].liveGeneration = r, r.Generation
 	row := e.row(u.Shard, i)
 	e.weigh(row.Weights, site, u)
-	c.Slots = append(c.Slots, c.keep(row))
+	c.Slots.Add(c.keep(row))
 	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
 	site.note(&r)
 	site.Receipts++

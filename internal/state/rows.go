@@ -60,7 +60,7 @@ func archivedKey(dst []byte, ex, era, shard, site uint32, revision uint64) []byt
 
 // Save writes the changes that lead up to a position, all or none, without syncing.
 func (s *Store) Save(c *exchange.Changes, at Position) error {
-	b := s.db.NewBatchWithSize(4096 + 140*(len(c.Slots)+len(c.Archived)))
+	b := s.db.NewBatchWithSize(4096 + 140*(c.Slots.Len()+c.Archived.Len()))
 	defer b.Close()
 	var k, v []byte
 	var errs []error
@@ -91,13 +91,13 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	note(saveWindows(b, c))
 	// In key order the memtable takes rows several times faster, and a slot that changed often is written once.
-	for i := range lastOfEachKey(len(c.Slots), func(i int) sortKey { return sortKeyOf(&c.Slots[i], 0, 0) }) {
-		r := &c.Slots[i]
+	for i := range lastOfEachKey(c.Slots.Len(), func(i int) sortKey { return sortKeyOf(c.Slots.At(i), 0, 0) }) {
+		r := c.Slots.At(i)
 		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
 		note(b.Set(k, v, nil))
 	}
-	for i := range lastOfEachKey(len(c.Archived), func(i int) sortKey { return sortKeyOf(&c.Archived[i].Row, ^c.Archived[i].Era, ^uint32(i)) }) {
-		r := &c.Archived[i]
+	for i := range lastOfEachKey(c.Archived.Len(), func(i int) sortKey { return sortKeyOf(&c.Archived.At(i).Row, ^c.Archived.At(i).Era, ^uint32(i)) }) {
+		r := c.Archived.At(i)
 		k, v = archivedKey(k, r.Exchange, r.Era, r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
 		note(b.Set(k, v, nil))
 	}

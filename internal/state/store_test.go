@@ -50,10 +50,12 @@ func row(ex, shard, site uint32, revision uint64) exchange.Row {
 // saveAt saves one site whose slot has the revision index.
 func saveAt(s *Store, index uint64) {
 	settings := exchange.WithDefaults(wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 2, ItemsPerShard: 1})
+	var slots exchange.Rows[exchange.Row]
+	slots.Add(row(0, 1, 0, index))
 	check(s.Save(&exchange.Changes{
 		Charters: []exchange.Charter{{NewExchange: wire.NewExchange{Settings: settings}}},
 		Sites:    []exchange.Keyed[exchange.Profile]{{Value: exchange.Profile{Account: exchange.Account{Name: "ann"}}}},
-		Slots:    []exchange.Row{row(0, 1, 0, index)},
+		Slots:    slots,
 	}, Position{Index: index, Opaque: []byte("mark")}))
 }
 
@@ -145,11 +147,11 @@ func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	for revision, era := range []uint32{1: 0, 2: 0, 3: 2, 4: 2, 5: 7} {
 		for neighbour := range uint32(8) {
 			if revision > 0 {
-				c.Archived = append(c.Archived, exchange.Archived{Era: era, Row: row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))})
+				c.Archived.Add(exchange.Archived{Era: era, Row: row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))})
 			}
 		}
 	}
-	c.Archived = append(c.Archived, exchange.Archived{Era: 5, Row: row(0, 1, 1, 99)})
+	c.Archived.Add(exchange.Archived{Era: 5, Row: row(0, 1, 1, 99)})
 	check(s.Save(&c, Position{}))
 	back := func(ex, shard uint32, from uint64, want ...uint64) {
 		t.Helper()
