@@ -56,6 +56,8 @@ type Node struct {
 	delegates *delegate.Delegates
 	queue     uploadQueue
 	contact   atomic.Pointer[contact]
+	// lastLoss is why the last contact ended.
+	lastLoss atomic.Pointer[error]
 
 	// Recent is filled by the API.
 	Recent     *activity.Log
@@ -77,6 +79,7 @@ type contact struct {
 func New(p Parts) *Node {
 	n := &Node{Parts: p, Recent: activity.NewLog(), blends: blend.NewCache(blendCacheBytes)}
 	n.queue.arrived = make(chan struct{}, 1)
+	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
 	n.delegates = delegate.New(p.Network, n.blendHere)
 	n.statuses = newPoll(n, "status", func(struct{}) wire.NodeStatus { return n.OwnStatus() })
@@ -105,6 +108,7 @@ func (n *Node) watch(ctx context.Context) {
 	for pace.Sleep(ctx, watchEvery) {
 		c := n.contact.Load()
 		if err := n.Ledger.Ready(); err != nil {
+			n.lastLoss.Store(&err)
 			c.end(err)
 		} else if c.ctx.Err() != nil {
 			n.beginContact()
@@ -132,6 +136,9 @@ func (n *Node) refusal(err error) error {
 		return err
 	}
 	why := errors.Join(err, n.Ledger.Ready())
+	if errors.Is(err, context.Canceled) { // the ledger may be ready again by now
+		why = errors.Join(why, *n.lastLoss.Load())
+	}
 	switch {
 	case errors.Is(why, ledger.ErrFenced):
 		return wire.Refuse(wire.CatchingUp, "node %s has not shown that its disk is current", n.Self.Name)

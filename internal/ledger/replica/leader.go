@@ -18,6 +18,8 @@ const (
 	slowWriteTicks = 5
 	// unfitTicks of being a worse leader than another node would be end in a handover.
 	unfitTicks = 20
+	// A stall of at least minStallTicks counts against a leader, for at most maxStallTicks: so it takes three to unseat it.
+	minStallTicks, maxStallTicks = 4, 8
 )
 
 // leading is what a leader keeps for one term.
@@ -27,6 +29,8 @@ type leading struct {
 	progressAt int64
 	// unfit rises while a handover is called for, and falls while not.
 	unfit int
+	// stalled is the ticks that it has lately missed, less those that it has had.
+	stalled int
 	// beating is set while the heartbeats that time calls for go out.
 	beating bool
 }
@@ -201,9 +205,25 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*r
 	return next, nil
 }
 
+// Stalled says that the process has just missed so many ticks. A leader on a starved machine sends enough
+// heartbeats between its stalls to keep the lead, and commits next to nothing.
+func (r *Replica) Stalled(ticks int) {
+	if ticks >= minStallTicks {
+		r.leading.stalled = min(r.leading.stalled+min(ticks, maxStallTicks), 2*unfitTicks)
+	}
+}
+
 // considerHandover passes the lead on if this node's disk is much slower than another's,
-// or if it is still fenced. Neither stops commits, but the leader has other duties.
+// if it keeps being stopped, or if it is still fenced.
 func (r *Replica) considerHandover() {
+	if l := &r.leading; l.stalled >= unfitTicks {
+		if to := r.successor(0); to != raft.None {
+			l.stalled = 0
+			r.handOver(to, "this node keeps being stopped")
+			return
+		}
+	}
+	r.leading.stalled = max(r.leading.stalled-1, 0)
 	var to uint64
 	why := "this node has not caught up"
 	if r.fence.Trust() != fence.Sound || r.behind() {

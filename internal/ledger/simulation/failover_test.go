@@ -85,6 +85,27 @@ func TestNoElectionWithoutAFault(t *testing.T) {
 	})
 }
 
+func TestALeaderThatKeepsBeingStoppedHandsOver(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		stall := func(ticks int) {
+			leader.process.do(func() { leader.process.replica.Stalled(ticks) })
+			w.run(60 * ms)
+		}
+		stall(100)
+		stall(100)
+		if w.run(time.Second); !leader.process.replica.Leads() {
+			w.fail("stalls", "two stalls cost the leader its lead")
+		}
+		for range 5 {
+			stall(6)
+		}
+		if leader.process.replica.Leads() {
+			w.fail("stalls", "the leader kept the lead")
+		}
+		w.awaitAnswers(time.Second, others...)
+	})
+}
+
 func TestSlowDiskSetsNoPaceAndLosesTheLead(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		leader.syncTime = 500 * ms
