@@ -71,13 +71,15 @@ def main() -> None:
         each = pool.starmap(send, [(args, n, begin) for n in range(args.connections)], chunksize=1)
     with psycopg.connect(args.dsn) as connection:
         standbys = connection.execute(
-            "SELECT application_name, sync_state, pg_size_pretty(pg_current_wal_lsn() - flush_lsn) FROM pg_stat_replication"
+            "SELECT application_name, pg_size_pretty(pg_current_wal_lsn() - flush_lsn) FROM pg_stat_replication"
         ).fetchall()
     print("standbys, and how far behind:", standbys)
     if len(standbys) != 2:
         raise SystemExit("a standby fell off, so this run did not make three copies")
     latencies = sorted(t for one in each for t in one)
-    print(f"p50 {latencies[len(latencies) // 2] * 1000:.0f} ms, p99 {latencies[len(latencies) * 99 // 100] * 1000:.0f} ms")
+    print(
+        f"p50 {latencies[len(latencies) // 2] * 1000:.0f} ms, p99 {latencies[len(latencies) * 99 // 100] * 1000:.0f} ms"
+    )
     print(f"postgres: {len(latencies) * args.batch / args.run_s:.0f} uploads/s")
 
 
