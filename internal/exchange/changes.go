@@ -17,7 +17,7 @@ type Changes struct {
 	Slots     Rows[Row]
 	Archived  Rows[Archived]
 	Forgotten []Forgotten
-	// Windows adds to windows, and Closed ends them.
+	// Closed ends windows, and Windows then adds to them.
 	Windows, Closed []Window
 	Acts            []wire.Act
 	// Uses is not saved: see TakeUses.

@@ -78,11 +78,11 @@ func (h *harness) save(c *exchange.Changes) {
 	for i := range c.Archived.Len() {
 		h.archived = append(h.archived, *c.Archived.At(i))
 	}
-	s.Windows = append(s.Windows, c.Windows...)
-	slices.SortStableFunc(s.Windows, func(a, b exchange.Window) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 	for _, closed := range c.Closed {
 		s.Windows = slices.DeleteFunc(s.Windows, func(w exchange.Window) bool { return w.Exchange == closed.Exchange && w.UntilMs == closed.UntilMs })
 	}
+	s.Windows = append(s.Windows, c.Windows...)
+	slices.SortStableFunc(s.Windows, func(a, b exchange.Window) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 	for _, f := range c.Forgotten {
 		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Era < f.FirstEra })
 	}

@@ -174,3 +174,17 @@ func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	back(0, 1, 9, 5, 4, 3)
 	back(1, 1, 9, 5, 4, 3, 2, 1)
 }
+
+func TestAWindowThatIsClosedAndOpenedAgainIsKept(t *testing.T) {
+	s := open(t, newFS())
+	window := func(payloads ...exchange.Payload) []exchange.Window {
+		return []exchange.Window{{UntilMs: 5000, Payloads: payloads}}
+	}
+	check(s.Save(&exchange.Changes{Windows: window(exchange.Payload{Shard: 1}, exchange.Payload{Shard: 2})}, Position{}))
+	check(s.Save(&exchange.Changes{Closed: window(), Windows: window(exchange.Payload{Shard: 3})}, Position{}))
+	var got []exchange.Window
+	check(scanWindows(s.db, &got))
+	if diff := cmp.Diff(window(exchange.Payload{Shard: 3}), got); diff != "" {
+		t.Error(diff)
+	}
+}

@@ -20,6 +20,10 @@ func windowKey(ex uint32, untilMs uint64, first uint32) []byte {
 }
 
 func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
+	// Closed comes first: a new history closes every window, and the latest may then be opened again.
+	for _, w := range c.Closed {
+		err = errors.Join(err, b.DeleteRange(windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0), nil))
+	}
 	var v []byte
 	for _, w := range c.Windows {
 		for some := range slices.Chunk(w.Payloads, payloadsPerRow) {
@@ -30,9 +34,6 @@ func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
 			err = errors.Join(err, b.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil))
 			w.First += uint32(len(some))
 		}
-	}
-	for _, w := range c.Closed {
-		err = errors.Join(err, b.DeleteRange(windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0), nil))
 	}
 	return err
 }
