@@ -18,8 +18,11 @@ state's lock for 17% of the time, so each slot's unsaved rows are now a chain.
 ## 2. The tick: 100 to 300 ms
 A tick expires some 50,000 receipts at once, on every node at the same moment. Telling the payload store took about as long as the rules
 did, so that now happens behind the ledger, in order. What remained was the first large tick of a run, at 90 to 120 ms, which was nearly
-all the growing of slices into memory never touched before. Later ticks take 25 to 55 ms. They still show, as a second now and then whose p99
-is 64 to 256 ms against the usual 26: **the aim of no spike is not met**. Expiring in slices would remove it, at the price described in
+all the growing of slices into memory never touched before. Later ticks take 25 to 55 ms.
+
+Making room for the tick's rows in one step was a wrong guess: it touched three times the memory. Now rows go into chunks that never move, and a tick only notes
+which slots ended; the commands that follow copy them. With everything on one VM at scale 0.6, the longest gap of a run went from 0.17-0.29 s on seven VMs to 0.09-0.16 s
+on five others (and was 0.7 and 0.9 s on two that were short of CPU). The tick still shows: **the aim of no spike is not met**. Expiring in slices would remove it, at the price described in
 [generations.md](generations.md).
 
 Moving the count behind the ledger was written without asking what "whole" means after a snapshot, and torture then found that a node could be
@@ -68,3 +71,6 @@ At 25,000 a second on three VMs the nodes use 20 to 28 CPU-seconds for 100,000 u
 | applying the ledger | 4% |
 
 The cost of an upload falls as the load rises, since reads are fixed and threads sleep less: at 43,000 a second it is about 20.
+
+**Saturation is unfair.** When the disk or the CPU is the limit, a few sites go 2 to 4 s without an answer while the rest wait under one. It happens with and
+without the moves of section 5, and in the first version. The cause is not known. It is why a leader killed on a saturated disk can show a gap over 3 s.

@@ -72,3 +72,13 @@ changes of membership, and neither check has the override.
 
 What they could not find: the real machine, after a snapshot, said that it had its payloads when it had not. The simulation's
 stand-in was right, so only `logitx torture` showed it.
+
+## On five separate machines
+Five 2-core VMs ran `workloads/failover.toml` without its events, at 8 uploads a second a site, for 170 s, while they really lost power (one, then all five, later two
+together; the witness deleted each time), were split two against three both ways and one way, and one was destroyed and replaced by a new machine. `logitx check` passed:
+429,516 receipts, no miss, 64,805 versions recomputed. The longest gap, 7.2 s, began when all five lost power, for 3 s. The new machine was sound 3 s after its start.
+That was an early build; [the independent check](independent-check.md) repeated the like on the final one.
+
+## A leader that keeps being stopped
+The independent check paused a leader for 0.3 to 0.7 s at a time, with 20 ms between. Its heartbeats kept it the lead, and there was no receipt for 3.9 s.
+A leader now counts the ticks that it misses, and hands over after three or more such stalls close together.

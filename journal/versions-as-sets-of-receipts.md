@@ -41,3 +41,8 @@ The cost of the last is that a reader can subtract two successive versions and l
   generation. A withdrawal can make that version and leave stale receipts behind; the shard now has a flag instead.
 
 `internal/exchange/twin_test.go` checks all this against a twin that keeps every list for ever.
+
+## The window belongs in the state
+At first only the payload store knew that an ended receipt's payload was to be kept for the window. The independent check wiped each node in turn and then
+could not have the labels of versions a few seconds old: a node that caught up had fetched only the live payloads. The state now lists the payloads of each
+window, so they are in use, fetched and moved like any other until it closes. That costs 36 more bytes written for each upload.
