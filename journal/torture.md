@@ -64,3 +64,7 @@ it starts asking again, which costs a handshake and a lookup.
 | 592fb20 | 459411232 to 459411431 | 8 | 197 (see above) | 9 min 58 s | | | 4.4 s |
 | aacdb8e | 60264635 to 60264834 | 6 | 200 | 11 min 41 s | 1,618,948 | 1,000,886 | 1.9 s |
 | 89e5774 | 956570238 to 956570437 | 8 | 200 | 8 min 44 s | 1,618,956 | 1,006,260 | 1.9 s |
+
+On the final code, 0a193a9, with real disks: seeds 641873000 to 641873203 were dealt out to twelve quiet 8-core VMs, two at once on each, and all 204 passed.
+So did 80 with zones, 16 from each of 1369253560, 1288994235, 1120591536, 1172328266 and 1770170116. `failover.toml` had no violation or miss on two seeds, and a longest gap of 1.36 s.
+An earlier try on six of those VMs is not counted: a script that was setting up a benchmark there deleted the lab's files from under it.
