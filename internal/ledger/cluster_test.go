@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/memdisk"
 	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/peer/peertest"
 )
@@ -96,7 +97,7 @@ func (n *node) start() {
 	var err error
 	n.network, err = peer.Listen(n.Name, "127.0.0.1:0", c.authority.TLS(n.Name), n.dial)
 	c.must(err)
-	fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(memdisk.Clonable{MemFS: n.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if trouble := n.trouble.Load(); trouble != nil && strings.HasPrefix(op.Path, "/data/ledger") {
 			return (*trouble)(op)
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternway/logitx/internal/memdisk"
 )
 
 // script takes a store through every kind of write: new and reused segments, indexes, compaction, removal.
@@ -37,7 +39,7 @@ func TestACrashBeforeAnyWriteLosesNothingConfirmed(t *testing.T) {
 	var moments []moment
 	var saved []Item
 	disk, kinds := vfs.NewCrashableMem(), map[errorfs.OpKind]bool{}
-	s := openStill(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s := openStill(t, errorfs.Wrap(memdisk.Clonable{MemFS: disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
