@@ -18,6 +18,11 @@ dead and the leader, in a second one, had been killed. But the new record also g
 had been removed, which excused any gap when the next zone was wiped. Since f624a19 a removed zone gets no such time. The seed that had
 failed and eight more passed, with gaps of at most 0.3 s.
 
+A second, independent check agrees with f624a19. It can only shorten the time that is excused, only `zones/lose` sets `Removed`, and the
+faults, limits and seeds are the same. It asks no more than is promised: once the lost nodes are removed, the new node and the third zone
+are a majority. On a record made by hand, the second zone's wipe was excused for 10 s before and is not at all now. No unit test covers that.
+`logitx torture --seed 1000000000 --only zones/lose --runs 3` passed, with gaps of at most 0.2 s.
+
 ## Reported, and kept
 
 | commit | change | was the old one wrong? | is the new one as strict? |
@@ -30,6 +35,7 @@ failed and eight more passed, with gaps of at most 0.3 s.
 | aacdb8e | an isolated node is also cut off from nodes added later | The fault was: it was recorded as an isolation and was not one. | Stricter. |
 | 3b88fc5 | the crosscheck's probe past the horizon waits on a replaced receipt, and takes the true answer as well as `too_old` | Yes. A site's last receipt in a shard is never forgotten, and no promise says that it must be. | Yes. A denial or a second receipt still fails, and a replaced receipt must still become `too_old`. Made before the probe's first commit. |
 | bc4f62c | in the crosscheck's `flap`, each of ten pauses is a fault of its own | Yes. P4 gives 3 s after each pause, and the old record gave them once for all ten. | For what is promised. No shard may go 3 s without a receipt, across pauses too. The rule that every other node serves 3 s into a fault cannot apply to pauses this short. Made before the scene's first commit. |
+| 8188d72 | the payload store's crash test and the ledger's cluster tests reuse files through `memdisk.Clonable` | Yes. It could hang in Pebble v2.1.7: `MemFS.ReuseForWrite` holds `cloneMu` for reading and calls `Rename`, which takes it again, so a `CrashClone` in between blocks both. A loop of the two calls, with no code of ours, hung after 11,057 reuses; wrapped, it finished all 200,000. A real disk has no such lock. | Yes. Limits, seeds, workload and points of failure are the same. Wrapped or not, a reused file is overwritten from its start and keeps its old tail, and a crash loses an unsynced write or rename. The handle can now be read too, which neither store does. `MemFS.Link` has the same flaw and is not wrapped; these tests do not call it. |
 
 `TestRandomFaultsWithZones` failed on new seeds because a zone's new voter was sound before it had its vote. That was fixed in the
 ledger (9653bd7), and the test was left alone. Since its first commit (2a87ad4) it gives a cluster 2 more simulated minutes to finish
