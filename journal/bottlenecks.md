@@ -42,10 +42,13 @@ That commit (`1b3e693`) also stopped keeping ended payloads ten seconds beyond t
 is not that of one change. A node's disk went from about 8 GB to 5.
 
 ## 4. The disk
-Then it was the disk, and has been since. On the quiet 32-core machine both versions stalled about 18 s into any run above scale 1.2. We
-looked for something at the first expiry, which comes at about that time. It was the host: it takes 2 GB/s for the first 10 to 15 GB, and then about 500 MB/s.
-A four-second `fio` had reported 2.3 GB/s. Payloads cannot be compressed and all three copies must be written, so at 1.09 bytes for each byte
-there is less than a tenth left to gain. More uploads take more disks: [zones.md](zones.md).
+On separate VMs it was then the disk: waits grow once a node writes about 85% of the 390 MB/s that `dd` syncs there. Payloads cannot be compressed and all three
+copies must be written, so at 1.1 bytes for each byte there is a tenth left to gain. More uploads take more disks: [zones.md](zones.md).
+
+**On one 32-core machine the cause is not proved.** Both versions run well at 50,000 a second for 10 to 15 GB, and then fall to about 500 MB/s written, with a
+quarter to a half of the cores waiting for the disk, and occasional bursts of 2 GB/s. We first looked for something at the first expiry, which comes at about that
+time, and then took it for the host throttling the disk. But `fio`, rewriting the same 12 GiB, synced over 2 GB/s for a whole minute. What differs is that
+three nodes write to 15 GB and more of new blocks, so the next thing to try is `fio` on new files, and then a smaller footprint: reusing dead segments sooner.
 
 ## 5. One slow machine
 On nine VMs at 101,000 a second the median wait was 70 ms and the p99 was 10 s. One VM was losing time to its neighbours, and took 400 ms over
