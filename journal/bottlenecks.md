@@ -47,8 +47,9 @@ copies must be written, so at 1.1 bytes for each byte there is a tenth left to g
 
 **On one 32-core machine the cause is not proved.** Both versions run well at 50,000 a second for 10 to 15 GB, and then fall to about 500 MB/s written, with a
 quarter to a half of the cores waiting for the disk, and occasional bursts of 2 GB/s. We first looked for something at the first expiry, which comes at about that
-time, and then took it for the host throttling the disk. But `fio`, rewriting the same 12 GiB, synced over 2 GB/s for a whole minute. What differs is that
-three nodes write to 15 GB and more of new blocks, so the next thing to try is `fio` on new files, and then a smaller footprint: reusing dead segments sooner.
+time, and then took it for the host throttling the disk. But `fio`, rewriting the same 12 GiB, synced over 2 GB/s for a whole minute. On blocks never written before it synced
+965 to 1,152 MB/s for 45 s, which is still twice what the nodes reach. So fresh blocks may be half of the answer. Two things are left to try: reusing dead segments
+sooner, and fewer, larger syncs.
 
 ## 5. One slow machine
 On nine VMs at 101,000 a second the median wait was 70 ms and the p99 was 10 s. One VM was losing time to its neighbours, and took 400 ms over
