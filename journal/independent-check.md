@@ -104,3 +104,6 @@ version fetched. Counts are over all seven runs; a *probe* is a scripted edge ca
 - Overrides. Restoring a backup was tried by hand before the last fixes, twice from one file, and behaved as documented.
 - That a waiting cluster *says why*: only its refusals were checked, not its words.
 - The Python and Go clients, and the full size: these runs have 96 sites and 128 shards, for minutes.
+
+Since 0a193a9 the server and the Go client are unchanged. The Python client, which this check does not use, has had one fix: it searches further for a
+model after a restore ([spool-and-revisions.md](spool-and-revisions.md)).

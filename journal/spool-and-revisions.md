@@ -42,8 +42,10 @@ What remains:
 
 - A model in the image that was never sent, because a later one replaced it, looks exactly like new work. It is sent as
   the newest if it is not stale. I chose that over losing new work.
-- The search covers the model's own number and the last 256, so a site that makes more models than that within the
-  staleness bound could count one twice after a restore.
+- The search covers the model's own number and the last 100,000, so a site that makes more models than that within the
+  staleness bound could count one twice after a restore. It was 256 at first, which a busy site can reach, and a test with 300
+  then counted a model twice. The price is a request for every model that the site ever made, if a re-imaged box has a backlog
+  from an earlier run. That has not been timed on a slow link; a route that searched by tag would avoid it.
 - One time in a million, a wiped box draws the tag of an earlier model, and its uploads are refused.
 
 ## Bugs on the way

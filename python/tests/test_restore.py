@@ -89,6 +89,21 @@ def test_a_restored_box_finds_the_revision_that_it_had_moved_a_model_to(box: Box
     box.assert_holds(0, seed=4, number=4)
 
 
+def test_a_restored_box_finds_its_model_behind_hundreds_of_later_ones(box: Box, file: Path) -> None:
+    box.online(1, [0])
+    box.wipe()
+    box.offline(2, [0])
+    box.take_image()
+    assert box.online() == [(0, 2)]
+    with logitx.Site(file) as site:
+        for _ in range(300):
+            site.new_model(1)
+    assert box.online(3, [0]) == [(0, 3)]
+    box.restore()
+    assert box.online() == [(0, 2)]
+    box.assert_holds(0, seed=3, number=3)
+
+
 def test_a_restored_box_does_not_call_a_counted_upload_superseded(box: Box) -> None:
     box.offline(1, [0])
     box.take_image()

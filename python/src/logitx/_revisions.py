@@ -9,8 +9,11 @@ import secrets
 from collections.abc import Collection, Sequence
 
 _TAGS = 1_000_000
-_SEARCHED = 256
-"""A model that this many later ones have followed is taken to be stale, so that it cannot count again."""
+_SEARCHED = 100_000
+"""A model that this many later ones have followed is taken to be stale, so that it cannot count again.
+
+At the default bound that takes three models a second. Each costs one small request, once after a re-image or restore.
+"""
 
 
 def after(revision: int, like: int | None = None) -> int:
