@@ -10,9 +10,9 @@ import (
 
 // Limits that keep the blend within 64 bits and one exchange within a node's memory.
 const (
-	MaxSites = 1 << 16
+	MaxSites   = 1 << 16
+	MaxClasses = 1024
 
-	maxClasses   = 1024
 	maxShards    = 1 << 20
 	maxValues    = 1 << 20
 	maxDoublings = 8 // of decay, across the staleness bound
@@ -118,7 +118,7 @@ func checkCharter(n wire.NewExchange) *wire.Refusal {
 	classes := len(n.Classes)
 	var problem string
 	switch {
-	case classes == 0 || classes > maxClasses:
+	case classes == 0 || classes > MaxClasses:
 		problem = "an exchange has 1 to 1,024 classes"
 	case slices.ContainsFunc(n.Classes, func(c string) bool { return c == "" || len(c) > 100 }):
 		problem = "a class's name has 1 to 100 bytes"

@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
-	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,13 +11,42 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
-// siteKeyBytes is the part of an archived row's key before its revision.
-const siteKeyBytes = 17
+// The archive is filed in volumes, in the order in which rows were saved, and by shard only within each.
+// New rows then never fall between those of a full volume, so no compaction writes that again.
+const (
+	volumeRows = 1 << 20
+
+	volumeKeyBytes = 13
+	siteKeyBytes   = volumeKeyBytes + 8
+)
+
+func volumeKey(dst []byte, ex, era, volume uint32) []byte {
+	return key(dst, kindArchived, ex, ^era, ^volume)
+}
+
+// afterVolume extends a volume's key past every shard.
+func afterVolume(k []byte) []byte { return append(k, 0xff) }
+
+// appendPlace adds to a volume's key. A revision has only the bytes that it needs, after their number.
+func appendPlace(k []byte, shard, site uint32, revision uint64) []byte {
+	k = be.AppendUint32(be.AppendUint32(k, shard), site)
+	size := (bits.Len64(revision) + 7) / 8
+	k = append(k, ^byte(size))
+	for size--; size >= 0; size-- {
+		k = append(k, ^byte(revision>>(8*size)))
+	}
+	return k
+}
 
 // Search implements exchange.Archive for the rows that have been saved. It makes one pass, in key order.
 func (s *Store) Search(ex, shard uint32, searches []exchange.Search) (err error) {
-	unanswered := func(s exchange.Search) bool { return s.Found == nil }
-	if !slices.ContainsFunc(searches, unanswered) {
+	var open []*exchange.Search
+	for i := range searches {
+		if searches[i].Found == nil {
+			open = append(open, &searches[i])
+		}
+	}
+	if len(open) == 0 {
 		return nil
 	}
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: key(nil, kindArchived, ex), UpperBound: key(nil, kindArchived, ex+1)})
@@ -26,37 +55,31 @@ func (s *Store) Search(ex, shard uint32, searches []exchange.Search) (err error)
 	}
 	defer func() { err = errors.Join(err, it.Close()) }()
 	var seek []byte
-	for era := uint32(math.MaxUint32); slices.ContainsFunc(searches, unanswered); era-- {
-		if !it.SeekGE(key(seek, kindArchived, ex, ^era)) {
-			break
-		}
-		era = ^be.Uint32(it.Key()[5:]) // the next that has any row
-		for i := range searches {
-			if search := &searches[i]; search.Found == nil {
-				seek = archivedKey(seek, ex, era, shard, search.Site, search.MaxRevision)
-				if err := searchFrom(it, seek, ex, shard, search); err != nil {
+	var rows rowReader
+	for more := it.First(); more; {
+		seek = append(seek[:0], it.Key()[:volumeKeyBytes]...)
+		for _, search := range open {
+			seek = appendPlace(seek[:volumeKeyBytes], shard, search.Site, search.MaxRevision)
+			// Most sites have no row in most volumes. The iterator is then past their place already.
+			if more && bytes.Compare(it.Key(), seek) < 0 {
+				more = it.SeekGE(seek)
+			}
+			for ; more && bytes.HasPrefix(it.Key(), seek[:siteKeyBytes]); more = it.Next() {
+				r, err := rows.read(ex, shard, search.Site, it.Value())
+				if err != nil {
 					return err
+				}
+				if search.Wants(&r.Receipt) {
+					r.Weights = slices.Clone(r.Weights)
+					search.Found = new(r)
+					break
 				}
 			}
 		}
-		if era == 0 {
+		if open = slices.DeleteFunc(open, func(s *exchange.Search) bool { return s.Found != nil }); len(open) == 0 || !more {
 			break
 		}
+		more = it.SeekGE(afterVolume(seek[:volumeKeyBytes]))
 	}
-	return nil
-}
-
-func searchFrom(it *pebble.Iterator, seek []byte, ex, shard uint32, search *exchange.Search) error {
-	for ok := it.SeekGE(seek); ok && bytes.HasPrefix(it.Key(), seek[:siteKeyBytes]); ok = it.Next() {
-		r, err := parseRow(ex, shard, search.Site, it.Value())
-		if err != nil {
-			return err
-		}
-		if search.Wants(&r.Receipt) {
-			r.Weights = slices.Clone(r.Weights)
-			search.Found = new(r)
-			break
-		}
-	}
-	return it.Error() // the next seek would forget it, and a row that could not be read is not a forgotten one
+	return it.Error() // a row that could not be read is not a forgotten one
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const format = 1
+const format = 2
 
 // A key is a kind and then big-endian numbers.
 const (
@@ -27,9 +27,8 @@ const (
 	kindSite     = 'q' // exchange, site
 	kindReader   = 'r' // exchange, reader
 	kindSlot     = 's' // exchange, shard, site
-	// Eras and revisions are inverted. The era being written then lies next to the slots, so compactions
-	// leave older eras alone, and going back in time is a forward scan.
-	kindArchived = 't' // exchange, ^era, shard, site, ^revision
+	// Eras, volumes and revisions are inverted, so that going back in time is a forward scan.
+	kindArchived = 't' // exchange, ^era, ^volume, shard, site, ^revision
 )
 
 var be = binary.BigEndian
@@ -44,6 +43,8 @@ type head struct {
 	Format   int
 	Position Position
 	Meta     exchange.Meta
+	// Archived counts the rows that the archive has ever been given.
+	Archived uint64
 }
 
 func key(dst []byte, kind byte, numbers ...uint32) []byte {
@@ -54,13 +55,9 @@ func key(dst []byte, kind byte, numbers ...uint32) []byte {
 	return dst
 }
 
-func archivedKey(dst []byte, ex, era, shard, site uint32, revision uint64) []byte {
-	return be.AppendUint64(key(dst, kindArchived, ex, ^era, shard, site), ^revision)
-}
-
-// Save writes the changes that lead up to a position, all or none, without syncing.
+// Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
 func (s *Store) Save(c *exchange.Changes, at Position) error {
-	b := s.db.NewBatchWithSize(4096 + 140*(c.Slots.Len()+c.Archived.Len()))
+	b := s.db.NewBatchWithSize(4096 + 100*(c.Slots.Len()+c.Archived.Len()))
 	defer b.Close()
 	var k, v []byte
 	var errs []error
@@ -73,7 +70,9 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		v, err := json.Marshal(row)
 		note(errors.Join(err, b.Set(k, v, nil)))
 	}
-	setJSON(key(k, kindHead), head{format, at, c.Meta})
+	volume := uint32(s.db.archived / volumeRows)
+	s.db.archived += uint64(c.Archived.Len())
+	setJSON(key(k, kindHead), head{format, at, c.Meta, s.db.archived})
 	for _, a := range c.Acts {
 		setJSON(be.AppendUint64(key(k, kindAct), a.Number), a)
 	}
@@ -98,7 +97,7 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	for i := range lastOfEachKey(c.Archived.Len(), func(i int) sortKey { return sortKeyOf(&c.Archived.At(i).Row, ^c.Archived.At(i).Era, ^uint32(i)) }) {
 		r := c.Archived.At(i)
-		k, v = archivedKey(k, r.Exchange, r.Era, r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
+		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
 		note(b.Set(k, v, nil))
 	}
 	for _, f := range c.Forgotten {
@@ -148,39 +147,6 @@ func lastOfEachKey(n int, keyOf func(int) sortKey) iter.Seq[int] {
 	}
 }
 
-// appendRow leaves out what the key says.
-func appendRow(b []byte, r *exchange.Row) []byte {
-	b = append(append(b, r.Digest[:]...), byte(r.Fate))
-	for _, n := range [...]uint64{
-		r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion, uint64(r.Ordinal),
-		uint64(r.Generation), uint64(r.AcceptedIn), uint64(r.EndedIn), uint64(r.AcceptedAtS), uint64(r.EndedAtS),
-	} {
-		b = binary.AppendUvarint(b, n)
-	}
-	return append(b, r.Weights...)
-}
-
-// parseRow's weights point into b.
-func parseRow(ex, shard, site uint32, b []byte) (exchange.Row, error) {
-	r := exchange.Row{Exchange: ex, Shard: shard}
-	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Withdrawn) {
-		return r, ErrDamaged
-	}
-	r.Site, r.Digest, r.Fate, b = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)]), b[len(r.Digest)+1:]
-	var n [11]uint64
-	for i := range n {
-		v, size := binary.Uvarint(b)
-		if size <= 0 {
-			return r, ErrDamaged
-		}
-		n[i], b = v, b[size:]
-	}
-	r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion, r.Ordinal = n[0], n[1], n[2], n[3], n[4], uint32(n[5])
-	r.Generation, r.AcceptedIn, r.EndedIn, r.AcceptedAtS, r.EndedAtS = uint32(n[6]), uint32(n[7]), uint32(n[8]), uint32(n[9]), uint32(n[10])
-	r.Weights = b
-	return r, nil
-}
-
 // scan visits every row of one kind.
 func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
 	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
@@ -203,8 +169,9 @@ func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 }
 
 func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
+	var rows rowReader
 	return scan(db, kindSlot, func(k, v []byte) error {
-		r, err := parseRow(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
+		r, err := rows.read(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
 		if err != nil {
 			return err
 		}
@@ -233,6 +200,7 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 	if err != nil {
 		return nil, Position{}, err
 	}
+	s.db.archived = h.Archived
 	c := exchange.Changes{Meta: h.Meta}
 	err = errors.Join(scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
 		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers), scanWindows(s.db, &c.Windows))

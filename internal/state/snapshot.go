@@ -22,6 +22,7 @@ const maxRowBytes = 64 << 20
 // database is a Pebble that can be closed while snapshots of it are being read.
 type database struct {
 	*pebble.DB
+	archived  uint64 // as in the head
 	closing   context.Context
 	stop      context.CancelFunc
 	snapshots sync.WaitGroup

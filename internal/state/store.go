@@ -3,11 +3,13 @@
 package state
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -135,9 +137,13 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 		FS: s.fs, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebble.FormatNewest,
 		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
 		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
+		// Each compaction writes every slot again, and slots are read only at a start, so flushes may pile up: 16 deep.
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 1000, FlushSplitBytes: 64 << 20,
+		// Room for the slots at full size, which then need not move further down.
+		LBaseMaxBytes: 1 << 30,
 		EventListener: &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { s.noteDamage(name, i.Details) }},
 	}
+	opts.TargetFileSizes[0], opts.Levels[0].BlockSize, opts.Experimental.SpanPolicyFunc = 8<<20, 8<<10, endOfFile
 	// Rows are mostly digests, which do not compress.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(s.fs.PathJoin(s.dir, name), opts)
@@ -147,6 +153,23 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	d := &database{DB: db}
 	d.closing, d.stop = context.WithCancel(context.Background())
 	return d, nil
+}
+
+// endOfFile keeps the small rows, the slots and each volume of the archive in files of their own.
+// A file that straddled two would drag both into every compaction of either.
+func endOfFile(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	switch {
+	case len(first) == 0 || first[0] < kindSlot:
+		end = []byte{kindSlot}
+	case first[0] == kindSlot:
+		end = []byte{kindArchived}
+	case len(first) > volumeKeyBytes:
+		end = afterVolume(slices.Clone(first[:volumeKeyBytes]))
+	}
+	if bytes.Compare(end, first) <= 0 {
+		end = nil
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // Flush makes all that has been saved durable.

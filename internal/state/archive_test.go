@@ -1,0 +1,103 @@
+package state
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+func TestRowsReadBack(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	number := func() uint64 { return random.Uint64() >> random.IntN(65) }
+	var rows rowReader
+	for range 2000 {
+		r := row(1, 2, 3, number())
+		r.Version, r.FirstVersion, r.FirstRevision, r.End = number(), number(), number(), number()
+		r.Generation, r.AcceptedIn, r.AcceptedAtS = uint32(number()), uint32(number()), uint32(number())
+		if r.Fate = exchange.Fate(random.IntN(4)); r.Fate == exchange.Live {
+			r.End, r.EndedIn, r.EndedAtS = 0, 0, 0
+		}
+		classes := []int{1, 2, 3, 14, exchange.MaxClasses}[random.IntN(5)]
+		r.Weights = nil
+		for range 2 {
+			base, spread := random.IntN(2)*128, []int{1, 2, 16, 17, 128}[random.IntN(5)]
+			for range classes {
+				r.Weights = append(r.Weights, byte(base+random.IntN(spread)))
+			}
+		}
+		b := appendRow(nil, &r)
+		if got := must(rows.read(1, 2, 3, b)); got.Receipt != r.Receipt || !bytes.Equal(got.Weights, r.Weights) {
+			t.Fatal(cmp.Diff(r, got))
+		}
+		if _, err := rows.read(1, 2, 3, b[:random.IntN(len(b))]); err == nil {
+			t.Fatal("a row that was cut short was read")
+		}
+	}
+}
+
+// The rows cross volumes and eras, flushes, and restores from a snapshot. The twin is a plain list.
+func TestSearchAgreesWithAList(t *testing.T) {
+	s, random := open(t, newFS()), rand.New(rand.NewPCG(1, 1))
+	var all []exchange.Row
+	revision := uint64(1)
+	for save := range uint32(60) {
+		var c exchange.Changes
+		for range 20 {
+			revision += 1 + random.Uint64N(1+revision/20) // through every length of key
+			all = append(all, row(random.Uint32N(2), random.Uint32N(3), random.Uint32N(8), revision))
+			c.Archived.Add(exchange.Archived{Era: save / 25, Row: all[len(all)-1]})
+		}
+		s.db.archived += volumeRows / 3
+		check(s.Save(&c, Position{}))
+		if save%7 == 0 {
+			check(s.Flush())
+		} else if save%19 == 0 {
+			_, r, err := s.Snapshot()
+			check(err)
+			check(s.Restore(bytes.NewReader(must(io.ReadAll(r)))))
+			_, _, err = s.Load()
+			check(err)
+		}
+	}
+	for range 500 {
+		ex, shard := random.Uint32N(2), random.Uint32N(3)
+		var searches []exchange.Search
+		for site := range uint32(9) {
+			limit := all[random.IntN(len(all))]
+			searches = append(searches, []exchange.Search{
+				{Site: site, MaxRevision: limit.Revision, MaxVersion: math.MaxUint64},
+				{Site: site, MaxRevision: math.MaxUint64, MaxVersion: limit.Version},
+			}[random.IntN(2)])
+		}
+		want := slices.Clone(searches)
+		for _, r := range slices.Backward(all) {
+			if r.Exchange == ex && r.Shard == shard && want[r.Site].Wants(&r.Receipt) {
+				want[r.Site].Found = &r
+			}
+		}
+		check(s.Search(ex, shard, searches))
+		if diff := cmp.Diff(want, searches); diff != "" {
+			t.Fatal(diff)
+		}
+	}
+}
+
+func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
+	s := open(t, newFS())
+	check(s.db.Set([]byte{kindHead}, []byte(`{"Format": 1}`), pebble.NoSync))
+	_, _, loading := s.Load()
+	for _, err := range []error{loading, s.Restore(strings.NewReader("\x01"))} {
+		if err == nil || !strings.Contains(err.Error(), "format 1") || strings.Contains(err.Error(), ErrDamaged.Error()) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

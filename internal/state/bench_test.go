@@ -1,0 +1,124 @@
+package state
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// network plays 634 sites on 4,000 shards, half of them on a Zipf curve, on a simulated clock.
+type network struct {
+	*exchange.State
+	random    *rand.Rand
+	zipf      *rand.Zipf
+	revisions [634]uint64
+	evidence  [634][14]byte
+}
+
+func newNetwork() *network {
+	n := &network{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2))}
+	n.zipf = rand.NewZipf(n.random, 1.1, 1, 3999)
+	n.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1_800_000_000})
+	settings := wire.Settings{Name: "x", Shards: 4000, ItemsPerShard: 1, GenerationPeriod: wire.Duration(3 * time.Second), StalenessBound: new(uint32(6))}
+	for class := range 14 {
+		settings.Classes = append(settings.Classes, fmt.Sprint(class))
+	}
+	enrol := &exchange.Enrol{Role: wire.RoleSite}
+	for site := range n.evidence {
+		name := fmt.Sprint("site-", site)
+		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
+		for class := range 14 {
+			n.evidence[site][class] = byte(n.random.IntN(12))
+		}
+	}
+	for i, a := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
+		a.By, _ = n.Principal(wire.HashToken("admin"))
+		a.Nonce = uint64(i)
+		if refusal := n.Administer(&a); refusal != nil {
+			panic(refusal)
+		}
+	}
+	return n
+}
+
+func (n *network) upload(site int, shard uint32) {
+	n.revisions[site]++
+	generation := n.Exchanges[0].Generation
+	u := exchange.Upload{Site: uint32(site), Serial: n.Exchanges[0].Sites[site].Serial, Shard: shard, Revision: n.revisions[site], Generation: generation - min(generation-1, uint32(site%4)), Evidence: n.evidence[site][:]}
+	for i := 0; i < len(u.Digest); i += 8 {
+		be.PutUint64(u.Digest[i:], n.random.Uint64())
+	}
+	if v := n.Submit(n.ClockMs, []exchange.Upload{u})[0]; v.Refusal != nil {
+		panic(v.Refusal)
+	}
+}
+
+func (n *network) playSecond(uploads int) {
+	for range uploads / 2 {
+		n.upload(n.random.IntN(317), n.random.Uint32N(4000))
+		n.upload(317+n.random.IntN(317), uint32(n.zipf.Uint64()))
+	}
+	n.Advance(n.ClockMs, 1000)
+	n.TakeUses()
+}
+
+// BenchmarkSave reports what the store writes for each upload, and then what its reads take.
+// An operation is two seconds at 100,000 uploads a second: run it with -benchtime 30x, or more.
+func BenchmarkSave(b *testing.B) {
+	s, n := must(Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))), newNetwork()
+	defer s.Close()
+	var uploads uint64
+	var slowestLoad time.Duration
+	for b.Loop() {
+		n.playSecond(100_000)
+		n.playSecond(100_000)
+		uploads += 200_000
+		check(s.Save(n.TakeChanges(), Position{Index: uploads}))
+		if uploads%1_400_000 == 0 { // as when the log is trimmed
+			check(s.Flush())
+		}
+		// In real time, the store would have caught up by the next call.
+		for m := s.db.Metrics(); m.Compact.NumInProgress+m.Flush.NumInProgress > 0; m = s.db.Metrics() {
+			time.Sleep(time.Millisecond)
+		}
+		if uploads%2_200_000 == 0 {
+			b.StopTimer()
+			slowestLoad = max(slowestLoad, timed(func() { _, _, err := s.Load(); check(err) }))
+			b.StartTimer()
+		}
+	}
+	metrics := s.db.Metrics()
+	total := metrics.Total()
+	b.ReportMetric(float64(metrics.Levels[0].TableBytesFlushed)/float64(uploads), "flushed-B/upload")
+	b.ReportMetric(float64(total.TableBytesCompacted)/float64(uploads), "compacted-B/upload")
+	b.ReportMetric(float64(total.TablesSize)/1e6, "kept-MB")
+	b.ReportMetric(slowestLoad.Seconds(), "load-s")
+	// Of a hundred shards, a recent version, one from the middle, and one of the first.
+	for name, share := range map[string]float64{"recent": 0.99, "middle": 0.5, "early": 0.01} {
+		took := timed(func() {
+			for shard := uint32(100); shard < 4000; shard += 39 {
+				past, _ := n.Exchanges[0].Past(shard)
+				floor, newest := uint64(n.History)<<22, uint64(0)
+				for site := range uint32(634) {
+					t, _ := n.Exchanges[0].Trail(shard, site)
+					newest = max(newest, t.Version)
+				}
+				must(past.Version(s, floor+1+uint64(share*float64(newest-floor-1))))
+			}
+		})
+		b.ReportMetric(took.Seconds()*10, name+"-list-ms")
+	}
+}
+
+func timed(f func()) time.Duration {
+	began := time.Now()
+	f()
+	return time.Since(began)
+}

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// appendRow leaves out what the key says. Every node writes a row several times for each upload
+// in the cluster, so numbers are given as their distance from a neighbour, which is small.
+func appendRow(b []byte, r *exchange.Row) []byte {
+	b = append(append(b, r.Digest[:]...), byte(r.Fate))
+	b = appendNumbers(b, r.Revision, r.Revision-r.FirstRevision, r.Version, r.Version-r.FirstVersion,
+		uint64(r.Ordinal), uint64(r.AcceptedIn), uint64(r.AcceptedIn-r.Generation), uint64(r.AcceptedAtS))
+	if r.Fate != exchange.Live {
+		b = appendNumbers(b, r.End-r.Version, uint64(r.EndedIn-r.AcceptedIn), uint64(r.EndedAtS-r.AcceptedAtS))
+	}
+	classes := len(r.Weights) / 2
+	return appendWeights(appendWeights(b, r.Weights[:classes]), r.Weights[classes:])
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// Weights follow their count and their form. Evidence codes fit in half a byte, and audit weights are often all the same.
+const (
+	formSame = iota
+	formHalves
+	formBytes
+	forms
+)
+
+func appendWeights(b, weights []byte) []byte {
+	count := uint64(len(weights)) * forms
+	switch {
+	case len(weights) > 1 && slices.Equal(weights[1:], weights[:len(weights)-1]):
+		return append(binary.AppendUvarint(b, count+formSame), weights[0])
+	case len(weights) > 1 && slices.Max(weights) < 16:
+		b = binary.AppendUvarint(b, count+formHalves)
+		for i, w := range weights {
+			if i%2 == 0 {
+				b = append(b, w)
+			} else {
+				b[len(b)-1] |= w << 4
+			}
+		}
+		return b
+	}
+	return append(binary.AppendUvarint(b, count+formBytes), weights...)
+}
+
+// rowReader reverses appendRow. A row's weights last until the next is read.
+type rowReader struct {
+	rest, weights []byte
+	damaged       bool
+}
+
+func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error) {
+	r := exchange.Row{Exchange: ex, Shard: shard}
+	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Withdrawn) {
+		return r, ErrDamaged
+	}
+	r.Site, r.Digest, r.Fate = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)])
+	*p = rowReader{rest: b[len(r.Digest)+1:], weights: p.weights[:0]}
+	r.Revision = p.number()
+	r.FirstRevision = r.Revision - p.number()
+	r.Version = p.number()
+	r.FirstVersion = r.Version - p.number()
+	r.Ordinal = uint32(p.number())
+	r.AcceptedIn = uint32(p.number())
+	r.Generation = r.AcceptedIn - uint32(p.number())
+	r.AcceptedAtS = uint32(p.number())
+	if r.Fate != exchange.Live {
+		r.End = r.Version + p.number()
+		r.EndedIn = r.AcceptedIn + uint32(p.number())
+		r.EndedAtS = r.AcceptedAtS + uint32(p.number())
+	}
+	p.readWeights()
+	p.readWeights()
+	if r.Weights = p.weights; p.damaged || len(p.rest) > 0 {
+		return r, ErrDamaged
+	}
+	return r, nil
+}
+
+func (p *rowReader) number() uint64 {
+	n, size := binary.Uvarint(p.rest)
+	p.rest, p.damaged = p.rest[max(size, 0):], p.damaged || size <= 0
+	return n
+}
+
+func (p *rowReader) readWeights() {
+	n := p.number()
+	count, form := n/forms, n%forms
+	size := [forms]uint64{formSame: 1, formHalves: (count + 1) / 2, formBytes: count}[form]
+	if count > exchange.MaxClasses || size > uint64(len(p.rest)) {
+		p.damaged = true
+		return
+	}
+	packed, from := p.rest[:size], len(p.weights)
+	p.rest, p.weights = p.rest[size:], append(p.weights, make([]byte, count)...)
+	switch weights := p.weights[from:]; form {
+	case formSame:
+		for i := range weights {
+			weights[i] = packed[0]
+		}
+	case formHalves:
+		for i := range weights {
+			weights[i] = packed[i/2] >> (i % 2 * 4) & 15
+		}
+	default:
+		copy(weights, packed)
+	}
+}
