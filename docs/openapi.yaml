@@ -87,6 +87,29 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/models:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    post:
+      operationId: numberModels
+      tags: [uploading]
+      x-roles: [site]
+      summary: The revisions to upload the caller's models under
+      description: It is optional, and makes it safe to restore a site's disk from an old image. docs/api.md has the rules.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Models"}
+            example: {above: 0, models: [{id: 7316501942, revision: 1480913, generation: 1}]}
+      responses:
+        "200":
+          description: The site's standing, and a revision for each model.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Numbering"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/site:
     parameters: [$ref: "#/components/parameters/exchange"]
     get:
@@ -925,12 +948,14 @@ components:
                   shards: {$ref: "#/components/schemas/Uint32"}
                   evidence: {type: number}
                   audit: {type: number}
+    Addresses: {type: array, description: Those of the cluster's nodes., items: {type: string}}
     Shards:
       allOf:
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [versions]
+          required: [versions, addresses]
           properties:
+            addresses: {$ref: "#/components/schemas/Addresses"}
             versions: {type: array, description: By shard; 0 for none., items: {$ref: "#/components/schemas/Count"}}
     Version:
       type: object
@@ -1051,8 +1076,9 @@ components:
         - $ref: "#/components/schemas/Site"
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [weights]
+          required: [weights, addresses]
           properties:
+            addresses: {$ref: "#/components/schemas/Addresses"}
             weights:
               type: array
               description: Those of the site's newest model, by class.
@@ -1064,6 +1090,35 @@ components:
                   evidence: {type: integer, minimum: 0, maximum: 1024}
                   audit: {type: integer, minimum: 0, maximum: 255}
                   why: {type: string}
+    Models:
+      type: object
+      properties:
+        above: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: The highest revision of an earlier model.}
+        models:
+          type: array
+          description: Oldest first.
+          maxItems: 128
+          items:
+            type: object
+            required: [id, revision, generation]
+            properties:
+              id: {allOf: [$ref: "#/components/schemas/Count"], description: Drawn at random when the model was made.}
+              revision: {$ref: "#/components/schemas/Revision"}
+              generation: {type: integer, format: int64, minimum: 1, maximum: 4294967295}
+    Numbering:
+      allOf:
+        - $ref: "#/components/schemas/Standing"
+        - type: object
+          required: [models]
+          properties:
+            models:
+              type: array
+              items:
+                type: object
+                required: [revision, known]
+                properties:
+                  revision: {$ref: "#/components/schemas/Revision"}
+                  known: {type: boolean, description: "It may have been numbered before, and so may have receipts."}
     Reader:
       type: object
       required: [name, revoked]

@@ -64,7 +64,7 @@ func placeCommand(cmd *cobra.Command, replace bool) *cobra.Command {
 		}
 		cmd.Printf("%s is a member. Copy %s to its host as /etc/logitx/node.json and start \"logitx serve\", without \"logitx create\".\n", self.Name, path)
 		cmd.Printf("\"logitx status --wait\" returns once it has caught up. The other nodes' files in %s now name it: copy them out too.\n", *dir)
-		cmd.Printf("Sites that are enrolled already will use it once %s is among the addresses in their files.\n", self.Public)
+		cmd.Printf("Python clients learn %s when they next connect; for others, add it to the addresses in their files.\n", self.Public)
 		return nil
 	})
 }

@@ -60,6 +60,7 @@ func (a *API) routes() []route {
 		{"POST " + x + "/uploads", site, a.uploads},
 		{"POST " + x + "/lookups", site, a.lookups},
 		{"POST " + x + "/assignments", site, a.assignments},
+		{"POST " + x + "/models", site, a.models},
 		{"GET " + x + "/site", site, a.standing},
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/audit", site, a.audit},

@@ -3,13 +3,22 @@ package api
 import (
 	"net/http"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func (a *API) standing(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return describe(a, w, c, func(e *exchange.Exchange) wire.Standing { return e.Standing(c.ID) })
+	standing, err := a.node.Standing(c)
+	return reply(w, standing, err)
+}
+
+func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var models wire.Models
+	if err := readJSON(w, r, maxSiteBody, &models); err != nil {
+		return err
+	}
+	numbering, err := a.node.NumberModels(c, models)
+	return reply(w, numbering, err)
 }
 
 func (a *API) assignments(w http.ResponseWriter, r *http.Request, c node.Caller) error {

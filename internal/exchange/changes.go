@@ -24,6 +24,8 @@ type Changes struct {
 	Uses []Use
 
 	weights []byte
+	// siteRows has the index in Sites of each exchange and site.
+	siteRows map[[2]uint32]int
 	// The archived rows of each slot form a chain, from its last. Rows are numbered from 1.
 	lastArchived   map[uint64]int32
 	archivedBefore []int32
@@ -142,8 +144,18 @@ func (e *Exchange) saveProgress() {
 	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
 }
 
+// saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
-	e.state.changes.Sites = append(e.state.changes.Sites, Keyed[Profile]{e.ID, id, e.Sites[id].Profile})
+	c, key := e.state.changes, [2]uint32{e.ID, id}
+	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
+	if i, ok := c.siteRows[key]; ok {
+		c.Sites[i] = row
+		return
+	}
+	if c.siteRows == nil {
+		c.siteRows = map[[2]uint32]int{}
+	}
+	c.siteRows[key], c.Sites = len(c.Sites), append(c.Sites, row)
 }
 
 func (e *Exchange) saveReader(id uint32) {

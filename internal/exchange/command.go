@@ -16,6 +16,7 @@ type Command struct {
 	Step    *Step    `json:",omitempty"`
 	Scored  *Scored  `json:",omitempty"`
 	Planned *Planned `json:",omitempty"`
+	Made    *Made    `json:",omitempty"`
 	Act     *Act     `json:",omitempty"`
 	Genesis *Genesis `json:",omitempty"`
 }
@@ -47,6 +48,12 @@ type Planned struct {
 	Plan  []byte
 }
 
+// Made is the argument of NumberModels.
+type Made struct {
+	By     Principal
+	Models wire.Models
+}
+
 // Genesis is the argument of Found.
 type Genesis struct {
 	AdminTokenHash wire.Digest
@@ -60,6 +67,8 @@ type Genesis struct {
 type Outcome struct {
 	// Verdicts answers a Record; it is nil if the record was void and its uploads must be saved again.
 	Verdicts []Verdict
+	// Numbered answers Made.
+	Numbered []wire.Numbered
 	Refusal  *wire.Refusal
 }
 
@@ -74,6 +83,8 @@ func (s *State) Apply(c Command) (o Outcome) {
 		o.Refusal = s.AddScore(c.Scored.By, c.Scored.Score)
 	case c.Planned != nil:
 		o.Refusal = s.SetPlan(*c.Planned)
+	case c.Made != nil:
+		o.Numbered, o.Refusal = s.NumberModels(c.Made.By, c.Made.Models)
 	case c.Act != nil:
 		o.Refusal = s.Administer(c.Act)
 	case c.Genesis != nil:

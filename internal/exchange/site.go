@@ -19,8 +19,9 @@ type Profile struct {
 	// Scores holds the audit results of its latest models, by rising revision.
 	Scores []Score
 	// Plan is the advice that it was last given, and Plans counts them: see SetPlan.
-	Plan  []byte
-	Plans uint64
+	Plan   []byte
+	Plans  uint64
+	Models Models `json:",omitzero"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.

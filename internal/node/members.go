@@ -56,3 +56,11 @@ func (n *Node) ledgerRefusal(err error) error {
 	}
 	return n.refusal(err)
 }
+
+// addresses are the members' public ones, for clients that were enrolled before some of them joined.
+func (n *Node) addresses() (public []string) {
+	for _, m := range n.Ledger.Membership().Members {
+		public = append(public, m.Public)
+	}
+	return public
+}

@@ -159,9 +159,15 @@ func outcome(ctx context.Context, p *ledger.Proposal) (exchange.Outcome, error) 
 
 // command proposes c until its outcome is known, and gives its refusal as an error.
 func (n *Node) command(c exchange.Command) error {
+	_, err := n.decide(c)
+	return err
+}
+
+// decide is command, for a caller that needs the outcome.
+func (n *Node) decide(c exchange.Command) (exchange.Outcome, error) {
 	encoded := c.Encode()
 	if len(encoded) > maxCommandBytes {
-		return wire.Refuse(wire.TooLarge, "the request makes a command of %d bytes", len(encoded)).With("limit", maxCommandBytes)
+		return exchange.Outcome{}, wire.Refuse(wire.TooLarge, "the request makes a command of %d bytes", len(encoded)).With("limit", maxCommandBytes)
 	}
 	ctx, cancel := n.inContact()
 	defer cancel()
@@ -171,9 +177,9 @@ func (n *Node) command(c exchange.Command) error {
 			continue
 		}
 		if err != nil {
-			return n.refusal(err)
+			return exchange.Outcome{}, n.refusal(err)
 		}
-		return asError(o.Refusal)
+		return o, asError(o.Refusal)
 	}
 }
 

@@ -148,5 +148,6 @@ func (n *Node) Shards(c Caller) (shards wire.Shards, err error) {
 		}
 		return nil
 	})
+	shards.Addresses = n.addresses()
 	return shards, err
 }

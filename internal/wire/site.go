@@ -62,6 +62,8 @@ type Generation struct {
 type Shards struct {
 	Generation
 	Versions []uint64 `json:"versions"`
+	// Addresses are those of the nodes.
+	Addresses []string `json:"addresses"`
 }
 
 // Standing is what a site may know of itself.
@@ -70,6 +72,8 @@ type Standing struct {
 	Generation
 	// Weights is that of the site's newest model, for each class.
 	Weights []Weight `json:"weights"`
+	// Addresses are those of the nodes.
+	Addresses []string `json:"addresses"`
 }
 
 // Weight explains a site's voice in one class.

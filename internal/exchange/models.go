@@ -1,0 +1,91 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// keptModels bounds each list of Models. It is at least wire.MaxModels, so that a repeated request finds its own.
+const keptModels = 1024
+
+// Models remembers which revision each of a site's models was given, whether or not it was ever uploaded.
+// A site's own disk cannot: put back to an old image, it would take an old model for new work.
+type Models struct {
+	// Asked have the revision that they asked for, and Moved a higher one. Both are by rising revision.
+	Asked, Moved []wire.Model `json:",omitempty"`
+	// No model that has been forgotten had a higher revision or generation than these.
+	ForgottenRevision   uint64 `json:",omitempty"`
+	ForgottenGeneration uint32 `json:",omitempty"`
+}
+
+// NumberModels gives each model, oldest first, the revision that it had before, or else one above all of the site's.
+func (s *State) NumberModels(p Principal, asked wire.Models) ([]wire.Numbered, *wire.Refusal) {
+	if refusal := s.Recognise(p); refusal != nil {
+		return nil, refusal
+	}
+	e := s.Exchanges[p.Exchange]
+	ms := e.Sites[p.ID].Models
+	ms.Asked, ms.Moved = slices.Clone(ms.Asked), slices.Clone(ms.Moved)
+	previous, highest := asked.Above, max(e.DescribeSite(p.ID).HighestRevision, ms.highest())
+	answers, changed := make([]wire.Numbered, len(asked.Models)), false
+	for i, m := range asked.Models {
+		m.Revision = raise(m.Revision, previous)
+		revision, known := ms.recall(m)
+		if !known {
+			list := &ms.Asked
+			if revision = raise(m.Revision, highest); revision != m.Revision {
+				list, m.Revision = &ms.Moved, revision
+			}
+			*list, highest, changed = append(*list, m), revision, true
+		}
+		if refusal := wire.CheckModel(revision, m.Generation); refusal != nil {
+			return nil, refusal
+		}
+		answers[i], previous = wire.Numbered{Revision: revision, Known: known}, max(previous, revision)
+	}
+	if changed {
+		// A stale model cannot count again. One that was moved is kept even so, for the site to find its receipts.
+		ms.Asked, ms.Moved = ms.forget(ms.Asked, e.oldestAccepted()), ms.forget(ms.Moved, 0)
+		e.Sites[p.ID].Models = ms
+		e.saveSite(p.ID)
+	}
+	return answers, nil
+}
+
+// raise gives the revision itself if it is above floor, and otherwise the next count with the same tag.
+func raise(revision, floor uint64) uint64 {
+	if revision > floor {
+		return revision
+	}
+	return (floor/wire.RevisionTags+1)*wire.RevisionTags + revision%wire.RevisionTags
+}
+
+// recall leaves a model that may have been forgotten where it asked to be. It can then overtake nothing that came after it.
+func (ms *Models) recall(m wire.Model) (revision uint64, known bool) {
+	for _, list := range [...][]wire.Model{ms.Asked, ms.Moved} {
+		if i := slices.IndexFunc(list, func(old wire.Model) bool { return old.ID == m.ID }); i >= 0 {
+			return list[i].Revision, true
+		}
+	}
+	return m.Revision, m.Revision <= ms.ForgottenRevision && m.Generation <= ms.ForgottenGeneration
+}
+
+func (ms *Models) highest() uint64 {
+	highest := ms.ForgottenRevision
+	for _, m := range slices.Concat(ms.Asked, ms.Moved) {
+		highest = max(highest, m.Revision)
+	}
+	return highest
+}
+
+func (ms *Models) forget(list []wire.Model, oldestGeneration uint32) (kept []wire.Model) {
+	for i, m := range list {
+		if m.Generation >= oldestGeneration && i >= len(list)-keptModels {
+			kept = append(kept, m)
+		} else {
+			ms.ForgottenRevision, ms.ForgottenGeneration = max(ms.ForgottenRevision, m.Revision), max(ms.ForgottenGeneration, m.Generation)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,100 @@
+package exchange_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+type numberer struct {
+	*harness
+	site exchange.Principal
+}
+
+func newNumberer(t *testing.T) numberer {
+	h := newHarness(t)
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
+	site, _ := h.state.Principal(wire.HashToken("ann"))
+	return numberer{h, site}
+}
+
+func (n numberer) number(above uint64, models ...wire.Model) exchange.Outcome {
+	return n.apply(exchange.Command{Made: &exchange.Made{By: n.site, Models: wire.Models{Above: above, Models: models}}})
+}
+
+// model has its tag for an ID.
+func model(revision uint64, generation uint32) wire.Model {
+	return wire.Model{ID: revision % wire.RevisionTags, Revision: revision, Generation: generation}
+}
+
+func fresh(revision uint64) wire.Numbered { return wire.Numbered{Revision: revision} }
+func known(revision uint64) wire.Numbered { return wire.Numbered{Revision: revision, Known: true} }
+
+func (n numberer) expect(o exchange.Outcome, want ...wire.Numbered) {
+	n.t.Helper()
+	if !slices.Equal(o.Numbered, want) {
+		n.t.Errorf("got %v (%v), want %v", o.Numbered, o.Refusal, want)
+	}
+}
+
+func TestAModelKeepsItsRevisionAndANewOneComesLast(t *testing.T) {
+	n := newNumberer(t)
+	n.expect(n.number(0, model(1_000_009, 1), model(2_000_008, 1)), fresh(1_000_009), fresh(2_000_008))
+	n.restart()
+	n.expect(n.number(0, model(1_000_009, 1), model(2_000_007, 1)), known(1_000_009), fresh(3_000_007))
+	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 5_000_000, Generation: 1, Evidence: []byte{1}})
+	n.expect(n.number(0, model(2_000_007, 1), model(3_000_006, 1)), known(3_000_007), fresh(6_000_006))
+	n.expect(n.number(8_000_000, model(1_000_005, 1)), fresh(9_000_005))
+
+	if o := n.number(0, model(wire.MaxRevision, 1), model(1_000_004, 1)); o.Refusal == nil {
+		t.Errorf("past the last revision: got %v", o.Numbered)
+	}
+	n.expect(n.number(0, model(1_000_004, 1)), fresh(10_000_004))
+}
+
+func TestAForgottenModelOvertakesNothing(t *testing.T) {
+	n := newNumberer(t)
+	n.number(0, model(1_000_002, 1))
+	n.expect(n.number(0, model(1_000_001, 1)), fresh(2_000_001))
+	for count := uint64(3); count <= 1500; count++ {
+		n.number(0, model(count*wire.RevisionTags+count, 1))
+	}
+	n.restart()
+	if kept := n.state.Exchanges[0].Sites[0].Models.Asked; len(kept) != 1024 {
+		t.Errorf("%d models are kept", len(kept))
+	}
+	n.expect(n.number(0, model(1_000_002, 1)), known(1_000_002))
+	n.expect(n.number(0, model(1_000_001, 1)), known(2_000_001))
+	// New work is told apart by a generation, or a revision, that no forgotten model had.
+	n.expect(n.number(0, model(1_007_777, 1)), known(1_007_777))
+	n.expect(n.number(0, model(1_007_778, 2), model(2_007_779, 1)), fresh(1501_007_778), fresh(1502_007_779))
+	n.expect(n.number(0, model(1450_007_780, 1)), fresh(1503_007_780))
+}
+
+func TestTheLargestRequestCanBeRepeated(t *testing.T) {
+	n := newNumberer(t)
+	n.number(0, model(900_000_000, 1))
+	var models []wire.Model
+	for count := uint64(1); count <= wire.MaxModels; count++ {
+		models = append(models, model(count*wire.RevisionTags+count, 1))
+	}
+	want := n.number(0, models...).Numbered
+	for i := range want {
+		want[i].Known = true
+	}
+	n.expect(n.number(0, models...), want...)
+}
+
+func TestASiteThatMakesManyModelsIsSavedOnce(t *testing.T) {
+	n := newNumberer(t)
+	n.saveAll()
+	for count := uint64(1); count <= 3; count++ {
+		n.state.NumberModels(n.site, wire.Models{Models: []wire.Model{model(count*wire.RevisionTags+count, 1)}})
+	}
+	if rows := n.state.TakeChanges().Sites; len(rows) != 1 || len(rows[0].Value.Models.Asked) != 3 {
+		t.Errorf("the rows to save are %+v", rows)
+	}
+}
