@@ -6,7 +6,7 @@ models with no connection, is killed at any moment, and is sometimes re-imaged o
 
 ## The spool
 
-SQLite with a synced write-ahead log: one sync in each `submit` (seen with strace; power was not really cut). Files in a
+SQLite with a synced write-ahead log: one sync in each `submit`. Files in a
 folder would need their own transactions for "drop the old upload and queue the new", and their own locking.
 
 - An upload is marked *in doubt* before its first byte leaves, and stays so until its answer is saved. So a cut, a
@@ -21,9 +21,22 @@ folder would need their own transactions for "drop the old upload and queue the 
 - A second process could have been refused. But a hospital runs one for each GPU, and a slow run overlaps the next. So they
   share, and a lock that dies with its holder picks the sender.
 
+## Power loss
+
+At first the syncs had only been seen with strace. `tests/test_power.py` now stops a real clinic's program at each of its syncs, with a
+preloaded library, and notes what is written and what is saved. From each of about 90 moments it makes five disks, which keep none, half,
+90%, 99% or all of the unsaved sectors, lengths and names, and opens each against the cluster. It is a model of a disk: one that lies
+about a sync is outside it. It shows two faults of the first version:
+
+- A program killed between a commit's write and its sync leaves a commit that the next run can read. That run was told by `submitted`
+  that the shard was spooled, and a loss of power then took it away. Opening a spool now always writes, and so syncs.
+- Only two levels of folders were synced, so a new `spool=a/b/c` could vanish whole. Now all are.
+
+It also fails with `synchronous = NORMAL`, without the sync of `addresses.json`, and if an upload is not marked before it leaves.
+
 ## Revisions
 
-These options were reasoned through, not built.
+Of these first options only the last was built.
 
 | | a wiped box makes a model offline | a box is restored with a backlog that had since been sent |
 | --- | --- | --- |
@@ -31,29 +44,53 @@ These options were reasoned through, not built.
 | the wall clock | right, unless the box has no clock of its own, as small ARM boards do not | right |
 | a counter, moved above the cluster's at first contact | right | counted twice, and replaces newer work |
 | the same, but first look for its digests under other revisions | a retrained model with the same values is taken for an old one | right, for uploads x revisions lookups |
-| **the same, with a random tag in the number** | right | right, for one small request a revision |
+| the same, with a random tag in the number | right | right, for one small request a revision, if the model had a receipt |
 
-A revision is `count * 1,000,000 + tag`. The tag is drawn when the model is made; the count is fixed, on disk, just before
-the first send. If the cluster is already at or past it and the model comes from an earlier run, the client asks for the
-receipts of each revision that has this tag, up to the cluster's highest. If one has any, that is the model. If none
-has, it is new work, and gets the next count. A box that is in step with the cluster asks nothing more.
+A revision is `count * 1,000,000 + tag`. Up to 6632f25 a box that found the cluster ahead of it asked for the receipts of every revision with
+its model's tag, up to 100,000 of them. If there were none, the model was new work. That was wrong in two cases, each now a test:
+
+- The model had been replaced in the spool before it was sent. The restored box sent it as the newest, over the later one.
+- Its receipts were past the horizon while it was not yet stale. It counted twice.
+
+No search of receipts can mend the first, since the model left none. Nor can the tags: a later revision would need a fingerprint of each
+unsent model before it. The box's clock could, but small boards have none. A route that searched by tag would have saved the requests,
+mended neither case, and read all of a site's archive.
+
+**So the cluster numbers the models** ([the rules](../docs/api.md#models)), those never sent too. It costs an entry in the ledger for each
+model, and no round trip: the answer carries the standing, which the client asked for at that point anyway. A wiped box with one upload,
+behind 256 kbit/s and 600 ms, from opening to the receipt (one run each, through `lab.cluster.Link`):
+
+| earlier models | the search | numbered by the cluster |
+| --- | --- | --- |
+| 120 | 13.3 s, 61 kB | 2.6 s, 5 kB |
+| 500 | 43.0 s, 202 kB | 2.6 s, 5 kB |
+
+The cluster's memory needs a bound, and safety must not depend on it. So a model that may have been forgotten is left at its own number,
+where it overtakes nothing. I first kept 128 models, and in the second row the new work was `superseded`. It is now 1,024: one every 28 s
+throughout the default staleness bound. Stale ones are dropped, so an ordinary site has a few.
 
 What remains:
 
-- A model in the image that was never sent, because a later one replaced it, looks exactly like new work. It is sent as
-  the newest if it is not stale. I chose that over losing new work.
-- The search covers the model's own number and the last 100,000, so a site that makes more models than that within the
-  staleness bound could count one twice after a restore. It was 256 at first, which a busy site can reach, and a test with 300
-  then counted a model twice. The price is a request for every model that the site ever made, if a re-imaged box has a backlog
-  from an earlier run. That has not been timed on a slow link; a route that searched by tag would avoid it.
-- One time in a million, a wiped box draws the tag of an earlier model, and its uploads are refused.
+- A model that the cluster never heard of is new to it. "Made, imaged, wiped, another sent, restored" and "another sent, wiped, made" leave the
+  same spool and the same cluster, so only a clock could tell them apart.
+- Past the 1,024, new work made offline after a restore can be refused. An old model that had been raised, and 1,024 raised since,
+  can be told `superseded` or `stale` where it had a receipt.
+
+## Addresses
+
+They come in answers that the client fetches anyway, since a script that runs for a second would not wait for a request of its own. Using
+every address that the cluster names would lead a site around the tunnel that it was given, and the tests around their slow links. So a list is
+taken only from a node that is in it under the address that was asked.
+
+The Python client still ignores the placement. Following it saved a sixth of the nodes' CPU under the whole load ([zones.md](zones.md)), but a
+hospital sends 10 shards a second, and a clinic would pay a handshake with each holder.
 
 ## Bugs on the way
 
-- The search skipped models whose uploads had all been replaced, as they could not be sent again. But their answers were
+- The first search skipped models whose uploads had all been replaced, as they could not be sent again. But their answers were
   then `superseded` for uploads that had counted. A test found it.
 - A model made while older ones were being renumbered could end up below them, and lose to them. Found by reading; the
-  test holds the search open in a proxy.
+  test holds the request open in a proxy.
 - The checksum was first made at sending, so it would have blessed whatever the disk returned. It is now made in `submit`.
 - A model from a future generation first waited for it. After a restore of the cluster that could be days, and it
   would then have counted as fresh. It is now refused.

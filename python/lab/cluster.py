@@ -7,6 +7,8 @@ import json
 import os
 import secrets
 import shutil
+import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -79,6 +81,15 @@ class Cluster:
     def restart(self, node: str) -> None:
         self._processes.append(self._start("serve", "--config", self.directory / f"{node}.json"))
         self._pids[node] = self._processes[-1].pid
+
+    def replace(self, node: str) -> None:
+        """Gives a node's place to a new one at another address, and waits until that is sound."""
+        with socket.create_server(("127.0.0.1", 0)) as public, socket.create_server(("127.0.0.1", 0)) as peer:
+            host = ",".join(f"127.0.0.1:{s.getsockname()[1]}" for s in (public, peer))
+        self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")
+        self.signal(node, signal.SIGKILL)
+        self.restart(node)
+        self.healthy_leader()
 
     def restore(self, backup: Path) -> None:
         """Ends every node, and starts a cluster from the backup at the same addresses."""

@@ -7,7 +7,6 @@ import pytest
 
 import logitx
 from logitx import _frames as frames
-from logitx import _revisions as revisions
 from logitx import _values as values
 
 
@@ -48,18 +47,3 @@ def test_a_tensor_needs_no_torch() -> None:
 def test_a_shard_is_a_number_with_rows() -> None:
     shard = logitx.Exchange("x", ("a",), shards=5, items_per_shard=10).shard(np.int64(3))
     assert (shard, shard.number, shard.rows) == (3, 3, slice(30, 40))
-
-
-@pytest.mark.parametrize(
-    ("provisional", "highest", "used", "fixed"),
-    [
-        ([3_000_111, 4_000_222], 2_000_999, [], [3_000_111, 4_000_222]),
-        ([1_000_111, 2_000_222], 7_000_999, [], [8_000_111, 9_000_222]),
-        ([3_000_111], 3_000_111, [], [4_000_111]),
-        ([3_000_111, 4_000_222], 9_000_999, [6_000_111], [6_000_111, 10_000_222]),
-        ([3_000_111, 4_000_222], 9_000_999, [4_000_222], [3_000_111, 4_000_222]),
-    ],
-    ids=["in step", "re-imaged", "same tag by chance", "one was sent", "an unsent model before a sent one"],
-)
-def test_fixing_revisions(provisional: list[int], highest: int, used: list[int], fixed: list[int]) -> None:
-    assert revisions.fix(provisional, highest, used) == fixed

@@ -2,14 +2,17 @@
 
 import pickle
 import shutil
+import time
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 from steps import drain, submit
 
 import logitx
 from lab.cluster import Cluster, Link
+from lab.proxy import Proxy
 
 
 def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path, link: Link) -> None:
@@ -36,6 +39,36 @@ def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path,
             reader.version(1, timeout_s=0.1)
     assert [item for item, _ in dataset] == [row * 10 for row in [*range(20, 60), *range(100, 120)]]
     np.testing.assert_allclose(dataset[59][1], exact[59], atol=1e-5)
+
+
+@pytest.mark.parametrize(("fault", "limit_s"), [("down", 9), ("silent", 25)])
+def test_labels_come_from_the_cache_if_the_link_drops_on_the_way(
+    file: Path, link: Link, fault: str, limit_s: float
+) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        drain(site)
+
+    def drop(_: logitx.Progress) -> None:
+        link.do(fault)
+
+    with logitx.Reader(file, progress=drop) as reader:
+        began = time.monotonic()
+        labels = reader.labels()
+        assert time.monotonic() - began < limit_s
+    assert not np.isnan(labels[:20]).any()
+    assert np.isnan(labels[20:]).all()
+
+
+def test_labels_wait_for_a_cluster_that_says_not_now(file: Path, proxy: Proxy) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    electing = {"reason": "no_quorum", "final": False, "retry_after_ms": 10}
+    canned = [httpx.Response(503, json=electing, headers={"Content-Type": "application/problem+json"})] * 7
+    proxy.meddle = lambda request, forward: canned.pop() if canned and "/labels" in request.url.path else forward()
+    with logitx.Reader(file) as reader:
+        assert not np.isnan(reader.labels([0])).any()
 
 
 def test_a_clinic_s_part_of_the_reference_set(

@@ -12,8 +12,9 @@ import pytest
 from steps import assert_holds, drain, outcomes, submit
 
 import logitx
-from lab.cluster import Cluster, Link
+from lab.cluster import Cluster, Link, rewrite, wait_for
 from lab.proxy import Forward, Proxy
+from logitx import _backlog
 
 
 class Box:
@@ -104,6 +105,76 @@ def test_a_restored_box_finds_its_model_behind_hundreds_of_later_ones(box: Box, 
     box.assert_holds(0, seed=3, number=3)
 
 
+@pytest.mark.parametrize("between", [0, 1100], ids=["remembered", "forgotten"])
+def test_a_model_in_the_image_that_was_never_sent_does_not_replace_a_later_one(
+    box: Box, file: Path, between: int
+) -> None:
+    box.offline(1, [0])
+    box.take_image()
+    box.offline(2, [0])
+    assert box.online() == [(0, "superseded"), (0, 1)]
+    with logitx.Site(file) as site:
+        for _ in range(between):
+            site.new_model(1)
+    assert box.online(3, [1]) == [(1, 1)]
+    box.restore()
+    assert box.online() == [(0, "superseded")]
+    box.assert_holds(0, seed=2, number=1)
+
+
+def test_a_model_that_the_spool_has_no_more_use_for_is_numbered_too(
+    box: Box, file: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_backlog, "KEEP_MODELS", 1)
+    box.offline(1, [])
+    box.take_image()
+    box.offline(2, [0])
+    assert box.online() == [(0, 1)]
+    box.restore()
+    with logitx.Site(file) as site:
+        submit(site, 1, [0], site.last_model())
+        assert outcomes(drain(site)) == [(0, "superseded")]
+
+
+def test_a_restored_box_does_not_count_twice_what_is_past_the_horizon(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = cluster.exchange("--horizon", "1s", "--window", "1s")
+    file = cluster.enrol(exchange, tmp_path / "clinic.json")
+    auditor = cluster.enrol(exchange, tmp_path / "auditor.json", "reader")
+    with closing(Link(file)) as link, logitx.Reader(file) as reader:
+        box = Box(file, link)
+        box.offline(1, [0])
+        box.take_image()
+        box.online()
+        (first,) = reader.version(0).receipts
+        box.online(2, [0])
+
+        def forgotten(address: str) -> bool:
+            rewrite(auditor, addresses=[address])
+            try:
+                with logitx.Reader(auditor) as at_one_node:
+                    return not at_one_node.fate(first)
+            except logitx.RefusedError as error:
+                return error.reason == "too_old"
+
+        # Each node forgets in its own time, and until then gives the receipt.
+        wait_for("the horizon to pass", lambda: all(map(forgotten, cluster.credentials["addresses"])))
+        box.restore()
+        assert box.online() == [(0, "too_old")]
+        box.assert_holds(0, seed=2, number=2)
+
+
+def test_a_wiped_box_asks_once_however_many_models_there_have_been(box: Box, file: Path, link: Link) -> None:
+    with logitx.Site(file) as site:
+        for _ in range(500):
+            site.new_model(1)
+    box.online(1, [0])
+    box.wipe()
+    box.offline(2, [0])
+    before, _ = link.bytes()
+    assert box.online() == [(0, 2)]
+    assert link.bytes()[0] - before < 10_000  # room for a handshake with each node
+
+
 def test_a_restored_box_does_not_call_a_counted_upload_superseded(box: Box) -> None:
     box.offline(1, [0])
     box.take_image()
@@ -127,7 +198,7 @@ def test_a_model_made_while_earlier_ones_are_renumbered_stays_the_newest(file: P
     searching, made = threading.Event(), threading.Event()
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        if request.url.path.endswith("/receipts"):
+        if request.url.path.endswith("/models"):
             searching.set()
             made.wait(120)
         return forward()

@@ -53,23 +53,23 @@ class Backlog:
                    ORDER BY id"""
             ).fetchall()
 
-    def unfixed(self) -> list[sqlite3.Row]:
+    def unfixed(self, limit: int) -> list[sqlite3.Row]:
+        """Those with nothing to send too: an image of this disk may hold their uploads."""
         with self._database.read() as db:
-            return db.execute(
-                """SELECT id, revision, run, id = (SELECT max(id) FROM models)
-                       OR EXISTS (SELECT 1 FROM uploads WHERE model = m.id AND answer IS NULL) AS matters
-                   FROM models m WHERE NOT fixed ORDER BY id"""
-            ).fetchall()
+            query = "SELECT id, revision, run, generation FROM models WHERE NOT fixed ORDER BY id LIMIT ?"
+            return db.execute(query, (limit,)).fetchall()
 
     def highest_fixed(self) -> int:
         with self._database.read() as db:
             return int(db.execute("SELECT coalesce(max(revision), 0) FROM models WHERE fixed").fetchone()[0])
 
-    def fix(self, model: int, revision: int, *, was_sent: bool) -> None:
+    def fix(self, numbered: Iterable[tuple[sqlite3.Row, Mapping[str, Any]]]) -> None:
+        """Each model comes with the cluster's answer. One that it knew may have been sent in a forgotten life."""
         with self._database.write() as db:
-            db.execute("UPDATE models SET revision = ?, fixed = 1 WHERE id = ?", (revision, model))
-            if was_sent:
-                db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
+            for (model, *_), answer in numbered:
+                db.execute("UPDATE models SET revision = ?, fixed = 1 WHERE id = ?", (answer["revision"], model))
+                if answer["known"]:
+                    db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
 
     def audit(self, model: int) -> bytes:
         with self._database.read() as db:
@@ -109,7 +109,7 @@ class Backlog:
                 _save(db, upload, dict(answer))
 
     def trim(self) -> None:
-        """Forgets old answers, but never a pending upload or a shard's newest receipt."""
+        """Forgets old answers, but never a pending upload, a shard's newest receipt or a model not yet numbered."""
         with self._database.write() as db:
             (newest,) = db.execute("SELECT coalesce(max(id), 0) FROM uploads").fetchone()
             old = "DELETE FROM uploads WHERE id <= ? AND answer IS NOT NULL AND id NOT IN (SELECT upload FROM bodies)"
@@ -119,7 +119,7 @@ class Backlog:
             idle = (
                 "id <= (SELECT max(id) FROM models) - ? AND NOT EXISTS (SELECT 1 FROM uploads u {} model = models.id)"
             )
-            db.execute(f"DELETE FROM models WHERE {idle.format('WHERE')}", (KEEP_MODELS,))
+            db.execute(f"DELETE FROM models WHERE fixed AND {idle.format('WHERE')}", (KEEP_MODELS,))
             with_bodies = idle.format("JOIN bodies ON upload = u.id WHERE")
             db.execute(f"UPDATE models SET audit = NULL WHERE audit IS NOT NULL AND {with_bodies}", (KEEP_MODELS,))
 

@@ -1,6 +1,5 @@
 """A SQLite file that threads and processes share."""
 
-import os
 import sqlite3
 import threading
 import time
@@ -8,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from ._disk import make_folder, sync_names
 from ._errors import SpoolError
 
 _BUSY_S = 60.0
@@ -18,7 +18,7 @@ class Database:
         self._path = path
         self._lock = threading.RLock()
         with self._failures():
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            make_folder(path.parent)
             self._db = sqlite3.connect(path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
             self._db.row_factory = sqlite3.Row
             self._use_write_ahead_log()
@@ -28,9 +28,8 @@ class Database:
                 PRAGMA foreign_keys = ON;
                 PRAGMA journal_size_limit = 8000000;
                 BEGIN IMMEDIATE; {schema} COMMIT;""")
-            if durable and os.name == "posix":
-                _sync_directory(path.parent)
-                _sync_directory(path.parent.parent)
+            if durable:
+                sync_names(path)
 
     @contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:
@@ -86,11 +85,3 @@ class Turn:
 
     def close(self) -> None:
         self._db.close()
-
-
-def _sync_directory(path: Path) -> None:
-    fd = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)

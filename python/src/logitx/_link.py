@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 
 import httpx
 
+from ._addresses import Addresses
 from ._errors import CredentialsError, LogitxError, ProxyError, RefusedError, SetupError, TrustError, UnreachableError
 from ._exchange import Credentials
 from ._frames import MEDIA_UPLOADS
@@ -25,6 +26,7 @@ from ._pace import Pace, backoff_s
 
 _BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
 _SMALL_BYTES = 4096
+_WITH_ADDRESSES = ("/site", "/models", "/shards")
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -37,10 +39,11 @@ class SilenceError(UnreachableError):
 class Link:
     """Stays with one node until it fails. Every request must be safe to repeat. Any thread may use it."""
 
-    def __init__(self, credentials: Credentials, ca_bundle: str | os.PathLike[str] | None) -> None:
+    def __init__(self, credentials: Credentials, directory: Path, ca_bundle: str | os.PathLike[str] | None) -> None:
         self.pace = Pace()
-        self._bases = [f"{a.rstrip('/')}/v1/exchanges/{credentials.exchange.name}" for a in credentials.addresses]
-        self.node = random.randrange(len(self._bases))
+        self._addresses = Addresses(credentials, directory)
+        self._prefix = f"/v1/exchanges/{credentials.exchange.name}"
+        self.node = random.choice(self._addresses.current)
         self._closed = threading.Event()
         self._http = httpx.Client(
             verify=_trust(credentials.ca, ca_bundle), limits=httpx.Limits(max_connections=None, keepalive_expiry=50)
@@ -52,14 +55,19 @@ class Link:
         self._closed.set()
         self._http.close()
 
-    def call(self, method: str, path: str, *, timeout_s: float, **request: Any) -> httpx.Response:
-        """Repeats `ask` until a node answers or the time is up."""
-        deadline = time.monotonic() + timeout_s
+    def call(self, method: str, path: str, *, timeout_s: float | None, **request: Any) -> httpx.Response:
+        """Repeats `ask` until a node answers or the time is up.
+
+        With no `timeout_s` the link sets it, and only a node that says "not now" is waited for: a dead link is not.
+        """
+        deadline = time.monotonic() + (self._limit_s() if timeout_s is None else timeout_s)
         failures = 0
         while True:
             try:
                 return self.ask(method, path, timeout_s=deadline - time.monotonic(), **request)
             except UnreachableError as error:
+                if timeout_s is None and not error.wait_s:
+                    raise
                 failures += 1
                 wait_s = error.wait_s + backoff_s(failures, 2.0, random.random())
                 if time.monotonic() + wait_s >= deadline or self._closed.wait(wait_s):
@@ -67,17 +75,17 @@ class Link:
 
     def ask(self, method: str, path: str, *, timeout_s: float | None = None, **request: Any) -> httpx.Response:
         """Gives up once every node has failed. A silent one may only be far away, so it stays in the race."""
-        limit_s = max(10.0, 4 * self.pace.patience_s()) if timeout_s is None else max(timeout_s, 0.001)
-        outcomes: queue.SimpleQueue[tuple[int, httpx.Response | Exception]] = queue.SimpleQueue()
+        limit_s = self._limit_s() if timeout_s is None else max(timeout_s, 0.001)
+        outcomes: queue.SimpleQueue[tuple[str, httpx.Response | Exception]] = queue.SimpleQueue()
 
-        def attempt(node: int) -> None:
+        def attempt(node: str) -> None:
             try:
                 outcomes.put((node, self._request(node, method, path, limit_s, request)))
             except Exception as error:
                 outcomes.put((node, error))
 
-        count, errors = len(self._bases), dict[int, LogitxError]()
-        idle = deque((self.node + i) % count for i in range(count))
+        idle = deque(self._addresses.beginning_with(self.node))
+        count, errors = len(idle), dict[str, LogitxError]()
         deadline, next_start = time.monotonic() + limit_s, 0.0
         while len(errors) < count and (now := time.monotonic()) < deadline and not self._closed.is_set():
             if idle and now >= next_start:
@@ -89,6 +97,8 @@ class Link:
                 continue
             if isinstance(outcome, httpx.Response):
                 self.node = node
+                if path in _WITH_ADDRESSES:
+                    self._addresses.learn(outcome.json().get("addresses", ()), asked=node)
                 return outcome
             if not isinstance(outcome, UnreachableError | TrustError | ProxyError) or isinstance(outcome, _Overloaded):
                 raise outcome
@@ -96,13 +106,13 @@ class Link:
             idle.append(node)
             next_start = max(next_start, now + _wait_s(errors.values())) if idle[0] in errors else now
         if len(errors) == count and all(isinstance(e, SetupError) for e in errors.values()):
-            raise errors[self.node]
+            raise errors.get(self.node, errors[node])
         why = "; ".join(map(str, errors.values())) or "timed out"
         raise UnreachableError(f"no node answered: {why}", _wait_s(errors.values()))
 
-    def upload(self, node: int, frames: bytes) -> Iterator[dict[str, Any]]:
+    def upload(self, node: str, frames: bytes) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""
-        url, headers = self._bases[node] + "/uploads", {"Content-Type": MEDIA_UPLOADS}
+        url, headers = node + self._prefix + "/uploads", {"Content-Type": MEDIA_UPLOADS}
         last, longest_s = time.monotonic(), 0.0
         with (
             self._failures(node),
@@ -115,27 +125,30 @@ class Link:
                 yield json.loads(line)
         self.pace.heard(longest_s)
 
-    def move_on(self, node: int) -> None:
+    def move_on(self, node: str) -> None:
         """Leaves this node, unless another request already has."""
         if self.node == node:
-            self.node = (node + 1) % len(self._bases)
+            self.node = (self._addresses.beginning_with(node) * 2)[1]
 
-    def _request(self, node: int, method: str, path: str, timeout_s: float, request: dict[str, Any]) -> httpx.Response:
+    def _limit_s(self) -> float:
+        return max(10.0, 4 * self.pace.patience_s())
+
+    def _request(self, node: str, method: str, path: str, timeout_s: float, request: dict[str, Any]) -> httpx.Response:
         began = time.monotonic()
         with self._failures(node):
-            response = self._http.request(method, self._bases[node] + path, timeout=timeout_s, **request)
+            response = self._http.request(method, node + self._prefix + path, timeout=timeout_s, **request)
             _check(response)
         small = len(response.content) + len(response.request.content) < _SMALL_BYTES
         (self.pace.answered if small else self.pace.heard)(time.monotonic() - began)
         return response
 
     @contextmanager
-    def _failures(self, node: int) -> Iterator[None]:
+    def _failures(self, node: str) -> Iterator[None]:
         try:
             try:
                 yield
             except (httpx.HTTPError, OSError, json.JSONDecodeError) as error:
-                raise _explain(error, httpx.URL(self._bases[node]).netloc.decode()) from error
+                raise _explain(error, httpx.URL(node).netloc.decode()) from error
             except RuntimeError as error:  # what httpx raises once it is closed
                 if not self._closed.is_set():
                     raise

@@ -59,7 +59,7 @@ class Reader:
     ) -> None:
         self._credentials = Credentials.load(Path(credentials))
         self._directory = Path(spool or f"{os.fspath(credentials)}.spool").absolute()
-        self._link = Link(self._credentials, ca_bundle)
+        self._link = Link(self._credentials, self._directory, ca_bundle)
         self._progress = progress
         self.name: str = self._credentials.name
         self.exchange: Exchange = self._credentials.exchange
@@ -113,12 +113,12 @@ class Reader:
     def labels(self, shards: Shards = None, *, refresh: bool = True) -> Floats:
         """The soft labels of these shards, or of all, one after another: items x classes, NaN where there are none.
 
-        They come from the cache, in steps of 1/8 of a logit. It is refreshed first if the cluster can be reached.
+        They come from the cache, in steps of 1/8 of a logit. It is refreshed first, as far as the link allows.
         """
         wanted = self._shards(shards)
         if refresh:
             try:
-                self._refresh(wanted, self._link.ask("GET", "/shards", timeout_s=OFFLINE_S).json(), 30.0)
+                self._refresh(wanted, self._link.ask("GET", "/shards", timeout_s=OFFLINE_S).json(), None)
             except UnreachableError as error:
                 log.warning("using the labels in the cache: %s", error)
         with closing(Cache(self._directory, self._credentials)) as cache:
@@ -132,7 +132,7 @@ class Reader:
         known = ~np.isnan(labels).all(axis=1)
         return Dataset(rows[known], labels[known], items)
 
-    def _refresh(self, wanted: list[Shard], newest: dict[str, Any], timeout_s: float) -> int:
+    def _refresh(self, wanted: list[Shard], newest: dict[str, Any], timeout_s: float | None) -> int:
         with closing(Cache(self._directory, self._credentials)) as cache, self._meter() as report:
             cached, changed = cache.numbers(), []
             for shard in dict.fromkeys(wanted):
@@ -148,7 +148,7 @@ class Reader:
                     report(Progress("labels", done := done + 1, len(changed)))
         return len(changed)
 
-    def _fetch_labels(self, shards: list[Shard], timeout_s: float) -> Iterator[list[bytes]]:
+    def _fetch_labels(self, shards: list[Shard], timeout_s: float | None) -> Iterator[list[bytes]]:
         """Asks for more at a time while answers come quickly. A slow link keeps to one, and loses little in a cut."""
 
         def fetch(some: list[Shard]) -> list[bytes]:
@@ -164,7 +164,7 @@ class Reader:
             size *= 4
         yield from side_by_side(fetch, [shards[i : i + size] for i in range(0, len(shards), size)])
 
-    def _fetch(self, path: str, timeout_s: float) -> bytes:
+    def _fetch(self, path: str, timeout_s: float | None) -> bytes:
         return self._link.call("GET", path, timeout_s=timeout_s, headers={"Accept": MEDIA_VERSION}).content
 
     def _shards(self, shards: Shards) -> list[Shard]:

@@ -16,7 +16,7 @@ from ._database import Turn
 from ._errors import LogitxError, RefusedError, SetupError, UnreachableError
 from ._frames import MEDIA_UPLOADS, frame
 from ._lanes import Lanes
-from ._link import Link, SilenceError, is_verdict, side_by_side
+from ._link import Link, SilenceError, is_verdict
 from ._pace import backoff_s
 from ._spool import Spool
 
@@ -51,7 +51,6 @@ class Sender:
         self._standing: dict[str, Any] = {}
         self._standing_at = -math.inf
         self._trimmed_at = -math.inf
-        self._searched: dict[int, bool] = {}
         self._failures = 0
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
@@ -115,27 +114,29 @@ class Sender:
             raise failures[0]
 
     def _learn_standing(self) -> None:
-        unfixed = self._backlog.unfixed()  # read first, so that the standing is newer than each of them
-        standing = self._link.ask("GET", "/site").json()
+        if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
+            standing = self._number(unfixed)
+        else:
+            standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
-        provisional = [m["revision"] for m in unfixed]
-        highest = max(standing["highest_revision"], self._backlog.highest_fixed())
-        inherited = [m["revision"] for m in unfixed if m["matters"] and m["run"] != self._spool.run]
-        used = self._with_receipts([c for revision in inherited for c in revisions.candidates(revision, highest)])
-        for model, revision in zip(unfixed, revisions.fix(provisional, highest, used), strict=True):
-            self._backlog.fix(model["id"], revision, was_sent=revision in used)
         self._spool.remember("fault", None)
         self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
 
-    def _with_receipts(self, candidates: list[int]) -> set[int]:
-        """Only a box that was re-imaged or restored has any to ask about. A cut does not start the search again."""
-
-        def ask(revision: int) -> None:
-            self._searched[revision] = bool(self._link.ask("GET", f"/revisions/{revision}/receipts").json()["answers"])
-
-        for _ in side_by_side(ask, [c for c in candidates if c not in self._searched]):
-            pass
-        return {c for c in candidates if self._searched[c]}
+    def _number(self, unfixed: list[sqlite3.Row]) -> Any:
+        """Has the cluster settle their revisions. Its answer is also a standing."""
+        models = [
+            {
+                "id": revisions.model_id(m["run"], m["revision"]),
+                "revision": m["revision"],
+                "generation": m["generation"],
+            }
+            for m in unfixed
+        ]
+        answer = self._link.ask(
+            "POST", "/models", json={"above": self._backlog.highest_fixed(), "models": models}
+        ).json()
+        self._backlog.fix(zip(unfixed, answer["models"], strict=True))
+        return answer
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
         s = self._standing

@@ -23,7 +23,7 @@ CREATE TABLE IF NOT EXISTS models (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
     revision INTEGER NOT NULL,
     fixed INTEGER NOT NULL DEFAULT 0,    -- nothing is sent before this is 1; after, the revision never changes
-    run INTEGER NOT NULL,                -- only the run that made it knows that no other life of the box sent it
+    run INTEGER NOT NULL,                -- the opening of the spool that made it
     generation INTEGER NOT NULL,
     evidence BLOB NOT NULL,
     stride INTEGER NOT NULL,
@@ -35,7 +35,7 @@ CREATE TABLE IF NOT EXISTS uploads (
     model INTEGER NOT NULL REFERENCES models,
     shard INTEGER NOT NULL,
     digest BLOB NOT NULL,
-    run INTEGER NOT NULL,                -- as for a model
+    run INTEGER NOT NULL,                -- only the run that made it knows that no other life of the box sent it
     sent INTEGER NOT NULL DEFAULT 0,     -- set before the first byte leaves
     doubt INTEGER NOT NULL DEFAULT 0,    -- it may have counted: look it up before sending it
     receipt TEXT,                        -- the id of its receipt; in a pending row, one from before a restore
@@ -76,6 +76,8 @@ class Spool:
             notes.put(db, "owner", owner)
             self.identity: int = notes.get(db, "identity", self.run)
             notes.put(db, "identity", self.identity)
+            # Always a write, so a sync: a killed run may have left a commit that can be read but is not on disk.
+            notes.put(db, "opened_by", self.run)
             notes.put(db, "fault", None)  # it may have been mended; if not, the sender notes it again
             if notes.get(db, "cluster") != credentials.cluster:
                 notes.put(db, "cluster", credentials.cluster)

@@ -1,0 +1,43 @@
+"""Folders and small files that outlast a loss of power."""
+
+import os
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+
+def make_folder(path: Path) -> None:
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+
+def sync_names(path: Path) -> None:
+    """Saves the name of this file, and of every folder above it: a run that was killed may have made any of them."""
+    if os.name != "posix":
+        return
+    _sync(path.parent)
+    for folder in path.parent.parents:
+        with suppress(OSError):  # one that cannot be read or synced is not of our making
+            _sync(folder)
+
+
+def replace(path: Path, data: bytes) -> None:
+    """A crash leaves the old content or the new."""
+    make_folder(path.parent)
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as file:
+        try:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+            file.close()
+            Path(file.name).replace(path)
+        finally:
+            Path(file.name).unlink(missing_ok=True)
+    sync_names(path)
+
+
+def _sync(folder: Path) -> None:
+    fd = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(fd)
+    finally:
+        os.close(fd)

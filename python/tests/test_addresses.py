@@ -1,0 +1,60 @@
+"""Nodes that joined after a site was enrolled."""
+
+import json
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import pytest
+from steps import drain, outcomes, submit
+
+import logitx
+from lab.cluster import Cluster, Link, rewrite
+from lab.proxy import Forward, Proxy
+
+
+def test_a_site_and_a_reader_outlive_every_founding_node(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        exchange = cluster.exchange()
+        file = cluster.enrol(exchange, tmp_path / "clinic.json")
+        student = cluster.enrol(exchange, tmp_path / "student.json", "reader")
+        with logitx.Site(cluster.enrol(exchange, tmp_path / "hospital.json")) as running:
+            for round_, node in enumerate(["node1", "node2", "node3"], 1):
+                cluster.replace(node)
+                with logitx.Site(file) as site, logitx.Reader(student) as reader:
+                    submit(site, round_, [0])
+                    assert outcomes(drain(site)) == [(0, round_)]
+                    assert reader.refresh([0]) == 1
+                submit(running, round_, [1])
+                assert outcomes(drain(running)) == [(1, round_)]
+        assert not set(json.loads(cluster.admin.read_text())["addresses"]) & set(cluster.credentials["addresses"])
+
+
+def test_a_site_behind_a_tunnel_keeps_to_it(cluster: Cluster, file: Path) -> None:
+    rewrite(file, addresses=cluster.credentials["addresses"][:1])
+    with logitx.Reader(file) as reader:
+        reader.refresh()
+    assert Path(f"{file}.spool/addresses.json").exists()
+    with closing(Link(file)) as link, logitx.Reader(file) as reader:
+        reader.refresh()
+        link.do("down")
+        with pytest.raises(logitx.UnreachableError):
+            reader.refresh(timeout_s=1)
+
+
+def test_an_address_without_tls_is_not_learnt(file: Path, proxy: Proxy) -> None:
+    def meddle(_: httpx.Request, forward: Forward) -> httpx.Response:
+        body = forward().json()
+        return httpx.Response(200, json={**body, "addresses": [*body["addresses"], "http://127.0.0.1:1"]})
+
+    proxy.meddle = meddle
+    with logitx.Reader(file) as reader:
+        reader.refresh()
+    assert not Path(f"{file}.spool/addresses.json").exists()
+
+
+def test_a_damaged_list_is_passed_over(file: Path) -> None:
+    Path(f"{file}.spool").mkdir()
+    Path(f"{file}.spool/addresses.json").write_bytes(b'{"owner": [\xff')
+    with logitx.Reader(file) as reader:
+        assert reader.generation() == 1
