@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/dirs"
 )
 
 const writeCategory vfs.DiskWriteCategory = "payloads"
@@ -17,15 +19,11 @@ func (s *Store) path(mark uint64, kind string) string {
 }
 
 func (s *Store) syncDir(dir string) error {
-	d, err := s.fs.OpenDir(dir)
-	if err != nil {
-		return fmt.Errorf("opening %s: %w", dir, err)
+	err := dirs.Sync(s.fs, dir)
+	if err == nil || errors.Is(err, dirs.ErrUnopened) {
+		return err
 	}
-	defer d.Close()
-	if err := d.Sync(); err != nil {
-		return s.fail(fmt.Errorf("syncing %s: %w", dir, err))
-	}
-	return nil
+	return s.fail(err)
 }
 
 // newSegment returns an open segment whose name survives a crash. It writes over a spare if there is one:

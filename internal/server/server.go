@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
@@ -73,11 +74,10 @@ func makeDir(fs vfs.FS, dir string) error {
 			return err
 		}
 	}
-	parent, err := fs.OpenDir(fs.PathDir(dir))
-	if err != nil {
-		return nil // a service may not read the directory above its own, and then did not write there either
+	if err := dirs.Sync(fs, fs.PathDir(dir)); !errors.Is(err, dirs.ErrUnopened) {
+		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return nil // a service may not read the directory above its own, and then did not write there either
 }
 
 // Create makes a founding node's disk. Nothing else ever starts a cluster: an empty disk alone might be

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/lanternway/logitx/internal/dirs"
 )
 
 // ErrDamaged means that the saved state cannot be trusted. Peers have it too: SetAside, and catch up.
@@ -57,7 +59,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncDir(fs, fs.PathDir(dir)); err != nil {
+	if err := dirs.Sync(fs, fs.PathDir(dir)); err != nil {
 		return nil, err
 	}
 	marker, name, err := atomicfs.LocateMarker(fs, dir, "state")
@@ -107,7 +109,7 @@ func (s *Store) replace(fill func(*pebble.DB) error) error {
 		return err
 	}
 	if err = fill(db.DB); err == nil {
-		err = errors.Join(db.Flush(), syncDir(s.fs, s.dir))
+		err = errors.Join(db.Flush(), dirs.Sync(s.fs, s.dir))
 	}
 	if err == nil {
 		err = s.current.Move(name)
@@ -182,14 +184,6 @@ func (s *Store) Close() error {
 		err = errors.Join(err, s.db.close())
 	}
 	return err
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
 
 type pebbleLog struct{ log *slog.Logger }

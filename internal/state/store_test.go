@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -36,7 +37,7 @@ func open(t *testing.T, fs vfs.FS) *Store {
 func newFS() *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	check(fs.MkdirAll("data", 0o700))
-	check(syncDir(fs, ""))
+	check(dirs.Sync(fs, ""))
 	return fs
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/witness"
@@ -39,7 +40,7 @@ func Open(fs vfs.FS, dir, cluster string, applied uint64) (*Store, Found, error)
 	s := &Store{fs: fs, dir: dir, lock: lock, segmentBytes: 8 << 20, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
 	found, err := s.replay(applied)
 	// What a killed process left may be in memory only, and this one is about to vouch for it.
-	if err = errors.Join(err, syncDir(fs, dir), syncDir(fs, fs.PathDir(dir))); err != nil {
+	if err = errors.Join(err, dirs.Sync(fs, dir), dirs.Sync(fs, fs.PathDir(dir))); err != nil {
 		return nil, Found{}, errors.Join(err, lock.Close())
 	}
 	return s, found, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/witness"
 )
@@ -135,7 +136,7 @@ func (s *Store) rotate() (err error) {
 		err = s.file.Close()
 	}
 	s.segments, s.file, s.offset = append(s.segments, next), file, 0
-	return errors.Join(err, syncDir(s.fs, s.dir))
+	return errors.Join(err, dirs.Sync(s.fs, s.dir))
 }
 
 func (s *Store) path(seg segment) string {
@@ -155,15 +156,4 @@ func failure(doing string, err error) error {
 		err = ErrFull
 	}
 	return fmt.Errorf("%s: %w", doing, err)
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err == nil {
-		err = errors.Join(d.Sync(), d.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("syncing %s: %w", dir, err)
-	}
-	return nil
 }
