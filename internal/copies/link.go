@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/idle"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/peer"
 )
@@ -36,12 +37,12 @@ type link struct {
 	stop    context.CancelFunc
 	wake    chan struct{}
 	heard   atomic.Pointer[time.Time]
+	fetches idle.Pool
 
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int
 	unanswered map[uint64]waiter // by number, on the present connection
-	idle       []*fetchConn
 }
 
 type queued struct {
@@ -80,7 +81,7 @@ func (l *link) offer(p *push, w waiter) {
 // prune drops stale pushes, and fetch connections that have been idle for long.
 func (l *link) prune() {
 	l.drop(func(p *push) bool { return p.settled.Load() && time.Since(p.born) > staleAfter })
-	l.closeIdle(maxIdle)
+	l.fetches.Prune(idle.MaxAge)
 }
 
 func (l *link) drop(which func(*push) bool) {
@@ -114,12 +115,12 @@ func (l *link) run() {
 	for l.ctx.Err() == nil {
 		if conn := l.connect(); conn != nil {
 			l.stream(conn)
-			l.closeIdle(0) // they went the same way
+			l.fetches.Prune(0) // they went the same way
 		}
 		pace.Sleep(l.ctx, redialAfter)
 	}
 	l.drop(func(*push) bool { return true })
-	l.closeIdle(0)
+	l.fetches.Close()
 }
 
 // connect returns nil once every dial that it began has failed.
@@ -184,8 +185,8 @@ func (l *link) stream(conn net.Conn) {
 // send may block for as long as the peer's disk does: the peer's heartbeats show that it is there.
 func (l *link) send(ctx context.Context, conn net.Conn) {
 	w := bufio.NewWriterSize(conn, writeBufferBytes)
-	idle := time.NewTimer(heartbeat)
-	defer idle.Stop()
+	beat := time.NewTimer(heartbeat)
+	defer beat.Stop()
 	for number := uint64(1); ; {
 		if p := l.pop(number); p != nil {
 			number++
@@ -198,10 +199,10 @@ func (l *link) send(ctx context.Context, conn net.Conn) {
 		if w.Flush() != nil {
 			return
 		}
-		idle.Reset(heartbeat)
+		beat.Reset(heartbeat)
 		select {
 		case <-l.wake:
-		case <-idle.C:
+		case <-beat.C:
 			_, _ = w.Write(make([]byte, pushHeaderBytes)) // Flush reports any error
 		case <-ctx.Done():
 			return

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/idle"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -90,7 +91,7 @@ func (a *answers) send(ctx context.Context, w io.Writer) {
 // serveFetches asks nothing of the ledger: a cluster that all lost power needs its fenced nodes' payloads.
 func (c *Copies) serveFetches(_ string, raw net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
-	conn := &impatient{Conn: raw, patience: 2 * maxIdle}
+	conn := &impatient{Conn: raw, patience: 2 * idle.MaxAge}
 	w := bufio.NewWriterSize(conn, writeBufferBytes)
 	const digestBytes = len(wire.Digest{})
 	request := make([]byte, maxFetchDigests*digestBytes)
