@@ -9,9 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// healthyLagS is how long a payload may be missing before it is more than on its way.
-const healthyLagS = 5
-
 // OwnStatus is what this node says of itself.
 func (n *Node) OwnStatus() wire.NodeStatus {
 	l, p := n.Ledger.Status(), n.Payloads.Stats()
@@ -49,56 +46,9 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 		}
 	}
 	if m := (&ledger.Membership{Members: members}); m.Zoned() {
-		summariseZones(&s, m)
+		assessZones(s.Nodes, m).summarise(&s)
 	} else {
-		summarise(&s, m.Seats()) // a node that is being replaced still has a seat, which counts as failed
+		assess(s.Nodes, m.Seats()).summarise(&s) // a node that is being replaced still has a seat, which counts as failed
 	}
 	return s
-}
-
-func summarise(s *wire.Status, seats int) {
-	var sound int
-	var troubles []string
-	for _, n := range s.Nodes {
-		if n.State == wire.NodeSound && n.Voter {
-			sound++
-		}
-		troubles = append(troubles, troublesOf(n)...)
-	}
-	majority := seats/2 + 1
-	s.Serving = s.Leader != "" && sound >= majority
-	s.Healthy, s.Survives = s.Serving && len(troubles) == 0, max(sound-majority, 0)
-	var headline string
-	switch have := fmt.Sprintf("%d of %d nodes are sound", sound, seats); {
-	case sound < majority:
-		headline = fmt.Sprintf("Not serving, as far as %s can see: %s, and %d are needed. It resumes by itself when they are back.", s.Node, have, majority)
-	case !s.Serving:
-		headline = fmt.Sprintf("Not serving: %s, and they are electing a leader.", have)
-	case s.Survives == 0:
-		headline = fmt.Sprintf("Serving: %s and %s leads. The cluster cannot survive the loss of any sound node.", have, s.Leader)
-	default:
-		headline = fmt.Sprintf("Serving: %s and %s leads. The cluster can survive the loss of any %d.", have, s.Leader, s.Survives)
-	}
-	s.Summary = append([]string{headline}, troubles...)
-}
-
-func troublesOf(n wire.NodeStatus) (troubles []string) {
-	if words := map[string]string{
-		wire.NodeWaiting: "is waiting", wire.NodeCatchingUp: "is catching up", wire.NodeUnreachable: "is unreachable",
-	}[n.State]; words != "" {
-		troubles = append(troubles, fmt.Sprintf("%s %s: %s.", n.Name, words, n.Why))
-	}
-	if n.State == wire.NodeSound && !n.Voter && n.Zone == "" {
-		troubles = append(troubles, fmt.Sprintf("%s is new, and has no vote yet.", n.Name))
-	}
-	if n.DiskFull {
-		troubles = append(troubles, fmt.Sprintf("%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20))
-	}
-	if n.MissingPayloads > 0 && (n.RepairLagS > healthyLagS || n.State != wire.NodeSound) {
-		troubles = append(troubles, fmt.Sprintf("%d uploads are under-replicated: %s lacks them and is fetching them.", n.MissingPayloads, n.Name))
-	}
-	if n.LostPayloads > 0 {
-		troubles = append(troubles, fmt.Sprintf("%s found %d uploads on no node at all; their shards have no labels until they are replaced or expire.", n.Name, n.LostPayloads))
-	}
-	return troubles
 }
