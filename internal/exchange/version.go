@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -54,15 +53,4 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		}
 	}
 	return nil
-}
-
-// Voices yields the site and model generation of each live receipt of a shard.
-func (e *Exchange) Voices(shard uint32) iter.Seq2[uint32, uint32] {
-	return func(yield func(site, generation uint32) bool) {
-		for _, s := range e.shards[shard].seats {
-			if s.liveGeneration != 0 && !yield(s.site, s.liveGeneration) {
-				return
-			}
-		}
-	}
 }
