@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"fmt"
-
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -45,13 +43,6 @@ type Archived struct {
 
 // Forgotten says that an exchange's archive before FirstEra is past the horizon.
 type Forgotten struct{ Exchange, FirstEra uint32 }
-
-// Use says that a receipt has begun to use a payload or, with UntilMs, that its window closed then.
-type Use struct {
-	Digest  wire.Digest
-	Shard   uint32
-	UntilMs uint64
-}
 
 // keep gives a row weights of its own.
 func (c *Changes) keep(r Row) Row {
@@ -106,40 +97,6 @@ func (s *State) TakeChanges() *Changes {
 	return c
 }
 
-// TakeUses returns the uses since the last call, in order.
-func (s *State) TakeUses() []Use {
-	uses := s.changes.Uses
-	s.changes.Uses = nil
-	return uses
-}
-
-// EachUse reports the payload of every receipt that is live or within its window.
-func (s *State) EachUse(use func(Use)) {
-	for _, e := range s.Exchanges {
-		for _, w := range e.windows {
-			for _, p := range w.Payloads {
-				use(Use{Digest: p.Digest, Shard: p.Shard})
-			}
-		}
-		for number := range e.Shards {
-			for i := range e.shards[number].slots {
-				if r := &e.shards[number].slots[i]; r.Fate == Live {
-					use(Use{Digest: r.Digest, Shard: number})
-				}
-			}
-		}
-	}
-}
-
-// KeptUntilMs is a time by which the window of every receipt that has ended so far is over.
-func (s *State) KeptUntilMs() uint64 {
-	until := s.ClockMs
-	for _, e := range s.Exchanges {
-		until = max(until, e.keptUntilMs(&Receipt{EndedAtS: s.clockS()}))
-	}
-	return until
-}
-
 func (e *Exchange) saveProgress() {
 	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
 }
@@ -160,57 +117,4 @@ func (e *Exchange) saveSite(id uint32) {
 
 func (e *Exchange) saveReader(id uint32) {
 	e.state.changes.Readers = append(e.state.changes.Readers, Keyed[Account]{e.ID, id, e.Readers[id]})
-}
-
-// Load builds a State from the last saved row of each key, in order of ID. The slots follow, by LoadSlot.
-func Load(saved *Changes) *State {
-	s := New()
-	if s.Meta = saved.Meta; s.Admin.Name != "" {
-		s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
-	}
-	for _, c := range saved.Charters {
-		s.addExchange(c)
-	}
-	for _, p := range saved.Progress {
-		s.Exchanges[p.Exchange].Progress = p.Value
-	}
-	for _, p := range saved.Sites {
-		s.Exchanges[p.Exchange].addSite(p.Value)
-	}
-	for _, a := range saved.Readers {
-		s.Exchanges[a.Exchange].addReader(a.Value)
-	}
-	for _, row := range saved.Windows {
-		w := s.Exchanges[row.Exchange].window(row.UntilMs)
-		w.Payloads = append(w.Payloads, row.Payloads...)
-		w.First = uint32(len(w.Payloads))
-	}
-	for _, e := range s.Exchanges {
-		e.rescore()
-	}
-	return s
-}
-
-// LoadSlot puts back one saved slot.
-func (s *State) LoadSlot(r Row) error {
-	if int(r.Exchange) >= len(s.Exchanges) {
-		return fmt.Errorf("a slot of unknown exchange %d", r.Exchange)
-	}
-	e := s.Exchanges[r.Exchange]
-	if r.Shard >= e.Shards || int(r.Site) >= len(e.Sites) || len(r.Weights) != 2*len(e.Classes) {
-		return fmt.Errorf("the slot of site %d on shard %d does not fit exchange %s", r.Site, r.Shard, e.Name)
-	}
-	sh := &e.shards[r.Shard]
-	i, _ := sh.find(r.Site)
-	e.addSeat(sh, i, r.Site)
-	sh.slots[sh.seats[i].slot] = r.Receipt
-	copy(e.row(r.Shard, i).Weights, r.Weights)
-	if r.Fate == Live {
-		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true
-	}
-	// The newest version either added or ended a receipt that is still in its slot.
-	sh.version, sh.generation = max(sh.version, r.Version, r.End), max(sh.generation, r.AcceptedIn, r.EndedIn)
-	e.Sites[r.Site].note(&r.Receipt)
-	e.Sites[r.Site].Receipts += uint64(r.Ordinal)
-	return nil
 }

@@ -1,0 +1,60 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Load builds a State from the last saved row of each key, in order of ID. The slots follow, by LoadSlot.
+func Load(saved *Changes) *State {
+	s := New()
+	if s.Meta = saved.Meta; s.Admin.Name != "" {
+		s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
+	}
+	for _, c := range saved.Charters {
+		s.addExchange(c)
+	}
+	for _, p := range saved.Progress {
+		s.Exchanges[p.Exchange].Progress = p.Value
+	}
+	for _, p := range saved.Sites {
+		s.Exchanges[p.Exchange].addSite(p.Value)
+	}
+	for _, a := range saved.Readers {
+		s.Exchanges[a.Exchange].addReader(a.Value)
+	}
+	for _, row := range saved.Windows {
+		w := s.Exchanges[row.Exchange].window(row.UntilMs)
+		w.Payloads = append(w.Payloads, row.Payloads...)
+		w.First = uint32(len(w.Payloads))
+	}
+	for _, e := range s.Exchanges {
+		e.rescore()
+	}
+	return s
+}
+
+// LoadSlot puts back one saved slot.
+func (s *State) LoadSlot(r Row) error {
+	if int(r.Exchange) >= len(s.Exchanges) {
+		return fmt.Errorf("a slot of unknown exchange %d", r.Exchange)
+	}
+	e := s.Exchanges[r.Exchange]
+	if r.Shard >= e.Shards || int(r.Site) >= len(e.Sites) || len(r.Weights) != 2*len(e.Classes) {
+		return fmt.Errorf("the slot of site %d on shard %d does not fit exchange %s", r.Site, r.Shard, e.Name)
+	}
+	sh := &e.shards[r.Shard]
+	i, _ := sh.find(r.Site)
+	e.addSeat(sh, i, r.Site)
+	sh.slots[sh.seats[i].slot] = r.Receipt
+	copy(e.row(r.Shard, i).Weights, r.Weights)
+	if r.Fate == Live {
+		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true
+	}
+	// The newest version either added or ended a receipt that is still in its slot.
+	sh.version, sh.generation = max(sh.version, r.Version, r.End), max(sh.generation, r.AcceptedIn, r.EndedIn)
+	e.Sites[r.Site].note(&r.Receipt)
+	e.Sites[r.Site].Receipts += uint64(r.Ordinal)
+	return nil
+}

@@ -1,0 +1,60 @@
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// PastWindow returns a test of whether a receipt's content may by now have been collected.
+// A backup leaves out the content of those that had ended.
+func (e *Exchange) PastWindow() func(*Receipt) bool {
+	now, floor := e.state.ClockMs, e.state.versionFloor()
+	return func(r *Receipt) bool { return r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor) }
+}
+
+// Past is a copy of a shard's slots, from which its earlier versions can be rebuilt.
+type Past struct {
+	shard      uint32
+	trails     []Trail
+	pastWindow func(*Receipt) bool
+}
+
+// Past gives the past of a shard.
+func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
+	if refusal := e.CheckShard(shard); refusal != nil {
+		return nil, refusal
+	}
+	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
+	for _, s := range e.shards[shard].seats {
+		t, _ := e.Trail(shard, s.site)
+		p.trails = append(p.trails, t)
+	}
+	return p, nil
+}
+
+// Version rebuilds a version.
+func (p *Past) Version(a Archive, number uint64) (*Version, error) {
+	v := &Version{Shard: p.shard, Number: number}
+	rows, err := atVersion(a, p.trails, number)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range rows {
+		if r == nil {
+			continue
+		}
+		// Every version adds or ends a receipt, which remembers the generation.
+		if r.Version == number {
+			v.Generation = r.AcceptedIn
+		} else if r.End == number {
+			v.Generation = r.EndedIn
+		}
+		if r.Fate == Live || r.End > number {
+			v.add(p.trails[i].SiteName, &r.Receipt, r.Weights)
+			v.PastWindow = v.PastWindow || p.pastWindow(&r.Receipt)
+		}
+	}
+	if v.Generation == 0 {
+		return nil, wire.Refuse(wire.NoVersion, "shard %d has no version %d", p.shard, number)
+	}
+	return v, nil
+}

@@ -1,0 +1,46 @@
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Use says that a receipt has begun to use a payload or, with UntilMs, that its window closed then.
+type Use struct {
+	Digest  wire.Digest
+	Shard   uint32
+	UntilMs uint64
+}
+
+// TakeUses returns the uses since the last call, in order.
+func (s *State) TakeUses() []Use {
+	uses := s.changes.Uses
+	s.changes.Uses = nil
+	return uses
+}
+
+// EachUse reports the payload of every receipt that is live or within its window.
+func (s *State) EachUse(use func(Use)) {
+	for _, e := range s.Exchanges {
+		for _, w := range e.windows {
+			for _, p := range w.Payloads {
+				use(Use{Digest: p.Digest, Shard: p.Shard})
+			}
+		}
+		for number := range e.Shards {
+			for i := range e.shards[number].slots {
+				if r := &e.shards[number].slots[i]; r.Fate == Live {
+					use(Use{Digest: r.Digest, Shard: number})
+				}
+			}
+		}
+	}
+}
+
+// KeptUntilMs is a time by which the window of every receipt that has ended so far is over.
+func (s *State) KeptUntilMs() uint64 {
+	until := s.ClockMs
+	for _, e := range s.Exchanges {
+		until = max(until, e.keptUntilMs(&Receipt{EndedAtS: s.clockS()}))
+	}
+	return until
+}
