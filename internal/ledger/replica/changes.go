@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// Request is a change of membership on its way to the leader.
+type Request struct {
+	ID uint64
+	roster.Change
+}
+
+// Refusal is a leader's reason not to make a change.
+type Refusal struct {
+	ID  uint64
+	Why string
+}
+
+// request is the one change that this node is asking for.
+type request struct {
+	open    *Request
+	refused error
+}
+
+func (q *request) hear(refusal *Refusal) {
+	if refusal != nil && q.open != nil && refusal.ID == q.open.ID {
+		*q = request{refused: errors.New(refusal.Why)}
+	}
+}
+
+// Ask has the node ask for a change, in place of any other, until it is done or refused. nil withdraws it.
+func (r *Replica) Ask(change *roster.Change) {
+	r.request, r.reportSoon, r.peer(r.Self.Name).askedAt = request{}, true, r.now
+	if change != nil {
+		r.request.open = &Request{ID: r.nonce(), Change: *change}
+	}
+}
+
+// Answer says whether the change asked for is committed, or why the leader refused it.
+func (r *Replica) Answer() (done bool, refusal error) {
+	return r.request.open != nil && r.request.open.Done(r.known), r.request.refused
+}
+
+// nextMembership is the one step that the nodes' reports call for, or nil.
+func (r *Replica) nextMembership() *roster.Membership {
+	m, tickets := r.membership, map[string]uint64{}
+	var next *roster.Membership
+	for _, member := range m.Members {
+		report, ok := r.recent(member.Name)
+		switch {
+		case !ok:
+		case report.Ticket != 0 && report.Ticket != member.Ticket:
+			tickets[member.Name] = report.Ticket
+		case next != nil:
+		case !member.Voter && m.MayVote(member) && (r.current(member) || r.mayInherit(member, report)):
+			next = m.Promote(member.Name)
+		// A request from a node that has missed a change may have been overtaken by it.
+		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
+			var err error
+			if next, err = r.grant(report.Request.Change, r.peer(member.Name).askedAt); err != nil {
+				r.peer(member.Name).refusal = &Refusal{ID: report.Request.ID, Why: err.Error()}
+				r.request.hear(r.peer(member.Name).refusal)
+			}
+		}
+	}
+	if len(tickets) > 0 {
+		return m.Readmit(tickets)
+	}
+	if next == nil && m.Zoned() {
+		return r.nextMove()
+	}
+	return next
+}
+
+// nextMove carries on what adding a machine to a zone, or removing one, has begun.
+func (r *Replica) nextMove() *roster.Membership {
+	m := r.membership
+	for _, member := range m.Members {
+		if next := m.Dismiss(member); next != nil {
+			if next, _ = r.allow(next, member.Name, r.now-quorumTicks); next != nil {
+				return next
+			}
+		}
+	}
+	return m.Move(r.current)
+}
+
+// current says whether a member is sound, and has every payload from before the last change.
+func (r *Replica) current(member roster.Member) bool {
+	report, ok := r.recent(member.Name)
+	return ok && report.Trust == fence.Sound && report.Whole >= r.membership.At.Index
+}
+
+// mayInherit says whether the heir of a zone's voter has the log. Its vote says nothing of payloads, so the
+// cluster need not be a voter short for as long as those take.
+func (r *Replica) mayInherit(member roster.Member, report Report) bool {
+	return member.Heir && member.Zone != "" && report.Trust == fence.Voting &&
+		report.Ticket == member.Ticket && report.Commit.Index >= r.membership.At.Index
+}
+
+// grant returns the membership after a change, or neither that nor an error if it has to wait.
+func (r *Replica) grant(change roster.Change, askedAt int64) (*roster.Membership, error) {
+	next, err := change.Apply(r.membership)
+	if err != nil {
+		return nil, err
+	}
+	return r.allow(next, change.Node.Name, askedAt)
+}
+
+// allow is grant for a membership in which the named node may have lost its seat or its disk.
+func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*roster.Membership, error) {
+	var givenUp roster.Slices
+	was, _ := r.membership.Named(name)
+	if _, stays := next.Replica(was.Replica); !stays {
+		givenUp = was.Holds
+	}
+	if len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() && givenUp.IsZero() {
+		return next, nil
+	}
+	enough := func(replicas []uint64) bool { return next.IsMajority(replicas) && next.Covers(replicas, givenUp) }
+	var sound, current []uint64
+	// What was heard under a name speaks for the machine that has it now, not for one that is to replace it.
+	for _, member := range r.membership.Members {
+		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
+			sound = append(sound, member.Replica)
+		}
+		// A node that died just before the request still looks well.
+		if r.current(member) && r.ackedAt(member.Name) > askedAt {
+			current = append(current, member.Replica)
+		}
+	}
+	switch {
+	case !enough(sound) && r.now-r.leading.since > quorumTicks:
+		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", name)
+	case !enough(current): // or two removals in a row could leave a payload on a minority
+		return nil, nil
+	case !next.Votes(r.id):
+		r.handOver(r.successor(0), "this node is to leave")
+		return nil, nil
+	}
+	return next, nil
+}
