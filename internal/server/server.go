@@ -16,8 +16,6 @@ import (
 	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
-	"github.com/lanternway/logitx/internal/dirs"
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -65,52 +63,6 @@ func members(cfg *config.Node) []ledger.Member {
 		list[i] = member(a)
 	}
 	return list
-}
-
-// makeDir makes a directory that a power cut will not take away again.
-func makeDir(fs vfs.FS, dir string) error {
-	if _, err := fs.Stat(dir); err != nil && fs.PathDir(dir) != dir {
-		if err := errors.Join(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
-			return err
-		}
-	}
-	if err := dirs.Sync(fs, fs.PathDir(dir)); !errors.Is(err, dirs.ErrUnopened) {
-		return err
-	}
-	return nil // a service may not read the directory above its own, and then did not write there either
-}
-
-// Create makes a founding node's disk. Nothing else ever starts a cluster: an empty disk alone might be
-// one that was wiped.
-func Create(cfg *config.Node, env Env) error {
-	env = env.withDefaults()
-	if cfg.Restore != nil {
-		return fmt.Errorf("%s is to go on from a backup: pass that with --backup FILE", cfg.Name)
-	}
-	if err := checkUnused(cfg, env.FS); err != nil {
-		return err
-	}
-	// Every founder makes the same first entry, so it cannot carry a time.
-	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
-	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
-}
-
-func checkUnused(cfg *config.Node, fs vfs.FS) error {
-	if !cfg.MayCreate {
-		return fmt.Errorf("%s is not a founding node, or has been created before: it gets its data from the others", cfg.Name)
-	}
-	if err := config.CheckFounders(cfg.Nodes); err != nil {
-		return err
-	}
-	if err := makeDir(fs, cfg.DataDir); err != nil {
-		return err
-	}
-	for _, part := range []string{StateDir, PayloadDir} {
-		if names, _ := fs.List(fs.PathJoin(cfg.DataDir, part)); len(names) > 0 {
-			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
-		}
-	}
-	return nil
 }
 
 // Run serves until ctx ends.
