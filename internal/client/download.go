@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -45,9 +46,7 @@ func (c *Client) Download(ctx context.Context, path string, patience time.Durati
 			return err
 		}
 		c.preferred.Store(int32((node + 1) % c.Nodes()))
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, wait) {
 			return ctx.Err()
 		}
 	}

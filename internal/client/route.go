@@ -1,0 +1,44 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// A Route says which nodes a call may ask, and in what order.
+type Route struct {
+	nodes    []int
+	patience time.Duration
+	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
+	notBefore []time.Time
+}
+
+// NoNode stands for no node at all.
+const NoNode = -1
+
+// Route goes through the nodes in turn from first, leaving out except unless it is the only one.
+// Nodes that have lately failed come last, so that only one call in a while pays for finding a node still silent.
+func (c *Client) Route(first, except int) Route { return c.route(nil, first, except) }
+
+// route is Route with some nodes put before the rest.
+func (c *Client) route(nodes []int, first, except int) Route {
+	before := len(nodes)
+	for i := range c.Nodes() {
+		if node := (first + i) % c.Nodes(); !slices.Contains(nodes[:before], node) {
+			nodes = append(nodes, node)
+		}
+	}
+	var fit, shunned []int
+	for _, node := range nodes {
+		switch until := c.shunned[node].Load(); {
+		case node == except && c.Nodes() > 1:
+		case until == nil || fit == nil && time.Now().After(*until) && c.shunned[node].CompareAndSwap(until, c.shunEnd()):
+			fit = append(fit, node)
+		default:
+			shunned = append(shunned, node)
+		}
+	}
+	return Route{nodes: append(fit, shunned...), patience: c.patience}
+}
+
+func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.patience)) }
