@@ -104,7 +104,7 @@ func errOccupied(path string, c wire.Credentials) error {
 
 // discardIfRefused removes tokens that will never work. After any other error they might.
 func discardIfRefused(err error, paths ...string) {
-	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+	if wire.IsFinal(err) {
 		for _, path := range paths {
 			_ = os.Remove(path) // one that stays does no harm
 		}

@@ -43,7 +43,7 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 		}
 		var err error
 		if p, err = a.node.Authenticate(hash); err != nil {
-			if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.BadToken {
+			if wire.IsRefusal(err, wire.BadToken) {
 				a.failed(r)
 			}
 			return p, err

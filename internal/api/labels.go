@@ -57,7 +57,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 				parts[i] = wire.AppendVersion(make([]byte, 4, 64+len(v.Present)+len(v.Labels)), v)
 				binary.LittleEndian.PutUint32(parts[i], uint32(len(parts[i])-4))
 			})
-			if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.NoVersion {
+			if wire.IsRefusal(err, wire.NoVersion) {
 				return nil
 			}
 			return err

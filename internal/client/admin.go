@@ -128,7 +128,7 @@ func (c *Client) Status(ctx context.Context) (wire.Status, error) {
 		return *best, nil
 	}
 	for _, err := range failed.Errors {
-		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+		if wire.IsFinal(err) {
 			return wire.Status{}, err
 		}
 	}

@@ -98,8 +98,7 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 				outcomes <- outcome{node, value, err}
 			})
 		case o := <-outcomes:
-			refusal := wire.AsRefusal(o.err)
-			if o.err == nil || refusal != nil && refusal.Final {
+			if o.err == nil || wire.IsFinal(o.err) {
 				c.preferred.Store(int32(o.node))
 				c.shunned[o.node].Store(nil)
 				return o.value, o.err

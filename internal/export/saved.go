@@ -78,10 +78,10 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			for range sh.List {
 				sh.uploads = append(sh.uploads, take(files[UploadsFile], shape.ContentBytes()))
 			}
-		} else if published, err := s.version(ctx, sh.Shard, number); isRefusal(err, wire.TooOld) {
+		} else if published, err := s.version(ctx, sh.Shard, number); wire.IsRefusal(err, wire.TooOld) {
 			r.TooOld = append(r.TooOld, sh.Shard)
 			continue
-		} else if err != nil && !isRefusal(err, wire.NoVersion) {
+		} else if err != nil && !wire.IsRefusal(err, wire.NoVersion) {
 			return r, err
 		} else if sh.uploads = published.uploads; err != nil || !reflect.DeepEqual(line, listOf(m.Exchange.Name, published.Version)) {
 			problem = errors.New("the cluster has no such version with this list")
@@ -133,9 +133,4 @@ func take(r io.Reader, n int) []byte {
 	b := make([]byte, n)
 	_, _ = io.ReadFull(r, b)
 	return b
-}
-
-func isRefusal(err error, reason wire.Reason) bool {
-	refusal := wire.AsRefusal(err)
-	return refusal != nil && refusal.Reason == reason
 }

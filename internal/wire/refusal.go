@@ -126,3 +126,15 @@ func AsRefusal(err error) *Refusal {
 	r, _ := errors.AsType[*Refusal](err)
 	return r
 }
+
+// IsRefusal says whether err's chain has a refusal for this reason.
+func IsRefusal(err error, reason Reason) bool {
+	r := AsRefusal(err)
+	return r != nil && r.Reason == reason
+}
+
+// IsFinal says whether err's chain has a final refusal, which is an answer and not a failure to get one.
+func IsFinal(err error) bool {
+	r := AsRefusal(err)
+	return r != nil && r.Final
+}

@@ -116,7 +116,7 @@ func (a *auditor) readBack(ctx context.Context, s *sample) {
 		// It has been replaced already, or has expired.
 		q.Number = s.version
 		own, ownErr := a.fetch(ctx, elsewhere(), q, s.version)
-		if refusal := wire.AsRefusal(ownErr); refusal != nil && refusal.Reason == wire.TooOld {
+		if wire.IsRefusal(ownErr, wire.TooOld) {
 			f.lists = true // whether the newest rightly leaves it out is for the checker to say
 		} else {
 			f, err = own, ownErr

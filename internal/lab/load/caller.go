@@ -80,7 +80,7 @@ func (c caller) askFate(ctx context.Context, route client.Route, r receipt) erro
 
 // unanswered returns err unless it is a final refusal, which is an answer for the checker to judge.
 func unanswered(err error) error {
-	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Final {
+	if wire.IsFinal(err) {
 		return nil
 	}
 	return err
