@@ -379,7 +379,9 @@ paths:
       tags: [reading]
       x-roles: [reader, admin]
       summary: The newest version of every shard, all as of one instant
-      description: What it lists is kept until it has been sent, however long that takes. A node serves two at a time.
+      description: >-
+        What it lists is kept until it has been sent, which may take as long as the horizon. A node serves three at a time,
+        and cuts the connection of a third reader that takes less than 1 MiB a second.
       parameters:
         - name: uploads
           in: query

@@ -34,6 +34,22 @@ Three nodes, `workloads/failover.toml` without its events at `--scale 0.4` (2,50
 Checking an export that has no uploads asks for one version at a time, and took 39 s here, by when most were past
 this 3 s window. An export that must stay checkable needs `--uploads`.
 
+## Slow readers
+
+A node served two exports at a time, since each pins a whole exchange. So two readers on slow links could keep everyone else
+out for hours. The options were weighed, not measured:
+
+| | why not |
+| --- | --- |
+| one export for each reader, or a place for the administrator | two slow readers still shut out all other readers |
+| a least pace for everyone | a student on a satellite link could never export |
+| a newcomer displaces a slow export | hours of its work are lost, perhaps again and again |
+| spool the export to the disk | needs a bound of its own, and competes with uploads for the disk |
+| a third place, lost by a reader that proves slow while two others are | chosen |
+
+The two go on as before, and a third slow one is sent away within seconds, to try the next node. A reader that keeps coming
+back only to stall can still get in the way, and has to be revoked. `TestSlowReadersLeaveRoomForAnExport` has the case.
+
 ## Numbering a new history
 
 The first rule was that a restore adds one to the backup's history, with versions above `history * 2^40`. Restore the

@@ -1,4 +1,4 @@
-// Package admit bounds the uploads inside a node, and shares that room evenly between sites.
+// Package admit bounds the exports and uploads inside a node, and shares the uploads' room evenly between sites.
 //
 // A site has at most one upload waiting for room, however many requests it has open, and waiting is first
 // come, first served. So under overload sites take turns, one that sends little is served at once, and the

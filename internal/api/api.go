@@ -20,11 +20,12 @@ import (
 type API struct {
 	Metrics *metrics.Metrics
 
-	node   *node.Node
-	gate   *admit.Gate
-	logins *guard.Logins
-	log    *slog.Logger
-	mux    *http.ServeMux
+	node    *node.Node
+	gate    *admit.Gate
+	exports *admit.Exports
+	logins  *guard.Logins
+	log     *slog.Logger
+	mux     *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
 }
@@ -92,7 +93,7 @@ func (a *API) routes() []route {
 
 // New makes the handler of a node's public port.
 func New(n *node.Node, log *slog.Logger) *API {
-	a := &API{Metrics: metrics.New(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
+	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak, which grows with its cores.
 	// More would only be a longer queue for a site that sends little.
 	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)

@@ -2,8 +2,10 @@ package api
 
 import (
 	"cmp"
+	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -21,21 +23,27 @@ func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if params.Has("shard") {
 		q.Shard = new(uint32(shard))
 	}
-	return a.node.Export(c, q, longAnswer{w, wire.MediaExport})
+	admitted, refusal := a.exports.Open(w, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	if refusal != nil {
+		return refusal
+	}
+	defer admitted.Close()
+	return a.node.Export(c, q, longAnswer{w, admitted, wire.MediaExport})
 }
 
 func (a *API) backup(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return a.node.Backup(c, longAnswer{w, wire.MediaBackup})
+	return a.node.Backup(c, longAnswer{w, w, wire.MediaBackup})
 }
 
 // longAnswer gives up on a client that takes nothing, however long the whole may take.
 type longAnswer struct {
 	w     http.ResponseWriter
+	body  io.Writer // leads to w
 	media string
 }
 
 func (l longAnswer) Write(b []byte) (int, error) {
 	l.w.Header().Set("Content-Type", l.media)
 	allowTimeToSend(l.w, len(b))
-	return l.w.Write(b)
+	return l.body.Write(b)
 }

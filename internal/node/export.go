@@ -9,11 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const (
-	// Each export pins the payloads of a whole exchange, which takes memory and keeps them on the disk.
-	maxExports    = 2
-	uploadsAtOnce = 32
-)
+const uploadsAtOnce = 32
 
 // ExportQuery asks for the newest version of every shard or, with Shard, for one version.
 type ExportQuery struct {
@@ -28,10 +24,6 @@ type ExportQuery struct {
 func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	if q.Uploads && c.Role != wire.RoleAdmin {
 		return wire.Refuse(wire.Forbidden, "only an administrator may have the uploads")
-	}
-	defer n.exports.Add(-1)
-	if n.exports.Add(1) > maxExports {
-		return wire.Refuse(wire.Overloaded, "node %s is serving %d exports already", n.Self.Name, maxExports)
 	}
 	cut := &cut{head: wire.Cut{Uploads: q.Uploads}, resets: n.Machine.Resets()}
 	defer cut.release()

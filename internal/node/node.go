@@ -65,7 +65,6 @@ type Node struct {
 	activities poll[activityQuery, activity.Report]
 	boards     sync.Map // a *board for each boardKey
 
-	exports   atomic.Int32
 	backingUp atomic.Bool
 }
 
