@@ -87,3 +87,18 @@ func TestSlowReadersLeaveRoomForAnExport(t *testing.T) {
 		})
 	}
 }
+func TestAReplacedTokenEndsWhatItBegan(t *testing.T) {
+	ctx, admin := largeExchange(t)
+	open := map[string]io.Reader{
+		wire.MediaBackup: begin(ctx, t, admin, "/v1/backup", false),
+		wire.MediaExport: begin(ctx, t, admin, "/v1/exchanges/x/export", false),
+	}
+	if err := admin.RotateAdmin(ctx, wire.HashToken(wire.NewToken())); err != nil && !wire.IsRefusal(err, wire.BadToken) {
+		t.Fatal(err)
+	}
+	for media, r := range open {
+		if err := readParts(r, media); !wire.IsRefusal(err, wire.BadToken) {
+			t.Errorf("%s ended with %v", media, err)
+		}
+	}
+}

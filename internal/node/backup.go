@@ -57,10 +57,18 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	defer n.Copies.PinAtPeers(live)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
-	if err == nil {
-		_, err = io.Copy(out.Writer(wire.PartState), rows)
+	for err == nil {
+		if err = n.stillRecognised(c, resets); err == nil {
+			_, err = io.CopyN(out.Writer(wire.PartState), rows, 1<<20)
+		}
+	}
+	if err == io.EOF {
+		err = nil
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
+		if err == nil {
+			err = n.stillRecognised(c, resets)
+		}
 		if err == nil {
 			err = n.writeSurvivors(out, shard, live[shard])
 			unpins[shard]()
@@ -69,6 +77,15 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
 	return nil
+}
+
+// stillRecognised ends a backup whose token has been replaced since it began, as after a leak.
+func (n *Node) stillRecognised(c Caller, resets uint64) (err error) {
+	n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
+	if n.Machine.Resets() != resets {
+		return machine.ErrReset
+	}
+	return err
 }
 
 // writeSurvivors leaves out the payloads that no node has. Whoever asked counts, and decides whether that will do.
