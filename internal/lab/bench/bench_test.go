@@ -114,6 +114,20 @@ func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
 	}
 }
 
+func TestARemovedNodeIsGivenNoTimeToReturn(t *testing.T) {
+	start := time.Now()
+	// Nodes 1 and 4 are zone a, and node 2 is in zone b.
+	lost := cluster.Span{Fault: cluster.Fault{Do: cluster.Wipe}, Nodes: []int{1, 4}, Began: start, Ended: start.Add(5 * time.Second)}
+	next := cluster.Span{Fault: cluster.Fault{Do: cluster.Wipe}, Nodes: []int{2}, Began: start.Add(4 * time.Second), Ended: start.Add(7 * time.Second)}
+	for removed, to := range map[bool]time.Duration{true: 5 * time.Second, false: 5*time.Second + returnTime} {
+		lost.Removed = removed
+		excused := withoutMajority(workload.Cluster{Nodes: 6, Zones: 3}, []cluster.Span{lost, next}, start)
+		if diff := cmp.Diff([]load.Span{{From: 4 * time.Second, To: to}}, excused); diff != "" {
+			t.Errorf("removed: %v\n%s", removed, diff)
+		}
+	}
+}
+
 func TestTheSearchEndsOnAFullRunNearTheLimit(t *testing.T) {
 	for _, c := range []struct{ short, full, least float64 }{{2.7, 2.7, 2.55}, {0.3, 0.3, 0.28}, {3, 2, 1.6}, {0, 0, 0}} {
 		var last float64
