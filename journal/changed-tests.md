@@ -46,7 +46,7 @@ moving slices, for which no time is promised, and never loses both voters of a z
 
 | commit | change | verdict |
 | --- | --- | --- |
-| eee884f | `TestASlowLinkAsksBeforeItSendsAgain` loses the answer to the first upload, not the fifth | The client changed on purpose in that commit: it no longer asks when answers flowed right up to the cut. With the fifth, the outcome depends on timing, though it passed 20 runs of 20. Nothing tests the side on which the client does not ask. |
+| eee884f | `TestASlowLinkAsksBeforeItSendsAgain` loses the answer to the first upload, not the fifth | The client changed on purpose in that commit: it no longer asks when answers flowed right up to the cut. With the fifth, the outcome depends on timing, though it passed 20 runs of 20. `TestACutAmidAnswersNeedsNoLookup` has since been added for the side on which the client does not ask. |
 | a9231e6 | a repair test waits for the lag to show, where it looked once | As strict: the lag is still required, and `Whole` must still be false, now later. |
 | 014e027 | the test of pins at peers repeats a try in which the pin came late | Stricter. It looked at a flag; now the payload must outlast a collection, which without a pin it cannot. |
 | 8e135ba | the checker's own test reads compact labels in 1 read of 50, not 1 of 3 | No easier to pass: every planted bug must still be found, from fewer reads. |

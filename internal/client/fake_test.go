@@ -23,6 +23,8 @@ type fakeCluster struct {
 	// onFrame may refuse a frame before it counts; afterFrame runs between its counting and its answer.
 	onFrame    func(node int, f wire.Frame) *wire.Refusal
 	afterFrame func(node int, f wire.Frame, r *http.Request)
+	// hangsUp may close the connection in place of a counted frame's answer.
+	hangsUp func(f wire.Frame) bool
 
 	mu       sync.Mutex
 	accepted []uint64 // revisions, in order
@@ -96,6 +98,11 @@ func (c *fakeCluster) serve(node int, w http.ResponseWriter, r *http.Request) {
 		if refusal == nil {
 			if a.Receipt = c.accept(f); c.afterFrame != nil {
 				c.afterFrame(node, f, r)
+			}
+			if c.hangsUp != nil && c.hangsUp(f) {
+				conn, _, _ := control.Hijack()
+				_ = conn.Close()
+				return
 			}
 		}
 		_ = out.Encode(a)
