@@ -21,8 +21,8 @@ func (s *State) TakeUses() []Use {
 // EachUse reports the payload of every receipt that is live or within its window.
 func (s *State) EachUse(use func(Use)) {
 	for _, e := range s.Exchanges {
-		for _, w := range e.windows {
-			for _, p := range w.Payloads {
+		for i := range e.windows { // not by value: TakeChanges may be writing First
+			for _, p := range e.windows[i].Payloads {
 				use(Use{Digest: p.Digest, Shard: p.Shard})
 			}
 		}
