@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -63,7 +62,7 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Ha
 	})
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	env.Log.Info("listening", "address", cfg.Self().Public)
-	err = server.Serve(tls.NewListener(listener, tlsConfig))
+	err = server.Serve(guard.Listener(listener, tlsConfig))
 	_ = server.Close()
 	handling.Lock() // for good: the stores are about to close
 	if errors.Is(err, http.ErrServerClosed) {
