@@ -71,10 +71,24 @@ func (n *Network) Handle(service string, h func(from string, c net.Conn)) {
 // Dial connects to a service of the named node. ctx bounds the dialling alone.
 // A service that the node does not offer (yet) shows as a connection that ends.
 func (n *Network) Dial(ctx context.Context, node, addr, service string) (net.Conn, error) {
+	raw, err := n.Reach(ctx, node, addr)
+	if err != nil {
+		return nil, err
+	}
+	return n.Greet(ctx, raw, node, service)
+}
+
+// Reach is the first half of Dial, which needs only the network and the node's kernel.
+func (n *Network) Reach(ctx context.Context, node, addr string) (net.Conn, error) {
 	raw, err := n.dial(ctx, node, addr)
 	if err != nil {
 		return nil, fmt.Errorf("dialling %s: %w", node, err)
 	}
+	return raw, nil
+}
+
+// Greet is the second half, which waits for the node's process. It closes raw if it fails.
+func (n *Network) Greet(ctx context.Context, raw net.Conn, node, service string) (net.Conn, error) {
 	config := n.tls.Clone()
 	config.ServerName = node
 	c, err := n.track(tls.Client(&socket{Conn: raw}, config))

@@ -76,15 +76,15 @@ func (t *Transport) retire(to route, l *link) bool {
 }
 
 func (t *Transport) run(to route, l *link) {
-	var took time.Duration // by the last dial that worked
+	var took time.Duration // to reach the machine, in the last dial that worked
 	for failures := 0; !t.retire(to, l); {
 		// Short, to notice a healed network soon; but now and then long, in case the way is merely slow.
-		began, timeout := time.Now(), 500*time.Millisecond+2*took
+		timeout := 500*time.Millisecond + 2*took
 		if took == 0 && failures%2 == 1 || failures%20 == 19 {
 			timeout += 3 * time.Second
 		}
-		if c, err := t.dial(to, timeout); err == nil {
-			failures, took = 0, time.Since(began)
+		if c, reachedIn, err := t.dial(to, timeout); err == nil {
+			failures, took = 0, reachedIn
 			t.pump(to, l, c)
 		} else {
 			failures++

@@ -21,7 +21,7 @@ const (
 // Stream sends a header and a body of any length on a connection of their own. It returns
 // nil once the other end has taken all of it without an error.
 func (t *Transport) Stream(to roster.Address, header []byte, body io.Reader) error {
-	c, err := t.dial(route{to, streamLane}, streamSilence)
+	c, _, err := t.dial(route{to, streamLane}, streamSilence)
 	if err != nil {
 		return err
 	}

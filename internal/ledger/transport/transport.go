@@ -109,11 +109,25 @@ func (t *Transport) handle(service string, h func(from roster.Address, c net.Con
 	})
 }
 
-// dial returns a connection whose other end has sent its first pulse.
-func (t *Transport) dial(to route, timeout time.Duration) (net.Conn, error) {
+// dial returns a connection whose other end has sent its first pulse, and how long it took to reach its machine.
+func (t *Transport) dial(to route, timeout time.Duration) (_ net.Conn, reachedIn time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
-	c, err := t.network.Dial(ctx, to.Name, to.Peer, to.lane)
+	began := time.Now()
+	raw, err := t.network.Reach(ctx, to.Name, to.Peer)
+	if err != nil {
+		return nil, 0, err
+	}
+	reachedIn = time.Since(began)
+	// The way is clear, so the process is at worst busy. Calling again would only put us at the back of its queue.
+	c, err := t.greet(raw, to, timeout+silenceLimit)
+	return c, reachedIn, err
+}
+
+func (t *Transport) greet(raw net.Conn, to route, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	c, err := t.network.Greet(ctx, raw, to.Name, to.lane)
 	if err != nil {
 		return nil, err
 	}
