@@ -20,7 +20,7 @@ import (
 //
 // On pushService the caller streams pushes, and is answered in any order:
 //
-//	push:   size u32, of its items | stamp u64 | for each item: size u32 | group u32 | digest [32] | data
+//	push:   size u32, of its items | stamp u64 | for each item: size u32 | group u32 | cohort u32 | digest [32] | data
 //	answer: number u64, of the push, from 1 | replica u64 | outcome u8
 //
 // A push with no items and an answer numbered 0 are heartbeats, which are neither numbered nor answered.
@@ -32,12 +32,12 @@ import (
 //
 // On pinService the caller sends requests as for a fetch, and gets no reply. One with no digests is a heartbeat.
 const (
-	pushService  = "payloads/push/1"
+	pushService  = "payloads/push/2"
 	fetchService = "payloads/fetch/1"
 	pinService   = "payloads/pin/1"
 
 	pushHeaderBytes = 4 + 8
-	itemHeaderBytes = 4 + 4 + 32
+	itemHeaderBytes = 4 + 4 + 4 + 32
 	answerBytes     = 8 + 8 + 1
 	maxPushBytes    = 128 << 20
 	maxFetchDigests = 1024
@@ -92,6 +92,7 @@ func newPush(items []payload.Item, stamp uint64) (*push, error) {
 	for i := range items {
 		item := &items[i]
 		b = le.AppendUint32(le.AppendUint32(b, uint32(len(item.Data))), item.Group)
+		b = le.AppendUint32(b, uint32(item.Cohort))
 		b = append(append(b, item.Digest[:]...), item.Data...)
 	}
 	p.data, p.born = b, time.Now()
@@ -136,7 +137,9 @@ func (pr *pushReader) next() (items []payload.Item, stamp uint64, err error) {
 			return nil, 0, errProtocol
 		}
 		end := itemHeaderBytes + int(le.Uint32(b))
-		pr.items = append(pr.items, payload.Item{Group: le.Uint32(b[4:]), Digest: wire.Digest(b[8:itemHeaderBytes]), Data: b[itemHeaderBytes:end]})
+		pr.items = append(pr.items, payload.Item{
+			Group: le.Uint32(b[4:]), Cohort: payload.Cohort(le.Uint32(b[8:])), Digest: wire.Digest(b[12:itemHeaderBytes]), Data: b[itemHeaderBytes:end],
+		})
 		b = b[end:]
 	}
 	return pr.items, le.Uint64(pr.header[4:]), nil

@@ -14,7 +14,7 @@ import (
 const maxUncounted = 4 << 20
 
 // readSlackMs lets a read that began just inside the window finish. One that is slower still is refused, and retried.
-const readSlackMs = 2000
+const readSlackMs = 1000
 
 // uses tells the payload store, in the ledger's order but behind it, which of the payloads
 // that this node holds receipts use.

@@ -61,7 +61,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	b.n.Machine.View(func(s *exchange.State) {
 		for _, u := range uploads {
 			if v := s.Judge(&u.record); v == (exchange.Verdict{}) || aheadOfUs(v) {
-				fresh = append(fresh, u)
+				fresh, u.cohort = append(fresh, u), cohortOf(s, &u.record)
 			} else {
 				known = append(known, u)
 			}
@@ -121,13 +121,21 @@ func aheadOfUs(v exchange.Verdict) bool {
 	return r != nil && r.Reason == wire.FutureGeneration && r.Numbers["generation"] == r.Numbers["current"]+1
 }
 
+// cohortOf guesses when an upload will end. Unless it is replaced first, that is at the tick which expires its model's generation.
+func cohortOf(s *exchange.State, u *exchange.Upload) payload.Cohort {
+	if s.FollowsClosely(u) {
+		return payload.Brief
+	}
+	return payload.Cohort(u.Generation)
+}
+
 var errVoid = errors.New("the nodes changed, or too long passed, between saving the payloads and recording them")
 
 // record syncs the payloads on a majority, and only then has the ledger judge the uploads.
 func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 	items, records := make([]payload.Item, len(uploads)), make([]exchange.Upload, len(uploads))
 	for i, u := range uploads {
-		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.content}, u.record
+		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Cohort: u.cohort, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
 	holders, err := b.n.Copies.Save(ctx, members, items, stampMs)

@@ -9,30 +9,34 @@ import (
 )
 
 const (
-	clockStep = 250 * time.Millisecond
+	clockStep   = 250 * time.Millisecond
+	longestStep = exchange.MaxStepMs * time.Millisecond * 9 / 10
 	// clockRetry is how soon to look again after a step that was not ours to take, or failed.
 	clockRetry = 50 * time.Millisecond
 )
 
 // keepTime moves the ledger's clock while this node leads. Any node could: Advance ignores all but the first.
 func (n *Node) keepTime(ctx context.Context) {
+	step := clockStep
 	for wait := time.Duration(0); pace.Sleep(ctx, wait); {
 		if wait = clockRetry; n.Ledger.Ready() != nil || !n.Ledger.Leads() {
 			continue
 		}
 		clock := n.Machine.Clock()
 		passed := time.Since(clock.Since)
-		if due := n.nextStep(); passed < due {
+		if due := n.nextStep(step); passed < due {
 			wait = due - passed
 		} else if n.command(exchange.Command{Step: &exchange.Step{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
-			wait = 0
+			// The time that a step takes to commit is lost to the clock. A slow disk would so keep payloads for longer, and grow slower.
+			took := time.Since(clock.Since) - passed
+			wait, step = 0, min(max(clockStep, 20*took), longestStep)
 		}
 	}
 }
 
 // nextStep is shorter than usual when a generation is about to end, so that it ends on time.
-func (n *Node) nextStep() time.Duration {
-	stepMs := uint64(clockStep.Milliseconds())
+func (n *Node) nextStep(usual time.Duration) time.Duration {
+	stepMs := uint64(usual.Milliseconds())
 	n.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Exchanges {
 			if due := e.DueInMs(); due > 0 {

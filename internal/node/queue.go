@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,6 +23,7 @@ const (
 type Upload struct {
 	record  exchange.Upload
 	content wire.Content
+	cohort  payload.Cohort
 	sink    Sink
 	verdict exchange.Verdict
 }

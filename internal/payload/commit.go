@@ -3,7 +3,6 @@ package payload
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 )
@@ -11,34 +10,31 @@ import (
 const (
 	// maxCommits syncs may be in flight, each on a segment of its own: a disk does more with several, and an
 	// error is reported to the sync that it belongs to.
-	maxCommits     = 4
+	maxCommits     = 8
 	maxCommitBytes = 16 << 20
-	// commitGap is the least time between the starts of two commits, unless a whole chunk is waiting.
+	// commitGap is the least time between two rounds of commits, and twice that with several lanes, unless a whole chunk is waiting.
 	// A sync costs processor time and half a page of padding, however little it carries.
 	commitGap = 4 * time.Millisecond
 )
 
-// dispatch starts commits until the store closes.
+// dispatch starts rounds of commits, one for each lane, until the store closes.
 func (s *Store) dispatch() {
 	q := &s.queue
-	defer func() {
-		q.mu.Lock()
-		q.closed = true
-		q.mu.Unlock()
-		s.finish(q.take(math.MaxInt), ErrClosed)
-	}()
+	defer func() { s.finish(q.close(), ErrClosed) }()
 	gap := time.NewTimer(0)
 	defer gap.Stop()
 	for rested := false; s.ctx.Err() == nil; {
-		if n := q.length(); n > 1 || n == 1 && rested {
-			s.commits <- struct{}{}
-			taken := q.take(maxCommitBytes)
+		if waiting, full := q.waiting(); full || len(waiting) > 0 && rested {
+			for _, l := range waiting {
+				s.commits <- struct{}{}
+				taken := q.take(l)
+				s.background.Go(func() {
+					s.commit(l, taken)
+					<-s.commits
+				})
+			}
 			rested = false
-			gap.Reset(commitGap)
-			s.background.Go(func() {
-				s.commit(taken)
-				<-s.commits
-			})
+			gap.Reset(commitGap * time.Duration(min(len(waiting), 2)))
 			continue
 		}
 		select {
@@ -51,8 +47,8 @@ func (s *Store) dispatch() {
 }
 
 // commit makes chunks durable, then readable, and then says so.
-func (s *Store) commit(taken []*chunk) {
-	g, err := s.segments.popIdle(), s.failed()
+func (s *Store) commit(l lane, taken []*chunk) {
+	g, err := s.segments.popIdle(l), s.failed()
 	if g == nil && err == nil {
 		g, err = s.newSegment()
 	}
@@ -62,7 +58,7 @@ func (s *Store) commit(taken []*chunk) {
 	// After a failed write, where the file ends is unknown.
 	spent := g != nil && (err != nil || g.end >= s.options.SegmentBytes)
 	if g != nil && !spent {
-		s.segments.pushIdle(g)
+		s.segments.pushIdle(g, l)
 	}
 	s.finish(taken, err)
 	if spent {

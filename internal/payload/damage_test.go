@@ -134,7 +134,7 @@ func FuzzScanRecords(f *testing.F) {
 	f.Add(b)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, r := range scanRecords(b, 7) {
-			again := appendRecord(nil, &Item{r.digest, r.group, b[r.offset:][headerBytes:r.bytes()]}, r.stamp)
+			again := appendRecord(nil, &Item{Digest: r.digest, Group: r.group, Data: b[r.offset:][headerBytes:r.bytes()]}, r.stamp)
 			if finishRecords(nil, again, 7, 0); !bytes.HasPrefix(b[r.offset:], again) {
 				t.Fatalf("%+v is not what the bytes say", r)
 			}

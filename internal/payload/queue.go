@@ -3,7 +3,10 @@ package payload
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -14,11 +17,19 @@ const (
 	maxWriteBytes = 256 << 20 // in one call; with this, offsets fit 32 bits
 )
 
-// chunk is the records of some calls, laid out for one write.
-type chunk struct {
-	data      []byte
-	dones     []func(error)
+// call is one Append. Its records may lie in several chunks.
+type call struct {
+	done      func(error)
 	roomBytes int64 // of queue.room
+	chunks    atomic.Int32
+	failure   atomic.Pointer[error]
+}
+
+// chunk is records of one lane, laid out for one write.
+type chunk struct {
+	lane  lane
+	data  []byte
+	calls []*call
 }
 
 var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chunkBytes)} }}
@@ -26,14 +37,16 @@ var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chu
 // queue holds the writes that no commit has taken yet.
 type queue struct {
 	room *semaphore.Weighted
-	wake chan struct{} // there is a new chunk
+	wake chan struct{} // there is more in it
 
 	mu     sync.Mutex
 	chunks []*chunk
+	lanes  lanes
 	closed bool
 }
 
-func (q *queue) init() {
+func (q *queue) init(segmentBytes int64) {
+	q.lanes = lanes{segmentBytes: segmentBytes, arrived: map[lane]int64{}}
 	q.room, q.wake = semaphore.NewWeighted(backlogBytes), make(chan struct{}, 1)
 }
 
@@ -78,6 +91,10 @@ func (s *Store) waitForRoom(ctx context.Context) func(int64) error {
 
 // enqueue writes a payload again even if it is here: that is how its later stamp comes to survive a crash.
 func (s *Store) enqueue(items []Item, stamp func(i int) uint64, compacting bool, done func(error), takeRoom func(int64) error) error {
+	if len(items) == 0 {
+		done(nil)
+		return nil
+	}
 	size := 0
 	for i := range items {
 		size += headerBytes + len(items[i].Data)
@@ -103,18 +120,32 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, compacting bool,
 		return ErrDiskFull
 	}
 	s.space.promisedBytes.Add(int64(size))
-	c := q.tail(size)
+	q.lanes.review(time.Now())
+	this := &call{done: done, roomBytes: roomBytes}
 	for i := range items {
+		c := q.tail(q.lanes.of(&items[i]), headerBytes+len(items[i].Data))
 		c.data = appendRecord(c.data, &items[i], stamp(i))
+		if n := len(c.calls); n == 0 || c.calls[n-1] != this {
+			c.calls = append(c.calls, this)
+			this.chunks.Add(1)
+		}
 	}
-	c.dones, c.roomBytes = append(c.dones, done), c.roomBytes+roomBytes
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
 	return nil
 }
 
-// tail returns the last chunk, with space for size bytes more.
-func (q *queue) tail(size int) *chunk {
-	if n := len(q.chunks); n > 0 && len(q.chunks[n-1].data)+size <= chunkBytes {
-		return q.chunks[n-1]
+// tail returns a lane's last chunk, with space for size bytes more.
+func (q *queue) tail(l lane, size int) *chunk {
+	for _, c := range slices.Backward(q.chunks) {
+		if c.lane != l {
+			continue
+		} else if len(c.data)+size <= chunkBytes {
+			return c
+		}
+		break
 	}
 	var c *chunk
 	if size <= chunkBytes {
@@ -122,42 +153,65 @@ func (q *queue) tail(size int) *chunk {
 	} else {
 		c = &chunk{data: make([]byte, 0, size+pageBytes)}
 	}
-	q.chunks = append(q.chunks, c)
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
+	c.lane, q.chunks = l, append(q.chunks, c)
 	return c
 }
 
-func (q *queue) length() int {
+// waiting returns the lanes that have chunks, the one that has waited longest first, and whether any has filled one.
+func (q *queue) waiting() (waiting []lane, full bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.chunks)
+	for _, c := range q.chunks {
+		if !slices.Contains(waiting, c.lane) {
+			waiting = append(waiting, c.lane)
+		}
+	}
+	return waiting, len(q.chunks) > len(waiting)
 }
 
-// take returns the first chunks, until they have at least maxBytes.
-func (q *queue) take(maxBytes int) []*chunk {
+// take returns a lane's first chunks, until they have at least maxCommitBytes.
+func (q *queue) take(l lane) []*chunk {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	size := 0
 	return extract(&q.chunks, func(c *chunk) bool {
+		if c.lane != l || size >= maxCommitBytes {
+			return false
+		}
 		size += len(c.data)
-		return size-len(c.data) < maxBytes
+		return true
 	})
 }
 
-// finish reports the outcome of chunks that have been taken.
+// close refuses later calls, and returns all that is waiting.
+func (q *queue) close() (left []*chunk) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	left, q.chunks, q.closed = q.chunks, nil, true
+	return left
+}
+
+// finish reports the outcome of chunks that have been taken. A call fails if any of its chunks did.
 func (s *Store) finish(taken []*chunk, err error) {
 	for _, c := range taken {
 		s.space.promisedBytes.Add(-int64(len(c.data)))
-		s.queue.room.Release(c.roomBytes)
-		for _, done := range c.dones {
-			done(err)
+		for _, call := range c.calls {
+			if err != nil {
+				call.failure.Store(&err)
+			}
+			if call.chunks.Add(-1) > 0 {
+				continue
+			}
+			s.queue.room.Release(call.roomBytes)
+			if failure := call.failure.Load(); failure != nil {
+				call.done(*failure)
+			} else {
+				call.done(nil)
+			}
 		}
 		if cap(c.data) == chunkBytes {
-			clear(c.dones)
-			*c = chunk{data: c.data[:0], dones: c.dones[:0]}
+			clear(c.calls)
+			*c = chunk{data: c.data[:0], calls: c.calls[:0]}
 			chunks.Put(c)
 		}
 	}

@@ -99,7 +99,7 @@ func (g *segment) worthSweeping(cutoff uint64, tight bool) bool {
 	if unheld := placed - g.heldBytes.Load(); cutoff <= g.oldest || unheld <= 0 || 8*unheld < placed || time.Since(g.sweptAt) < sweepGap {
 		return false
 	}
-	return tight || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
+	return tight || g.lane == briefLane || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
 }
 
 func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
@@ -108,7 +108,7 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
 		sparse = 1.0 / 2
 	}
 	switch {
-	case share <= 1.0/16:
+	case share <= 1.0/16, share <= 1.0/8 && g.lane == briefLane: // what has outlived its cohort is here to stay
 		return true
 	case g.damaged.Load(): // else the next start could take the damaged copy for the good one
 		return true
@@ -169,7 +169,7 @@ func (s *Store) compact(g *segment) bool {
 		buffer = slices.Grow(buffer, r.bytes())
 		if b := buffer[len(buffer):][:r.bytes()]; s.read(g, r.digest, r.offset, b) {
 			buffer = buffer[:len(buffer)+len(b)]
-			items, stamps = append(items, Item{r.digest, r.group, b[headerBytes:]}), append(stamps, r.stamp)
+			items, stamps = append(items, Item{Digest: r.digest, Group: r.group, Data: b[headerBytes:]}), append(stamps, r.stamp)
 		}
 	}
 	return flush() == nil && g.placedBytes.Load() == 0

@@ -27,6 +27,7 @@ type segment struct {
 	reader  vfs.File // nil once closed
 
 	writer         vfs.File
+	lane           lane     // of the last write
 	end            int64    // where the next write goes
 	recordBytes    int64    // of all its records, dead ones too
 	inheritedBytes int64    // the file's size when it was taken over from a dead segment
@@ -118,20 +119,31 @@ func (ss *segments) remove(g *segment) {
 	ss.byID.Store(&next)
 }
 
-// popIdle returns the open segment used last, or nil. So a light load fills one file, not several.
-func (ss *segments) popIdle() (g *segment) {
+// maxIdle bounds the open segments, which a start after a crash must read whole.
+const maxIdle = 12
+
+// popIdle returns the open segment that a lane used last, so that a light load fills one file and not several.
+// A lane with none gets nil, or if many are open, the one that has lain longest.
+func (ss *segments) popIdle(l lane) (g *segment) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if n := len(ss.idle); n > 0 {
-		g, ss.idle = ss.idle[n-1], ss.idle[:n-1]
+	at := len(ss.idle) - 1
+	for at >= 0 && ss.idle[at].lane != l {
+		at--
 	}
+	if at < 0 && len(ss.idle) < maxIdle {
+		return nil
+	}
+	at = max(at, 0)
+	g = ss.idle[at]
+	ss.idle = slices.Delete(ss.idle, at, at+1)
 	return g
 }
 
-func (ss *segments) pushIdle(g *segment) {
+func (ss *segments) pushIdle(g *segment, l lane) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	ss.idle = append(ss.idle, g)
+	g.lane, ss.idle = l, append(ss.idle, g)
 }
 
 func (ss *segments) takeIdle(wanted func(*segment) bool) []*segment {

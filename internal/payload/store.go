@@ -43,8 +43,9 @@ type Item struct {
 	// Digest is the SHA-256 of Data. The store takes it on trust.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
-	Group uint32
-	Data  []byte
+	Group  uint32
+	Cohort Cohort
+	Data   []byte
 }
 
 // Options may all be left out.
@@ -53,7 +54,7 @@ type Options struct {
 	// Fail is called once if the disk fails a sync, or a write for a reason other than space. What is on the
 	// disk is unknown from then on, and every later write fails too. The default ends the process.
 	Fail func(error)
-	// SegmentBytes is the size at which a segment is sealed. The default is 64 MiB.
+	// SegmentBytes is the size at which a segment is sealed. The default is 32 MiB.
 	SegmentBytes int64
 }
 
@@ -99,7 +100,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 // open returns a store that reads and writes, and does nothing by itself.
 func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	options.Log = cmp.Or(options.Log, slog.Default())
-	options.SegmentBytes = cmp.Or(options.SegmentBytes, 64<<20)
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, 32<<20)
 	if options.Fail == nil {
 		options.Fail = func(error) { os.Exit(1) }
 	}
@@ -107,7 +108,7 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.table.init()
 	s.segments.init()
-	s.queue.init()
+	s.queue.init(options.SegmentBytes)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the payloads in %s: %w", dir, err), s.Close())
 	}
