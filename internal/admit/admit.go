@@ -25,6 +25,10 @@ type Limits struct {
 	Waiting int64
 }
 
+// crowdedStreams is how many requests a site may have open while it waits for room. They share its turn, so more
+// gain it nothing. But one may be dead and one for retries, and refusing the next would cost it seconds.
+const crowdedStreams = 3
+
 // Gate admits uploads.
 type Gate struct {
 	limits  Limits
@@ -66,7 +70,7 @@ func (g *Gate) Open(key uint64) (*Stream, *wire.Refusal) {
 	case s == nil:
 		s = &site{turn: make(chan struct{}, 1)}
 		g.sites[key] = s
-	case s.streams >= g.limits.SiteStreams || len(s.turn) > 0:
+	case s.streams >= g.limits.SiteStreams || s.streams >= crowdedStreams && len(s.turn) > 0:
 		return nil, wire.Refuse(wire.Overloaded, "this site has its share already, with %d requests open here", s.streams).
 			With("open", uint64(s.streams))
 	}

@@ -47,3 +47,17 @@ func TestRequestsAreBounded(t *testing.T) {
 		t.Error("a closed request still counts")
 	}
 }
+
+func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Limits{Bytes: 1, Streams: 100, SiteStreams: 10, Waiting: 10})
+		retries, _ := g.Open(1)
+		retries.Take(1)
+		go retries.Take(1)
+		synctest.Wait()
+		if _, refusal := g.Open(1); refusal != nil {
+			t.Error(refusal)
+		}
+		g.Free(1)
+	})
+}

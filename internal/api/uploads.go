@@ -41,20 +41,25 @@ func (p *pending) settle(version uint64, refusal *wire.Refusal) {
 	p.stream.buffers.Put(p.content)
 	p.version, p.refusal = version, refusal
 	p.answered.Store(true)
-	select {
-	case p.stream.answered <- struct{}{}:
-	default:
-	}
+	p.stream.wakeWriter()
 }
 
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
 type uploadStream struct {
-	api      *API
-	caller   node.Caller
-	shape    wire.Shape
-	buffers  *sync.Pool
-	order    chan *pending
-	answered chan struct{}
+	api     *API
+	caller  node.Caller
+	shape   wire.Shape
+	buffers *sync.Pool
+	order   chan *pending // nil is the end
+	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
+	wake chan struct{}
+}
+
+func (s *uploadStream) wakeWriter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
 }
 
 func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -77,12 +82,13 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 
 	s := &uploadStream{
 		api: a, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
-		order: make(chan *pending, maxUnanswered), answered: make(chan struct{}, 1),
+		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
 	whole := s.readFrames(wire.NewFrameReader(patiently(w, r), s.shape), admitted)
-	close(s.order)
+	s.order <- nil
+	s.wakeWriter()
 	writing.Wait()
 	if !whole {
 		drain(w, r)
@@ -138,16 +144,21 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 		lines = lines[:0]
 	}
 	for index := 0; ; index++ {
-		if len(s.order) == 0 || len(lines) > 8<<10 {
+		if len(lines) > 8<<10 {
 			flush()
 		}
-		p, ok := <-s.order
-		if !ok {
+		for len(s.order) == 0 {
+			flush()
+			<-s.wake
+		}
+		p := <-s.order
+		if p == nil {
+			flush()
 			return
 		}
 		for !p.answered.Load() {
 			flush()
-			<-s.answered
+			<-s.wake
 		}
 		s.api.Metrics.Upload(p.arrived, p.refusal)
 		s.api.node.Recent.Upload(s.caller.Of, s.caller.Name, p.arrived, p.refusal)
