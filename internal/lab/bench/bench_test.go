@@ -129,15 +129,18 @@ func TestARemovedNodeIsGivenNoTimeToReturn(t *testing.T) {
 }
 
 func TestTheSearchEndsOnAFullRunNearTheLimit(t *testing.T) {
-	for _, c := range []struct{ short, full, least float64 }{{2.7, 2.7, 2.55}, {0.3, 0.3, 0.28}, {3, 2, 1.6}, {0, 0, 0}} {
-		var last float64
-		var lastKind trial
-		_ = searchScale(1, func(scale float64, kind trial) (bool, error) {
-			last, lastKind = scale, kind
-			return scale <= c.full || kind == shortTrial && scale <= c.short, nil
-		})
-		if lastKind == shortTrial || last < c.least || last > c.full && lastKind != lastTrial {
-			t.Errorf("%+v: ended at %v, in a trial of kind %d", c, last, lastKind)
+	for _, c := range []struct{ short, full float64 }{{2.7, 2.7}, {0.3, 0.3}, {3, 2}, {1.5, 0.6}, {0, 0}} {
+		for _, shortFirst := range []bool{true, false} {
+			var reported float64
+			_ = searchScale(1, shortFirst, func(scale float64, kind trial) (bool, error) {
+				if kind == lastTrial || kind == fullTrial && scale <= c.full {
+					reported = scale
+				}
+				return scale <= c.full || kind == shortTrial && scale <= c.short, nil
+			})
+			if reported == 0 || c.full > 0 && (reported > c.full || reported < c.full/1.05) {
+				t.Errorf("%+v, short trials first %v: reported %v", c, shortFirst, reported)
+			}
 		}
 	}
 }

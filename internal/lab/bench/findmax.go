@@ -22,6 +22,9 @@ type Probe struct {
 	P99Ms       Figure `json:"p99_ms"`
 }
 
+// longestProbe is not less, since a disk that is fast for half a minute may be slow from then on.
+const longestProbe = time.Minute
+
 // FindMax searches, from o.Scale, for the largest scale at which the workload is Sustained, and returns
 // a full-length run at that scale. A run with a violation ends the search, and is the result.
 func FindMax(ctx context.Context, w *workload.Workload, o Options) (*Result, error) {
@@ -31,36 +34,38 @@ func FindMax(ctx context.Context, w *workload.Workload, o Options) (*Result, err
 	}
 	short := *w
 	if len(w.Events) == 0 {
-		// Long enough, if it can be, for uploads to have begun to expire.
-		steady := w.Exchange.Generation * time.Duration(w.Exchange.StalenessBound+2)
-		short.Duration = min(w.Duration, max(15*time.Second, min(steady, w.Duration/2)))
+		short.Duration = min(w.Duration, longestProbe)
 	}
 	var probes []Probe
-	var result *Result
-	err := searchScale(cmp.Or(o.Scale, 1), func(scale float64, kind trial) (bool, error) {
+	var best *Result
+	err := searchScale(cmp.Or(o.Scale, 1), short.Duration < w.Duration, func(scale float64, kind trial) (bool, error) {
 		run := w
 		if kind == shortTrial {
 			run = &short
 		}
-		o.Scale, o.giveUp, result = scale, kind != lastTrial, nil // the last record may be large
+		o.Scale, o.giveUp = scale, kind != lastTrial
 		p := Probe{Scale: scale, DurationS: seconds(run.Duration), CountedPerS: unmeasured, P99Ms: unmeasured}
-		var err error
-		if result, err = Run(ctx, run, o); err == nil {
+		result, err := Run(ctx, run, o)
+		if err == nil {
 			p.Sustained, p.CountedPerS, p.P99Ms = result.Sustained, result.CountedPerS, result.P99Ms
-			if result.Probes = probes; len(result.Violations) > 0 {
-				return false, errViolation
-			}
 		} else if !errors.Is(err, errHopeless) {
 			return false, err
 		}
 		slog.Info("probed", "scale", scale, "sustained", p.Sustained, "counted_per_s", math.Round(float64(p.CountedPerS)), "p99_ms", math.Round(float64(p.P99Ms)))
 		probes = append(probes, p)
+		if err == nil && len(result.Violations) > 0 {
+			best = result
+			return false, errViolation
+		} else if kind == lastTrial || kind == fullTrial && p.Sustained {
+			best = result
+		}
 		return p.Sustained, nil
 	})
 	if err != nil && !errors.Is(err, errViolation) {
 		return nil, err
 	}
-	return result, nil
+	best.Probes = probes
+	return best, nil
 }
 
 var errViolation = errors.New("a promise was broken")
@@ -73,37 +78,42 @@ const (
 	lastTrial // full length, and reported whatever it shows
 )
 
-// searchScale brackets the limit by doubling, narrows it to 5%, and then steps down until a full-length trial holds.
-// Its last call of holds is the one to report.
-func searchScale(from float64, holds func(scale float64, kind trial) (bool, error)) error {
+// searchScale narrows the limit down to 5% in full-length trials, from where short ones put it if there are to be any.
+// The trial to report is the last full one that held, or else the last.
+func searchScale(from float64, shortFirst bool, holds func(scale float64, kind trial) (bool, error)) (err error) {
 	floor, ceiling := from/64, from*(1<<20)
-	good, bad := 0.0, math.Inf(1)
-	for scale := from; bad > good*1.05 && floor <= scale && scale <= ceiling; {
-		ok, err := holds(scale, shortTrial)
-		if err != nil {
+	// narrow takes growing steps until it has a scale on each side of the limit, and then halves the distance.
+	narrow := func(scale, step float64, kind trial) (good float64, _ error) {
+		for bad := math.Inf(1); bad > good*1.05 && floor <= scale && scale <= ceiling; step = min(step*step, 2) {
+			if ok, err := holds(scale, kind); err != nil {
+				return 0, err
+			} else if ok {
+				good = scale
+			} else {
+				bad = scale
+			}
+			switch {
+			case good == 0:
+				scale = rounded(scale / step)
+			case math.IsInf(bad, 1):
+				scale = rounded(scale * step)
+			default:
+				scale = rounded(math.Sqrt(good * bad))
+			}
+		}
+		return good, nil
+	}
+	step := math.Sqrt2
+	if shortFirst {
+		if from, err = narrow(from, 2, shortTrial); err != nil {
 			return err
 		}
-		if ok {
-			good = scale
-		} else {
-			bad = scale
-		}
-		switch {
-		case good == 0:
-			scale /= 2
-		case math.IsInf(bad, 1):
-			scale *= 2
-		default:
-			scale = rounded(math.Sqrt(good * bad))
-		}
+		step = 1.04
 	}
-	// The steps grow, so that a cluster that is much slower in the long run is still found out soon.
-	for scale, step := good, 0.95; scale >= floor; scale, step = rounded(scale*step), step*0.95 {
-		if ok, err := holds(scale, fullTrial); ok || err != nil {
-			return err
-		}
+	if good, err := narrow(from, step, fullTrial); good > 0 || err != nil {
+		return err
 	}
-	_, err := holds(floor, lastTrial)
+	_, err = holds(floor, lastTrial)
 	return err
 }
 

@@ -65,7 +65,7 @@ type Result struct {
 	VersionsUnchecked int               `json:"versions_unchecked"`
 	Violations        []check.Violation `json:"violations"`
 	Notes             []string          `json:"notes,omitempty"`
-	// Probes holds the earlier runs of FindMax.
+	// Probes holds all the runs of FindMax.
 	Probes []Probe `json:"probes,omitempty"`
 
 	Record *history.Record `json:"-"`
