@@ -93,6 +93,18 @@ func TestUploadsSurviveANodeAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
+func TestUploadsSurviveHangUpsAndKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	var frames atomic.Int32
+	c := &fakeCluster{hangsUp: func(wire.Frame) bool { n := frames.Add(1); return n == 100 || n == 300 }}
+	startSite(t, c, Path{}).upload(500)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.accepted) != 500 || !slices.IsSorted(c.accepted) {
+		t.Errorf("accepted %v", c.accepted)
+	}
+}
+
 func TestASlowLinkAsksBeforeItSendsAgain(t *testing.T) {
 	t.Parallel()
 	c := &fakeCluster{afterFrame: func(node int, f wire.Frame, _ *http.Request) {

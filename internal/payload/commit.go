@@ -53,12 +53,13 @@ func (s *Store) commit(l lane, taken []*chunk) {
 		g, err = s.newSegment()
 	}
 	if err == nil {
+		g.lane = l
 		err = s.write(g, taken)
 	}
 	// After a failed write, where the file ends is unknown.
 	spent := g != nil && (err != nil || g.end >= s.options.SegmentBytes)
 	if g != nil && !spent {
-		s.segments.pushIdle(g, l)
+		s.segments.pushIdle(g)
 	}
 	s.finish(taken, err)
 	if spent {

@@ -140,10 +140,10 @@ func (ss *segments) popIdle(l lane) (g *segment) {
 	return g
 }
 
-func (ss *segments) pushIdle(g *segment, l lane) {
+func (ss *segments) pushIdle(g *segment) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	g.lane, ss.idle = l, append(ss.idle, g)
+	ss.idle = append(ss.idle, g)
 }
 
 func (ss *segments) takeIdle(wanted func(*segment) bool) []*segment {
