@@ -30,10 +30,13 @@ func (s *Search) Wants(r *Receipt) bool {
 // TakeChanges but one. It lets rows be saved in large batches, with nobody waiting for them.
 func (s *State) SearchRecent(exchange, shard uint32, searches []Search) {
 	for _, c := range [...]*Changes{s.changes, s.taken} {
+		if c.Archived.Len() == 0 {
+			continue
+		}
 		for i := range searches {
 			search := &searches[i]
-			for n := c.lastArchived[slotKey(exchange, shard, search.Site)]; n != 0 && search.Found == nil; n = c.archivedBefore[n-1] {
-				if r := &c.Archived.At(int(n) - 1).Row; search.Wants(&r.Receipt) {
+			for n := c.lastArchived[slotHash(exchange, shard, search.Site)]; n != 0 && search.Found == nil; n = c.archivedBefore[n-1] {
+				if r := &c.Archived.At(int(n) - 1).Row; r.Site == search.Site && r.Shard == shard && r.Exchange == exchange && search.Wants(&r.Receipt) {
 					search.Found = new(*r)
 				}
 			}
@@ -41,8 +44,11 @@ func (s *State) SearchRecent(exchange, shard uint32, searches []Search) {
 	}
 }
 
-func slotKey(exchange, shard, site uint32) uint64 {
-	return (uint64(exchange)*maxShards+uint64(shard))*MaxSites + uint64(site)
+const slotHashBits = 17
+
+func slotHash(exchange, shard, site uint32) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	return ((uint64(exchange)*maxShards+uint64(shard))*MaxSites + uint64(site)) * golden >> (64 - slotHashBits)
 }
 
 func searchOne(a Archive, exchange, shard uint32, s Search) (*Row, error) {

@@ -24,8 +24,9 @@ type Changes struct {
 	weights []byte
 	// siteRows has the index in Sites of each exchange and site.
 	siteRows map[[2]uint32]int
-	// The archived rows of each slot form a chain, from its last. Rows are numbered from 1.
-	lastArchived   map[uint64]int32
+	// The archived rows of all slots with one hash form a chain, from the last. Rows are numbered from 1.
+	// A map by slot would be too large for the processor's cache.
+	lastArchived   []int32
 	archivedBefore []int32
 }
 
@@ -57,9 +58,9 @@ func (c *Changes) keep(r Row) Row {
 
 func (c *Changes) archive(era uint32, r Row) {
 	if c.lastArchived == nil {
-		c.lastArchived = map[uint64]int32{}
+		c.lastArchived = make([]int32, 1<<slotHashBits)
 	}
-	key := slotKey(r.Exchange, r.Shard, r.Site)
+	key := slotHash(r.Exchange, r.Shard, r.Site)
 	c.Archived.Add(Archived{era, c.keep(r)})
 	c.archivedBefore = append(c.archivedBefore, c.lastArchived[key])
 	c.lastArchived[key] = int32(c.Archived.Len())
@@ -89,7 +90,9 @@ func (s *State) TakeChanges() *Changes {
 	s.copyEnded(len(s.ended))
 	c, spent := s.changes, s.taken
 	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots.emptied(), Archived: spent.Archived.emptied(), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
-	clear(spent.lastArchived)
+	if spent.Archived.Len() > 0 {
+		clear(spent.lastArchived)
+	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)

@@ -22,6 +22,8 @@ type State struct {
 	// changes is being gathered; taken may be on its way to the disk.
 	changes, taken *Changes
 	ended          []endedSlot
+	// warmed means nothing. It keeps the compiler from leaving out the reads of warm.
+	warmed uint32
 }
 
 // Meta is the part of the state that belongs to no exchange.

@@ -94,6 +94,7 @@ func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
 		return nil
 	}
 	s.copyEnded(512)
+	s.warm(uploads)
 	verdicts := make([]Verdict, len(uploads))
 	s.changes.Uses = slices.Grow(s.changes.Uses, len(uploads))
 	for i := range uploads {

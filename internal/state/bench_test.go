@@ -20,6 +20,7 @@ type network struct {
 	zipf      *rand.Zipf
 	revisions [634]uint64
 	evidence  [634][14]byte
+	applying  time.Duration
 }
 
 func newNetwork() *network {
@@ -48,25 +49,31 @@ func newNetwork() *network {
 	return n
 }
 
-func (n *network) upload(site int, shard uint32) {
+func (n *network) upload(site int, shard uint32) exchange.Upload {
 	n.revisions[site]++
 	generation := n.Exchanges[0].Generation
 	u := exchange.Upload{Site: uint32(site), Serial: n.Exchanges[0].Sites[site].Serial, Shard: shard, Revision: n.revisions[site], Generation: generation - min(generation-1, uint32(site%4)), Evidence: n.evidence[site][:]}
 	for i := 0; i < len(u.Digest); i += 8 {
 		be.PutUint64(u.Digest[i:], n.random.Uint64())
 	}
-	if v := n.Submit(n.ClockMs, []exchange.Upload{u})[0]; v.Refusal != nil {
-		panic(v.Refusal)
-	}
+	return u
 }
 
 func (n *network) playSecond(uploads int) {
-	for range uploads / 2 {
-		n.upload(n.random.IntN(317), n.random.Uint32N(4000))
-		n.upload(317+n.random.IntN(317), uint32(n.zipf.Uint64()))
+	record := make([]exchange.Upload, 50)
+	for range uploads / len(record) {
+		for i := 0; i < len(record); i += 2 {
+			record[i] = n.upload(n.random.IntN(317), n.random.Uint32N(4000))
+			record[i+1] = n.upload(317+n.random.IntN(317), uint32(n.zipf.Uint64()))
+		}
+		n.applying += timed(func() {
+			if v := n.Submit(n.ClockMs, record)[0]; v.Refusal != nil {
+				panic(v.Refusal)
+			}
+			n.TakeUses()
+		})
 	}
 	n.Advance(n.ClockMs, 1000)
-	n.TakeUses()
 }
 
 // BenchmarkSave reports what the store writes for each upload, and then what its reads take.
@@ -121,4 +128,19 @@ func timed(f func()) time.Duration {
 	began := time.Now()
 	f()
 	return time.Since(began)
+}
+
+// BenchmarkApply times the rules, which every node runs on one goroutine for every upload in the cluster.
+func BenchmarkApply(b *testing.B) {
+	n := newNetwork()
+	for range 30 {
+		n.playSecond(100_000)
+		n.TakeChanges()
+	}
+	n.applying = 0
+	for b.Loop() {
+		n.playSecond(100_000)
+		n.TakeChanges()
+	}
+	b.ReportMetric(float64(n.applying)/float64(b.N)/100_000, "ns/upload")
 }
