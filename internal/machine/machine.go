@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
 )
@@ -21,8 +20,9 @@ import (
 const (
 	// saveEvery is long because large batches are cheap, and nothing waits for them.
 	saveEvery = 2 * time.Second
-	// maxUnsaved makes Apply wait for the store when the log is replayed faster than rows can be saved.
-	maxUnsaved = 400_000
+	// So many rows are saved without waiting for saveEvery. Only at maxUnsaved does Apply wait for the store,
+	// which stops every answer of this node: that is for a log that is replayed faster than rows can be saved.
+	manyUnsaved, maxUnsaved = 350_000, 700_000
 )
 
 // Clock is a reading of the ledger's clock.
@@ -41,8 +41,9 @@ type Machine struct {
 	storeMu sync.RWMutex // written only to swap the store's contents
 	store   *state.Store
 
-	saveMu sync.Mutex
-	saved  uint64
+	saveMu   sync.Mutex
+	saved    uint64
+	saveSoon chan struct{}
 
 	mu    sync.RWMutex
 	state *exchange.State
@@ -54,7 +55,7 @@ type Machine struct {
 
 // New loads the saved state of the node named self.
 func New(self string, store *state.Store, payloads *payload.Store) (*Machine, error) {
-	m := &Machine{store: store, uses: uses{self: self, payloads: payloads}}
+	m := &Machine{store: store, saveSoon: make(chan struct{}, 1), uses: uses{self: self, payloads: payloads}}
 	return m, m.load()
 }
 
@@ -77,7 +78,15 @@ func (m *Machine) load() error {
 
 // Run saves rows until ctx ends.
 func (m *Machine) Run(ctx context.Context) {
-	pace.Every(ctx, saveEvery, func() { m.Saved(func(*state.Store) {}) })
+	for {
+		select {
+		case <-time.After(saveEvery):
+		case <-m.saveSoon:
+		case <-ctx.Done():
+			return
+		}
+		m.Saved(func(*state.Store) {})
+	}
 }
 
 // View runs f on the state as applied here. It must be brief, and keep nothing that can change.
@@ -105,6 +114,10 @@ func (m *Machine) save() (index uint64) {
 		return m.saved
 	}
 	changes := m.state.TakeChanges()
+	select {
+	case <-m.saveSoon: // it was for these
+	default:
+	}
 	m.mu.Unlock()
 	if err := m.store.Save(changes, state.Position(mark)); err != nil {
 		panic(fmt.Errorf("saving the state at index %d: %w", mark.Index, err))
@@ -174,6 +187,12 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	}
 	m.mark = mark
 	uses, unsaved := st.TakeUses(), st.Unsaved()
+	if unsaved > manyUnsaved {
+		select {
+		case m.saveSoon <- struct{}{}:
+		default:
+		}
+	}
 	m.mu.Unlock()
 
 	if st.ClockMs != m.Clock().Ms {
