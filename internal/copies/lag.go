@@ -10,6 +10,9 @@ type lag struct {
 	sampled      time.Time
 	healthySince time.Time
 	longest      time.Duration
+	// missing is the store's last answer, which stands until askAfter.
+	missing  time.Duration
+	askAfter time.Time
 }
 
 // RepairLag is for how long the oldest missing payload has been missing from this node while it was healthy,
@@ -24,7 +27,12 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !sound { // watch asks at every heartbeat
 		l.healthySince = at
 	} else {
-		now = min(c.store.LongestMissing(), at.Sub(l.healthySince))
+		// The store goes through all that is missing, which must not take the time of a node that is far behind.
+		if !at.Before(l.askAfter) {
+			l.missing = c.store.LongestMissing()
+			l.askAfter = at.Add(min(20*time.Since(at), time.Second))
+		}
+		now = min(l.missing, at.Sub(l.healthySince))
 	}
 	l.sampled, l.longest = at, max(l.longest, now)
 	return now, l.longest
