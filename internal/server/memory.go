@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -16,6 +17,10 @@ const (
 	freeBytes              = 32 << 20
 	adjustEvery            = 100 * time.Millisecond
 )
+
+// A collection costs what it has to scan, and that is mostly connections and their goroutines. Each may have this much
+// garbage whatever the heap, up to a doubling, or thousands of sites would keep the collector running without a break.
+const goroutineBytes = 64 << 10
 
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
 // so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
@@ -32,7 +37,8 @@ func limitGarbage(ctx context.Context) {
 	for tick := time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
 		live, overhead := max(sample(0), 1), sample(1)-sample(2)-sample(3)-sample(4)
-		if p := min(max(100*heapBytes/live-100, minPercent), maxPercent); p != percent {
+		p := min(max(100*heapBytes/live-100, minPercent), maxPercent)
+		if p = max(p, min(100*goroutineBytes*int64(runtime.NumGoroutine())/live, 100)); p != percent {
 			percent = p
 			debug.SetGCPercent(int(p))
 		}
