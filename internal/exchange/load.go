@@ -47,7 +47,7 @@ func (s *State) LoadSlot(r Row) error {
 	sh := &e.shards[r.Shard]
 	i, _ := sh.find(r.Site)
 	e.addSeat(sh, i, r.Site)
-	sh.slots[sh.seats[i].slot] = r.Receipt
+	*sh.receipt(i) = r.Receipt
 	copy(e.row(r.Shard, i).Weights, r.Weights)
 	if r.Fate == Live {
 		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true

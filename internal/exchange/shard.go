@@ -53,10 +53,18 @@ type shard struct {
 	// mayHoldStale spares an upload the search for receipts that were kept past the bound.
 	mayHoldStale bool
 	// seats is ordered by site, and small, so that searches and expiry stay in the processor's cache.
-	seats   []seat
-	slots   []Receipt
-	weights []byte // of each slot, as in Row
+	seats []seat
+	pages []page
 }
+
+// page holds some of a shard's slots. Shards fill at the same pace, so if each moved all its slots
+// to grow, the ledger would now and then stop to copy the whole state.
+type page struct {
+	receipts []Receipt
+	weights  []byte // of each, as in Row
+}
+
+const pageSlots = 64
 
 type seat struct {
 	site, slot uint32
@@ -76,25 +84,42 @@ func (sh *shard) find(site uint32) (int, bool) {
 	return lo, lo < len(sh.seats) && sh.seats[lo].site == site
 }
 
+// receipt gives the slot of seat i.
+func (sh *shard) receipt(i int) *Receipt {
+	slot := sh.seats[i].slot
+	return &sh.pages[slot/pageSlots].receipts[slot%pageSlots]
+}
+
+// weights gives those of seat i, which has n.
+func (sh *shard) weights(i, n int) []byte {
+	slot := int(sh.seats[i].slot)
+	return sh.pages[slot/pageSlots].weights[slot%pageSlots*n:][:n:n]
+}
+
 func (e *Exchange) addSeat(sh *shard, i int, site uint32) {
-	weightBytes := 2 * len(e.Classes)
-	if n := len(sh.slots); n == cap(sh.slots) {
-		// Slots are much of a node's memory, and append would leave room for sites that do not exist.
-		room := min(n+n/3+8, len(e.Sites)+len(e.Sites)/32)
+	slot, weightBytes := len(sh.seats), 2*len(e.Classes)
+	// Slots are much of a node's memory, and append would leave room for sites that do not exist.
+	room := min(slot+slot/3+8, len(e.Sites)+len(e.Sites)/32)
+	if slot == cap(sh.seats) {
 		sh.seats = append(make([]seat, 0, room), sh.seats...)
-		sh.slots = append(make([]Receipt, 0, room), sh.slots...)
-		sh.weights = append(make([]byte, 0, room*weightBytes), sh.weights...)
 	}
-	sh.seats = slices.Insert(sh.seats, i, seat{site: site, slot: uint32(len(sh.slots))})
-	sh.slots = append(sh.slots, Receipt{})
-	sh.weights = append(sh.weights, make([]byte, weightBytes)...)
+	if slot%pageSlots == 0 {
+		sh.pages = append(sh.pages, page{})
+	}
+	p := &sh.pages[slot/pageSlots]
+	if n := len(p.receipts); n == cap(p.receipts) {
+		room = min(room-slot+n, pageSlots)
+		p.receipts = append(make([]Receipt, 0, room), p.receipts...)
+		p.weights = append(make([]byte, 0, room*weightBytes), p.weights...)
+	}
+	sh.seats = slices.Insert(sh.seats, i, seat{site: site, slot: uint32(slot)})
+	p.receipts, p.weights = append(p.receipts, Receipt{}), append(p.weights, make([]byte, weightBytes)...)
 }
 
 // row gives the slot of seat i. Its weights are the shard's own: copy them to keep them.
 func (e *Exchange) row(shard uint32, i int) Row {
-	sh, n := &e.shards[shard], 2*len(e.Classes)
-	slot := int(sh.seats[i].slot)
-	return Row{e.ID, shard, sh.slots[slot], sh.weights[slot*n:][:n:n]}
+	sh := &e.shards[shard]
+	return Row{e.ID, shard, *sh.receipt(i), sh.weights(i, 2*len(e.Classes))}
 }
 
 // versionFloor is the number above which this history's versions lie. Histories are numbered by the second at
@@ -109,7 +134,7 @@ func (e *Exchange) newVersion(sh *shard) {
 // end takes the live receipt of seat i out, as of the shard's newest version.
 func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	sh := &e.shards[shard]
-	r := &sh.slots[sh.seats[i].slot]
+	r := sh.receipt(i)
 	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
 	sh.seats[i].liveGeneration = 0
 	w := e.window(e.keptUntilMs(r))

@@ -42,7 +42,7 @@ func (s *State) Judge(u *Upload) Verdict {
 	var latest *Receipt
 	sh := &e.shards[u.Shard]
 	if i, ok := sh.find(u.Site); ok {
-		latest = &sh.slots[sh.seats[i].slot]
+		latest = sh.receipt(i)
 	}
 	// Retries come first: a saved upload keeps its receipt even once it is stale.
 	if latest != nil && latest.Revision == u.Revision {
@@ -62,7 +62,7 @@ func (s *State) Judge(u *Upload) Verdict {
 func (s *State) FollowsClosely(u *Upload) bool {
 	sh := &s.Exchanges[u.Exchange].shards[u.Shard]
 	i, ok := sh.find(u.Site)
-	return ok && sh.slots[sh.seats[i].slot].AcceptedAtS+1 >= s.clockS()
+	return ok && sh.receipt(i).AcceptedAtS+1 >= s.clockS()
 }
 
 func retried(u *Upload, r *Receipt) Verdict {
@@ -126,7 +126,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	} else {
 		e.addSeat(sh, i, u.Site)
 	}
-	sh.slots[sh.seats[i].slot], sh.seats[i].liveGeneration = r, r.Generation
+	*sh.receipt(i), sh.seats[i].liveGeneration = r, r.Generation
 	row := e.row(u.Shard, i)
 	e.weigh(row.Weights, site, u)
 	c.Slots.Add(c.keep(row))

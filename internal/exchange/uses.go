@@ -27,9 +27,11 @@ func (s *State) EachUse(use func(Use)) {
 			}
 		}
 		for number := range e.Shards {
-			for i := range e.shards[number].slots {
-				if r := &e.shards[number].slots[i]; r.Fate == Live {
-					use(Use{Digest: r.Digest, Shard: number})
+			for _, p := range e.shards[number].pages {
+				for i := range p.receipts {
+					if r := &p.receipts[i]; r.Fate == Live {
+						use(Use{Digest: r.Digest, Shard: number})
+					}
 				}
 			}
 		}

@@ -47,9 +47,9 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		Shard: shard, Number: sh.version, Generation: sh.generation,
 		List: slices.Grow(v.List[:0], live), Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
-	for _, s := range sh.seats {
+	for i, s := range sh.seats {
 		if s.liveGeneration != 0 {
-			v.add(e.Sites[s.site].Name, &sh.slots[s.slot], sh.weights[int(s.slot)*n:][:n])
+			v.add(e.Sites[s.site].Name, sh.receipt(i), sh.weights(i, n))
 		}
 	}
 	return nil

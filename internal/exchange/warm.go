@@ -38,8 +38,7 @@ func (s *State) warm(uploads []Upload) {
 		}
 		for i := range open {
 			q := &open[i]
-			slot := q.sh.seats[q.from].slot
-			r, weights := &q.sh.slots[slot], q.sh.weights[2*q.classes*slot:][:2*q.classes]
+			r, weights := q.sh.receipt(q.from), q.sh.weights(q.from, 2*int(q.classes))
 			s.warmed += uint32(r.Digest[0]) + uint32(r.End) + uint32(r.Fate) + uint32(weights[0]+weights[len(weights)-1])
 		}
 	}
