@@ -48,7 +48,7 @@ const slotHashBits = 17
 
 func slotHash(exchange, shard, site uint32) uint64 {
 	const golden = 0x9e3779b97f4a7c15
-	return ((uint64(exchange)*maxShards+uint64(shard))*MaxSites + uint64(site)) * golden >> (64 - slotHashBits)
+	return ((uint64(exchange)*MaxShards+uint64(shard))*MaxSites + uint64(site)) * golden >> (64 - slotHashBits)
 }
 
 func searchOne(a Archive, exchange, shard uint32, s Search) (*Row, error) {

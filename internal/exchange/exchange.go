@@ -11,9 +11,9 @@ import (
 // Limits that keep the blend within 64 bits and one exchange within a node's memory.
 const (
 	MaxSites   = 1 << 16
+	MaxShards  = 1 << 20
 	MaxClasses = 1024
 
-	maxShards    = 1 << 20
 	maxValues    = 1 << 20
 	maxDoublings = 8 // of decay, across the staleness bound
 	maxBound     = 1 << 20
@@ -124,7 +124,7 @@ func checkCharter(n wire.NewExchange) *wire.Refusal {
 		problem = "a class's name has 1 to 100 bytes"
 	case len(slices.Compact(slices.Sorted(slices.Values(n.Classes)))) != classes:
 		problem = "two classes have the same name"
-	case n.Shards == 0 || n.Shards > maxShards:
+	case n.Shards == 0 || n.Shards > MaxShards:
 		problem = "an exchange has 1 to 1,048,576 shards"
 	case n.ItemsPerShard == 0 || uint64(n.ItemsPerShard)*uint64(classes) > maxValues:
 		problem = "a shard has 1 to 1,048,576 values (items times classes)"

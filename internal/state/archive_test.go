@@ -101,3 +101,23 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLatestRowOfASlotIsSaved(t *testing.T) {
+	s, random := open(t, newFS()), rand.New(rand.NewPCG(1, 1))
+	var c exchange.Changes
+	want := map[[3]uint32]uint64{}
+	for revision := range uint64(500) {
+		r := row(random.Uint32N(3), random.Uint32N(2)*(exchange.MaxShards-1), random.Uint32N(2)*(exchange.MaxSites-1), revision)
+		c.Slots.Add(r)
+		want[[3]uint32{r.Exchange, r.Shard, r.Site}] = revision
+	}
+	check(s.Save(&c, Position{}))
+	got := map[[3]uint32]uint64{}
+	check(scanSlots(s.db, func(r exchange.Row) error {
+		got[[3]uint32{r.Exchange, r.Shard, r.Site}] = r.Revision
+		return nil
+	}))
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}

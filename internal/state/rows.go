@@ -1,13 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -89,13 +86,12 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
 	}
 	note(saveWindows(b, c))
-	// In key order the memtable takes rows several times faster, and a slot that changed often is written once.
-	for i := range lastOfEachKey(c.Slots.Len(), func(i int) sortKey { return sortKeyOf(c.Slots.At(i), 0, 0) }) {
+	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
 		r := c.Slots.At(i)
 		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
 		note(b.Set(k, v, nil))
 	}
-	for i := range lastOfEachKey(c.Archived.Len(), func(i int) sortKey { return sortKeyOf(&c.Archived.At(i).Row, ^c.Archived.At(i).Era, ^uint32(i)) }) {
+	for i := range inKeyOrder(c.Archived.Len(), func(i int) (*exchange.Row, uint32) { return &c.Archived.At(i).Row, c.Archived.At(i).Era }, false) {
 		r := c.Archived.At(i)
 		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
 		note(b.Set(k, v, nil))
@@ -107,44 +103,6 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		return errors.Join(errs...)
 	}
 	return b.Commit(pebble.NoSync)
-}
-
-// sortKey orders rows as their keys would.
-type sortKey struct {
-	high, low uint64
-	last      uint32
-}
-
-func sortKeyOf(r *exchange.Row, era, last uint32) sortKey {
-	return sortKey{uint64(r.Exchange)<<32 | uint64(era), uint64(r.Shard)<<32 | uint64(r.Site), last}
-}
-
-// lastOfEachKey yields, in order of key, the highest index below n that has each key.
-func lastOfEachKey(n int, keyOf func(int) sortKey) iter.Seq[int] {
-	type item struct {
-		sortKey
-		index int
-	}
-	items := make([]item, n)
-	for i := range items {
-		items[i] = item{keyOf(i), i}
-	}
-	slices.SortFunc(items, func(a, b item) int {
-		switch {
-		case a.high != b.high:
-			return cmp.Compare(a.high, b.high)
-		case a.low != b.low:
-			return cmp.Compare(a.low, b.low)
-		}
-		return cmp.Or(cmp.Compare(a.last, b.last), a.index-b.index)
-	})
-	return func(yield func(int) bool) {
-		for i, it := range items {
-			if (i+1 == n || items[i+1].sortKey != it.sortKey) && !yield(it.index) {
-				return
-			}
-		}
-	}
 }
 
 // scan visits every row of one kind.
