@@ -2,10 +2,19 @@ package copies
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
+// A node is behind if it misses this many payloads that others have, and one of them for this long.
+const (
+	behindBy  = 256
+	behindFor = 200 * time.Millisecond
+)
+
 type lag struct {
+	behind atomic.Bool
+
 	mu           sync.Mutex
 	sampled      time.Time
 	healthySince time.Time
@@ -34,8 +43,14 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 		}
 		now = min(l.missing, at.Sub(l.healthySince))
 	}
+	l.behind.Store(now > behindFor && c.missesMany())
 	l.sampled, l.longest = at, max(l.longest, now)
 	return now, l.longest
+}
+
+func (c *Copies) missesMany() bool {
+	stats := c.store.Stats()
+	return stats.Missing-stats.Lost >= behindBy
 }
 
 func (c *Copies) cutOff() bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/payload"
@@ -127,4 +128,26 @@ func FuzzPushReader(f *testing.F) {
 			t.Fatalf("decoded to something else: %v", err)
 		}
 	})
+}
+
+func TestANodeThatIsBehindLeavesReadsToAPeer(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	slow, items := nodes[0], newItems(2*behindBy, 20)
+	must(t, nodes[1].store.Put(items, 1))
+	if keeper := slow.Keeper(0); keeper != nil {
+		t.Errorf("a node that misses nothing turns to %s", keeper.Name)
+	}
+	slow.stall.Lock()
+	resume := sync.OnceFunc(slow.stall.Unlock)
+	defer resume()
+	for _, item := range items {
+		slow.store.Hold(item.Digest, item.Group, 1)
+	}
+	eventually(t, "a peer is named", func() bool {
+		keeper := slow.Keeper(0)
+		return keeper != nil && keeper.Name != slow.self
+	})
+	resume()
+	eventually(t, "it reads for itself again", func() bool { return slow.Keeper(0) == nil })
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
@@ -45,21 +46,30 @@ func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bo
 	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 
-// Keeper is a peer that keeps a group which this node does not hold, and that is there: if possible the one in
-// this node's zone. It is nil if this node holds the group, or if there is none.
-func (c *Copies) Keeper(group uint32) (keeper *ledger.Member) {
+// Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
+// does not hold the group, that is if possible the one in its zone. If it does but has fallen behind, fetching
+// what it lacks for each reader would take the bandwidth that it needs to catch up.
+func (c *Copies) Keeper(group uint32) *ledger.Member {
 	m := c.cluster.Membership()
-	if m == nil || m.HeldBy(c.self).Has(group) {
+	if m == nil || m.HeldBy(c.self).Has(group) && !c.lag.behind.Load() {
 		return nil
 	}
 	self, _ := m.Named(c.self)
+	var keepers []*ledger.Member
 	for i := range m.Members {
 		member := &m.Members[i]
-		if member.Keeps.Has(group) && (keeper == nil || member.Zone == self.Zone) && c.linkTo(member).quiet() <= 2*heartbeat {
-			keeper = member
+		if member.Name == c.self || !member.Kept().Has(group) || c.linkTo(member).quiet() > 2*heartbeat {
+			continue
+		} else if m.Zoned() && member.Zone == self.Zone {
+			return member
 		}
+		keepers = append(keepers, member)
 	}
-	return keeper
+	if len(keepers) == 0 {
+		return nil
+	}
+	// Always the same one for a group, so that only one has to keep its sums.
+	return keepers[int(group+group/roster.SliceCount)%len(keepers)]
 }
 
 // gathering is the state of one gather.

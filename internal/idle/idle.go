@@ -12,7 +12,7 @@ import (
 // MaxAge is how long a connection is kept unused. The other end must wait for longer.
 const MaxAge = 20 * time.Second
 
-const maxConns = 16
+const maxConns = 64
 
 // Conn is a connection with the memory that its calls use.
 type Conn struct {
