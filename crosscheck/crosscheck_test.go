@@ -29,6 +29,9 @@ func labelled(o *op) bool { return is(record.Newest, "")(o) && o.Labels != "" &&
 func ended(o *op) bool    { return is(record.Fate, "")(o) && o.Fate != "live" }
 func aged(o *op) bool     { return is(record.Instant, "")(o) && o.Clock > 1 }
 
+func numbered(o *op) bool { return o.Kind == record.Model && o.Reason == "" && o.Generation == o.Clock }
+func listed(o *op) bool   { return is(record.Newest, "")(o) && o.Form == "none" }
+
 func refuse(reason string, status int, final bool) func(*op) {
 	return func(o *op) { o.Reason, o.Status, o.Final = reason, status, final }
 }
@@ -54,6 +57,18 @@ var plants = []struct {
 	{"P3 a refusal's reason is true, and the first that applies", is(record.Send, "stale"), refuse("future_generation", 409, false)},
 	{"P3 the generation never falls", aged, func(o *op) { o.Clock-- }},
 	{"P3 the generation never runs faster than its period", aged, func(o *op) { o.Clock += 1e5 }},
+	{"P1 receipts, fates and lists last for the horizon", is(record.Send, ""), refuse("too_old", 410, true)},
+	{"P1 receipts, fates and lists last for the horizon", is(record.Send, "stale"), refuse("too_old", 410, true)},
+	{"P1 receipts, fates and lists last for the horizon", ended, refuse("too_old", 410, true)},
+	{"P1 receipts, fates and lists last for the horizon", listed, func(o *op) { o.Kind = record.Earlier; refuse("too_old", 410, true)(o) }},
+	{"P2 labels and content last for the window", labelled, func(o *op) { o.Kind, o.Version = record.Earlier, 1e9; refuse("too_old", 410, true)(o) }},
+	{"P1 the content is what was sent", is(record.Content, ""), func(o *op) { o.Revision += 1e6 }},
+	{"P1 no node reports an upload that is on no node", is(record.Status, ""), func(o *op) { o.Lost = 1 }},
+	{"API a model keeps its revision", numbered, func(o *op) { o.Given, o.Known = o.Given+1e6, true }},
+	{"API a model keeps its revision", numbered, func(o *op) { o.Known = false }},
+	{"API a new model is raised above all before it", numbered, func(o *op) { o.Revision, o.Given = 7, 7 }},
+	{"API answers name the nodes' addresses", numbered, func(o *op) { o.Addresses = []int{-1} }},
+	{"API answers name the nodes' addresses", aged, func(o *op) { o.Addresses = nil }},
 	{"API a revoked or replaced token works on no node", is(record.Revoked, "bad_token"), refuse("", 0, false)},
 }
 
@@ -90,6 +105,8 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	hung := &op{Kind: record.Newest, Start: now, End: now + 5.1, Reason: record.Silent}
 	expect("P4 a cut-off node gives no receipt and no newest version", real.Ops, cut)
 	expect("P4 a cut-off node refuses within 5 s", []*op{hung}, cut)
+	cut.NoMajority = true
+	expect("P4 a cluster that waits says why", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Serving: true, Detail: "Serving"}}, cut)
 	expect("P4 every shard gives receipts again within 3 s", real.Ops) // the 4 s that expect adds to the load
 }
 

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -75,14 +77,22 @@ func local(flags *flag.FlagSet) error {
 func drive(flags *flag.FlagSet) error {
 	credentials := flags.String("credentials", "admin.json", "the administrator's `file`")
 	out := flags.String("record", "record.gz", "the `file` to write")
-	duration := flags.Duration("duration", time.Minute, "of the load")
+	duration := flags.Duration("duration", time.Minute, "of the load, unless SIGTERM ends it sooner")
 	options := loadFlags(flags)
 	flags.Parse(os.Args[2:])
 	admin, err := api.Open(*credentials)
 	if err != nil {
 		return err
 	}
-	r, err := observe(admin, *options, func() ([]record.Fault, error) { time.Sleep(*duration); return nil, nil })
+	r, err := observe(admin, *options, func() ([]record.Fault, error) {
+		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		defer stop()
+		select {
+		case <-ctx.Done():
+		case <-time.After(*duration):
+		}
+		return nil, nil
+	})
 	if r == nil {
 		return err
 	}
@@ -122,7 +132,7 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	go func() { l.Record.Faults, err = meanwhile(); stop() }()
 	l.Run(loading)
 	log.Print("settling")
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Minute)
 	defer cancel()
 	if _, unwell := cluster.AwaitHealth(ctx, admin); unwell != nil {
 		return l.Record, errors.Join(err, unwell)

@@ -64,6 +64,16 @@ func (c *Client) As(token string, http2 bool) *Client {
 	}}}
 }
 
+// Sharing gives a client with another token and the same connections.
+func (c *Client) Sharing(token string) *Client { return &Client{c.Addresses, c.CA, token, c.http} }
+
+// Patient gives a client for long answers, with connections of its own.
+func (c *Client) Patient() *Client {
+	patient := c.As(c.Token, false)
+	patient.http.Timeout = 2 * time.Minute
+	return patient
+}
+
 // Do sends a request, with headers given as name, value. A refusal comes back as the error.
 func (c *Client) Do(node int, method, path string, body io.Reader, headers ...string) (*http.Response, error) {
 	request, err := http.NewRequest(method, c.Addresses[node]+path, body)

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"compress/flate"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +26,7 @@ type Version struct {
 	Labels                           [][]int
 	List                             []Entry
 	ETag                             string
+	Digests                          []string // of the content of each receipt, in an export with uploads
 }
 
 // Version fetches the binary form. Number 0 is the newest, and etag may be empty.
@@ -73,37 +73,6 @@ func (c *Client) Labels(node int, exchange string, shards []int) (versions []Ver
 		versions = append(versions, v)
 	}
 	return versions, nil
-}
-
-// Export fetches every shard's newest version.
-func (c *Client) Export(node int, exchange string) (versions []Version, err error) {
-	data, err := c.Get(node, Path(exchange, "/export"))
-	if err != nil {
-		return nil, err
-	}
-	defer garbledIfShort(&err)
-	r := reader(data[:len(data):len(data)])
-	r.take(len("application/vnd.logitx.export\n") + 1)
-	for {
-		before := data[:len(data)-len(r)]
-		kind := r.number(1)
-		part := r.take(r.number(4))
-		switch kind {
-		case 'v':
-			v, err := decodeVersion(part)
-			if err != nil {
-				return nil, err
-			}
-			versions = append(versions, v)
-		case 'r':
-			return nil, fmt.Errorf("the export broke off: %s", part)
-		case 'e':
-			if sha256.Sum256(before) != [32]byte(part) {
-				return nil, fmt.Errorf("%w: the export's checksum", ErrGarbled)
-			}
-			return versions, nil
-		}
-	}
 }
 
 func decodeVersion(data []byte) (v Version, err error) {

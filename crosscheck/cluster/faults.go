@@ -46,6 +46,7 @@ var scenes = map[string]func(*scene){
 	"pause":            func(s *scene) { s.pause(long) },
 	"long-pause":       func(s *scene) { s.pause(2 * long) }, // outlasts the 10 s for which stored payloads await their record
 	"crawl":            (*scene).crawl,
+	"slow-commits":     (*scene).slowCommits,
 	"flap":             (*scene).flap,
 	"cut":              func(s *scene) { s.cut(true, true) },
 	"mute":             func(s *scene) { s.cut(true, false) },

@@ -77,6 +77,21 @@ func (s *scene) loosen(from, to []int, only string) {
 	s.keep(s.network.heal())
 }
 
+// slowCommits makes every commit slow, and then quick again, which the ledger's clock must not turn into short windows or generations.
+func (s *scene) slowCommits() {
+	s.during(record.Fault{Down: s.all(), NoMajority: true}, func() {
+		for range 3 {
+			for range 3 {
+				s.signal(s.rest, syscall.SIGSTOP)
+				time.Sleep(450 * time.Millisecond)
+				s.signal(s.rest, syscall.SIGCONT)
+				time.Sleep(50 * time.Millisecond)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func (s *scene) blackout() {
 	s.during(record.Fault{Down: s.all(), NoMajority: true}, func() {
 		s.kill(s.all())

@@ -44,6 +44,10 @@ func Judge(r *record.Record) *Verdict {
 			continue
 		}
 		v.checkForm(op)
+		v.checkAddresses(op)
+		if op.Kind == record.Status {
+			v.expect(op.Lost == 0, "P1 no node reports an upload that is on no node", op, "")
+		}
 		byExchange[op.Exchange] = append(byExchange[op.Exchange], op)
 	}
 	for i, x := range r.Exchanges {
@@ -52,6 +56,10 @@ func Judge(r *record.Record) *Verdict {
 		h.checkUploads()
 		h.checkReads()
 		h.checkClock()
+		h.checkModels()
+		if i == record.Busy {
+			h.noteRate()
+		}
 	}
 	v.checkTokens(ops)
 	v.checkGaps(byExchange[record.Pulse])

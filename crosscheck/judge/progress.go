@@ -17,6 +17,25 @@ const (
 	onsetS = 1.5
 )
 
+// calm says whether an operation was well clear of every fault.
+func (v *Verdict) calm(op *record.Op) bool {
+	return !slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
+}
+
+// noteRate says how heavy the load really was.
+func (h *history) noteRate() {
+	seconds, fates := make([]int, int(h.record.End-h.record.Begin)+1), map[string]int{}
+	for _, r := range h.receipts {
+		if second := int(r.known - h.record.Begin); second < len(seconds) {
+			seconds[second]++
+		}
+		fates[r.fate]++
+	}
+	slices.Sort(seconds)
+	h.Notes = append(h.Notes, fmt.Sprintf("%d s with %d new receipts of %d values in the median second, and %d in the mean; their fates: %v",
+		len(seconds), seconds[len(seconds)/2], h.x.Classes*h.x.Items, len(h.receipts)/len(seconds), fates))
+}
+
 // checkGaps measures the time between new receipts in each shard of the pulse.
 func (v *Verdict) checkGaps(pulse []*record.Op) {
 	r := v.record
@@ -71,6 +90,9 @@ func (v *Verdict) checkFault(f record.Fault, ops []*record.Op) {
 		took := op.End - op.Start
 		switch cutOff := slices.Contains(f.CutOff, op.Node); {
 		case cutOff:
+			if op.Kind == record.Status && f.NoMajority && op.Start > f.Begin+resumeS && op.End < f.End {
+				v.expect(op.Reason == "" && !op.Serving && op.Detail != "", "P4 a cluster that waits says why", op, "")
+			}
 			if fresh && op.End < f.End {
 				v.expect(!op.Answered(), "P4 a cut-off node gives no receipt and no newest version", op, "")
 			}

@@ -9,14 +9,17 @@ import (
 	"github.com/lanternway/logitx/crosscheck/rule"
 )
 
-const realTime = "P2 no reader sees less than was seen before it asked"
+const (
+	realTime     = "P2 no reader sees less than was seen before it asked"
+	lastsWindow  = "P2 labels and content last for the window"
+	lastsHorizon = "P1 receipts, fates and lists last for the horizon"
+)
 
 func (h *history) checkReads() {
 	var labelled, instants []*record.Op
 	for _, op := range h.ops {
-		if op.Kind == record.Content || op.Form == "exact" {
-			calm := !slices.ContainsFunc(h.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
-			h.expect(!calm || op.Reason != "unavailable", "P2 with no fault in force, labels and content can be had", op, "")
+		if op.Kind == record.Content || op.Form == "exact" || op.Form == "export" {
+			h.expect(op.Reason != "unavailable" || !h.calm(op), "P2 with no fault in force, labels and content can be had", op, "")
 		}
 		if !op.Answered() {
 			continue
@@ -45,7 +48,11 @@ func (h *history) checkVersion(op *record.Op) bool {
 	switch op.Reason {
 	case "", record.NotModified:
 	case "too_old":
-		h.expect(op.Form != "none" && op.Kind == record.Earlier && h.pastWindow(s, op.Version+1, op.End), "P2 labels and content last for the window", op, "")
+		if op.Form == "none" {
+			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.HorizonS, op.End), lastsHorizon, op, "")
+		} else {
+			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.WindowS, op.End), lastsWindow, op, "")
+		}
 		return false
 	default:
 		h.expect(op.Reason == "no_version" && (seen == 0 || op.Kind == record.Earlier && op.Version > seen), realTime, op, "version %d had been seen", seen)
@@ -74,16 +81,20 @@ func (h *history) checkNewest(op *record.Op, shard, number int) {
 		"P3 a withdrawn site leaves every shard at once", op, "shard %d", shard)
 }
 
-// pastWindow says whether a whole window can have passed since a version was made.
-func (h *history) pastWindow(s *shard, number int, t float64) bool {
-	return number < len(s.versions) && s.versions[number].earliest+h.x.WindowS < t
+// past says whether a whole span can have passed by t since a version was made.
+func (s *shard) past(number int, span, t float64) bool {
+	return number > 0 && number < len(s.versions) && s.versions[number].earliest+span < t
 }
 
 func (h *history) checkReceipt(op *record.Op) {
 	s, r := &h.shards[op.Shard], h.receipts[identityOf(op.Upload)]
 	switch {
+	case r == nil:
+		h.expect(false, "P1 the content is what was sent", op, "no such upload has a receipt")
 	case op.Kind == record.Content && op.Reason == "too_old":
-		h.expect(r.end > 0 && h.pastWindow(s, r.end, op.End), "P2 labels and content last for the window", op, "it ended in version %d", r.end)
+		h.expect(s.past(r.end, h.x.WindowS, op.End), lastsWindow, op, "it ended in version %d", r.end)
+	case op.Reason == "too_old":
+		h.expect(s.past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
 	case op.Kind == record.Content:
 		h.expect(op.Reason == "" && op.Digest == r.digest, "P1 the content is what was sent", op, "")
 	default:

@@ -79,6 +79,7 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 	}
 	if joining != nil {
 		next.list = append(next.list, joining)
+		slices.SortFunc(next.list, func(a, b *receipt) int { return a.Site - b.Site }) // the order of their enrolment
 	}
 	next.sum = listSum(next.list)
 	s.versions = append(s.versions, next)

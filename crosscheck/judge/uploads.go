@@ -29,6 +29,12 @@ func (h *history) checkUploads() {
 			h.expect(r.Upload == op.Upload, "P1 other content is refused as a conflict", op, "%+v has the receipt", r.Upload)
 			h.expect(op.Version == r.entry.Version && op.ID == h.x.ReceiptID(op.Upload, op.Version) && op.Digest == r.digest,
 				"P1 an upload always gets the same receipt", op, "first version %d", r.entry.Version)
+		case op.Reason == "too_old" && r != nil:
+			h.expect(h.shards[r.Shard].past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
+		case op.Reason == "too_old":
+			h.expect(slices.ContainsFunc(voices[[2]int{op.Site, op.Shard}], func(later *receipt) bool {
+				return later.Revision > op.Revision && later.sent+h.x.HorizonS < op.End
+			}), lastsHorizon, op, "no later revision is that old")
 		case r != nil && r.Upload == op.Upload:
 			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.entry.Version)
 			// Undoing a withdrawal is the one thing that lifts a final refusal.

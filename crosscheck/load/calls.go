@@ -2,8 +2,10 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/logitx/crosscheck/api"
 	"github.com/lanternway/logitx/crosscheck/record"
@@ -11,6 +13,15 @@ import (
 
 // send posts one site's uploads, and gives those that are worth sending again. Damage is done to the last frame.
 func (l *Load) send(exchange, node int, uploads []record.Upload, damage string) (again []record.Upload) {
+	for _, op := range l.post(exchange, node, uploads, damage) {
+		if op.Reason != "" && !op.Final && op.Damage == "" {
+			again = append(again, op.Upload)
+		}
+	}
+	return again
+}
+
+func (l *Load) post(exchange, node int, uploads []record.Upload, damage string) []*record.Op {
 	x := l.Record.Exchanges[exchange]
 	var body []byte
 	ops := make([]*record.Op, len(uploads))
@@ -44,12 +55,7 @@ func (l *Load) send(exchange, node int, uploads []record.Upload, damage string) 
 	for _, op := range ops[answered:] {
 		l.finish(op, err)
 	}
-	for _, op := range ops {
-		if op.Reason != "" && !op.Final && op.Damage == "" {
-			again = append(again, op.Upload)
-		}
-	}
-	return again
+	return ops
 }
 
 var damages = map[string]func(api.Frame) []byte{
@@ -93,6 +99,11 @@ func (l *Load) lookUp(exchange, node int, uploads []record.Upload) error {
 
 // read fetches a version: the newest if number is 0, and then only if it is not the one that is held.
 func (l *Load) read(exchange, node, shard, number int, form string, held api.Version) (api.Version, error) {
+	_, v, err := l.fetch(exchange, node, shard, number, form, held)
+	return v, err
+}
+
+func (l *Load) fetch(exchange, node, shard, number int, form string, held api.Version) (*record.Op, api.Version, error) {
 	op := &record.Op{Kind: record.Earlier, Exchange: exchange, Node: node, Start: record.Now(), Form: form, Version: number}
 	op.Shard = shard
 	if number == 0 {
@@ -102,7 +113,7 @@ func (l *Load) read(exchange, node, shard, number int, form string, held api.Ver
 	if err == nil {
 		describe(op, v)
 	}
-	return v, l.finish(op, err)
+	return op, v, l.finish(op, err)
 }
 
 func describe(op *record.Op, v api.Version) {
@@ -137,24 +148,30 @@ func (l *Load) instant(exchange, node int) (*record.Op, error) {
 	var out struct {
 		Generation int
 		Versions   []int
+		Addresses  []string
 	}
 	err := l.readers[exchange].JSON(node, "GET", api.Path(l.Record.Exchanges[exchange].Name, "/shards"), nil, &out)
-	op.Clock, op.Versions = out.Generation, out.Versions
+	op.Clock, op.Versions, op.Addresses = out.Generation, out.Versions, l.places(out.Addresses)
 	return op, l.finish(op, err)
 }
 
-// export is recorded as an instant, and a read of each shard.
-func (l *Load) export(node int) {
-	x := l.Record.Exchanges[record.Busy]
-	all := &record.Op{Kind: record.Instant, Node: node, Start: record.Now(), Form: "export", Versions: make([]int, x.Shards)}
-	versions, err := l.readers[record.Busy].Export(node, x.Name)
-	for _, v := range versions {
-		op := &record.Op{Kind: record.Newest, Node: node, Start: all.Start, Form: "exact"}
-		describe(op, v)
-		l.finish(op, nil)
-		all.Versions[v.Shard] = v.Number
+func (l *Load) places(addresses []string) (places []int) {
+	for _, address := range addresses {
+		places = append(places, slices.Index(l.admin.Addresses, address))
 	}
-	l.finish(all, err)
+	return places
+}
+
+// askRevision lists the receipts of an upload's revision. It is recorded as a lookup of that upload, which must have a receipt.
+func (l *Load) askRevision(node int, u record.Upload) {
+	op := &record.Op{Kind: record.LookUp, Node: node, Start: record.Now(), Upload: u, Form: "revision"}
+	var out struct{ Answers []api.Answer }
+	err := l.sites[record.Busy][u.Site].JSON(node, "GET", api.Path(l.Record.Exchanges[record.Busy].Name, "/revisions/%d/receipts", u.Revision), nil, &out)
+	if i := slices.IndexFunc(out.Answers, func(a api.Answer) bool { return a.Shard == u.Shard }); err == nil && i >= 0 {
+		l.answer(op, out.Answers[i])
+	} else {
+		l.finish(op, cmp.Or[error](err, &api.Refusal{Status: 404, Reason: "not_received"}))
+	}
 }
 
 // about asks, as its site, for the fate or the content of the receipt that an earlier operation got.

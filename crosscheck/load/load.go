@@ -22,35 +22,44 @@ type Options struct {
 	Period, Window                time.Duration
 }
 
-// A Load has two exchanges of its own on the cluster.
+// A Load has three exchanges of its own on the cluster.
 type Load struct {
 	Record  *record.Record
 	options Options
 	admin   *api.Client
-	sites   [2][]*api.Client
-	readers [2]*api.Client
-	clock   atomic.Int64 // the busy exchange's generation, as last heard
+	sites   [3][]*api.Client
+	readers [3]*api.Client
+	clocks  [3]atomic.Int64 // the generations, as last heard
 	work    sync.WaitGroup
 }
+
+const week = 7 * 86400
 
 // New creates the exchanges and enrols their sites.
 func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
 	l := &Load{options: o, admin: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
-			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds()},
+			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds(), HorizonS: week},
 		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
-			Bound: 4, PeriodS: 86400, WindowS: 5},
+			Bound: 4, PeriodS: 86400, WindowS: 5, HorizonS: week},
+		record.Brief: {Name: name + "-brief", Classes: 3, Items: 40, Shards: 6, Sites: 6 * briefSites,
+			Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, HorizonS: 20},
 	}}}
-	l.clock.Store(1)
 	for i, x := range l.Record.Exchanges {
 		if err := admin.Insist(ctx, 0, func(node int) error { return l.create(node, x) }); err != nil {
 			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
 		}
+		l.clocks[i].Store(1)
+		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"), i == record.Brief)
 		for site := range x.Sites {
-			l.sites[i] = append(l.sites[i], admin.As(admin.TokenOf(x.Name, record.SiteName(site)), i == record.Busy && site%2 == 0))
+			token := admin.TokenOf(x.Name, record.SiteName(site))
+			if i == record.Brief {
+				l.sites[i] = append(l.sites[i], l.readers[i].Sharing(token))
+			} else {
+				l.sites[i] = append(l.sites[i], admin.As(token, i == record.Busy && site%2 == 0))
+			}
 		}
-		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"), false)
 	}
 	return l, nil
 }
@@ -66,7 +75,7 @@ func (l *Load) create(node int, x record.Exchange) error {
 	err := l.admin.JSON(node, "POST", "/v1/exchanges", api.Object{
 		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
 		"staleness_bound": x.Bound, "half_life": x.HalfLife, "evidence_cap": 1 << (record.ExchangeCap - 1),
-		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"),
+		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"), "horizon": fmt.Sprint(x.HorizonS, "s"),
 	}, nil)
 	if err == nil {
 		err = errors.Join(l.admin.Enrol(node, x.Name, "site", sites...), l.admin.Enrol(node, x.Name, "reader", "reader"))
@@ -87,11 +96,18 @@ func (l *Load) Run(ctx context.Context) {
 	}
 	for node := range l.Record.Nodes {
 		l.work.Go(func() { l.playPulse(ctx, node) })
-		l.work.Go(func() { l.playClock(ctx, node) })
+		l.work.Go(func() { l.playClock(ctx, record.Busy, node, 40*time.Millisecond) })
+		l.work.Go(func() { l.playClock(ctx, record.Brief, node, 200*time.Millisecond) })
+		l.work.Go(func() { l.playStatus(ctx, node) })
+		l.work.Go(func() { l.playLateReader(ctx, node) })
 		for reader := range 4 {
 			l.work.Go(func() { l.playReader(ctx, node, reader) })
 		}
 	}
+	for shard := range l.Record.Exchanges[record.Brief].Shards {
+		l.work.Go(func() { l.playBrief(ctx, shard) })
+	}
+	l.work.Go(func() { l.playSlowExports(ctx) })
 	l.work.Go(func() { l.playWithdrawals(ctx) })
 	l.work.Go(func() { l.playTokens(ctx) })
 	<-ctx.Done()

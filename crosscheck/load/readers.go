@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"fmt"
+	"sort"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -10,10 +12,62 @@ import (
 )
 
 // playClock keeps asking one node for the generation, which sites then use.
-func (l *Load) playClock(ctx context.Context, node int) {
-	for rest(ctx, 40*time.Millisecond) {
-		if op, err := l.instant(record.Busy, node); err == nil {
-			l.clock.Store(max(l.clock.Load(), int64(op.Clock)))
+func (l *Load) playClock(ctx context.Context, exchange, node int, every time.Duration) {
+	for rest(ctx, every) {
+		if op, err := l.instant(exchange, node); err == nil {
+			l.clocks[exchange].Store(max(l.clocks[exchange].Load(), int64(op.Clock)))
+		}
+	}
+}
+
+// playStatus keeps asking one node what it has to say for itself.
+func (l *Load) playStatus(ctx context.Context, node int) {
+	for rest(ctx, 500*time.Millisecond) {
+		op := &record.Op{Kind: record.Status, Node: node, Start: record.Now()}
+		var status struct {
+			Serving bool
+			Summary []string
+			Nodes   []struct {
+				Lost int `json:"lost_payloads"`
+			}
+		}
+		err := l.admin.JSON(node, "GET", "/v1/status", nil, &status)
+		op.Serving, op.Detail = status.Serving, strings.Join(status.Summary, " ")
+		for _, n := range status.Nodes {
+			op.Lost += n.Lost
+		}
+		l.finish(op, err)
+	}
+}
+
+// receiptBefore finds the last receipt of the busy exchange up to a place in the record, or nil.
+func receiptBefore(ops []*record.Op, i int) *record.Op {
+	for ; i >= 0; i-- {
+		if ops[i].Kind == record.Send && ops[i].Reason == "" && ops[i].Exchange == record.Busy {
+			return ops[i]
+		}
+	}
+	return nil
+}
+
+// playLateReader asks for what is about to be freed, or just has been: versions and uploads that are about a window old.
+func (l *Load) playLateReader(ctx context.Context, node int) {
+	random := l.random(-16 - node*16)
+	for rest(ctx, 20*time.Millisecond) {
+		ops, then := l.Record.Snapshot(), record.Now()-l.options.Window.Seconds()+1.5*random.Float64()-0.5
+		receipt := receiptBefore(ops, sort.Search(len(ops), func(i int) bool { return ops[i].End > then })-1)
+		if receipt == nil {
+			continue
+		}
+		switch random.IntN(5) {
+		case 0, 1:
+			l.read(record.Busy, node, receipt.Shard, receipt.Version, "exact", api.Version{})
+		case 2:
+			l.exportShard(node, receipt.Shard, receipt.Version)
+		case 3:
+			l.about(record.Content, node, receipt)
+		case 4:
+			l.askRevision(node, receipt.Upload)
 		}
 	}
 }
@@ -24,14 +78,11 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 	var held api.Version
 	for rest(ctx, 10*time.Millisecond) {
 		ops := l.Record.Snapshot()
-		i := len(ops) - 1 - []int{0, 0, random.IntN(20000), random.IntN(len(ops) + 1)}[random.IntN(4)]
-		for i >= 0 && (ops[i].Kind != record.Send || ops[i].Reason != "" || ops[i].Exchange != record.Busy) {
-			i--
-		}
-		if i < 0 {
+		receipt := receiptBefore(ops, len(ops)-1-[]int{0, 0, random.IntN(20000), random.IntN(len(ops) + 1)}[random.IntN(4)])
+		if receipt == nil {
 			continue
 		}
-		receipt, form := ops[i], []string{"exact", "exact", "exact", "none", "none", "compact"}[random.IntN(6)]
+		form := []string{"exact", "exact", "exact", "none", "none", "compact"}[random.IntN(6)]
 		switch n := random.IntN(200); {
 		case n < 8:
 			l.readMany(node, []int{receipt.Shard, (receipt.Shard + 5) % l.options.Shards, (receipt.Shard + l.options.Shards - 1) % l.options.Shards})
@@ -50,7 +101,7 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 		case n < 199:
 			l.lookUp(record.Busy, node, []record.Upload{receipt.Upload})
 		case reader == 0:
-			l.export(node)
+			l.export(l.readers[record.Busy], node, "", func() {})
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Settle completes the record once the load and the faults are over. It looks up every upload that was ever
-// sent, fetches every version that there ever was, and has every node give every shard's newest labels.
+// sent, fetches every version that there ever was, and has every node give every shard's newest labels and uploads.
 func (l *Load) Settle(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(96)
@@ -43,6 +43,11 @@ func (l *Load) Settle(ctx context.Context) error {
 		if later, err := l.instant(exchange, 0); err == nil {
 			now = later
 		}
+		for node := range l.Record.Nodes {
+			if exchange == record.Busy {
+				group.Go(func() error { return l.exportEach(ctx, node, now.Versions) })
+			}
+		}
 		for shard, newest := range now.Versions {
 			for number := 1; number <= newest && ctx.Err() == nil; number++ {
 				ask(func(node int) error {
@@ -53,6 +58,15 @@ func (l *Load) Settle(ctx context.Context) error {
 		}
 	}
 	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func (l *Load) exportEach(ctx context.Context, node int, versions []int) (err error) {
+	for shard := 0; shard < len(versions) && err == nil; shard++ {
+		if versions[shard] > 0 {
+			err = unlessFinal(l.admin.Insist(ctx, node, func(int) error { return l.exportShard(node, shard, versions[shard]) }))
+		}
+	}
+	return err
 }
 
 // A final refusal is in the record, for the judge.

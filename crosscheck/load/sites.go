@@ -36,7 +36,7 @@ func (l *Load) playSite(ctx context.Context, site int) {
 		case 4, 5: // a late retry
 			mischief = old
 		case 6: // an old identity, passed off as fresh
-			mischief = altered(old, func(u *record.Upload) { u.Generation = int(l.clock.Load()) })
+			mischief = altered(old, func(u *record.Upload) { u.Generation = int(l.clocks[record.Busy].Load()) })
 		case 7: // an older revision that was never sent, from a fresh model
 			mischief = l.model(random, site, old[0].Revision-1, size)
 		case 8, 9:
@@ -56,7 +56,7 @@ func (l *Load) playSite(ctx context.Context, site int) {
 func (l *Load) model(random *rand.Rand, site, revision, size int) (batch []record.Upload) {
 	bound := l.Record.Exchanges[record.Busy].Bound
 	age := []int{0, 0, 0, 0, 0, 0, 0, 1, 1, 2, bound - 1, bound, bound, bound + 1, -1, -3}[random.IntN(16)]
-	u := record.Upload{Site: site, Revision: revision, Generation: max(1, int(l.clock.Load())-age)}
+	u := record.Upload{Site: site, Revision: revision, Generation: max(1, int(l.clocks[record.Busy].Load())-age)}
 	for len(batch) < size {
 		u.Shard = int(random.ExpFloat64()*float64(l.options.Shards)/10) % l.options.Shards
 		for slices.Contains(batch, u) {

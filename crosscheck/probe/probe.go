@@ -30,6 +30,9 @@ var probes = map[string]func(*trial){
 	"a half-sent upload delays nobody and never counts":   halfSent,
 	"labels are right with audit weights, caps, and JSON": weights,
 	"each role may do only its own part":                  roles,
+	"models are numbered by the written rules":            numbering,
+	"two exports may be slow, and stay whole":             slowExports,
+	"every node names the same shards and holders":        advice,
 	"a revoked token ends a request that is open":         revokedWhileOpen,
 }
 

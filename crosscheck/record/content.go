@@ -1,19 +1,21 @@
 package record
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lanternway/logitx/crosscheck/api"
 )
 
-// The two exchanges of a run.
+// The exchanges of a run.
 const (
 	Busy  = 0 // takes the heavy load
 	Pulse = 1 // takes a light, steady one at every node, by which the time limits are measured
+	Brief = 2 // has a horizon of seconds, so that it forgets while the faults go on
 )
 
 // An Exchange has the settings that the judge needs.
@@ -21,7 +23,7 @@ type Exchange struct {
 	Name                          string
 	Classes, Items, Shards, Sites int
 	Bound, HalfLife               int
-	PeriodS, WindowS              float64
+	PeriodS, WindowS, HorizonS    float64
 }
 
 // An Upload stands for its content, which Frame makes again whenever it is needed.
@@ -32,6 +34,12 @@ type Upload struct {
 
 // SiteName names a site by its number.
 func SiteName(site int) string { return fmt.Sprint("site-", site) }
+
+// SiteNumber undoes SiteName.
+func SiteNumber(name string) int {
+	site, _ := strconv.Atoi(strings.TrimPrefix(name, "site-"))
+	return site
+}
 
 // ExchangeCap is the evidence code at which every exchange is capped.
 const ExchangeCap = 10
@@ -89,10 +97,10 @@ func (x Exchange) Entry(u Upload, version int) api.Entry {
 		Evidence: codes, Audit: slices.Repeat([]byte{128}, x.Classes)}
 }
 
-// ListSum stands for a list in the record: its length and a hash. The docs promise no order.
+// ListSum stands for a list in the record: its length and a hash.
 func ListSum(list []api.Entry) string {
 	var b []byte
-	for _, e := range slices.SortedFunc(slices.Values(list), func(a, b api.Entry) int { return cmp.Compare(a.Version, b.Version) }) {
+	for _, e := range list {
 		b = append(append(append(appendNumbers(b, e.Version, e.Revision, e.Generation), e.Site...), e.Evidence...), e.Audit...)
 	}
 	return fmt.Sprintf("%d/%.16s", len(list), api.Digest(b))

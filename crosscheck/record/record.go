@@ -27,6 +27,8 @@ const (
 	Instant  = "all shards"
 	Fate     = "fate"
 	Content  = "content"
+	Model    = "model"
+	Status   = "status"
 	Withdraw = "withdraw"
 	Readmit  = "undo withdraw"
 	Enrolled = "new token"
@@ -65,6 +67,11 @@ type Op struct {
 	Fate       string `json:",omitempty"`
 	EndVersion int    `json:",omitempty"`
 	Versions   []int  `json:",omitempty"`
+	Addresses  []int  `json:",omitempty"` // as places in the credentials, or -1
+	Given      int    `json:",omitempty"` // the revision that a model got
+	Known      bool   `json:",omitempty"`
+	Serving    bool   `json:",omitempty"`
+	Lost       int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
 // Answered says whether the operation got an answer that tells something about the exchange.

@@ -83,3 +83,11 @@ func nearest(label int) int {
 	}
 	return best
 }
+
+// Raise puts a revision above another, as in "Models" in docs/api.md.
+func Raise(revision, above int) int {
+	if revision > above {
+		return revision
+	}
+	return (above/1e6+1)*1e6 + revision%1e6
+}
