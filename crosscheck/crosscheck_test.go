@@ -130,7 +130,14 @@ func recordOneNode(t *testing.T) *record.Record {
 	}()
 	l.Run(loading)
 	check(t, l.Settle(ctx))
-	return l.Record
+	path := filepath.Join(t.TempDir(), "record.gz")
+	check(t, l.Record.Save(path))
+	saved, err := record.Load(path)
+	check(t, err)
+	if len(saved.Ops) != len(l.Record.Ops) {
+		t.Fatalf("saved %d operations of %d", len(saved.Ops), len(l.Record.Ops))
+	}
+	return saved
 }
 
 func serveOneNode(t *testing.T) *api.Client {

@@ -60,7 +60,7 @@ func (c *Client) As(token string, http2 bool) *Client {
 	roots.AppendCertsFromPEM([]byte(c.CA))
 	return &Client{c.Addresses, c.CA, token, &http.Client{Timeout: Patience, Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: http2,
-		MaxIdleConnsPerHost: 32, IdleConnTimeout: 10 * time.Second,
+		MaxIdleConnsPerHost: 128, IdleConnTimeout: 10 * time.Second,
 	}}}
 }
 

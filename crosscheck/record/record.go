@@ -2,13 +2,6 @@
 package record
 
 import (
-	"bufio"
-	"compress/gzip"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"os"
 	"sync"
 	"time"
 )
@@ -111,43 +104,4 @@ func (r *Record) Snapshot() []*Op {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.Ops
-}
-
-// Save writes gzipped JSON: a line for the run, and one for each operation.
-func (r *Record) Save(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	zipped, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	out := json.NewEncoder(zipped)
-	err = out.Encode(r)
-	for i := 0; err == nil && i < len(r.Ops); i++ {
-		err = out.Encode(r.Ops[i])
-	}
-	return errors.Join(err, zipped.Close(), file.Close())
-}
-
-// Load reads what Save wrote.
-func Load(path string) (*Record, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	zipped, err := gzip.NewReader(bufio.NewReader(file))
-	if err != nil {
-		return nil, err
-	}
-	in, r := json.NewDecoder(zipped), new(Record)
-	for err = in.Decode(r); err == nil; {
-		op := new(Op)
-		if err = in.Decode(op); err == nil {
-			r.Ops = append(r.Ops, op)
-		}
-	}
-	if err != io.EOF {
-		return nil, fmt.Errorf("reading %s: %w", path, err)
-	}
-	return r, nil
 }
