@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,4 +122,19 @@ func TestKillingAnyNodeAndThenAllLosesNoReceipt(t *testing.T) {
 	for node := range 3 {
 		settle(d, senders, node)
 	}
+}
+
+func TestAPayloadThatIsReallyGoneIsReported(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run("exchange create xray --classes a,b,c --shards 10 --items-per-shard 50")
+	d.run("site add site --exchange xray --out site.json")
+	d.upload(d.client("site.json"), 0, 0, 1)
+	d.kill(d.pid(1))
+	ensure(os.RemoveAll(d.file("node1/payloads")))
+	d.serve(1)
+	await(t, "the loss to be reported", func() bool {
+		status, _, _ := d.try("status")
+		return strings.Contains(status, "found 1 uploads on no node at all")
+	})
 }

@@ -126,5 +126,3 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	})
 	q.counted.Store(index)
 }
-
-func (q *uses) whole(index uint64) bool { return q.counted.Load() >= index && q.payloads.Whole(index) }

@@ -66,6 +66,7 @@ type Node struct {
 	boards     sync.Map // a *board for each boardKey
 
 	backingUp atomic.Bool
+	lost      atomic.Int64 // payloads, as last confirmed
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
@@ -92,6 +93,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.watch(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
+	wg.Go(func() { pace.Every(ctx, confirmLossesEvery, n.confirmLosses) })
 	wg.Wait()
 }
 

@@ -136,6 +136,21 @@ func (s *Store) GiveUp(d wire.Digest) {
 	}
 }
 
+// GivenUp lists the missing payloads that have been given up.
+func (s *Store) GivenUp() (ds []wire.Digest) {
+	s.table.each(func(p *part) {
+		if p.lost == 0 {
+			return
+		}
+		for d, g := range p.missing {
+			if g.lost {
+				ds = append(ds, d)
+			}
+		}
+	})
+	return ds
+}
+
 // Reconsider undoes every GiveUp.
 func (s *Store) Reconsider() {
 	s.table.each(func(p *part) {

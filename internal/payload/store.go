@@ -156,7 +156,7 @@ type Stats struct {
 	Full bool
 	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
 	Payloads, Missing, Segments int
-	// Lost counts those of the missing that no node has.
+	// Lost counts those of the missing that no node has. A node that lags may yet learn that they are not needed.
 	Lost int
 	// WrittenBytes, of which CompactedBytes were copies, and Damaged payloads are counted since Open.
 	WrittenBytes, CompactedBytes, Damaged int64

@@ -49,7 +49,7 @@ type NodeStatus struct {
 	FreeBytes       int64 `json:"free_bytes"`
 	DiskFull        bool  `json:"disk_full"`
 	MissingPayloads int   `json:"missing_payloads"`
-	// LostPayloads are those that every node has said it lacks.
+	// LostPayloads are those that every node has said it lacks, and that are still needed.
 	LostPayloads int `json:"lost_payloads"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.
 	RepairLagS float64 `json:"repair_lag_s"`
