@@ -10,6 +10,7 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 | --- | --- | --- |
 | eee2ba3 | `test_satellite.py` began with 16 shards and 2 models, not 20 and 3 | Reported. The test had never failed, and the cut only saved time; less work meets fewer faults. One run with the full work passed in 142 s, with 30 kills of the clinic, 34 of the leader and 19 outages. |
 | 1d3871b | after `overloaded`, `test_network.py` timed the next upload, not the next request | Not reported. A client that polled or looked up during the wait would have passed. The old assertion passed 6 runs of 6. |
+| 52adc7f | `test_fixing_revisions` went with its function, now that the cluster numbers models | Reported. Four of its five cases live on in `exchange/models_test.go` and `test_restore.py`. A new model that draws the very revision of the last did not, and is back as `TestANewModelWithTheSameTagByChanceComesLast`. |
 
 ## Made stricter
 
@@ -20,7 +21,7 @@ failed and eight more passed, with gaps of at most 0.3 s.
 
 A second, independent check agrees with f624a19. It can only shorten the time that is excused, only `zones/lose` sets `Removed`, and the
 faults, limits and seeds are the same. It asks no more than is promised: once the lost nodes are removed, the new node and the third zone
-are a majority. On a record made by hand, the second zone's wipe was excused for 10 s before and is not at all now. No unit test covers that.
+are a majority. On a record made by hand, the second zone's wipe was excused for 10 s before and is not at all now. Since aa55bc8 a unit test covers that.
 `logitx torture --seed 1000000000 --only zones/lose --runs 3` passed, with gaps of at most 0.2 s.
 
 ## Reported, and kept
@@ -36,6 +37,8 @@ are a majority. On a record made by hand, the second zone's wipe was excused for
 | 3b88fc5 | the crosscheck's probe past the horizon waits on a replaced receipt, and takes the true answer as well as `too_old` | Yes. A site's last receipt in a shard is never forgotten, and no promise says that it must be. | Yes. A denial or a second receipt still fails, and a replaced receipt must still become `too_old`. Made before the probe's first commit. |
 | bc4f62c | in the crosscheck's `flap`, each of ten pauses is a fault of its own | Yes. P4 gives 3 s after each pause, and the old record gave them once for all ten. | For what is promised. No shard may go 3 s without a receipt, across pauses too. The rule that every other node serves 3 s into a fault cannot apply to pauses this short. Made before the scene's first commit. |
 | 8188d72 | the payload store's crash test and the ledger's cluster tests reuse files through `memdisk.Clonable` | Yes. It could hang in Pebble v2.1.7: `MemFS.ReuseForWrite` holds `cloneMu` for reading and calls `Rename`, which takes it again, so a `CrashClone` in between blocks both. A loop of the two calls, with no code of ours, hung after 11,057 reuses; wrapped, it finished all 200,000. A real disk has no such lock. | Yes. Limits, seeds, workload and points of failure are the same. Wrapped or not, a reused file is overwritten from its start and keeps its old tail, and a crash loses an unsynced write or rename. The handle can now be read too, which neither store does. `MemFS.Link` has the same flaw and is not wrapped; these tests do not call it. |
+| 52adc7f | the test of a model made during renumbering holds `/models` open, not `/receipts` | It held a request that the client no longer makes for this. | Yes. The model is still made while the numbering is under way, and the counts must still be 3, 4 and 5. |
+| 52adc7f | the test of a restored box past the horizon waits until every node has forgotten, not one | Yes. Each node forgets when it next saves, and until then gives the true receipt, which P1 allows. | Yes. It still demands `too_old` alone, and that the later model holds the shard with two receipts in all. The wait also requires every node to forget. Made after a failure and before the test's first commit, so only the result could be checked. |
 
 `TestRandomFaultsWithZones` failed on new seeds because a zone's new voter was sound before it had its vote. That was fixed in the
 ledger (9653bd7), and the test was left alone. Since its first commit (2a87ad4) it gives a cluster 2 more simulated minutes to finish
@@ -56,6 +59,10 @@ moving slices, for which no time is promised, and never loses both voters of a z
 | 75ff085 | in the naive twin's test, different identities no longer share a digest | Needed for the new check that a payload is in use through its window, which a shared digest would satisfy by chance. |
 | e3ac180 | after fuzzing the API, the test lists the sites, where it waited for a healthy status | Weaker, and not a fault test. The list still needs a majority, so a cluster that stopped serving is noticed. |
 | f719a60, 1d3871b | tests moved to other files | The failover tests are the same line for line. The Python tests keep their names, but for one that a test of a real restore replaced. |
+| a22c697 | the payload store's random histories have 18 seeds, not 12 | Stricter. The first 12 make the same draws and have no lanes; the new six have three. The checks are the same. |
+| e8981ee | the test of the search for the highest load | Stricter. It must end within 5% below the limit and never above it, where 6% to 20% were allowed; with one more case, and with and without short trials. |
+| 0dbbab5 | the crosscheck takes `too_old` for a receipt, a fate or a list | As strict. It does so only once the horizon can have passed, which in the two earlier exchanges is a week. Four planted faults show that an early one is found. The order of a list is now checked too. |
+| 0dbbab5 | the crosscheck has 15 minutes to settle, not 5 | As strict for what is promised. The cluster must still be healthy within 90 s. The rest bounds the checker's own reading back, which now includes every shard's uploads from every node. |
 
 ## Benchmarks
 
@@ -66,3 +73,5 @@ These are not fault tests, but each change makes a figure look better or could, 
 - **`overload.toml`** went from 4,000 shards to 400 (b1f4255), to keep the disk from filling. It then has a tenth of the live
   uploads, so its memory figure shows that overload adds little, and not what a full-size node needs.
 - **Samples that are late** are followed for up to 15 s after a run, not 5 (c314e47). They count with their real wait.
+- **The search for the highest load** (e8981ee) reports the highest full-length run that held, and may now go up from where the short
+  ones ended; it used only to step down. On a noisy machine that can favour a lucky run. Every run is listed in `probes`.

@@ -55,6 +55,12 @@ func TestAModelKeepsItsRevisionAndANewOneComesLast(t *testing.T) {
 	n.expect(n.number(0, model(1_000_004, 1)), fresh(10_000_004))
 }
 
+func TestANewModelWithTheSameTagByChanceComesLast(t *testing.T) {
+	n := newNumberer(t)
+	n.number(0, model(3_000_111, 1))
+	n.expect(n.number(0, wire.Model{ID: 7, Revision: 3_000_111, Generation: 1}), fresh(4_000_111))
+}
+
 func TestAForgottenModelOvertakesNothing(t *testing.T) {
 	n := newNumberer(t)
 	n.number(0, model(1_000_002, 1))
