@@ -46,8 +46,7 @@ func (c *Copies) repair() {
 		pause = min(2*pause, maxRepairPause)
 		if pause == maxRepairPause && time.Since(warned) > time.Minute {
 			warned = time.Now()
-			stats := c.store.Stats()
-			c.log.Warn("missing payloads cannot be repaired for now", "missing", stats.Missing, "on_no_node", stats.Lost, "error", err)
+			c.log.Warn("missing payloads cannot be repaired for now", "missing", c.store.Stats().Missing, "error", err)
 		}
 	}
 }
