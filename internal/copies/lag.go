@@ -37,7 +37,7 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 		l.healthySince = at
 	} else {
 		// The store goes through all that is missing, which must not take the time of a node that is far behind.
-		if !at.Before(l.askAfter) {
+		if !at.Before(l.askAfter) || !c.missesMany() {
 			l.missing = c.store.LongestMissing()
 			l.askAfter = at.Add(min(20*time.Since(at), time.Second))
 		}
