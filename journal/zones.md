@@ -57,6 +57,29 @@ we have not measured. Nine nodes use nearly twice the CPU of three at this light
 The first run of `logitx torture --seed 1000000000 --runs 96` failed twice, for the third and the last of these. Afterwards those 96 and
 16 more passed (ceb88ba, longest gap 1.9 s), then 48 from seed 1000000200 (4991248) and 36 from 1000000300 (5a63105).
 
+## At fifteen machines
+Each step was looked for in profiles of fifteen 8-core VMs. Every set of VMs was different, and one or two in each were slow, so few of these gains have a clean before and after.
+
+1. **The state's writes**, a quarter of each disk: [state-layout.md](state-layout.md). At 139,000 a second the busiest disk went from 337 MB/s to 297, in different sittings.
+2. **The one goroutine that applies.** At 160,000 offered, the cluster counted 132,000 with a median wait of 600 ms, and neither disks nor cores were full. That goroutine was
+   busy for 52 to 71% of the time. Past 400,000 unsaved rows it saved them itself, a guard meant for replays that this rate tripped every time; now it wakes the saver earlier (`0cb303d`).
+   The rest was waiting for memory. A record's searches now go in step, and unsaved rows are chained without a map: 1,471 ns an upload became 1,011 in
+   `go test ./internal/state -bench Apply` (`77352a7`). The next set of VMs counted 156,000 with a median of 180 ms, and a p99 still over 10 s.
+3. **A slow node made itself slower.** Once it was behind, each read fetched the payloads that it lacked and threw them away, over the link that it needed to catch up. It now has
+   a peer make the labels (`c756985`). On three VMs, one of them slow, at 40,600 a second and in turn, the hot shard's p99 was 2,392 and 5,909 ms before, and 1,444 and 492 after.
+   That node wrote 273 and 168 MB/s of the 312 that were due, and then all of it.
+4. **With 20,000 sites** a node has 6,700 connections, and a heap past the size at which it allows only 8% of garbage. Collecting took a fifth to a third of its CPU; the allowance now grows with
+   the goroutines (`1c7eb2a`). We guessed that the rest of the collapse, always some 25 s in, was all shards growing their slots at once, and put slots in pages (`f758ca1`, and 1,134 ns an upload). **The next run collapsed just the same.**
+   The stretch, on four sets of VMs: 76,000 counted, with misses; 107,000 with a p99 of 10 s; 101,000 and 16 s; and then, with no further change to the server, 110,000 and under 0.2 s, three times.
+
+**Still open**
+- **The storm that follows a slow node.** A stream that hears nothing for a second asks other nodes, each over a new connection, and later keeps trying its home. With 100,000 streams, handshakes
+  took 18 to 31% of the CPU of the nodes that we profiled. A longer wait after each failed try at home is the first thing to test.
+- **The hot shard's reads.** Its p99 was 1.1 to 2.4 s in ten runs of nineteen on nine and fifteen machines, once at the lowest rate of its size and with receipts prompt. Reads of one shard take turns in `blend`,
+  and in overloaded runs we saw 81 and 2,193 waiting there; we have no profile of such a run as these. The keepers' disks also get 50 MB/s more for some seconds when the slots are compacted.
+- **Slices by load.** The hottest keepers take 25% of the uploads and the coolest 15%, where 20 would be even. Moving slices by their load was not built: on the VMs where we looked, the group that gave way
+  first was not the hottest but the leader's, which also sends the log to fourteen nodes, 1 Gbit/s at 160,000 a second.
+
 ## Left as it is
 - The Raft host changes one voter at a time, so a vote moves through four voters, two of them in one zone. Joint consensus would close that
   window of two commits, but the fence's argument would have to be made again.
