@@ -45,11 +45,7 @@ is not that of one change. A node's disk went from about 8 GB to 5.
 On separate VMs it was then the disk: waits grow once a node writes about 85% of the 390 MB/s that `dd` syncs there. Payloads cannot be compressed and all three
 copies must be written, so at 1.1 bytes for each byte there is a tenth left to gain. More uploads take more disks: [zones.md](zones.md).
 
-**On one 32-core machine the cause is not proved.** Both versions run well at 50,000 a second for 10 to 15 GB, and then fall to about 500 MB/s written, with a
-quarter to a half of the cores waiting for the disk, and occasional bursts of 2 GB/s. We first looked for something at the first expiry, which comes at about that
-time, and then took it for the host throttling the disk. But `fio`, rewriting the same 12 GiB, synced over 2 GB/s for a whole minute. On blocks never written before it synced
-965 to 1,152 MB/s for 45 s, which is still twice what the nodes reach. So fresh blocks may be half of the answer. Two things are left to try: reusing dead segments
-sooner, and fewer, larger syncs.
+On one 32-core machine the cause took longer to find: see section 7.
 
 ## 5. One slow machine
 On nine VMs at 101,000 a second the median wait was 70 ms and the p99 was 10 s. One VM was losing time to its neighbours, and took 400 ms over
@@ -60,21 +56,47 @@ p99 of 600 ms. (The chain of section 1 came in between, so again two changes sha
 ## 6. A student in Python: 15 s for 4,000 shards
 It was one request for each shard. `GET X/labels` gives up to 128, and the client asks for more at a time while answers come quickly: 1.3 s.
 
-## What is left
-At 25,000 a second on three VMs the nodes use 20 to 28 CPU-seconds for 100,000 uploads, against an aim of 16. No part is large:
+## 7. The disk is fast only while little of it is in use
+On one machine both versions ran well at 50,000 a second for some 20 s, and then fell to 500 MB/s written, while `fio` synced 2 GB/s for a whole minute.
 
-| | of all CPU |
+*Wrong guesses:* something at the first expiry, which comes at about that time; a limit on bytes written; too many syncs. What settled it was `iostat` beside the size of the
+data directories. The fall came when they reached 19 GB, whatever the rate, and writes were fast again once they went over dead segments. Then `fio`, with only the files' size changed:
+
+| `FILE_SIZE`, 24 jobs | MB/s in each 5 s |
 | --- | --- |
-| waking and parking threads: every upload arrives, and is answered, alone | 15% |
-| reading, checking and adding payloads for labels | 14% |
+| 12 GiB in all | 1,695 · 1,802 · 2,134 · 2,294 · 2,202 · 2,070 · 2,128 · 2,083 · 2,018 |
+| 23 GiB | 1,777 · 1,583 · **739** · 1,187 · 2,490 · 1,397 · **704 · 769** · 960 |
+| 35 GiB | 1,797 · 1,509 · 860 · **479 · 460** · 1,000 · 1,726 · 1,975 · **507** |
+
+Our explanation is a write cache in the VM's host, which we cannot see. Its size seems to vary: an hour's runs met it between 13 and 20 GB. So here the rate is that size over
+how long a byte stays on disk, and the cure was to [free space sooner](reclaiming-space.md#lanes). On a disk without such a cache, that saves space and no time.
+
+It also fed itself. The ledger's clock loses the time that each step takes to commit, so a slow disk slowed the clock, which kept payloads for longer. Steps are now longer when commits are slow.
+
+## 8. A few sites waited 4 s under saturation
+We suspected TCP's zero windows, the store's backlog, and lookups in the archive. A trace on both sides showed that almost no stream was ever quiet for long. The sites were
+being *refused*: one that moved its backlog to a node where its stream of retries already waited for room "had its share already", and obeyed the wait. A site's requests share one turn anyway,
+so three are now let in. At scale 1.9, far over the limit, the longest gap fell from 4.3 s to 1.0 (one run each). With the leader killed at scale 1 it had been 3.7, 3.5 and 0.7 s, and is now
+under 0.3; the disk is no longer saturated there, so that gain is shared with section 7.
+
+## 9. The ledger's state, and waking up
+[state-layout.md](state-layout.md) and [waking-up.md](waking-up.md).
+
+## What is left
+The nodes use 21 CPU-seconds for 100,000 uploads at 35,500 a second on an Intel VM, 20 to 23 at 38,000 on three VMs, and 27 to 30 at 25,000 on an AMD one, against an aim of 16.
+The cost falls as the load rises, since reads are fixed and threads sleep less. No part is large (`perf record -a -g`, at 35,500):
+
+| | of the nodes' CPU |
+| --- | --- |
+| reading, checking and adding payloads for labels | 17% |
+| copies to and from peers | 12% |
 | reading and hashing uploads | 12% |
-| writing and syncing payloads | 9% |
-| copies to and from peers | 8% |
-| writing answers | 6% |
-| Pebble's compactions | 5% |
-| applying the ledger | 4% |
+| waking and parking threads | 11% |
+| writing and syncing payloads | 10% |
+| writing answers and versions | 8% |
+| cache misses in the table of payloads | 5% |
+| the rules, and Pebble | 7% |
 
-The cost of an upload falls as the load rises, since reads are fixed and threads sleep less: at 43,000 a second it is about 20.
-
-**Saturation is unfair.** When the disk or the CPU is the limit, a few sites go 2 to 4 s without an answer while the rest wait under one. It happens with and
-without the moves of section 5, and in the first version. The cause is not known. It is why a leader killed on a saturated disk can show a gap over 3 s.
+- *Kept:* an upload's arrival no longer wakes the goroutine that writes answers, which had nothing to write yet.
+- *No gain:* 32-bit multiplies in the blend, in place of 64-bit ones: 2,120 ns an upload against 2,151. The sums, at 56 kB, do not fit the first-level cache, so the next thing to try is several uploads in one pass.
+- *Not built:* polling the clients' sockets ourselves every few milliseconds. It could save most of the waking, but that cost already fades as a node nears its peak, and the peak is the disk's.

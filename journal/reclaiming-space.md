@@ -41,6 +41,27 @@ At 5 uploads a second they stayed at 2-3 MB. The process's memory was still cree
 at 170 s). The heap profile put 44 MB in the payload table, and 100 MB in the highest revision of each site and shard, which is kept for
 ever and was still filling towards its 2.5 million pairs.
 
+## Lanes
+"Uploads that arrive together expire together" is only roughly true. In the headline workload they are from four generations of models, and by our arithmetic a quarter are replaced within seconds. A segment
+lived as long as its last payload, about 28 s, and on one machine [that set the peak rate](bottlenecks.md#7-the-disk-is-fast-only-while-little-of-it-is-in-use).
+
+The node that takes an upload now guesses its *cohort*: *brief* if it replaces an upload of this second or the last, and otherwise its model's generation. A cohort that brings 16 MB/s or more gets segments of its own.
+Brief segments are swept every second and copied at 1/8. A wrong guess costs only space, and below that rate, which a real network seldom reaches, there is one lane as before.
+
+| one run each, on a 32-core VM | scale 1.4: p99 | scale 1.5 | payloads on disk, as seconds of writing: at most, and later |
+| --- | --- | --- | --- |
+| one lane (`6632f25`) | 6,342 ms | 9,319 ms | 37, saturated and still growing |
+| a lane for each generation | | 7,154 ms | 28 and 24, at scale 1.1 |
+| **and one for the brief** | **112 ms** | at 1.6, 2,141 ms | 24 and 21, at scale 1.4 |
+
+The last two rows also have segments of 32 MiB for 64 and a second less of slack after the window, and the last has the longer clock steps, so the gain is not that of lanes alone.
+
+*Wrong guess:* that lanes by generation would be enough. A run begins with every model in generation 1, so for its first 26 s nothing but replaced uploads can die, and that is when the most is in use.
+
+It costs syncs: about 1,650 flushes a second on the shared disk, against 1,150. On three VMs at 43,000 a second offered, lanes counted 39,234, 39,058 and 40,962, and no lanes 38,072, 41,368 and 40,220, in turn.
+That is no difference, but the network was the limit there; **a disk that is short of operations has not been tried.** Punching holes in mixed segments would need no more syncs. We did not build it: it breaks
+files into pieces of 100 kB, and each hole is a discard that the syncs wait behind. For the same reason spares are now removed one at a time.
+
 ## Writing over dead files
 `go test -run '^$' -bench Churn -cpu 8 ./internal/payload`, two rounds on a 32-core VM with ext4 and Linux 6.18. Bytes written are the
 kernel's count for the process.
