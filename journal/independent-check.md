@@ -1,80 +1,112 @@
 # The independent check
 
 [crosscheck/](../crosscheck) is a second client, recorder, fault driver and judge, written from the promises and `docs/`
-without reading the code. **On commit 0a193a9 it recorded 14.4 million operations under 299 faults, and found no promise broken.**
-Earlier passes found four defects and two lapses in the docs, which are fixed, and one slow recovery, which is not.
+without reading the code. **On commit dc661df it recorded 63.6 million operations under 335 faults. No answer was wrong, and no receipt
+was lost. One run of ten failed: receipts stopped for 7.07 s, where P4 allows 3,** because restarts had filled one node's disk
+just as another lost power. That is [open](#the-run-that-failed).
 
-## The runs on 0a193a9
+## The runs on dc661df
 
-Each frame of a request is an operation. All seven runs were made once.
+Each frame of a request is an operation. Every run was made once. The rate is of new receipts, in the median second.
 
-| nodes | where | uploads offered | operations | receipts | faults | longest gap | slowest refusal |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 | an 8-core VM | 2,000/s | 2,205,845 | 338,721 | 59 | 1.06 s | 2.06 s |
-| 5 | the same, at once | 1,200/s | 1,559,029 | 241,455 | 61 | 1.29 s | 2.58 s |
-| 6 in 3 zones | the same, at once | 1,200/s | 1,591,003 | 243,513 | 59 | 1.08 s | 2.53 s |
-| 10 in 5 zones | a 32-core machine | 1,000/s | 1,985,322 | 247,477 | 61 | 1.39 s | 2.55 s |
-| 3, with 7 kB uploads | the same | 15,000/s | 3,383,114 | 522,127 | 29 | 1.38 s | 1.08 s |
-| 5 | five 2-core VMs | 1,500/s | 1,814,060 | 315,320 | 15 | 1.12 s | 2.28 s |
-| 6 in 3 zones | three of those, at once; a VM is a zone | 1,500/s | 1,863,700 | 318,144 | 15 | 0.91 s | 2.12 s |
+| | nodes | where | receipts a second | operations | receipts | faults | longest gap | slowest refusal | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3 | a 32-core machine | 1,367 of 1.8 kB | 2,265,006 | 324,762 | 60 | 1.62 s | 1.98 s | passed |
+| 2 | 5 | the same, at once | 745 | 1,915,842 | 224,022 | 62 | 1.43 s | 2.50 s | passed |
+| 3 | 6 in 3 zones | the same, at once | 900 | 2,157,769 | 268,788 | 60 | 1.07 s | 2.49 s | passed |
+| 4 | 10 in 5 zones | the same | 681 | 2,351,932 | 273,098 | 62 | 1.06 s | 2.56 s | passed |
+| 5 | 3 | the same | 16,480 of 7 kB | 13,520,352 | 2,175,066 | 27 | 0.85 s | 3.41 s | passed |
+| 6 | 6 in 3 zones | the same | 17,140 of 7 kB | 14,116,247 | 2,256,491 | 16 | 1.65 s | 2.38 s | passed |
+| 7 | 3 | three 8-core VMs | 3,632 of 7 kB | 3,267,859 | 533,444 | 15 | 1.02 s | 1.67 s | passed |
+| 8 | 6 in 3 zones | six more, at once | 3,475 of 7 kB | 3,555,996 | 543,672 | 15 | 1.44 s | 2.29 s | passed |
+| 9 | 3 | the three VMs | 19,009 of 7 kB | 9,719,819 | 1,520,137 | 9 | **7.07 s** | 2.66 s | **failed** |
+| 10 | 6 in 3 zones | the six, at once | 20,436 of 7 kB | 10,711,839 | 1,776,919 | 9 | 1.01 s | 2.17 s | passed |
 
 ```sh
-crosscheck local -rate 2000 -seed 1799063913
-crosscheck local -rate 1200 -seed 501 -nodes 5
-crosscheck local -rate 1200 -seed 602 -nodes 6 -zones 3
-crosscheck local -rate 1000 -seed 32 -nodes 10 -zones 5 -window 60s
-crosscheck local -rate 15000 -seed 31 -classes 14 -items 500 -faults long-pause,flap,flap,wipe,trap-reboot,rot-state,rot-ledger,kill
-crosscheck drive -rate 1500 -duration 250s      # for each of the last two, from a sixth VM; then `judge` with the faults' times
+crosscheck local -rate 2000 -seed 701
+crosscheck local -rate 1200 -seed 702 -nodes 5
+crosscheck local -rate 1200 -seed 703 -nodes 6 -zones 3
+crosscheck local -rate 1000 -seed 706 -nodes 10 -zones 5 -window 60s
+HEAVY="-rate 30000 -classes 14 -items 500 -shards 1000"
+crosscheck local $HEAVY -seed 704 -generation 2s -window 6s \
+  -faults kill,wipe,relay,trap-reboot,long-pause,rot-payloads,old-payloads,lose-state,blackout,slow-commits,cut,flap
+crosscheck local $HEAVY -seed 705 -nodes 6 -zones 3 \
+  -faults storm,relay,trap-wipe,remove-add,rollback-reboot,pause,mute,old-state,blackout,kill
+crosscheck drive -rate 5000 -classes 14 -items 500 -shards 256 -window 10s -seed 808    # and 809; each from a VM of its own
+crosscheck drive $HEAVY -window 6s -seed 820                                            # and 821; then `judge`, with the faults' times
 ```
 
-The first four play all 34 scenes of `cluster/faults.go`; a scene of several steps counts as several faults. They strike the largest
+Runs 1 to 4 play all 35 scenes of `cluster/faults.go`; a scene of several steps counts as several faults. They strike the largest
 minority of nodes or zones, mostly with the leader in it: kills, reboots, pauses, cuts (both ways, one way, one link, new connections only),
-empty and old disks with and without the witness, single folders lost, old or with flipped bits, replacing, removing and adding nodes, a
-blackout, and a random storm. Three are the *trap*: C is cut off, A and B issue receipts, and A returns with an empty or old disk while B is frozen.
+empty and old disks with and without the witness, single folders lost, old or with flipped bits, replacing, removing and adding nodes, slow
+commits, a blackout, and a random storm. Three are the *trap*: C is cut off, A and B issue receipts, and A returns with an empty or old disk while B is frozen.
 
-The separate VMs had real power losses that drop unsynced writes (of a minority, of a whole zone, and of all), a split, one-way cuts each way,
-pauses, old and empty disks, the trap, and wall clocks put three hours forward and back. Three of them were at their limit of processor time.
+On the VMs a power loss drops unsynced writes, and `status --wait` follows each recovery. Runs 7 and 8 had power losses (of a node or zone, with and
+without the witness, and of all), a split, one-way cuts each way, a pause, old and empty disks, the trap, wall clocks put three hours forward and back,
+a disk of 20 operations a second, and links with 100 ms of delay and 2% loss (for which only safety and resuming were asked). Runs 9 and 10 had, in order:
+a power loss of A; of all; B split off, and during that a power loss of all; a power loss of C with an empty disk; a pause of B; the trap.
+In the four heavy runs, 78 to 86% of the receipts were replaced and 13 to 21% expired.
+
+## The run that failed
+
+In run 9, node A was started again at 19, 26 and 42 s. Its 8 GB disk held 2.6 GB at 13 s, 4.6 at 26 s and 6.5 at 41 s, and reached its reserve
+at 47 s. A second later C lost power. That left one node that could store, and no shard gave a receipt until C was back. A had space again 13 s after it ran out.
+
+- **A restart strands disk space.** A separate measurement under the same load killed and restarted one node, once. It went from 3.9 to 6.3 GB in 12 s,
+  and stayed at 6.4 for the 20 s that were watched. Its neighbour stayed at 3.9 to 4.1. After run 9, with no load, A had gone back to 0.7 GB.
+- **The disk was not too small by the docs.** They ask for twice the live uploads, which were 0.12 GB. They do not mention the window, or restarts.
+- **Nobody was told plainly.** Uploads waited for up to 7 s or got `overloaded`, never `disk_full`. `status` named the full disk, but said "Serving" during the gap,
+  and "can survive the loss of any 1" after it, while A still stored nothing.
+
+One may read a full disk as a second fault, which P4 does not cover. But the system filled it, after faults that it does cover, so the run counts as failed.
+That disk held less than a minute of these uploads. Whether a larger one would go on filling under more restarts was not tried.
 
 ## Each promise
 
-The judge replays every shard by the written rule, from the receipts. At the end of a run every upload ever sent is looked up, and every
-version fetched. Counts are over all seven runs; a *probe* is a scripted edge case, run once after each.
+The judge replays every shard by the written rule, from the receipts. At the end of a run every upload ever sent is looked up, every
+version is fetched, and every node exports every live upload. Counts are over all ten runs and their 335 faults; a *probe* is a scripted edge case, run once after each.
 
 | promise | how it was checked | checks | result |
 | --- | --- | --- | --- |
-| **P1** A receipt survives, and counts once | each is in the replayed version that it names, and no two share one | 2,226,757 | held |
-| A retry gets the same receipt anywhere, even when stale or replaced | id, version and digest of every answer, in both encodings | 4,958,073 | held |
-| A receipt is never denied; an unanswered upload that counted gets it | every other answer about an upload that has one | 141,802 | held |
-| What is kept is what was sent | content fetched from every node | 56,579 | held |
-| Other content is refused | one value, one evidence code or the generation differs, also racing at two nodes | 8,202,173 | held |
-| A cut-off or malformed upload is never listed | damaged frames under load; a probe of 17 kinds, and of a cut at every byte | 45,071 | held |
-| A finally refused upload is never listed | against the final lookups | 3,067,063 | held, but see finding 2 |
-| Past the horizon, "too old", never "refused" | three probes | 21 | held |
-| **P2** Versions only increase, in real time, across nodes | each read, 304 and list of shards, against all that had been answered before it began | 13,027,546 | held |
-| One number, one list: exactly its receipts | every read, against the replay | 3,020,912 | held |
-| Every version's list can be had | all were fetched | 2,306,848 | held |
-| Labels follow from the list, bit for bit | exact and compact, newest and earlier, recomputed from what was sent; audit weights and JSON by a probe | 611,074 | held |
-| Labels and content last for the window | no `too_old` too soon (22,140), and no `unavailable` while no fault is in force | 1,040,968 | held |
-| One voice a site; an older revision never follows a newer | revisions that overtake each other, in the replay | 2,226,757 | held |
-| The list of shards, and an export, are of one instant | all such answers fall in one order | 95,629 | held |
-| **P3** Stale and future models are refused; the bound is exact | each receipt against its version's generation; a probe | 2,226,757 | held |
-| A refusal's reason is true, and the first that applies | against what the generation and the site can have been | 2,925,261 | held |
-| The generation never falls | reads at every node, and versions | 2,401,412 | held |
-| It never outruns its period | every pair of generations | 119,647 | held |
-| A receipt stays until replaced, expired or withdrawn, and never returns | the rule explains every version, with no expiry early or late | 2,306,848 | held |
-| The site is told which, and in which version | fates against the replay | 130,661 | held |
-| **P4** One site is enough; a half-sent upload delays nobody | two probes | 14 | held |
-| Every shard gives receipts again within 3 s | gaps in each of 12 shards, which every node is sent five times a second | 323,658 | held: 1.39 s |
-| After that every node of the majority serves | all requests from 3 s into a fault | 941,269 | held |
-| A cut-off node refuses within 5 s | its uploads and newest reads | 196,823 | held: 2.58 s |
-| It gives no new receipt or newest version; nor do A and C in the trap | the same | 165,324 | held |
-| Once all are back, it resumes by itself | no operator acted; our own limit is 30 s | every such fault | held: 8.7 s, see finding 7 |
-| **Credentials** A revoked or replaced token works nowhere | tried at every node at once, under faults; on an open request by a probe | 5,638 | held |
-| A valid token is never turned away; roles | every answer; a probe of 12 routes with 6 callers | 11,813,178 | held |
-| Refusals have the documented status and `final` | every answer | 14,401,996 | held |
+| **P1** A receipt survives, and counts once | each is in the replayed version that it names, and no two share one | 9,896,399 | held |
+| A retry gets the same receipt anywhere, even when stale or replaced | id, version and digest of every answer, in both encodings; lookups; a revision's receipts | 22,067,639 | held |
+| A receipt is never denied; an unanswered upload that counted gets it | every other answer about an upload that has one | 710,909 | held |
+| What is kept is what was sent | content from every node, singly and in exports, some read after the window has passed | 2,007,669 | held |
+| No node says that an upload is lost | every node's status, twice a second | 12,570 | held; see finding 8 |
+| Other content is refused | one value, one evidence code or the generation differs, also racing at two nodes | 37,936,774 | held |
+| A cut-off or malformed upload is never listed | damaged frames under load; a probe of 17 kinds, and of a cut at every byte | 48,592 | held |
+| A finally refused upload is never listed | against the final lookups | 15,126,909 | held, but see finding 2 |
+| "Too old" only past the horizon, and then never "refused" | an exchange with a horizon of 20 s, under the faults: retries, fates and lists; three probes | 52,314 | held |
+| **P2** Versions only increase, in real time, across nodes | each read, 304 and list of shards, against all that had been answered before it began | 40,483,403 | held |
+| One number, one list: exactly its receipts, in order | every read, against the replay | 11,508,389 | held |
+| Every version's list can be had | all were fetched | 10,199,224 | held |
+| Labels follow from the list, bit for bit | exact and compact, newest and earlier, recomputed from what was sent; audit weights and JSON by a probe | 1,161,542 | held |
+| Labels and content last for the window | readers aim at its last second: no `too_old` too soon (44,928), and no `unavailable` while no fault is in force | 3,694,202 | held |
+| One voice a site; an older revision never follows a newer | revisions that overtake each other, in the replay | 9,896,399 | held |
+| The list of shards, and an export, are of one instant | all such answers fall in one order | 173,113 | held |
+| **P3** Stale and future models are refused; the bound is exact | each receipt against its version's generation; a probe | 9,896,399 | held |
+| A refusal's reason is true, and the first that applies | against what the generation and the site can have been | 14,416,000 | held |
+| The generation never falls | reads at every node, and versions | 10,370,919 | held |
+| It never outruns its period | every pair of generations | 240,151 | held |
+| A receipt stays until replaced, expired or withdrawn, and never returns | the rule explains every version, with no expiry early or late | 10,199,224 | held |
+| The site is told which, and in which version | fates against the replay | 183,891 | held |
+| **P4** One site is enough; a half-sent upload delays nobody | two probes | 20 | held |
+| Every shard gives receipts again within 3 s | gaps in each of 12 shards, which every node is sent five times a second | 315,137 | **broken once, in all 12: 7.07 s.** Otherwise 1.65 s |
+| After that every node of the majority serves | all requests from 3 s into a fault; `overloaded` counts as an answer | 4,403,182 | held |
+| A cut-off node refuses within 5 s | its uploads and newest reads | 816,961 | held: 3.41 s |
+| It gives no new receipt or newest version; nor do A and C in the trap | the same | 187,798 | held |
+| A cluster that waits says why | in the trap, their status is "not serving", with a summary | 169 | held |
+| Once all are back, it resumes by itself | no operator acted; our own limit is 30 s | every such fault | held: 2.47 s |
+| **API** A model keeps its revision, and a new one is raised above all before it | `POST X/models` under faults, against the written rules; forgetting by a probe | 45,397 | held |
+| Answers name the nodes' addresses | against the credentials | 217,092 | held |
+| Three exports at a time; two slow ones stay whole, and the third is cut | a probe | 10 | held |
+| Every node names the same assignments and placement | a probe | 10 | held |
+| A revoked or replaced token works nowhere | tried at every node at once, under faults; on an open request by a probe | 6,238 | held |
+| A valid token is never turned away; roles | every answer; a probe of 12 routes with 6 callers | 52,861,020 | held |
+| Refusals have the documented status and `final` | every answer | 63,582,521 | held |
 
-**It can fail.** `go test ./crosscheck` plants 19 kinds of breach in a real record, and each must be found under its own name.
-`-faults planted-rollback` rolls back and reboots all nodes, which [the fence cannot see](../docs/fence.md): on 0a193a9 that broke 17 rules.
+**It can fail.** `go test ./crosscheck` plants 32 breaches in a real record, and each must be found under its rule's name.
+`-faults planted-rollback -rate 1000 -seed 707` rolls back and reboots all nodes, which [the fence cannot see](../docs/fence.md): on dc661df that broke 21 rules.
 
 ## What earlier passes found
 
@@ -83,27 +115,40 @@ version fetched. Counts are over all seven runs; a *probe* is a scripted edge ca
 | 1 | A frame whose first byte was damaged on the way got the final `unknown_format`, so a client would have dropped a good upload | fixed |
 | 2 | An upload refused as `withdrawn` is accepted once the withdrawal is undone, and `no_version` is "final" only until the next upload | stated in api.md; the judge allows the first only after an undoing |
 | 3 | The docs lacked the placement route, the order of a list, and zones in the first promise | fixed |
-| 4 | **A node that caught up fetched only live payloads.** Two minority faults in a row lost the labels of earlier versions within their window, while `status` said healthy. First seen as four failed reads among 1.4 million operations; `-faults relay -window 60s` then showed it at will | fixed in 75ff085 |
-| 5 | A leader that was paused again and again for half a second kept the lead: 3.93 s with no receipt, under overload | fixed in 9f839e9; the same run now has 1.38 s |
+| 4 | **A node that caught up fetched only live payloads.** Two minority faults in a row lost the labels of earlier versions within their window, while `status` said healthy | fixed in 75ff085 |
+| 5 | A leader that was paused again and again for half a second kept the lead: 3.93 s with no receipt, under overload | fixed in 9f839e9 |
 | 6 | A read in the millisecond in which a node became sound got "context canceled" | fixed in 9f839e9 |
-| 7 | With zones on the saturated VMs, the first receipt after the trap came 11.0, 13.3 and, on 0a193a9, 8.7 s after the thaw. Without zones it took about 2 s. A guess, not tested: the thawed node works through queued requests before it reaches its peers | **open**; no promise sets a limit here |
+| 7 | With zones on saturated 2-core VMs, the first receipt after the trap came 9 to 13 s after the thaw | [worked on](waking-up.md). It took 0.8 s in run 10, but those VMs had processor time to spare |
+| 8 | A node that was catching up told the operator that up to 82,057 uploads were "on no node at all". None was lost; they had rightly been freed | fixed in f7dac7f |
+
+On 0a193a9, seven runs with 14.4 million operations and 299 faults broke no rule. Between that and dc661df, all on one machine:
+
+| server | nodes | seed | rate offered | operations | faults | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1c7eb2a | 3 | 1 | 300 | 94,107 | 8 | passed |
+| 1c7eb2a | 6 in 3 zones | 2 | 300 | 1,043,545 | 60 | failed: finding 8 |
+| 725f358 | 3 | 3 | 24,000 | 9,009,884 | 16 | failed: finding 8 |
+| 725f358 | 6 in 3 zones | 4 | 30,000 | 2,722,029 | 6 | passed |
+| 725f358 | 6 in 3 zones | 5 | 30,000 | 11,218,746 | 28 | failed: finding 8 |
+| 725f358 | 5 | 6 | 2,000 | 2,653,821 | 62 | failed: finding 8 |
+| f7dac7f | 6 in 3 zones | 2 | 300 | 1,009,414 | 60 | passed |
+| f7dac7f | 3 | 3 | 24,000 | 9,817,741 | 16 | passed |
 
 ## Where the check itself was wrong
 
 - **One run on separate VMs failed, at c8dfd2b.** Its faults were timed blindly. Because of finding 7, it wiped one zone while another was still
   recovering from an old disk. That loses two of three zones' disks, which no promise covers: about 6,000 payloads were on no node, reads of
   them were refused, and receipts stopped for 12 and 9 s. No answer was wrong. On five nodes it cut two off while a third was not yet sound, and
-  measured 3.48 s. The final schedule has the same faults, rates and limits, but waits for `status --wait` after a recovery, and so runs longer. That change was reviewed.
+  measured 3.48 s. Schedules have since waited for `status --wait` after a recovery. That change was reviewed.
 - A probe expected a site's last receipt in a shard to be forgotten at the horizon, which the docs do not require. And ten short pauses were
   declared as one fault, so a fresh failover looked late. Both corrections are in [changed-tests.md](changed-tests.md).
 
 ## Not checked
 
-- The horizon and audit weights under faults: only probes cover them. Whether audit weights are scored rightly; assignments, placement and manifests.
-- Full, slow or failing disks; slow or lossy links; a cut between clients and nodes. On one machine a kill keeps the page cache, so only the VMs test syncs.
-- Overrides. Restoring a backup was tried by hand before the last fixes, twice from one file, and behaved as documented.
-- That a waiting cluster *says why*: only its refusals were checked, not its words.
-- The Python and Go clients, and the full size: these runs have 96 sites and 128 shards, for minutes.
-
-Since 0a193a9 the server and the Go client are unchanged. The Python client, which this check does not use, has had one fix: it searches further for a
-model after a restore ([spool-and-revisions.md](spool-and-revisions.md)).
+- Audit weights and assignments under faults; whether weights are scored rightly; manifests. An address that changes: every new machine took an old one's.
+- Failing disks, and full ones except by the accident above; a cut between clients and nodes. On one machine a kill keeps the page cache, so only the VMs test syncs.
+- Five nodes, five zones and changes of the membership on separate machines; VMs that are short of processor time. On the VMs the victims were taken in turn, not by who led.
+- Backups, restores and overrides. A restore was tried by hand before 0a193a9, and behaved as documented.
+- Whether the reason that a waiting cluster gives is the right one.
+- Where payloads lie on disk: the heavy runs are fast enough to engage the placing by expiry, but nothing outside shows that they did.
+- The Python and Go clients, and the full size: these runs have 96 sites and at most 1,000 shards, for minutes.
