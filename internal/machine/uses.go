@@ -105,9 +105,12 @@ func (q *uses) tell(u exchange.Use, index uint64) {
 	if u.UntilMs == 0 {
 		q.payloads.Hold(u.Digest, u.Shard, index)
 	} else {
-		q.payloads.Release(u.Digest, exchange.CutoffAt(u.UntilMs+readSlackMs))
+		q.payloads.Release(u.Digest, keepUntil(u.UntilMs))
 	}
 }
+
+// keepUntil is the store's cutoff at which a payload may go, if its window closes at untilMs.
+func keepUntil(untilMs uint64) uint64 { return exchange.CutoffAt(untilMs + readSlackMs) }
 
 // recount starts again from a state that stands at index.
 func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Membership) {
@@ -115,7 +118,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	q.members = members
 	held := members.HeldBy(q.self)
 	q.counted.Store(0)
-	q.payloads.Recount(st.KeptUntilMs(), func(hold func(wire.Digest, uint32, uint64)) {
+	q.payloads.Recount(keepUntil(st.KeptUntilMs()), func(hold func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is
 		// whole up to its readmission, and the snapshot that it is sent is usually of a later index.
 		st.EachUse(func(u exchange.Use) {

@@ -48,7 +48,8 @@ func (s *Store) reclaim() {
 		if !g.sealed.Load() || s.ctx.Err() != nil || s.failed() != nil {
 			continue
 		}
-		if g.worthSweeping(cutoff, tight) {
+		// While a recount keeps everything, a sweep would only put off the next.
+		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight) {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {

@@ -63,3 +63,17 @@ func TestDiskAndMemoryLevelOff(t *testing.T) {
 		})
 	}
 }
+
+// A sweep while a recount still keeps everything frees nothing, and must not put off the next.
+func TestSpaceReturnsAsSoonAsARecountLetsGo(t *testing.T) {
+	s, items := openStill(t, vfs.NewMem()), newItems(40, 1000)
+	must(t, s.Put(items, 1))
+	recount(s, 50_000, items[:2]...)
+	s.Release(items[0].Digest, 100_000)
+	for _, cutoff := range []uint64{49_000, 51_000} {
+		s.Collect(cutoff)
+		s.settle()
+	}
+	requireHas(t, s, true, items[:2]...)
+	requireHas(t, s, false, items[2:]...)
+}

@@ -64,6 +64,7 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 	s.recounts.Add(1)
 	s.counted.Store(false)
 	s.cutoff.Store(0) // it was ordered for the old references
+	s.keptUntil.Store(keepUntil)
 	s.table.each(func(p *part) {
 		for d, e := range p.entries.all() {
 			if e.segment == 0 {

@@ -70,11 +70,12 @@ type Store struct {
 	space    space
 	commits  chan struct{} // a token for each in progress
 
-	counted  atomic.Bool   // the references are complete
-	recounts atomic.Uint64 // how many have begun
-	cutoff   atomic.Uint64 // of the last Collect
-	witness  witness
-	failure  atomic.Pointer[error]
+	counted   atomic.Bool   // the references are complete
+	recounts  atomic.Uint64 // how many have begun
+	cutoff    atomic.Uint64 // of the last Collect
+	keptUntil atomic.Uint64 // of the last Recount
+	witness   witness
+	failure   atomic.Pointer[error]
 
 	writtenBytes, compactedBytes, damaged atomic.Int64
 
