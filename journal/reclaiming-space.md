@@ -77,6 +77,10 @@ middle row's cost. Our explanation is that cached pages come in runs shaped by t
 counted twice. That design was replaced in `bd47a41`; the first row is the same code with reuse switched off.
 
 ## What went wrong
+A restart kept dead space for most of a minute, and three restarts filled an 8 GB disk in the [independent check](independent-check.md). There were two causes. A recount kept
+everything until a time on the ledger's clock, but the store compares with the cut-off, which is 10 s behind. And a sweep during that time, which could free nothing, put the next one off by 30 s.
+Both are fixed in `4db530c`. A restart still holds space back for one window and about three seconds.
+
 A reused file was first judged by its whole length, not by the records in it. A few survivors copied into a large spare then looked
 sparse, and were copied into the next spare, for ever. The random-history test hung on it. The length now counts only on a nearly full
 disk, where there are no spares (`616141f`).
