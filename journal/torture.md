@@ -65,6 +65,16 @@ it starts asking again, which costs a handshake and a lookup.
 | aacdb8e | 60264635 to 60264834 | 6 | 200 | 11 min 41 s | 1,618,948 | 1,000,886 | 1.9 s |
 | 89e5774 | 956570238 to 956570437 | 8 | 200 | 8 min 44 s | 1,618,956 | 1,006,260 | 1.9 s |
 
-On the final code, 0a193a9, with real disks: seeds 641873000 to 641873203 were dealt out to twelve quiet 8-core VMs, two at once on each, and all 204 passed.
+On 0a193a9, with real disks: seeds 641873000 to 641873203 were dealt out to twelve quiet 8-core VMs, two at once on each, and all 204 passed.
 So did 80 with zones, 16 from each of 1369253560, 1288994235, 1120591536, 1172328266 and 1770170116. `failover.toml` had no violation or miss on two seeds, and a longest gap of 1.36 s.
 An earlier try on six of those VMs is not counted: a script that was setting up a benchmark there deleted the lab's files from under it.
+
+After lanes and the state's new layout, on one 32-core machine with `TMPDIR=/dev/shm`, every schedule that was run passed:
+
+| commit | without zones | with zones |
+| --- | --- | --- |
+| 1c7eb2a | 200 | 60 |
+| dc661df | 200, from 269327865 | 80, from 1297514884 |
+| **4db530c, the final code** | 200, from 911004079 | 60, from 1869102371 |
+
+On 4db530c `failover.toml` had no violation or miss, and a longest gap of 1.38 s; nor had `storm.toml`. Torture's load is too light to have shown that a restart held back space.
