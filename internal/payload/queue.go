@@ -117,6 +117,7 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, compacting bool,
 		if q.closed {
 			return ErrClosed
 		}
+		s.space.lastRefusal.Store(new(time.Now()))
 		return ErrDiskFull
 	}
 	s.space.promisedBytes.Add(int64(size))

@@ -15,6 +15,8 @@ const (
 	// without it nothing would expire to make room.
 	maxReserveBytes = 2 << 30
 	unknownBytes    = math.MaxInt64 / 2
+	// A disk at its limit has room for a moment whenever a segment dies, so a refusal is remembered for fullFor.
+	fullFor = 5 * time.Second
 )
 
 // space is an estimate of what the file system has left, corrected every spaceInterval.
@@ -22,6 +24,7 @@ type space struct {
 	freeBytes, reserveBytes atomic.Int64
 	promisedBytes           atomic.Int64 // admitted and not yet written
 	refused                 atomic.Bool  // by the file system, since the last measurement
+	lastRefusal             atomic.Pointer[time.Time]
 	wasFull                 bool
 }
 
@@ -36,6 +39,11 @@ func (sp *space) admits(bytes int64, compacting bool) bool {
 
 // full allows for writes having a size: the last of the space is never used.
 func (sp *space) full() bool { return !sp.admits(chunkBytes, false) }
+
+func (sp *space) latelyFull() bool {
+	last := sp.lastRefusal.Load()
+	return sp.full() || last != nil && time.Since(*last) < fullFor
+}
 
 // tight is true when writes are refused, or soon will be.
 func (sp *space) tight() bool { return !sp.admits(sp.reserveBytes.Load(), false) }
@@ -66,5 +74,6 @@ func (s *Store) noteFull(err error) error {
 		return err
 	}
 	s.space.refused.Store(true)
+	s.space.lastRefusal.Store(new(time.Now()))
 	return fmt.Errorf("%w: %w", ErrDiskFull, err)
 }

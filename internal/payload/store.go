@@ -153,8 +153,8 @@ type Stats struct {
 	Bytes, LiveBytes int64
 	// FreeBytes is what the file system has left, the ledger's reserve included. It is 0 if that is unknown.
 	FreeBytes int64
-	// Full is true while writes are refused.
-	Full bool
+	// Full is true while writes are refused, and LatelyFull also for some seconds after one has been.
+	Full, LatelyFull bool
 	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
 	Payloads, Missing, Segments int
 	// Lost counts those of the missing that no node has. A node that lags may yet learn that they are not needed.
@@ -167,7 +167,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	stats := Stats{
 		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.damaged.Load(),
-		Full: s.space.full(),
+		Full: s.space.full(), LatelyFull: s.space.latelyFull(),
 	}
 	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
 		stats.FreeBytes = max(free, 0)
