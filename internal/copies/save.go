@@ -54,7 +54,8 @@ type holder struct {
 	*ledger.Member
 	*parcel
 	retryAt time.Time // zero while it is being tried, or once it has counted
-	full    bool
+	// full and unsound are why its last answer did not count, if it gave one.
+	full, unsound bool
 }
 
 // parcel is the items in some slices. Members that hold the same ones share it.
@@ -90,7 +91,7 @@ func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 // Save returns as soon as a majority of m has synced each of the items, with the replicas that have synced
 // all that they hold of them. The other holders get theirs in the background.
 //
-// It fails with payload.ErrDiskFull if too many nodes are full, with ErrNewMembership or ErrBeyondReach, or when ctx ends.
+// It fails with a *NoRoom, ErrNewMembership or ErrBeyondReach, or when ctx ends.
 // The items are not used once it has returned, however slow any node is.
 func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64) (replicas []uint64, err error) {
 	if len(items) == 0 || m == nil {
@@ -118,13 +119,12 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 		case r := <-s.results:
 			holder := &s.holders[r.holder]
 			holder.full = r.outcome == diskFull
+			holder.unsound = r.outcome == unsound || r.outcome == synced && r.replica != holder.Replica
 			switch {
 			case r.outcome == synced && r.replica == holder.Replica:
 				if replicas = append(replicas, r.replica); m.Covers(replicas, s.slices) {
 					return replicas, nil
 				}
-			case r.outcome == diskFull && !m.Covers(s.notFull(), s.slices):
-				return nil, fmt.Errorf("saving payloads on a majority: at %s, %w", holder.Name, payload.ErrDiskFull)
 			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
 			case r.outcome == lost:
 				holder.retryAt = time.Now().Add(retryLost)
@@ -149,12 +149,15 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 			timer.Reset(s.untilRetry())
 		case <-ctx.Done():
 			err := fmt.Errorf("saving payloads on a majority: %d of %d nodes have them: %w", len(replicas), len(s.holders), ctx.Err())
-			if len(s.notFull()) < len(s.holders) {
+			if s.anyFull() {
 				err = fmt.Errorf("%w, and at another %w", err, payload.ErrDiskFull)
 			}
 			return nil, err
 		case <-c.ctx.Done():
 			return nil, payload.ErrClosed
+		}
+		if err := s.noRoom(m, replicas); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -193,13 +196,8 @@ func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
 	return replica, synced
 }
 
-func (s *saving) notFull() (replicas []uint64) {
-	for i := range s.holders {
-		if !s.holders[i].full {
-			replicas = append(replicas, s.holders[i].Replica)
-		}
-	}
-	return replicas
+func (s *saving) anyFull() bool {
+	return slices.ContainsFunc(s.holders, func(h holder) bool { return h.full })
 }
 
 func (s *saving) untilRetry() time.Duration {
@@ -220,9 +218,13 @@ func (c *Copies) BeyondReach() ledger.Slices {
 	}
 	var heard []uint64
 	for i := range m.Members {
-		if member := &m.Members[i]; member.Name == c.self || c.linkTo(member).quiet() <= silence {
+		if member := &m.Members[i]; c.hears(member) {
 			heard = append(heard, member.Replica)
 		}
 	}
 	return m.Uncovered(heard)
+}
+
+func (c *Copies) hears(member *ledger.Member) bool {
+	return member.Name == c.self || c.linkTo(member).quiet() <= silence
 }

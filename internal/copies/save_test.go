@@ -141,3 +141,23 @@ func TestFullDisksAreToldApart(t *testing.T) {
 	_, err = nodes[0].save(t.Context(), newItems(1, 100))
 	must(t, err)
 }
+
+func TestAFullDiskBesideANodeThatIsNotSoundEndsTheWait(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	nodes[1].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
+	eventually(t, "the store notices", func() bool { return nodes[1].store.Stats().Full })
+
+	// A disk that is only slow is waited for.
+	nodes[2].stall.Lock()
+	result := saveLater(t, nodes[0])
+	nodes[2].stall.Unlock()
+	must(t, <-result)
+
+	nodes[2].fenced.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := nodes[0].save(ctx, newItems(1, 100)); !errors.Is(err, payload.ErrDiskFull) || ctx.Err() != nil {
+		t.Fatal(err)
+	}
+}

@@ -74,6 +74,9 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 			b.answer(fresh)
 		}
 	}
+	if noRoom, ok := errors.AsType[*copies.NoRoom](err); ok {
+		open, err = refuseWithoutRoom(open, noRoom), nil
+	}
 	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, copies.ErrBeyondReach) || errors.Is(err, ledger.ErrUnknown) {
 		err = nil
 	}
@@ -108,6 +111,18 @@ func (b *batch) withinReach(uploads []*Upload) []*Upload {
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
 		if beyond.Has(u.record.Shard) {
 			u.sink.Answered(0, wire.Refuse(wire.NoQuorum, "node %s cannot reach shard %d in a majority of the zones", b.n.Self.Name, u.record.Shard))
+			return true
+		}
+		return false
+	})
+}
+
+// refuseWithoutRoom returns the uploads whose holders have room, which with zones some may.
+func refuseWithoutRoom(uploads []*Upload, noRoom *copies.NoRoom) []*Upload {
+	refusal := wire.Refuse(wire.DiskFull, "%v", noRoom)
+	return slices.DeleteFunc(uploads, func(u *Upload) bool {
+		if noRoom.Slices.Has(u.record.Shard) {
+			u.sink.Answered(0, refusal)
 			return true
 		}
 		return false

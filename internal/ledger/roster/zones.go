@@ -71,8 +71,14 @@ func (m *Membership) Covers(replicas []uint64, wanted Slices) bool {
 	return m.Uncovered(replicas).And(wanted).IsZero()
 }
 
-// Uncovered is the slices that the replicas do not keep for a majority of the zones.
+// Uncovered is the slices that the replicas do not keep for a majority. With no zones that is all or none.
 func (m *Membership) Uncovered(replicas []uint64) Slices {
+	if !m.Zoned() {
+		if m.IsMajority(replicas) {
+			return Slices{}
+		}
+		return Everything
+	}
 	atLeast, majority := m.copies(replicas)
 	return Everything.Without(atLeast[majority])
 }
