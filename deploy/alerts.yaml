@@ -7,11 +7,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No node is serving. Sites keep their uploads until one is."}
+      - alert: LogitxNoRoomForUploads
+        expr: sum(rate(logitx_upload_refusals_total{reason="disk_full"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Too few nodes have room, so uploads are refused. Sites keep them until there is."}
       - alert: LogitxNodeOut
-        expr: up{job="logitx"} unless on (instance) logitx_ready{job="logitx"} == 1
+        expr: up{job="logitx"} unless on (instance) (logitx_ready{job="logitx"} == 1 unless on (instance) logitx_disk_full == 1)
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} is down, cut off or catching up, so the cluster survives one failure less."}
+        annotations: {summary: "{{ $labels.instance }} is down, cut off, catching up or out of disk space, so the cluster survives one failure less."}
       - alert: LogitxUploadsLost
         expr: logitx_payloads_lost > 0
         for: 1m

@@ -1142,10 +1142,10 @@ components:
       required: [node, serving, healthy, leader, survives, summary, nodes, exchanges]
       properties:
         node: {type: string, description: The one that answered.}
-        serving: {type: boolean, description: A sound majority has a leader.}
-        healthy: {type: boolean, description: "Besides, every node is sound and none has long been missing a payload."}
+        serving: {type: boolean, description: "A sound majority has a leader, and room for uploads."}
+        healthy: {type: boolean, description: "Besides, every node is sound and has room, and none has long been missing a payload."}
         leader: {type: string, description: Empty if there is none.}
-        survives: {type: integer, description: How many more nodes may fail now.}
+        survives: {type: integer, description: How many more nodes may fail now. One with a full disk counts as failed.}
         summary: {type: array, description: All this in words., items: {type: string}}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         exchanges: {type: array, items: {$ref: "#/components/schemas/Exchange"}}
@@ -1167,7 +1167,7 @@ components:
         leaving: {type: boolean, description: "It has been removed from its zone, and must run until it is no longer listed."}
         payload_bytes: {$ref: "#/components/schemas/Count"}
         free_bytes: {$ref: "#/components/schemas/Count"}
-        disk_full: {type: boolean}
+        disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         missing_payloads: {$ref: "#/components/schemas/Count"}
         lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that no node has.}
         repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}

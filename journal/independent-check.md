@@ -150,7 +150,7 @@ at 47 s. A second later C lost power. That left one node that could store, and n
 One may read a full disk as a second fault, which P4 does not cover. But the system filled it, after faults that it does cover, so the run counts as failed.
 That disk held less than a minute of these uploads. Whether a larger one would go on filling under more restarts was not tried.
 
-[4db530c fixed the stranding](reclaiming-space.md#what-went-wrong). The docs have since counted the window in a disk's size, and say that `status` leaves a full disk out of the losses that the cluster survives.
+[4db530c fixed the stranding](reclaiming-space.md#what-went-wrong). The docs have since counted the window in a disk's size, and after 4db530c [`status` and the refusals were put right](full-disks.md).
 
 ## What earlier passes found
 

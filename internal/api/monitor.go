@@ -52,7 +52,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("ledger_applied", "The last entry that this node has applied.", float64(own.Applied))
 
 	r.Gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(own.FreeBytes))
-	r.Flag("disk_full", "1 while this node stores no new uploads.", own.DiskFull)
+	r.Flag("disk_full", "1 while this node has no room for uploads, or has refused one in the last 5 s.", own.DiskFull)
 	r.Gauge("payload_bytes", "The size of the payload files.", float64(payloads.Bytes))
 	r.Gauge("payload_live_bytes", "The part of that which live receipts need.", float64(payloads.LiveBytes))
 	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))

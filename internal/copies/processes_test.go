@@ -40,9 +40,11 @@ type lab struct {
 	receipted map[uint32]wire.Content
 }
 
-func startLab(t *testing.T, nodes int) *lab {
+func startLab(t *testing.T, nodes int) *lab { return startLabInZones(t, nodes, 0) }
+
+func startLabInZones(t *testing.T, nodes, zones int) *lab {
 	t.Parallel()
-	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, cluster.Options{Nodes: nodes, AllFaults: true})}
+	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, cluster.Options{Nodes: nodes, Zones: zones, AllFaults: true})}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	l.ctx, l.admin = ctx, l.newClient(l.Admin())
@@ -88,35 +90,52 @@ func (l *lab) begin(kind cluster.Kind, node int) *cluster.Active {
 	return a
 }
 
-// upload tries once, with a shard that has not been used.
-func (l *lab) upload(node int) error {
+// newFrame is an upload to a shard that has not been used.
+func (l *lab) newFrame() wire.Frame {
 	values := make([]byte, shape.Values())
 	_, _ = rand.Read(values)
 	l.mu.Lock()
-	frame := wire.Frame{Shard: l.shards, Revision: 1, Content: wire.NewContent(1, []byte{1, 1}, values)}
+	defer l.mu.Unlock()
 	l.shards++
-	l.mu.Unlock()
-	body := bytes.NewReader(wire.AppendFrame(nil, frame, shape.Classes, wire.Plain))
-	request, err := l.site.NewRequest(l.ctx, node-1, http.MethodPost, client.ExchangePath("xray")+"/uploads", body)
+	return wire.Frame{Shard: l.shards - 1, Revision: 1, Content: wire.NewContent(1, []byte{1, 1}, values)}
+}
+
+// send tries once, with all the frames in one request.
+func (l *lab) send(node int, frames ...wire.Frame) ([]wire.Answer, error) {
+	var body []byte
+	for _, frame := range frames {
+		body = wire.AppendFrame(body, frame, shape.Classes, wire.Plain)
+	}
+	request, err := l.site.NewRequest(l.ctx, node-1, http.MethodPost, client.ExchangePath("xray")+"/uploads", bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Content-Type", wire.MediaUploads)
 	response, err := l.site.Send(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	var answer wire.Answer
-	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
-		return err
-	} else if answer.Receipt == nil {
-		return answer.Refusal
+	answers, lines := make([]wire.Answer, len(frames)), json.NewDecoder(response.Body)
+	for i, frame := range frames {
+		if err := lines.Decode(&answers[i]); err != nil {
+			return nil, err
+		} else if answers[i].Receipt != nil {
+			l.mu.Lock()
+			l.receipted[frame.Shard] = frame.Content
+			l.mu.Unlock()
+		}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.receipted[frame.Shard] = frame.Content
-	return nil
+	return answers, nil
+}
+
+// upload tries once, with a new frame.
+func (l *lab) upload(node int) error {
+	answers, err := l.send(node, l.newFrame())
+	if err == nil && answers[0].Receipt == nil {
+		return answers[0].Refusal
+	}
+	return err
 }
 
 func (l *lab) uploadSome(node, count int) {

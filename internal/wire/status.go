@@ -4,12 +4,12 @@ package wire
 type Status struct {
 	// Node is the one that answered.
 	Node string `json:"node"`
-	// Serving is true if a sound majority has a leader.
+	// Serving is true if a sound majority has a leader, and room for uploads.
 	Serving bool `json:"serving"`
-	// Healthy is true if, besides, every node is sound and none has long been missing a payload.
+	// Healthy is true if, besides, every node is sound and has room, and none has long been missing a payload.
 	Healthy bool   `json:"healthy"`
 	Leader  string `json:"leader"`
-	// Survives is how many more nodes may fail now or, if there are zones, how many zones.
+	// Survives is how many more nodes may fail now or, if there are zones, how many zones. A full disk counts as failed.
 	Survives int `json:"survives"`
 	// Summary says all this in words.
 	Summary   []string     `json:"summary"`
@@ -45,10 +45,11 @@ type NodeStatus struct {
 	// Leaving is set on a node that has been removed from a zone, and must run until it is no longer listed.
 	Leaving bool `json:"leaving,omitempty"`
 
-	PayloadBytes    int64 `json:"payload_bytes"`
-	FreeBytes       int64 `json:"free_bytes"`
-	DiskFull        bool  `json:"disk_full"`
-	MissingPayloads int   `json:"missing_payloads"`
+	PayloadBytes int64 `json:"payload_bytes"`
+	FreeBytes    int64 `json:"free_bytes"`
+	// DiskFull is true while the node refuses to store uploads, and for 5 s after it has refused one.
+	DiskFull        bool `json:"disk_full"`
+	MissingPayloads int  `json:"missing_payloads"`
 	// LostPayloads are those that every node has said it lacks, and that are still needed.
 	LostPayloads int `json:"lost_payloads"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.

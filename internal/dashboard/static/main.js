@@ -14,6 +14,7 @@ function showHealth(status) {
   byId("nodes").replaceChildren(...status.nodes.map((n) => element("div", { title: n.why ?? n.address },
     element("b", {}, n.name), " ",
     element("span", { className: { sound: "good", unreachable: "bad" }[n.state] ?? "warn" }, n.leads ? "leads" : n.state.replace("_", " ")),
+    n.disk_full ? element("span", { className: "bad" }, " disk full") : "",
     element("div", { className: "muted" },
       n.state === "unreachable" ? "no answer" : `${number(n.payload_bytes / 1e9)} GB, ${number(n.free_bytes / 1e9)} GB free`))));
 }
