@@ -22,9 +22,7 @@ func (s *Store) reclaim() {
 	s.reclaiming.Lock()
 	defer s.reclaiming.Unlock()
 	tight := s.space.tight()
-	// Removing a file can hold up every sync while the disk discards its blocks, so they go one at a time.
-	seen := 0
-	for _, sp := range s.segments.takeSpares(func(sp spare) bool { seen++; return tight || seen == 1 && time.Since(sp.since) > spareLife }) {
+	for _, sp := range s.segments.takeUnwantedSpares(tight) {
 		s.remove(sp.mark, spareKind)
 	}
 	cutoff := s.safeCutoff()

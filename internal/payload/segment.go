@@ -167,10 +167,17 @@ func (ss *segments) pushSpare(sp spare) {
 	ss.spares = append(ss.spares, sp)
 }
 
-func (ss *segments) takeSpares(wanted func(spare) bool) []spare {
+// takeUnwantedSpares takes all if space is tight, and otherwise at most the oldest: removing a file can hold up
+// every sync while the disk discards its blocks.
+func (ss *segments) takeUnwantedSpares(tight bool) (taken []spare) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	return extract(&ss.spares, wanted)
+	if tight {
+		taken, ss.spares = ss.spares, nil
+	} else if len(ss.spares) > 0 && time.Since(ss.spares[0].since) > spareLife {
+		taken, ss.spares = ss.spares[:1], ss.spares[1:]
+	}
+	return taken
 }
 
 func extract[T any](from *[]T, wanted func(T) bool) (taken []T) {
