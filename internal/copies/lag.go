@@ -28,7 +28,8 @@ type lag struct {
 // and the most that has been since New. A node is not healthy while it is fenced, paused or cut off from all.
 func (c *Copies) RepairLag() (now, longest time.Duration) {
 	_, sound := c.cluster.Replica()
-	cutOff := c.cutOff()
+	cutOff, stats := c.cutOff(), c.store.Stats()
+	missesMany := stats.Missing-stats.Lost >= behindBy
 	l := &c.lag
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -37,20 +38,15 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 		l.healthySince = at
 	} else {
 		// The store goes through all that is missing, which must not take the time of a node that is far behind.
-		if !at.Before(l.askAfter) || !c.missesMany() {
+		if !at.Before(l.askAfter) || !missesMany {
 			l.missing = c.store.LongestMissing()
 			l.askAfter = at.Add(min(20*time.Since(at), time.Second))
 		}
 		now = min(l.missing, at.Sub(l.healthySince))
 	}
-	l.behind.Store(now > behindFor && c.missesMany())
+	l.behind.Store(now > behindFor && missesMany)
 	l.sampled, l.longest = at, max(l.longest, now)
 	return now, l.longest
-}
-
-func (c *Copies) missesMany() bool {
-	stats := c.store.Stats()
-	return stats.Missing-stats.Lost >= behindBy
 }
 
 func (c *Copies) cutOff() bool {

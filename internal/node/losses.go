@@ -35,6 +35,3 @@ func (n *Node) awaitUses(ctx context.Context) bool {
 	}
 	return true
 }
-
-// LostPayloads counts those that receipts need and no node has.
-func (n *Node) LostPayloads() int { return min(int(n.lost.Load()), n.Payloads.Stats().Lost) }

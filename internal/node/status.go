@@ -16,8 +16,9 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	return wire.NodeStatus{
 		Name: n.Self.Name, Address: n.Self.Public, Peer: n.Self.Peer, State: string(l.State), Why: l.Why,
 		Voter: l.Voter, Leads: l.Leads, Term: l.Term, Applied: l.Applied,
-		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.LatelyFull, MissingPayloads: p.Missing, LostPayloads: n.LostPayloads(),
-		RepairLagS: lag.Seconds(), MaxRepairLagS: maxLag.Seconds(),
+		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.LatelyFull, MissingPayloads: p.Missing,
+		LostPayloads: min(p.Lost, int(n.lost.Load())), // only those that receipts are known to need
+		RepairLagS:   lag.Seconds(), MaxRepairLagS: maxLag.Seconds(),
 	}
 }
 
