@@ -2,7 +2,7 @@
 
 A node keeps a reserve for its ledger, so with a full disk it still votes, leads and answers. It only stores no payloads.
 Everything that asked the ledger how the cluster stood was therefore wrong, as the [independent check](independent-check.md#before-that-dc661df) found.
-`internal/copies/full_test.go` shows each case with real processes, on 3 nodes and on 6 in 3 zones. The times are our own, from single runs on a 32-core machine with no load.
+`internal/copies/full_test.go` shows each case with real processes, on 3 nodes and on 6 in 3 zones. The times are our own, from single runs on a 32-core machine; those in the table had no load.
 
 | | before | after |
 | --- | --- | --- |
@@ -16,6 +16,9 @@ Everything that asked the ledger how the cluster stood was therefore wrong, as t
 ```sh
 go test -race -v ./internal/copies -run 'TestStatusDoesNot|Full|AMoment'
 ```
+
+We also ran `peak-failover.toml` at scale 0.5 (12,680 uploads a second) for 18 s, with one disk full from 2 to 14 s and another node dead from 4 to 12 s,
+once in each layout. The only retryable refusal was `disk_full`, no upload was missed, and the checker found no violation.
 
 - **The wait.** `Save` gave up only when the full disks alone ruled out a majority. Beside a dead node it waited out its 8 s, and
   under load the waiting uploads took all the room, hence `overloaded`. Now, once a holder has said that it is full, those that are
