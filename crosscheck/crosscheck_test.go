@@ -1,19 +1,11 @@
 package main
 
 import (
-	"context"
-	"net"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/lanternway/logitx/crosscheck/api"
-	"github.com/lanternway/logitx/crosscheck/cluster"
 	"github.com/lanternway/logitx/crosscheck/judge"
-	"github.com/lanternway/logitx/crosscheck/load"
 	"github.com/lanternway/logitx/crosscheck/record"
 )
 
@@ -31,6 +23,10 @@ func aged(o *op) bool     { return is(record.Instant, "")(o) && o.Clock > 1 }
 
 func numbered(o *op) bool { return o.Kind == record.Model && o.Reason == "" && o.Generation == o.Clock }
 func listed(o *op) bool   { return is(record.Newest, "")(o) && o.Form == "none" }
+
+func afterwards(like func(*op) bool) func(*op) bool {
+	return func(o *op) bool { return o.Sequel > 0 && like(o) }
+}
 
 func refuse(reason string, status int, final bool) func(*op) {
 	return func(o *op) { o.Reason, o.Status, o.Final = reason, status, final }
@@ -69,18 +65,22 @@ var plants = []struct {
 	{"API a new model is raised above all before it", numbered, func(o *op) { o.Revision, o.Given = 7, 7 }},
 	{"API answers name the nodes' addresses", numbered, func(o *op) { o.Addresses = []int{-1} }},
 	{"API answers name the nodes' addresses", aged, func(o *op) { o.Addresses = nil }},
+	{"afterwards: P1 a receipt is never denied", afterwards(is(record.LookUp, "")), refuse("not_received", 404, false)},
+	{"afterwards: P2 labels follow from the list, bit for bit", afterwards(labelled), func(o *op) { o.Labels = "other" }},
 	{"API a revoked or replaced token works on no node", is(record.Revoked, "bad_token"), refuse("", 0, false)},
 }
 
 func TestJudgeFindsPlantedFaults(t *testing.T) {
 	real := recordOneNode(t)
+	restored := real.Sequels[0]
 	// Time limits mean nothing on a machine that is busy with other tests.
 	if verdict := judge.Judge(real); slices.ContainsFunc(verdict.Broken(), func(rule string) bool { return !strings.HasPrefix(rule, "P4") }) {
 		verdict.Print(t.Output())
 		t.Fatal("the real run broke a promise")
 	}
 	expect := func(rule string, ops []*op, faults ...record.Fault) {
-		planted := &record.Record{Nodes: 1, Exchanges: real.Exchanges, Begin: real.Begin, End: real.End + 4, Ops: ops, Faults: faults}
+		planted := &record.Record{Nodes: 1, Exchanges: real.Exchanges, Begin: real.Begin, End: real.End + 4, Ops: ops, Faults: faults,
+			Sequels: []record.Sequel{restored}}
 		if broken := judge.Judge(planted).Broken(); !slices.Contains(broken, rule) {
 			t.Errorf("planted a breach of %q, and the judge found %q", rule, broken)
 		}
@@ -90,7 +90,7 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 		o := *real.Ops[slices.IndexFunc(real.Ops, p.like)]
 		if p.change == nil { // a receipt drops out of a version that comes from nowhere
 			for _, later := range real.Ops {
-				if later.Exchange == o.Exchange && later.Shard == o.Shard && later.List != "" && later.Version > o.Version {
+				if later.Exchange == o.Exchange && later.Shard == o.Shard && later.Sequel == 0 && later.List != "" && later.Version > o.Version {
 					o = *later
 				}
 			}
@@ -108,69 +108,28 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	cut.NoMajority = true
 	expect("P4 a cluster that waits says why", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Serving: true, Detail: "Serving"}}, cut)
 	expect("P4 every shard gives receipts again within 3 s", real.Ops) // the 4 s that expect adds to the load
-}
+	expect("P4 a cut-off node refuses what was under way within 5 s", []*op{hung}, record.Fault{Begin: now + 0.05, End: now + 10, CutOff: []int{0}})
 
-// recordOneNode loads a real node until the record has an operation for every plant.
-func recordOneNode(t *testing.T) *record.Record {
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer cancel()
-	admin := serveOneNode(t)
-	_, err := cluster.AwaitHealth(ctx, admin)
-	check(t, err)
-	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond, Window: time.Second})
-	check(t, err)
-	loading, stop := context.WithCancel(ctx)
-	go func() {
-		defer stop()
-		for _, p := range plants {
-			for ctx.Err() == nil && !slices.ContainsFunc(l.Record.Snapshot(), p.like) {
-				time.Sleep(50 * time.Millisecond)
-			}
-		}
-	}()
-	l.Run(loading)
-	check(t, l.Settle(ctx))
-	path := filepath.Join(t.TempDir(), "record.gz")
-	check(t, l.Record.Save(path))
-	saved, err := record.Load(path)
-	check(t, err)
-	if len(saved.Ops) != len(l.Record.Ops) {
-		t.Fatalf("saved %d operations of %d", len(saved.Ops), len(l.Record.Ops))
+	full := record.Fault{Begin: now + 1, End: now + 20, Full: []int{0}, NoMajority: true}
+	receipt := &op{Kind: record.Send, Start: now, End: now + 0.1, Version: 1}
+	for rule, o := range map[string]op{
+		"API the status counts a full disk as failed":                               {Kind: record.Status, Full: []int{0}, Survives: 1},
+		"API with too little room, a new upload is refused as disk_full within 5 s": {Kind: record.Send, Exchange: record.Pulse, Reason: "overloaded", Status: 429},
+		"API with too little room, retries go on":                                   {Kind: record.Send, Reason: "disk_full", Status: 503},
+		"API with too little room, reads go on":                                     {Kind: record.Newest, Reason: "disk_full", Status: 503},
+	} {
+		o.Start, o.End = now+5, now+5.1
+		expect(rule, []*op{receipt, &o}, full)
 	}
-	return saved
-}
 
-func serveOneNode(t *testing.T) *api.Client {
-	dir := t.TempDir()
-	binary, config := filepath.Join(dir, "logitx"), filepath.Join(dir, "node1.json")
-	run := func(program string, args ...string) {
-		if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
-			t.Fatalf("%s %v: %v: %s", program, args, err, out)
-		}
-	}
-	run("go", "build", "-o", binary, "../cmd/logitx")
-	run(binary, "init", "--dir", dir, "--data-dir", filepath.Join(dir, "data"), freeAddress(t, "127.0.77.1")+","+freeAddress(t, "127.0.77.2"))
-	check(t, cluster.SetWitness(config, filepath.Join(dir, "witness")))
-	run(binary, "create", "--config", config)
-	node := exec.CommandContext(t.Context(), binary, "serve", "--config", config)
-	check(t, node.Start())
-	t.Cleanup(func() { node.Wait() })
-	admin, err := api.Open(filepath.Join(dir, "admin.json"))
-	check(t, err)
-	return admin
-}
-
-// freeAddress is given hosts that no other test uses, so that nothing takes the port meanwhile.
-func freeAddress(t *testing.T, host string) string {
-	listener, err := net.Listen("tcp", host+":0")
-	check(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+	// The real restore passes for a wrong one if the backup is said to be from another time, or the history to be another.
+	for rule, change := range map[string]func(){
+		"a new history has all that was seen before its backup or override began": func() { restored.From, restored.To = real.End, real.End },
+		"a new history begins at one instant of the old":                          func() { restored.From, restored.To = real.Begin, real.Begin },
+		"a new history uses no number twice":                                      func() { restored.History++ },
+	} {
+		restored = real.Sequels[0]
+		change()
+		expect("afterwards: "+rule, real.Ops)
 	}
 }

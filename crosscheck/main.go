@@ -53,23 +53,33 @@ func local(flags *flag.FlagSet) error {
 	nodes := flags.Int("nodes", 3, "nodes")
 	zones := flags.Int("zones", 0, "zones")
 	names := flags.String("faults", strings.Join(cluster.Scenes(), ","), "the faults to play")
+	disk := flags.String("disk", "", "give each node a file system of this `size`, such as 8G, which faults can fill")
+	restores := flags.Int("restores", 0, "take backups under load; afterwards make an override, and restore this many")
 	options := loadFlags(flags)
 	flags.Parse(os.Args[2:])
 	path, err := filepath.Abs(*dir)
 	if err = errors.Join(err, cluster.Isolate()); err != nil {
 		return err
 	}
-	c, err := cluster.Start(*binary, path, *nodes, *zones)
+	c, err := cluster.Start(*binary, path, *nodes, *zones, *disk)
 	if err != nil {
 		return err
 	}
-	r, err := observe(c.Admin, *options, func() ([]record.Fault, error) {
+	if *restores > 0 {
+		options.Backups = path
+	}
+	l, err := observe(c.Admin, *options, func() ([]record.Fault, error) {
 		return c.Play(context.Background(), strings.FieldsFunc(*names, func(r rune) bool { return r == ',' }), options.Seed)
 	})
+	if err == nil && *restores > 0 {
+		err = playSequels(c, l, *restores)
+	}
 	c.Stop()
-	if r == nil {
+	if l == nil {
 		return err
 	}
+	r := l.Record
+	removeBackups(r)
 	return errors.Join(err, c.Err, r.Save(filepath.Join(path, "record.gz")), report(r))
 }
 
@@ -84,7 +94,7 @@ func drive(flags *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	r, err := observe(admin, *options, func() ([]record.Fault, error) {
+	l, err := observe(admin, *options, func() ([]record.Fault, error) {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		defer stop()
 		select {
@@ -93,10 +103,10 @@ func drive(flags *flag.FlagSet) error {
 		}
 		return nil, nil
 	})
-	if r == nil {
+	if l == nil {
 		return err
 	}
-	return errors.Join(err, r.Save(*out))
+	return errors.Join(err, l.Record.Save(*out))
 }
 
 // judgeFile judges a saved record.
@@ -118,7 +128,7 @@ func judgeFile(flags *flag.FlagSet) error {
 }
 
 // observe records the load for as long as meanwhile takes, settles it, and runs the probes.
-func observe(admin *api.Client, options load.Options, meanwhile func() ([]record.Fault, error)) (*record.Record, error) {
+func observe(admin *api.Client, options load.Options, meanwhile func() ([]record.Fault, error)) (*load.Load, error) {
 	ctx := context.Background()
 	if _, err := cluster.AwaitHealth(ctx, admin); err != nil {
 		return nil, err
@@ -135,12 +145,12 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Minute)
 	defer cancel()
 	if _, unwell := cluster.AwaitHealth(ctx, admin); unwell != nil {
-		return l.Record, errors.Join(err, unwell)
+		return l, errors.Join(err, unwell)
 	}
 	err = errors.Join(err, l.Settle(ctx))
 	log.Print("probing")
 	probe.Run(ctx, admin, l.Record)
-	return l.Record, err
+	return l, err
 }
 
 func report(r *record.Record) error {

@@ -8,24 +8,51 @@ import (
 	"io"
 )
 
-// An Export has been begun by a node, and may be read at leisure.
-type Export struct{ body io.ReadCloser }
+// A Stream is an export or a backup that a node has begun. It may be read at leisure.
+type Stream struct{ body io.ReadCloser }
 
 // Export asks for one. The query may be empty.
-func (c *Client) Export(node int, exchange, query string) (Export, error) {
-	response, err := c.Do(node, "GET", Path(exchange, "/export?%s", query), nil)
-	if err != nil {
-		return Export{}, err
-	}
-	return Export{response.Body}, nil
+func (c *Client) Export(node int, exchange, query string) (Stream, error) {
+	return c.stream(node, Path(exchange, "/export?%s", query))
 }
 
-// Read takes the export to its end.
-func (e Export) Read() (versions []Version, err error) {
-	defer e.body.Close()
+func (c *Client) stream(node int, path string) (Stream, error) {
+	response, err := c.Do(node, "GET", path, nil)
+	if err != nil {
+		return Stream{}, err
+	}
+	return Stream{response.Body}, nil
+}
+
+// Read takes an export to its end.
+func (s Stream) Read() (versions []Version, err error) {
+	err = s.parts("export", io.Discard, func(kind int, part reader) error {
+		switch kind {
+		case 'v':
+			v, err := decodeVersion(part)
+			versions = append(versions, v)
+			return err
+		case 'u':
+			v := &versions[len(versions)-1]
+			if part.number(4) != v.Shard || len(v.Digests) == len(v.List) {
+				return fmt.Errorf("%w: an upload out of place after shard %d", ErrGarbled, v.Shard)
+			}
+			v.Digests = append(v.Digests, Digest(part))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return versions, nil
+}
+
+// parts hands over each part but the last, and copies every byte.
+func (s Stream) parts(media string, copy io.Writer, each func(kind int, part reader) error) (err error) {
+	defer s.body.Close()
 	defer garbledIfShort(&err)
 	sum := sha256.New()
-	in := io.TeeReader(bufio.NewReaderSize(e.body, 1<<16), sum)
+	in := io.TeeReader(bufio.NewReaderSize(s.body, 1<<16), io.MultiWriter(sum, copy))
 	take := func(n int) reader {
 		b := make([]byte, n)
 		if err == nil {
@@ -33,38 +60,29 @@ func (e Export) Read() (versions []Version, err error) {
 		}
 		return b
 	}
-	take(len("application/vnd.logitx.export\n") + 1)
+	take(len("application/vnd.logitx."+media+"\n") + 1)
 	for {
 		before := sum.Sum(nil)
 		head := take(5)
 		kind, part := head.number(1), take(head.number(4))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		switch kind {
-		case 'v':
-			v, err := decodeVersion(part)
-			if err != nil {
-				return nil, err
-			}
-			versions = append(versions, v)
-		case 'u':
-			v := &versions[len(versions)-1]
-			if part.number(4) != v.Shard || len(v.Digests) == len(v.List) {
-				return nil, fmt.Errorf("%w: an upload out of place after shard %d", ErrGarbled, v.Shard)
-			}
-			v.Digests = append(v.Digests, Digest(part))
 		case 'r':
 			refusal := new(Refusal)
 			if json.Unmarshal(part, refusal) != nil {
-				return nil, fmt.Errorf("%w: the export broke off with %.200s", ErrGarbled, part)
+				return fmt.Errorf("%w: the %s broke off with %.200s", ErrGarbled, media, part)
 			}
-			return nil, refusal
+			return refusal
 		case 'e':
 			if string(before) != string(part) {
-				return nil, fmt.Errorf("%w: the export's checksum", ErrGarbled)
+				return fmt.Errorf("%w: the %s's checksum", ErrGarbled, media)
 			}
-			return versions, nil
+			return nil
+		}
+		if err := each(kind, part); err != nil {
+			return err
 		}
 	}
 }

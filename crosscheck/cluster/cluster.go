@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,9 @@ type Cluster struct {
 	Admin    *api.Client
 	Err      error
 	binary   string
-	dir      string
+	root     string // holds the disks and logs
+	dir      string // holds the files of the last init or restore
+	zoned    bool
 	memory   string  // holds the witnesses
 	zones    [][]int // what fails together: each node alone, if there are no zones
 	network  *network
@@ -30,37 +33,44 @@ type Cluster struct {
 	enlisted int // machines, since the founding
 }
 
-// Start sets up a cluster in dir. The process must be in a network namespace of its own: see Isolate.
-func Start(binary, dir string, nodes, zones int) (*Cluster, error) {
-	c := &Cluster{binary: binary, dir: dir, nodes: make([]*exec.Cmd, nodes)}
+// Start sets up a cluster in dir. The process must be in namespaces of its own: see Isolate.
+// Unless disk is empty, each node gets a file system of that size.
+func Start(binary, dir string, nodes, zones int, disk string) (*Cluster, error) {
+	c := &Cluster{binary: binary, root: dir, dir: dir, zoned: zones > 0, zones: make([][]int, cmp.Or(zones, nodes)), nodes: make([]*exec.Cmd, nodes)}
 	if c.memory, c.Err = os.MkdirTemp("/dev/shm", "crosscheck-"); c.Err != nil {
 		return nil, c.Err
 	}
 	c.network, c.Err = newNetwork(nodes)
-	args := []string{"init", "--dir", dir, "--data-dir", filepath.Join(dir, "{name}", "data")}
-	if zones > 0 {
-		args = append(args, "--zones", fmt.Sprint(zones))
-	} else {
-		zones = nodes
-	}
-	c.zones = make([][]int, zones)
 	for n := range nodes {
-		args = append(args, address(n))
-		c.zones[n%zones] = append(c.zones[n%zones], n)
+		c.zones[n%len(c.zones)] = append(c.zones[n%len(c.zones)], n)
+		if disk != "" {
+			c.mount(n, disk)
+		}
 	}
-	c.keep(run(binary, args...))
-	for _, n := range c.all() {
-		c.keep(SetWitness(c.path(n, ".json"), c.witness(n)))
-		c.keep(run(binary, "create", "--config", c.path(n, ".json")))
-	}
-	if c.Err == nil {
-		c.start(c.all())
-		c.Admin, c.Err = api.Open(filepath.Join(dir, "admin.json"))
-	}
-	if c.Err != nil {
+	if c.found([]string{"init"}); c.Err != nil {
 		c.Stop()
 	}
 	return c, c.Err
+}
+
+// found writes the nodes' files with a command, creates their disks, and starts them. The flags are for both steps.
+func (c *Cluster) found(command []string, flags ...string) {
+	args := slices.Concat(command, flags, []string{"--dir", c.dir, "--data-dir", filepath.Join(c.root, "{name}", "data")})
+	if c.zoned {
+		args = append(args, "--zones", fmt.Sprint(len(c.zones)))
+	}
+	for n := range c.nodes {
+		args = append(args, address(n))
+	}
+	c.keep(run(c.binary, args...))
+	for _, n := range c.all() {
+		c.keep(SetWitness(c.config(n), c.witness(n)))
+		c.keep(run(c.binary, append([]string{"create", "--config", c.config(n)}, flags...)...))
+	}
+	if c.Err == nil {
+		c.start(c.all())
+		c.Admin, c.Err = api.Open(filepath.Join(c.dir, "admin.json"))
+	}
 }
 
 // SetWitness has a node keep its witness in dir.
@@ -79,6 +89,8 @@ func SetWitness(file, dir string) error {
 func (c *Cluster) Stop() {
 	c.kill(c.all())
 	for _, n := range c.all() {
+		syscall.Unmount(c.path(n, ""), 0)
+		os.Remove(c.path(n, ".disk"))
 		os.RemoveAll(c.path(n, ""))
 	}
 	os.RemoveAll(c.memory)
@@ -93,8 +105,10 @@ func (c *Cluster) keep(err error) {
 func (c *Cluster) all() []int { return slices.Concat(c.zones...) }
 
 func (c *Cluster) path(node int, suffix string) string {
-	return filepath.Join(c.dir, nodeName(node)+suffix)
+	return filepath.Join(c.root, nodeName(node)+suffix)
 }
+
+func (c *Cluster) config(node int) string { return filepath.Join(c.dir, nodeName(node)+".json") }
 
 func (c *Cluster) witness(node int) string { return filepath.Join(c.memory, fmt.Sprint(node)) }
 
@@ -102,7 +116,7 @@ func (c *Cluster) start(nodes []int) {
 	for _, n := range nodes {
 		log, err := os.OpenFile(c.path(n, ".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		c.keep(err)
-		cmd := c.network.command(n, c.binary, "serve", "--config", c.path(n, ".json"))
+		cmd := c.network.command(n, c.binary, "serve", "--config", c.config(n))
 		cmd.Stderr = log
 		if c.keep(cmd.Start()); cmd.Process != nil {
 			c.nodes[n] = cmd

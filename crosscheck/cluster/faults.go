@@ -6,6 +6,7 @@ import (
 	"log"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -78,8 +79,13 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 		leader, err := AwaitHealth(ctx, c.Admin)
 		if c.keep(err); c.Err != nil || i == len(names) {
 			return faults, c.Err
-		} else if scenes[names[i]] == nil {
-			return faults, fmt.Errorf("there is no fault named %q", names[i])
+		}
+		play := scenes[names[i]]
+		if _, err := os.Stat(c.path(0, ".disk")); play == nil && err == nil {
+			play = spaceScenes[names[i]]
+		}
+		if play == nil {
+			return faults, fmt.Errorf("there is no fault named %q, or it needs -disk", names[i])
 		}
 		zones := slices.Clone(c.zones)
 		random.Shuffle(len(zones), func(i, j int) { zones[i], zones[j] = zones[j], zones[i] })
@@ -90,7 +96,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 		s.rest = slices.Concat(s.others...)
 		s.name = fmt.Sprintf("%s of %v, led by %d", names[i], s.victims, leader)
 		log.Print(s.name)
-		scenes[names[i]](s)
+		play(s)
 		faults = append(faults, s.faults...)
 	}
 }

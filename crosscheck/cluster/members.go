@@ -47,9 +47,9 @@ func (s *scene) removeAndAdd() {
 // enlist names a new machine. To clients it has the old one's address, but nodes reach it at a port of its own.
 func (c *Cluster) enlist(verb string, node int, zone string) {
 	c.enlisted++
-	c.keep(os.Remove(c.path(node, ".json")))
+	c.keep(os.Remove(c.config(node)))
 	c.operate(verb, nodeName(node), fmt.Sprintf("%s,%[1]s:%d%s", address(node), 7500+c.enlisted, zone), "--dir", c.dir, "--data-dir", c.path(node, "/data"))
-	c.keep(SetWitness(c.path(node, ".json"), c.witness(node)))
+	c.keep(SetWitness(c.config(node), c.witness(node)))
 }
 
 func (c *Cluster) renew(node int) {

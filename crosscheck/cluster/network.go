@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// Isolate runs this program again in a network namespace of its own, and exits as it does. In there, it returns.
+// Isolate runs this program again in network and mount namespaces of its own, and exits as it does. In there, it returns.
 // The namespaces of a run therefore vanish with it, and the machine's own network is never touched.
 func Isolate() error {
 	const mark = "CROSSCHECK_ISOLATED"
@@ -23,7 +23,7 @@ func Isolate() error {
 	}
 	cmd := exec.Command(self, os.Args[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), mark+"=1"), os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("making a network namespace, which takes root: %w", err)
 	}

@@ -14,12 +14,13 @@ func identityOf(u record.Upload) identity { return identity{u.Site, u.Shard, u.R
 
 type receipt struct {
 	record.Upload
-	entry  api.Entry
-	digest string
-	sent   float64 // it cannot have counted before this
-	known  float64 // and had by this
-	fate   string
-	end    int
+	version int // its place in the shard's replay, which in a sequel is not the number that it is listed with
+	entry   api.Entry
+	digest  string
+	sent    float64 // it cannot have counted before this
+	known   float64 // and had by this
+	fate    string
+	end     int
 }
 
 type version struct {
@@ -30,11 +31,20 @@ type version struct {
 }
 
 type shard struct {
-	receipts map[int]*receipt // by version
-	clocks   map[int]int      // each version's generation, as first read
-	sums     map[int]string   // and its list
-	versions []version        // by number, as replayed; the first stands for none
-	seen     floor
+	receipts   map[int]*receipt // by version
+	clocks     map[int]int      // each version's generation, as first read
+	sums       map[int]string   // and its list
+	versions   []version        // by number, as replayed; the first stands for none
+	seen       floor
+	kept, base int // in a sequel, the version after kept is numbered one above base
+}
+
+// number is what the cluster calls a version.
+func (s *shard) number(version int) int {
+	if version > s.kept {
+		return version - s.kept + s.base
+	}
+	return version
 }
 
 // A withdrawal may hold from asked until undone, and must from done until undoing.
@@ -52,12 +62,18 @@ type history struct {
 	withdrawals map[int]*withdrawal
 }
 
-func newHistory(v *Verdict, x record.Exchange, ops []*record.Op) *history {
-	h := &history{Verdict: v, x: x, ops: ops, receipts: map[identity]*receipt{}, shards: make([]shard, x.Shards),
+func newHistory(v *Verdict, x record.Exchange) *history {
+	h := &history{Verdict: v, x: x, receipts: map[identity]*receipt{}, shards: make([]shard, x.Shards),
 		lastSeen: map[int]float64{}, withdrawals: map[int]*withdrawal{}}
 	for i := range h.shards {
 		h.shards[i] = shard{receipts: map[int]*receipt{}, clocks: map[int]int{}, sums: map[int]string{}}
 	}
+	return h
+}
+
+// absorb notes what the operations show.
+func (h *history) absorb(ops []*record.Op) {
+	h.ops = ops
 	sent := map[record.Upload]float64{}
 	for _, op := range ops {
 		if t, ok := sent[op.Upload]; op.Kind == record.Send && op.Damage == "" && (!ok || op.Start < t) {
@@ -87,19 +103,26 @@ func newHistory(v *Verdict, x record.Exchange, ops []*record.Op) *history {
 			}
 		}
 	}
-	return h
+}
+
+func (h *history) check() {
+	h.replay()
+	h.checkUploads()
+	h.checkReads()
+	h.checkClock()
+	h.checkModels()
 }
 
 func (h *history) noteReceipt(op *record.Op, sent float64) {
 	if h.receipts[identityOf(op.Upload)] != nil {
 		return
 	}
-	r := &receipt{Upload: op.Upload, entry: h.x.Entry(op.Upload, op.Version), digest: api.Digest(h.x.Frame(op.Upload).Content()),
-		sent: sent, known: op.End, fate: "live"}
+	s := &h.shards[op.Shard]
+	r := &receipt{Upload: op.Upload, version: op.Version, entry: h.x.Entry(op.Upload, s.number(op.Version)),
+		digest: api.Digest(h.x.Frame(op.Upload).Content()), sent: sent, known: op.End, fate: "live"}
 	h.receipts[identityOf(op.Upload)] = r
 	h.Receipts++
 	h.expect(sent > 0 && sent < op.End, "P1 only an upload that was sent whole has a receipt", op, "")
-	s := &h.shards[op.Shard]
 	if h.expect(s.receipts[op.Version] == nil, "P1 no two receipts share a version", op, "") {
 		s.receipts[op.Version] = r
 	}

@@ -48,15 +48,18 @@ func Judge(r *record.Record) *Verdict {
 		if op.Kind == record.Status {
 			v.expect(op.Lost == 0, "P1 no node reports an upload that is on no node", op, "")
 		}
-		byExchange[op.Exchange] = append(byExchange[op.Exchange], op)
+		if op.Sequel == 0 {
+			byExchange[op.Exchange] = append(byExchange[op.Exchange], op)
+		}
 	}
+	sequels := v.sequels(ops)
 	for i, x := range r.Exchanges {
-		h := newHistory(v, x, byExchange[i])
-		h.replay()
-		h.checkUploads()
-		h.checkReads()
-		h.checkClock()
-		h.checkModels()
+		h := newHistory(v, x)
+		h.absorb(byExchange[i])
+		h.check()
+		for _, s := range sequels {
+			s.check(i, h)
+		}
 		if i == record.Busy {
 			h.noteRate()
 		}
@@ -65,17 +68,27 @@ func Judge(r *record.Record) *Verdict {
 	v.checkGaps(byExchange[record.Pulse])
 	for _, fault := range r.Faults {
 		v.checkFault(fault, ops)
+		v.checkUnderWay(fault, ops)
+		v.checkFull(fault, ops)
+	}
+	for _, s := range sequels {
+		s.report(v)
 	}
 	return v
 }
 
-// expect counts one check of a rule. The operation, which may be nil, and the words are the evidence.
-func (v *Verdict) expect(ok bool, rule string, op *record.Op, format string, args ...any) bool {
+func (v *Verdict) tally(rule string) *Tally {
 	t := v.Rules[rule]
 	if t == nil {
 		t = new(Tally)
 		v.Rules[rule] = t
 	}
+	return t
+}
+
+// expect counts one check of a rule. The operation, which may be nil, and the words are the evidence.
+func (v *Verdict) expect(ok bool, rule string, op *record.Op, format string, args ...any) bool {
+	t := v.tally(rule)
 	t.Checked++
 	if ok {
 		return true

@@ -110,3 +110,18 @@ func (v *Verdict) checkFault(f record.Fault, ops []*record.Op) {
 		}
 	}
 }
+
+// checkUnderWay looks at the requests that a node already had when it was cut off. Their time runs from the cut.
+func (v *Verdict) checkUnderWay(f record.Fault, ops []*record.Op) {
+	for _, op := range ops {
+		if op.Start >= f.Begin || op.End < f.Begin || f.Begin+refuseS > f.End || !slices.Contains(f.CutOff, op.Node) ||
+			op.Kind != record.Send && (op.Kind != record.Newest || op.Reason == "") { // a slow export is recorded as reads that succeed
+			continue
+		}
+		if !slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
+			return slices.Contains(before.Down, op.Node) && before.Begin < f.Begin && op.Start < before.End
+		}) {
+			v.expect(op.End-f.Begin <= refuseS, "P4 a cut-off node refuses what was under way within 5 s", op, "%.2f s after the cut", op.End-f.Begin)
+		}
+	}
+}

@@ -27,8 +27,8 @@ func (h *history) checkUploads() {
 			h.expect(op.Reason == damageReasons[op.Damage], "P1 a damaged frame is refused", op, "")
 		case op.Reason == "":
 			h.expect(r.Upload == op.Upload, "P1 other content is refused as a conflict", op, "%+v has the receipt", r.Upload)
-			h.expect(op.Version == r.entry.Version && op.ID == h.x.ReceiptID(op.Upload, op.Version) && op.Digest == r.digest,
-				"P1 an upload always gets the same receipt", op, "first version %d", r.entry.Version)
+			h.expect(op.Version == r.version && op.ID == h.x.ReceiptID(op.Upload, r.entry.Version) && op.Digest == r.digest,
+				"P1 an upload always gets the same receipt", op, "first version %d", r.version)
 		case op.Reason == "too_old" && r != nil:
 			h.expect(h.shards[r.Shard].past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
 		case op.Reason == "too_old":
@@ -36,10 +36,10 @@ func (h *history) checkUploads() {
 				return later.Revision > op.Revision && later.sent+h.x.HorizonS < op.End
 			}), lastsHorizon, op, "no later revision is that old")
 		case r != nil && r.Upload == op.Upload:
-			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.entry.Version)
+			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.version)
 			// Undoing a withdrawal is the one thing that lifts a final refusal.
 			lifted := op.Reason == "withdrawn" && h.withdrawals[op.Site] != nil && h.withdrawals[op.Site].undoing < r.known
-			h.expect(!op.Final || lifted, "P1 a finally refused upload is never listed", op, "it has version %d", r.entry.Version)
+			h.expect(!op.Final || lifted, "P1 a finally refused upload is never listed", op, "it has version %d", r.version)
 		case op.Reason == "conflict":
 			h.expect(r != nil && r.sent < op.End, "P1 other content is refused as a conflict", op, "nothing conflicts")
 		default:
@@ -55,7 +55,7 @@ func (h *history) checkUploads() {
 
 // existed says whether any answer had shown the receipt's version, or a later one, by then.
 func (h *history) existed(r *receipt, t float64) bool {
-	return h.shards[r.Shard].seen.at(t) >= r.entry.Version
+	return h.shards[r.Shard].seen.at(t) >= r.version
 }
 
 // justified goes through the rules in their order. Later has the site's receipts for later revisions of the shard.

@@ -72,7 +72,7 @@ func (l *Load) recall(node int, receipt *record.Op, question int) {
 }
 
 func (l *Load) number(node, site int, model api.Model) *record.Op {
-	op := &record.Op{Kind: record.Model, Exchange: record.Brief, Node: node, Start: record.Now(),
+	op := &record.Op{Kind: record.Model, Exchange: record.Brief, Node: node, Start: record.Now(), Model: model.ID,
 		Upload: record.Upload{Site: site, Revision: model.Revision, Generation: model.Generation}}
 	n, err := l.sites[record.Brief][site].Number(node, l.Record.Exchanges[record.Brief].Name, 0, model)
 	if err == nil {

@@ -20,6 +20,7 @@ type Options struct {
 	Rate                          int // new uploads a second, before retries
 	Sites, Shards, Classes, Items int
 	Period, Window                time.Duration
+	Backups                       string // a directory, if any are to be taken
 }
 
 // A Load has three exchanges of its own on the cluster.
@@ -27,9 +28,11 @@ type Load struct {
 	Record  *record.Record
 	options Options
 	admin   *api.Client
+	founder *api.Client // the first administrator, from whose token the others are derived
 	sites   [3][]*api.Client
 	readers [3]*api.Client
 	clocks  [3]atomic.Int64 // the generations, as last heard
+	kept    [3][]int        // in a sequel, each shard's last version of the first history
 	work    sync.WaitGroup
 }
 
@@ -38,7 +41,7 @@ const week = 7 * 86400
 // New creates the exchanges and enrols their sites.
 func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
-	l := &Load{options: o, admin: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
+	l := &Load{options: o, admin: admin, founder: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
 			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds(), HorizonS: week},
 		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
@@ -110,6 +113,10 @@ func (l *Load) Run(ctx context.Context) {
 	l.work.Go(func() { l.playSlowExports(ctx) })
 	l.work.Go(func() { l.playWithdrawals(ctx) })
 	l.work.Go(func() { l.playTokens(ctx) })
+	if l.options.Backups != "" {
+		l.work.Go(func() { l.playBackups(ctx, record.Quick, 0) })
+		l.work.Go(func() { l.playBackups(ctx, record.Slow, l.options.Window+5*time.Second) })
+	}
 	<-ctx.Done()
 	l.Record.End = record.Now()
 	l.work.Wait()

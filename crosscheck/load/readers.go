@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -25,16 +26,21 @@ func (l *Load) playStatus(ctx context.Context, node int) {
 	for rest(ctx, 500*time.Millisecond) {
 		op := &record.Op{Kind: record.Status, Node: node, Start: record.Now()}
 		var status struct {
-			Serving bool
-			Summary []string
-			Nodes   []struct {
-				Lost int `json:"lost_payloads"`
+			Serving, Healthy bool
+			Survives         int
+			Summary          []string
+			Nodes            []struct {
+				Address string
+				Full    bool `json:"disk_full"`
+				Lost    int  `json:"lost_payloads"`
 			}
 		}
 		err := l.admin.JSON(node, "GET", "/v1/status", nil, &status)
-		op.Serving, op.Detail = status.Serving, strings.Join(status.Summary, " ")
+		op.Serving, op.Healthy, op.Survives, op.Detail = status.Serving, status.Healthy, status.Survives, strings.Join(status.Summary, " ")
 		for _, n := range status.Nodes {
-			op.Lost += n.Lost
+			if op.Lost += n.Lost; n.Full {
+				op.Full = append(op.Full, slices.Index(l.admin.Addresses, n.Address))
+			}
 		}
 		l.finish(op, err)
 	}

@@ -15,49 +15,42 @@ import (
 // Settle completes the record once the load and the faults are over. It looks up every upload that was ever
 // sent, fetches every version that there ever was, and has every node give every shard's newest labels and uploads.
 func (l *Load) Settle(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(96)
-	turn := 0
-	ask := func(call func(node int) error) {
-		turn++
-		first := turn
-		group.Go(func() error { return unlessFinal(l.admin.Insist(ctx, first, call)) })
-	}
-	for exchange, x := range l.Record.Exchanges {
+	q := l.questions(ctx)
+	for _, exchange := range l.lasting() {
 		var now *record.Op
 		if err := l.admin.Insist(ctx, 0, func(node int) (err error) { now, err = l.instant(exchange, node); return err }); err != nil {
 			return fmt.Errorf("the cluster did not resume: %w", err)
 		}
-		for _, uploads := range l.sentBySite(exchange) {
+		for _, uploads := range sentBySite(l.Record.Snapshot(), exchange, 0, record.Now()) {
 			for chunk := range slices.Chunk(uploads, 512) {
-				ask(func(node int) error { return l.lookUp(exchange, node, chunk) })
+				q.ask(func(node int) error { return l.lookUp(exchange, node, chunk) })
 			}
 		}
-		for shard := range x.Shards {
+		for shard := range now.Versions {
 			for node := range l.Record.Nodes {
-				ask(func(int) error { _, err := l.read(exchange, node, shard, 0, "exact", api.Version{}); return err })
+				q.ask(func(int) error { _, err := l.read(exchange, node, shard, 0, "exact", api.Version{}); return err })
 			}
 		}
-		group.Wait()
+		q.Wait()
 		// A generation may have ended meanwhile, and made more versions.
 		if later, err := l.instant(exchange, 0); err == nil {
 			now = later
 		}
 		for node := range l.Record.Nodes {
 			if exchange == record.Busy {
-				group.Go(func() error { return l.exportEach(ctx, node, now.Versions) })
+				q.Go(func() error { return l.exportEach(ctx, node, now.Versions) })
 			}
 		}
 		for shard, newest := range now.Versions {
-			for number := 1; number <= newest && ctx.Err() == nil; number++ {
-				ask(func(node int) error {
+			for number := l.following(exchange, shard, 0); number <= newest && ctx.Err() == nil; number = l.following(exchange, shard, number) {
+				q.ask(func(node int) error {
 					_, err := l.read(exchange, node, shard, number, "none", api.Version{})
 					return err
 				})
 			}
 		}
 	}
-	return errors.Join(group.Wait(), ctx.Err())
+	return errors.Join(q.Wait(), ctx.Err())
 }
 
 func (l *Load) exportEach(ctx context.Context, node int, versions []int) (err error) {
@@ -77,13 +70,34 @@ func unlessFinal(err error) error {
 	return err
 }
 
-func (l *Load) sentBySite(exchange int) map[int][]record.Upload {
+// sentBySite gives the uploads that were sent between two times.
+func sentBySite(ops []*record.Op, exchange int, from, to float64) map[int][]record.Upload {
 	seen, sent := map[record.Upload]bool{}, map[int][]record.Upload{}
-	for _, op := range l.Record.Snapshot() {
-		if op.Kind == record.Send && op.Exchange == exchange && !seen[op.Upload] {
+	for _, op := range ops {
+		if op.Kind == record.Send && op.Exchange == exchange && from < op.Start && op.Start < to && !seen[op.Upload] {
 			seen[op.Upload] = true
 			sent[op.Site] = append(sent[op.Site], op.Upload)
 		}
 	}
 	return sent
+}
+
+// Questions are asked many at a time, each at the next node, until they are answered.
+type questions struct {
+	errgroup.Group
+	ctx   context.Context
+	admin *api.Client
+	turn  int
+}
+
+func (l *Load) questions(ctx context.Context) *questions {
+	q := &questions{ctx: ctx, admin: l.admin}
+	q.SetLimit(96)
+	return q
+}
+
+func (q *questions) ask(call func(node int) error) {
+	q.turn++
+	first := q.turn
+	q.Go(func() error { return unlessFinal(q.admin.Insist(q.ctx, first, call)) })
 }

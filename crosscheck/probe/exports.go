@@ -21,7 +21,7 @@ func slowExports(t *trial) {
 		return digests
 	}
 	want, admin := upload(1), t.admin.Patient()
-	var exports []api.Export
+	var exports []api.Stream
 	for range 3 {
 		t.must(t.call(func(int) error {
 			export, err := admin.Export(0, t.name, "uploads=true")

@@ -28,7 +28,11 @@ const (
 	Revoke   = "revoke"
 	Revoked  = "revoked token"
 	Probe    = "probe"
+	Backup   = "backup"
 )
+
+// The forms of a backup.
+const Quick, Slow = "quick", "slow"
 
 // Reasons of our own, beside those of refusals.
 const (
@@ -41,6 +45,7 @@ const (
 type Op struct {
 	Kind       string
 	Exchange   int // a place in Record.Exchanges
+	Sequel     int `json:",omitempty"` // how many of Record.Sequels had begun
 	Node       int
 	Start, End float64
 	Upload     `json:",omitzero"` // what was sent or asked about; of a read, only the shard
@@ -61,9 +66,13 @@ type Op struct {
 	EndVersion int    `json:",omitempty"`
 	Versions   []int  `json:",omitempty"`
 	Addresses  []int  `json:",omitempty"` // as places in the credentials, or -1
+	Model      int    `json:",omitempty"` // its id
 	Given      int    `json:",omitempty"` // the revision that a model got
 	Known      bool   `json:",omitempty"`
 	Serving    bool   `json:",omitempty"`
+	Healthy    bool   `json:",omitempty"`
+	Survives   int    `json:",omitempty"`
+	Full       []int  `json:",omitempty"` // the nodes whose disks the status says are full
 	Lost       int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
@@ -78,8 +87,19 @@ type Fault struct {
 	Begin, End float64
 	Down       []int `json:",omitempty"` // nothing is asked of these
 	CutOff     []int `json:",omitempty"` // these run, and must refuse
+	Full       []int `json:",omitempty"` // these run, with no room for uploads
 	NoMajority bool  `json:",omitempty"` // the cluster may wait
 }
+
+// A Sequel is a history that a restore or an override began. It goes on from an instant of the first, between From and To.
+type Sequel struct {
+	Name     string
+	From, To float64
+	History  int
+}
+
+// HistorySpan is how many version numbers a history has to itself.
+const HistorySpan = 1 << 22
 
 // A Record is one run.
 type Record struct {
@@ -87,13 +107,14 @@ type Record struct {
 	Exchanges  []Exchange
 	Begin, End float64 // of the load
 	Faults     []Fault
-	Ops        []*Op `json:"-"`
+	Sequels    []Sequel `json:",omitempty"`
+	Ops        []*Op    `json:"-"`
 	mu         sync.Mutex
 }
 
 // Add takes an operation that has just ended. It must not change afterwards.
 func (r *Record) Add(op *Op) {
-	op.End = Now()
+	op.End, op.Sequel = Now(), len(r.Sequels)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Ops = append(r.Ops, op)

@@ -1,0 +1,43 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/crosscheck/record"
+)
+
+// checkFull looks at the requests that began while disks had been full for a while. The fault takes at least the largest minority.
+// If it leaves a majority with room, checkFault asks the full nodes to answer like the others.
+func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
+	if len(f.Full) == 0 {
+		return
+	}
+	type upload struct {
+		exchange int
+		record.Upload
+	}
+	receipted := map[upload]bool{}
+	for _, op := range ops {
+		if op.Kind == record.Send && op.Reason == "" && op.End < f.Begin {
+			receipted[upload{op.Exchange, op.Upload}] = true
+		}
+		if op.Start < f.Begin+resumeS || op.Start > f.End || op.Node < 0 || slices.Contains(f.Down, op.Node) {
+			continue
+		}
+		switch within := op.End < f.End; {
+		case op.Kind == record.Status && within:
+			named := !slices.ContainsFunc(f.Full, func(node int) bool { return !slices.Contains(op.Full, node) })
+			v.expect(named && !op.Healthy && op.Survives == 0 && op.Serving != f.NoMajority, "API the status counts a full disk as failed", op, "")
+		case !f.NoMajority:
+		case op.Kind == record.Send && op.Exchange == record.Pulse:
+			// The docs give no time for this, so it is that of a cut-off node.
+			if op.Start+refuseS < f.End {
+				v.expect(op.Reason == "disk_full" && op.End-op.Start <= refuseS, "API with too little room, a new upload is refused as disk_full within 5 s", op, "")
+			}
+		case op.Kind == record.Send && within && op.Damage == "" && receipted[upload{op.Exchange, op.Upload}]:
+			v.expect(op.Answered() || op.Status == 429 || op.Reason == record.Silent && op.End-op.Start < refuseS, "API with too little room, retries go on", op, "")
+		case slices.Contains([]string{record.Newest, record.Earlier, record.LookUp, record.Fate, record.Content}, op.Kind) && within:
+			v.expect(op.Answered() || op.Status == 429, "API with too little room, reads go on", op, "")
+		}
+	}
+}
