@@ -36,7 +36,7 @@ paths:
             schema: {$ref: "#/components/schemas/Frames"}
       responses:
         "200":
-          description: A line for each frame, in order, sent as soon as it is known. Each line is an Answer.
+          description: A line for each frame, in order, sent as soon as it is known. Each line is an Answer. A broken header, or a refusal because the node can no longer serve, is the last.
           content:
             application/x-ndjson:
               schema: {type: string}

@@ -35,24 +35,16 @@ func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if refusal.Reason == wire.BadToken {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
-	if r.ContentLength != 0 && r.ProtoMajor == 1 {
+	// HTTP/2 tells the sender to stop once we return.
+	sending := r.ContentLength != 0 && r.ProtoMajor == 1
+	if sending {
 		// Else net/http would first read on in the body, and a stream's sender is waiting for us.
 		h.Set("Connection", "close")
 	}
 	body, _ := json.Marshal(refusal) // plain data
 	send(w, refusal.Status, wire.MediaProblem, append(body, '\n'))
-	if r.ContentLength != 0 {
-		drain(w, r)
-	}
-}
-
-// drain reads a little more of a body that will not be used. Closing on unread bytes would reset the
-// connection, and a client that reads only after it has sent would never see its answers.
-func drain(w http.ResponseWriter, r *http.Request) {
-	rc := http.NewResponseController(w)
-	_ = rc.Flush()
-	if r.Header.Get("Expect") == "" {
-		_, _ = io.CopyN(io.Discard, &patientReader{r: r.Body, rc: rc, patience: time.Second}, 8<<20)
+	if sending {
+		patiently(w, r).dismiss()
 	}
 }
 
@@ -114,30 +106,4 @@ func pathNumber(r *http.Request, name string, bits int) (uint64, error) {
 		return 0, wire.Refuse(wire.Malformed, "%s %.40q is not a whole number of at most %d bits", name, r.PathValue(name), bits)
 	}
 	return n, nil
-}
-
-// patientReader gives up on a sender that is silent, however slow it may be otherwise.
-type patientReader struct {
-	r        io.Reader
-	rc       *http.ResponseController
-	patience time.Duration
-	renewed  time.Time
-}
-
-func patiently(w http.ResponseWriter, r *http.Request) *patientReader {
-	return &patientReader{r: r.Body, rc: http.NewResponseController(w), patience: silence}
-}
-
-func (p *patientReader) Read(b []byte) (int, error) {
-	// Moving a deadline costs more than reading the clock.
-	if time.Since(p.renewed) > p.patience/16 {
-		p.renewed = time.Now()
-		_ = p.rc.SetReadDeadline(p.renewed.Add(p.patience + p.patience/16))
-	}
-	n, err := p.r.Read(b)
-	if err == io.EOF {
-		// net/http now watches the connection, and would take a passed deadline for a client that has gone.
-		_ = p.rc.SetReadDeadline(time.Time{})
-	}
-	return n, err
 }

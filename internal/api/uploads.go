@@ -86,13 +86,15 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
-	whole := s.readFrames(wire.NewFrameReader(patiently(w, r), s.shape), admitted)
+	body := patiently(w, r)
+	last := s.readFrames(wire.NewFrameReader(body, s.shape), admitted)
 	s.order <- nil
 	s.wakeWriter()
 	writing.Wait()
-	if !whole {
-		drain(w, r)
+	if last != nil && last.Status != http.StatusServiceUnavailable {
+		body.drain()
 	}
+	body.abandon()
 	return nil
 }
 
@@ -104,18 +106,23 @@ func (a *API) buffers(size int) *sync.Pool {
 	return pool.(*sync.Pool)
 }
 
-// readFrames is false if the last frame was refused, when there may be more behind it that cannot be read.
-func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stream) (whole bool) {
-	whole = true
+// readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
+func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stream) (refusal *wire.Refusal) {
 	for frames.Next() {
 		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
-		f, refusal := frames.Read(*p.content)
-		p.shard, p.revision, whole = f.Shard, f.Revision, refusal == nil
-		p.arrived = time.Now()
+		var f wire.Frame
+		f, refusal = frames.Read(*p.content)
+		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
 		s.order <- p
 		if refusal != nil {
 			p.settle(0, refusal)
 			continue
+		}
+		// To refuse the rest one by one would take as long as the link needs to bring them.
+		if err := s.api.node.Ready(); err != nil {
+			refusal = wire.AsRefusal(err)
+			p.settle(0, refusal)
+			break
 		}
 		// What arrived whole counts even if the client has gone, and room always comes: every upload
 		// that holds some is answered within the node's patience.
@@ -123,7 +130,7 @@ func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stre
 		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
 		s.api.node.Submit(&p.upload)
 	}
-	return whole
+	return refusal
 }
 
 func (s *uploadStream) writeAnswers(w http.ResponseWriter) {

@@ -99,6 +99,15 @@ func Vouch(ctx context.Context, token wire.Digest) {
 	}
 }
 
+// CloseWrite tells the caller of an HTTP/1 request that nothing more will be sent on its connection.
+func CloseWrite(ctx context.Context) {
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		if secure, ok := c.conn.(*tls.Conn); ok {
+			_ = secure.CloseWrite() // it may have gone already
+		}
+	}
+}
+
 // Count is how many are open, and how many have been closed to make room.
 func (cs *Connections) Count() (open int, evicted uint64) {
 	cs.mu.Lock()

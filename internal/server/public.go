@@ -51,7 +51,9 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Ha
 		// A new connection costs a satellite site seconds.
 		IdleTimeout:    5 * time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
+		// This much of every request is sent before it can be refused, and a cut-off node refuses thousands.
+		HTTP2:    &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10},
+		ErrorLog: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
 	}
 	connections := guard.LimitConnections(server, maxConnections())
 	m.Watch(func(r metrics.Report) {
