@@ -12,6 +12,14 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 | 1d3871b | after `overloaded`, `test_network.py` timed the next upload, not the next request | Not reported. A client that polled or looked up during the wait would have passed. The old assertion passed 6 runs of 6. |
 | 52adc7f | `test_fixing_revisions` went with its function, now that the cluster numbers models | Reported. Four of its five cases live on in `exchange/models_test.go` and `test_restore.py`. A new model that draws the very revision of the last did not, and is back as `TestANewModelWithTheSameTagByChanceComesLast`. |
 
+## Found weaker
+
+3e9ba81 (reported) changed how the lab finds the leader. It had to: `serving` is now false when too few nodes have room, and a fault aimed at
+the leader would have hit a node at random. But with any disk full, its `leads` took a node's own word, without a sound majority.
+We filled the leader's disk, isolated it, and asked at once. `Leader` named the isolated node in 4 tries of 4, and before that commit in none.
+Torture draws full disks and isolations together, so such a fault could miss the real leader. No verdict rests on it, and runs with no full disk are as before.
+To take `serving`, or else the summary "Not serving uploads", is exactly the old condition, and named the isolated node in none of 4.
+
 ## Made stricter
 
 ceb88ba put the zone that `zones/lose` loses for good into the record. The old test was wrong: it timed a gap in which that zone was
@@ -63,6 +71,11 @@ moving slices, for which no time is promised, and never loses both voters of a z
 | e8981ee | the test of the search for the highest load | Stricter. It must end within 5% below the limit and never above it, where 6% to 20% were allowed; with one more case, and with and without short trials. |
 | 0dbbab5 | the crosscheck takes `too_old` for a receipt, a fate or a list | As strict. It does so only once the horizon can have passed, which in the two earlier exchanges is a week. Four planted faults show that an early one is found. The order of a list is now checked too. |
 | 0dbbab5 | the crosscheck has 15 minutes to settle, not 5 | As strict for what is promised. The cluster must still be healthy within 90 s. The rest bounds the checker's own reading back, which now includes every shard's uploads from every node. |
+| 3e9ba81 | the tests of copies with real processes can have zones, and several frames in a request | As strict. The earlier tests still have no zones, send one frame to a new shard, and note every receipt; the limit is the same. |
+| 6dd0504 | the crosscheck judges backups, restores, full disks, and requests that were under way at a cut | Stricter. No limit, scene, rate or random draw changed, and backups and small disks come only with their flags. In the first history a version's place and its number are the same, so the rules on receipts compare what they did. |
+| 6dd0504 | to settle, the crosscheck takes the number of shards from the cluster's list, not from its own record | As strict in effect. The judge checks the length of every list but an exchange's first, and settling asks for two. |
+| 6dd0504 | the crosscheck's own test also takes backups, and restores one | Stricter. The load and the limit are the same, every earlier fault is still planted in the first history, and there are ten more. |
+| 701e95a | no test changed, but a cut-off node now ends a response at its first refusal | A gap as of that commit. The crosscheck records the frames behind it as unanswered, and its limit of 5 s is met by quick silence too. `TestACutOffNodeEndsTheRequestsThatItHasBegun` does require the last line to be `no_quorum`. |
 
 ## Benchmarks
 
