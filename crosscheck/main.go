@@ -127,8 +127,14 @@ func judgeFile(flags *flag.FlagSet) error {
 	return report(r)
 }
 
+// A run has exchanges of its own on a cluster.
+type run struct {
+	*load.Load
+	keepsake *probe.Keepsake
+}
+
 // observe records the load for as long as meanwhile takes, settles it, and runs the probes.
-func observe(admin *api.Client, options load.Options, meanwhile func() ([]record.Fault, error)) (*load.Load, error) {
+func observe(admin *api.Client, options load.Options, meanwhile func() ([]record.Fault, error)) (*run, error) {
 	ctx := context.Background()
 	if _, err := cluster.AwaitHealth(ctx, admin); err != nil {
 		return nil, err
@@ -137,6 +143,7 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	if err != nil {
 		return nil, err
 	}
+	r := &run{l, probe.NewKeepsake(ctx, admin)}
 	log.Printf("loading, with seed %d", options.Seed)
 	loading, stop := context.WithCancel(ctx)
 	go func() { l.Record.Faults, err = meanwhile(); stop() }()
@@ -145,12 +152,13 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Minute)
 	defer cancel()
 	if _, unwell := cluster.AwaitHealth(ctx, admin); unwell != nil {
-		return l, errors.Join(err, unwell)
+		return r, errors.Join(err, unwell)
 	}
 	err = errors.Join(err, l.Settle(ctx))
 	log.Print("probing")
 	probe.Run(ctx, admin, l.Record)
-	return l, err
+	r.keepsake.Check(ctx, admin, l.Record)
+	return r, err
 }
 
 func report(r *record.Record) error {

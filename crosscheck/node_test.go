@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/crosscheck/api"
 	"github.com/lanternway/logitx/crosscheck/cluster"
 	"github.com/lanternway/logitx/crosscheck/load"
+	"github.com/lanternway/logitx/crosscheck/probe"
 	"github.com/lanternway/logitx/crosscheck/record"
 )
 
@@ -27,6 +28,7 @@ func recordOneNode(t *testing.T) *record.Record {
 	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond, Window: time.Second,
 		Backups: t.TempDir()})
 	check(t, err)
+	kept := probe.NewKeepsake(ctx, admin)
 	var backup *op
 	loading, stop := context.WithCancel(ctx)
 	go func() {
@@ -53,8 +55,14 @@ func recordOneNode(t *testing.T) *record.Record {
 	}()
 	l.Run(loading)
 	check(t, l.Settle(ctx))
+	tooLate := probe.NewKeepsake(ctx, admin)
 	admin = node.found("restore", "--backup", backup.ID)
 	check(t, l.Resume(ctx, admin, record.Sequel{From: backup.Start, To: backup.End}, func() error { return nil }))
+	kept.Check(ctx, admin, l.Record)
+	lost := new(record.Record)
+	if tooLate.Check(ctx, admin, lost); lost.Ops[0].Reason == "" {
+		t.Error("a keepsake that was made after the backup passed its check")
+	}
 	path := filepath.Join(t.TempDir(), "record.gz")
 	check(t, l.Record.Save(path))
 	saved, err := record.Load(path)

@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/cluster"
-	"github.com/lanternway/logitx/crosscheck/load"
 	"github.com/lanternway/logitx/crosscheck/record"
 )
 
 // playSequels ends the cluster's history by an override, and then restores so many of the backups that were taken under load.
-func playSequels(c *cluster.Cluster, l *load.Load, restores int) error {
+func playSequels(c *cluster.Cluster, l *run, restores int) error {
 	play := func(s record.Sequel, begin func(context.Context) error) error {
 		log.Print(s.Name)
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
@@ -23,7 +22,9 @@ func playSequels(c *cluster.Cluster, l *load.Load, restores int) error {
 		if err := begin(ctx); err != nil {
 			return err
 		}
-		return l.Resume(ctx, c.Admin, s, func() error { return c.Relay(ctx) })
+		err := l.Resume(ctx, c.Admin, s, func() error { return c.Relay(ctx) })
+		l.keepsake.Check(ctx, c.Admin, l.Record)
+		return err
 	}
 	err := play(record.Sequel{Name: "an override", From: record.Now(), To: record.Now()}, c.Override)
 	for i := 1; i <= restores && err == nil; i++ {

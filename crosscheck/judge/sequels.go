@@ -32,7 +32,7 @@ func (v *Verdict) sequels(ops []*record.Op) (all []*sequel) {
 		before = s.History
 	}
 	for _, op := range ops {
-		if op.Sequel > 0 {
+		if op.Sequel > 0 && op.Kind != record.Probe {
 			all[op.Sequel-1].ops[op.Exchange] = append(all[op.Sequel-1].ops[op.Exchange], op)
 		}
 	}

@@ -76,31 +76,39 @@ func halfSent(t *trial) {
 	t.want("its lookup", t.lookUp(t.a, frame(0, 9, 1)), "not_received")
 }
 
-func weights(t *trial) {
+func auditTruth() []byte {
 	const auditItems = 60
 	truth := make([]byte, classes*auditItems)
 	for i := range truth {
 		truth[i] = byte(i % 3 % 2)
 	}
-	t.create(api.Object{"audit_labels": truth, "generation_period": "200ms", "staleness_bound": 8, "half_life": 1})
+	return truth
+}
+
+// score has a frame's model get every audit item right, as surely as z says.
+func (t *trial) score(site *api.Client, f api.Frame, z int) {
+	f.Values = nil
+	for _, positive := range auditTruth() {
+		f.Values = append(f.Values, byte((2*int(positive)-1)*z))
+	}
+	t.must(t.call(func(node int) error {
+		response, err := site.Do(node, "PUT", api.Path(t.name, "/revisions/%d/audit", f.Revision), bytes.NewReader(f.Plain()),
+			"Content-Type", "application/vnd.logitx.uploads")
+		if err == nil {
+			response.Body.Close()
+		}
+		return err
+	}))
+}
+
+func weights(t *trial) {
+	t.create(api.Object{"audit_labels": auditTruth(), "generation_period": "200ms", "staleness_bound": 8, "half_life": 1})
 	for range 3 {
 		t.advance()
 	}
 	frames := map[string]api.Frame{"a": frame(0, 50, 1), "b": frame(0, 51, t.generation())}
 	for name, site := range map[string]*api.Client{"a": t.a, "b": t.b} {
-		scored := frames[name]
-		scored.Values = nil
-		for _, positive := range truth {
-			scored.Values = append(scored.Values, byte((2*int(positive)-1)*map[string]int{"a": 30, "b": 26}[name]))
-		}
-		t.must(t.call(func(node int) error {
-			response, err := site.Do(node, "PUT", api.Path(t.name, "/revisions/%d/audit", scored.Revision), bytes.NewReader(scored.Plain()),
-				"Content-Type", "application/vnd.logitx.uploads")
-			if err == nil {
-				response.Body.Close()
-			}
-			return err
-		}))
+		t.score(site, frames[name], map[string]int{"a": 30, "b": 26}[name])
 		t.send(site, frames[name])
 	}
 	v := t.newest(0)

@@ -40,17 +40,7 @@ var probes = map[string]func(*trial){
 func Run(ctx context.Context, admin *api.Client, r *record.Record) {
 	var work sync.WaitGroup
 	for name, probe := range probes {
-		work.Go(func() {
-			t := &trial{ctx: ctx, admin: admin, name: fmt.Sprintf("probe-%x", rand.Uint32())}
-			op := &record.Op{Kind: record.Probe, Node: -1, Start: record.Now(), ID: name}
-			defer func() {
-				if op.Detail = strings.Join(t.failures, "; "); op.Detail != "" {
-					op.Reason = "failed"
-				}
-				r.Add(op)
-			}()
-			probe(t)
-		})
+		work.Go(func() { newTrial(ctx, admin).report(r, name, probe) })
 	}
 	work.Wait()
 }
@@ -63,6 +53,26 @@ type trial struct {
 	name         string
 	turn         int
 	failures     []string
+}
+
+func newTrial(ctx context.Context, admin *api.Client) *trial {
+	return &trial{ctx: ctx, admin: admin, name: fmt.Sprintf("probe-%x", rand.Uint32())}
+}
+
+// run gives a probe a goroutine of its own, so that a failure can end it.
+func (t *trial) run(probe func(*trial)) {
+	var work sync.WaitGroup
+	work.Go(func() { probe(t) })
+	work.Wait()
+}
+
+func (t *trial) report(r *record.Record, name string, probe func(*trial)) {
+	op := &record.Op{Kind: record.Probe, Node: -1, Start: record.Now(), ID: name}
+	t.run(probe)
+	if op.Detail, t.failures = strings.Join(t.failures, "; "), nil; op.Detail != "" {
+		op.Reason = "failed"
+	}
+	r.Add(op)
 }
 
 const classes, items = 3, 5
