@@ -67,6 +67,7 @@ var plants = []struct {
 	{"API answers name the nodes' addresses", aged, func(o *op) { o.Addresses = nil }},
 	{"afterwards: P1 a receipt is never denied", afterwards(is(record.LookUp, "")), refuse("not_received", 404, false)},
 	{"afterwards: P2 labels follow from the list, bit for bit", afterwards(labelled), func(o *op) { o.Labels = "other" }},
+	{"API answers have the documented form", is(record.Send, ""), refuse(record.Garbled, 0, false)},
 	{"API a revoked or replaced token works on no node", is(record.Revoked, "bad_token"), refuse("", 0, false)},
 }
 
@@ -105,6 +106,8 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	hung := &op{Kind: record.Newest, Start: now, End: now + 5.1, Reason: record.Silent}
 	expect("P4 a cut-off node gives no receipt and no newest version", real.Ops, cut)
 	expect("P4 a cut-off node refuses within 5 s", []*op{hung}, cut)
+	expect("P4 a cut-off node does not just hang up", []*op{{Kind: record.Send, Start: now, End: now + 0.1, Reason: record.Silent, BrokeOff: true}}, cut)
+	expect("P4 a cut-off node does not just hang up", []*op{{Kind: record.Send, Start: now + 5, End: now + 5.1, Reason: record.Silent}}, cut)
 	cut.NoMajority = true
 	expect("P4 a cluster that waits says why", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Serving: true, Detail: "Serving"}}, cut)
 	expect("P4 every shard gives receipts again within 3 s", real.Ops) // the 4 s that expect adds to the load

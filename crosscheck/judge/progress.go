@@ -15,11 +15,20 @@ const (
 	recoverS = 30.0
 	// A fault is recorded once it is wholly in force, which takes a moment.
 	onsetS = 1.5
+	// For so long after a node is started again, the client may still pick a connection to the one before.
+	idleS = 12.0
 )
 
 // calm says whether an operation was well clear of every fault.
 func (v *Verdict) calm(op *record.Op) bool {
 	return !slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
+}
+
+// wasDown says whether a node was down between a time and the beginning of a fault.
+func (v *Verdict) wasDown(node int, since float64, f record.Fault) bool {
+	return slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
+		return slices.Contains(before.Down, node) && before.Begin < f.Begin && since < before.End
+	})
 }
 
 // noteRate says how heavy the load really was.
@@ -100,6 +109,11 @@ func (v *Verdict) checkFault(f record.Fault, ops []*record.Op) {
 				v.expect(took <= refuseS, "P4 a cut-off node refuses within 5 s", op, "%.2f s", took)
 				v.SlowestRefusal = max(v.SlowestRefusal, took)
 			}
+			if op.Kind == record.Send && !op.Doomed && op.End < f.End {
+				// A request may meet a kept connection as it closes: one to an earlier process, or one whose response the cut has just ended.
+				raced := op.Start < f.Begin+refuseS || v.wasDown(op.Node, op.Start-idleS, f)
+				v.expect(op.Reason != record.Silent || raced && !op.BrokeOff, "P4 a cut-off node does not just hang up", op, "")
+			}
 			if fresh && op.Start > f.Begin+refuseS && op.End < f.End {
 				v.expect(op.Status != 0, "P4 a cut-off node gives a retryable reason", op, "")
 			}
@@ -118,9 +132,7 @@ func (v *Verdict) checkUnderWay(f record.Fault, ops []*record.Op) {
 			op.Kind != record.Send && (op.Kind != record.Newest || op.Reason == "") { // a slow export is recorded as reads that succeed
 			continue
 		}
-		if !slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
-			return slices.Contains(before.Down, op.Node) && before.Begin < f.Begin && op.Start < before.End
-		}) {
+		if !v.wasDown(op.Node, op.Start, f) {
 			v.expect(op.End-f.Begin <= refuseS, "P4 a cut-off node refuses what was under way within 5 s", op, "%.2f s after the cut", op.End-f.Begin)
 		}
 	}

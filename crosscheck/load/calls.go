@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -39,7 +38,7 @@ func (l *Load) post(exchange, node int, uploads []record.Upload, damage string) 
 	}
 	start, answered := record.Now(), 0
 	for _, op := range ops {
-		op.Start = start
+		op.Start, op.Doomed = start, damage != ""
 	}
 	err := l.sites[exchange][uploads[0].Site].Upload(node, x.Name, bytes.NewReader(body), func(a api.Answer) {
 		if answered == len(ops) {
@@ -49,13 +48,22 @@ func (l *Load) post(exchange, node int, uploads []record.Upload, damage string) 
 		l.answer(ops[answered], a)
 		answered++
 	})
-	if err == nil {
-		err = errors.New("the response ended early")
+	if err == nil && answered < len(ops) {
+		err = endedEarly(ops[:answered])
 	}
 	for _, op := range ops[answered:] {
 		l.finish(op, err)
 	}
 	return ops
+}
+
+// endedEarly gives the outcome of the frames that a whole response has no line for. Only a node that cannot serve may leave any.
+func endedEarly(answered []*record.Op) error {
+	if n := len(answered); n > 0 && slices.Contains([]string{"no_quorum", "catching_up", "unavailable"}, answered[n-1].Reason) {
+		last := answered[n-1]
+		return &api.Refusal{Status: last.Status, Reason: last.Reason, Final: last.Final, Detail: "as the frame before"}
+	}
+	return fmt.Errorf("%w: the response ended early, with no refusal that stands for the rest", api.ErrGarbled)
 }
 
 var damages = map[string]func(api.Frame) []byte{

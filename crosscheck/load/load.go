@@ -137,7 +137,7 @@ func (l *Load) finish(op *record.Op, err error) error {
 	case errors.Is(err, api.ErrGarbled):
 		op.Reason, op.Detail = record.Garbled, err.Error()
 	case err != nil:
-		op.Reason, op.Detail = record.Silent, err.Error()
+		op.Reason, op.Detail, op.BrokeOff = record.Silent, err.Error(), errors.Is(err, api.ErrBrokenOff)
 	}
 	l.Record.Add(op)
 	return err

@@ -50,12 +50,14 @@ type Op struct {
 	Start, End float64
 	Upload     `json:",omitzero"` // what was sent or asked about; of a read, only the shard
 	Damage     string             `json:",omitempty"` // what was done to the frame
+	Doomed     bool               `json:",omitempty"` // its request has a damaged frame
 	Form       string             `json:",omitempty"` // of the labels asked for
 
-	Reason string `json:",omitempty"` // empty for a yes
-	Status int    `json:",omitempty"`
-	Final  bool   `json:",omitempty"`
-	Detail string `json:",omitempty"`
+	Reason   string `json:",omitempty"` // empty for a yes
+	Status   int    `json:",omitempty"`
+	Final    bool   `json:",omitempty"`
+	Detail   string `json:",omitempty"`
+	BrokeOff bool   `json:",omitempty"` // there was no answer, but one had begun
 
 	Version    int    `json:",omitempty"` // of the receipt, or the one that was read
 	Clock      int    `json:",omitempty"` // the generation of the version, or of the instant
