@@ -1139,10 +1139,11 @@ components:
 
     Status:
       type: object
-      required: [node, serving, healthy, leader, survives, summary, nodes, exchanges]
+      required: [node, readable, serving, healthy, leader, survives, summary, nodes, exchanges]
       properties:
         node: {type: string, description: The one that answered.}
-        serving: {type: boolean, description: "A sound majority has a leader, and room for uploads."}
+        readable: {type: boolean, description: A sound majority has a leader.}
+        serving: {type: boolean, description: "Besides, it has room for uploads."}
         healthy: {type: boolean, description: "Besides, every node is sound and has room, and none has long been missing a payload."}
         leader: {type: string, description: Empty if there is none.}
         survives: {type: integer, description: How many more nodes may fail now. One with a full disk counts as failed.}

@@ -18,7 +18,7 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 the leader would have hit a node at random. But with any disk full, its `leads` took a node's own word, without a sound majority.
 We filled the leader's disk, isolated it, and asked at once. `Leader` named the isolated node in 4 tries of 4, and before that commit in none.
 Torture draws full disks and isolations together, so such a fault could miss the real leader. No verdict rests on it, and runs with no full disk are as before.
-To take `serving`, or else the summary "Not serving uploads", is exactly the old condition, and named the isolated node in none of 4.
+`status` now has `readable`, which means what `serving` did, and the lab asks for that.
 
 ## Made stricter
 

@@ -57,3 +57,12 @@ Both clients already left at such a refusal, and sent what was unanswered elsewh
 
 Writing this showed another flaw. When a response ended before its request had, after 60 s of silence for instance, net/http kept the connection, and would have taken
 the rest of the body for a new request. Such a connection is now closed.
+
+## What a review found
+
+The first version ended a refused HTTP/2 request at once. That resets the stream right behind the answer, which is allowed, but curl 7.88 then lost the refusal's text in 43 tries of 48.
+HTTP/2 now waits the same 250 ms, still reading nothing; the tables above are from before that. A body of at most 64 KiB is on its way already, and is read at once.
+The review also got a request served that it had put behind a broken chunk. That connection is now closed too.
+
+One flaw is left. When a cut ends an HTTP/1.1 response early, its headers have long said that the connection may be kept. A client that has finished sending and
+reuses it at once loses that request, and has to send it again: the check saw that for 34 frames of 413,113.

@@ -4,15 +4,20 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/guard"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
-// timeToHangUp is how long a refused sender has to read its refusal and go, before its body is read after all.
-const timeToHangUp = 250 * time.Millisecond
+const (
+	// Window is how much of a body a sender may have on its way before the node can refuse it.
+	// A cut-off node refuses thousands.
+	Window = 64 << 10
+	// timeToHangUp is how long a refused sender has to read its refusal and go, before its body is read after all.
+	timeToHangUp = 250 * time.Millisecond
+)
 
 // patientBody reads a request's body. It gives up on a sender that is silent, however slow it may be otherwise.
 type patientBody struct {
@@ -35,7 +40,7 @@ func (b *patientBody) Read(p []byte) (int, error) {
 		_ = b.rc.SetReadDeadline(b.renewed.Add(b.patience + b.patience/16))
 	}
 	n, err := b.r.Body.Read(p)
-	b.over = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	b.over = err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF)
 	if err == io.EOF {
 		// net/http now watches the connection, and would take a passed deadline for a client that has gone.
 		_ = b.rc.SetReadDeadline(time.Time{})
@@ -47,18 +52,28 @@ func (b *patientBody) Read(p []byte) (int, error) {
 // connection, and a client that reads only after it has sent would never see its answers.
 func (b *patientBody) drain() {
 	_ = b.rc.Flush()
-	if b.r.Header.Get("Expect") == "" {
-		b.patience, b.renewed = time.Second, time.Time{}
-		_, _ = io.CopyN(io.Discard, b, 8<<20)
+	if b.r.Header.Get("Expect") != "" {
+		_ = b.rc.SetReadDeadline(time.Now().Add(time.Second)) // net/http reads on, and no body may come
+		return
 	}
+	b.patience, b.renewed = time.Second, time.Time{}
+	_, _ = io.CopyN(io.Discard, b, 8<<20)
 }
 
-// dismiss follows a whole HTTP/1 refusal. It keeps the body off the link, where it would hold up other refusals
-// and the retries at other nodes. Left unread, it waits on the sender's side. A sender that has hung up answers
-// our last word with a reset, and drops the rest. One that has not is still sending, and reads only afterwards.
+// dismiss follows the refusal of a whole request. It keeps the body off the link, where it would hold up other
+// refusals and the retries at other nodes. Left unread, it waits on the sender's side.
 func (b *patientBody) dismiss() {
+	if size := b.r.ContentLength; 0 < size && size <= Window {
+		b.drain()
+		return
+	}
 	_ = b.rc.Flush()
-	time.Sleep(timeToHangUp)
+	pace.Sleep(b.r.Context(), timeToHangUp)
+	if b.r.ProtoMajor != 1 {
+		return // which resets the stream. Had we done so at once, curl would have dropped the refusal's text.
+	}
+	// A sender that has hung up answers our last word with a reset, and drops the rest.
+	// One that has not is still sending, and reads only afterwards.
 	guard.CloseWrite(b.r.Context())
 	b.drain()
 }

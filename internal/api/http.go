@@ -35,15 +35,13 @@ func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if refusal.Reason == wire.BadToken {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
-	// HTTP/2 tells the sender to stop once we return.
-	sending := r.ContentLength != 0 && r.ProtoMajor == 1
-	if sending {
+	if r.ContentLength != 0 && r.ProtoMajor == 1 {
 		// Else net/http would first read on in the body, and a stream's sender is waiting for us.
 		h.Set("Connection", "close")
 	}
 	body, _ := json.Marshal(refusal) // plain data
 	send(w, refusal.Status, wire.MediaProblem, append(body, '\n'))
-	if sending {
+	if r.ContentLength != 0 {
 		patiently(w, r).dismiss()
 	}
 }

@@ -42,6 +42,15 @@ func dialFar(address string, sent *atomic.Int64) net.Conn {
 	return farConn{c, sent}
 }
 
+func shakeHands(t *testing.T, with wire.Credentials, raw net.Conn) net.Conn {
+	config := need(client.TLSConfig(with))
+	config.ServerName, _, _ = net.SplitHostPort(raw.RemoteAddr().String())
+	c := tls.Client(raw, config)
+	t.Cleanup(func() { c.Close() })
+	need(0, c.Handshake())
+	return c
+}
+
 func TestARefusedBodyIsKeptOffTheLink(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin()
 	const path = "/v1/exchanges/x/uploads" // with no token, so it is refused unread
@@ -49,11 +58,7 @@ func TestARefusedBodyIsKeptOffTheLink(t *testing.T) {
 	var sent atomic.Int64
 
 	t.Run("http1 waits for the sender to go, and then lets it finish", func(t *testing.T) {
-		config := need(client.TLSConfig(admin))
-		config.ServerName, _, _ = net.SplitHostPort(host)
-		c := tls.Client(dialFar(host, &sent), config)
-		defer c.Close()
-		need(0, c.Handshake())
+		c := shakeHands(t, admin, dialFar(host, &sent))
 		began := time.Now()
 		need(fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body))
 		if took := time.Since(began); took < 250*time.Millisecond {
@@ -75,6 +80,24 @@ func TestARefusedBodyIsKeptOffTheLink(t *testing.T) {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusUnauthorized || resp.ProtoMajor != 2 || sent.Load() > 70<<10 {
 			t.Errorf("got %s %s after sending %d bytes", resp.Proto, resp.Status, sent.Load())
+		}
+	})
+	t.Run("http2 does not reset the stream right behind the refusal", func(t *testing.T) {
+		c, began := httpClient(admin, true), time.Now()
+		defer c.CloseIdleConnections()
+		resp := need(c.Post(admin.Addresses[0]+path, wire.MediaUploads, strings.NewReader(body)))
+		defer resp.Body.Close()
+		if text := need(io.ReadAll(resp.Body)); time.Since(began) < 250*time.Millisecond {
+			t.Errorf("it ended after %v, with %s", time.Since(began), text)
+		}
+	})
+	t.Run("what follows a broken chunk is not a request", func(t *testing.T) {
+		site := newUploadRig(t, admin, "x", false).site
+		c := shakeHands(t, admin, need(net.Dial("tcp", host)))
+		need(fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", path, site.Token))
+		need(fmt.Fprint(c, "nonsense\r\nGET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"))
+		if all, _ := io.ReadAll(c); strings.Count(string(all), "HTTP/1.1 ") != 1 {
+			t.Errorf("got %s", all)
 		}
 	})
 }

@@ -115,7 +115,7 @@ func (c *Client) Status(ctx context.Context) (wire.Status, error) {
 		switch v := <-views; {
 		case v.err != nil:
 			failed.Errors[v.node] = v.err
-		case v.status.Serving:
+		case v.status.Readable:
 			return v.status, nil
 		case best == nil:
 			best = &v.status

@@ -158,7 +158,7 @@ func (c *cluster) whyNotReady(ctx context.Context, admin *client.Client) error {
 			continue
 		}
 		s, err := admin.StatusAt(ctx, i)
-		if err == nil && (!s.Serving || whole && len(s.Nodes) == len(c.nodes) && !allSound(s)) {
+		if err == nil && (!s.Readable || whole && len(s.Nodes) == len(c.nodes) && !allSound(s)) {
 			err = errors.New(strings.Join(s.Summary, " "))
 		}
 		if err == nil {

@@ -28,9 +28,10 @@ type assessment struct {
 
 func (a assessment) summarise(s *wire.Status) {
 	s.Serving = s.Leader != "" && a.spare >= 0
+	s.Readable = s.Serving || s.Leader != "" && a.needsRoom
 	s.Healthy, s.Survives = s.Serving && len(a.troubles) == 0, max(a.spare, 0)
 	headline := fmt.Sprintf("Serving: %s, and %s leads. The cluster %s.", a.have, s.Leader, a.survives)
-	if a.needsRoom && s.Leader != "" {
+	if s.Readable && !s.Serving {
 		headline = fmt.Sprintf("Not serving uploads, as far as %s can see: %s%s. Reads go on. It resumes by itself when enough nodes have room.", s.Node, a.have, a.lack)
 	} else if a.spare < 0 {
 		headline = fmt.Sprintf("Not serving, as far as %s can see: %s%s. It resumes by itself when they are back.", s.Node, a.have, a.lack)

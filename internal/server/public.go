@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -51,9 +52,8 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Ha
 		// A new connection costs a satellite site seconds.
 		IdleTimeout:    5 * time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		// This much of every request is sent before it can be refused, and a cut-off node refuses thousands.
-		HTTP2:    &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10},
-		ErrorLog: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
+		HTTP2:          &http.HTTP2Config{MaxReceiveBufferPerStream: api.Window},
+		ErrorLog:       slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
 	}
 	connections := guard.LimitConnections(server, maxConnections())
 	m.Watch(func(r metrics.Report) {

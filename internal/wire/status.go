@@ -4,7 +4,9 @@ package wire
 type Status struct {
 	// Node is the one that answered.
 	Node string `json:"node"`
-	// Serving is true if a sound majority has a leader, and room for uploads.
+	// Readable is true if a sound majority has a leader.
+	Readable bool `json:"readable"`
+	// Serving is true if, besides, it has room for uploads.
 	Serving bool `json:"serving"`
 	// Healthy is true if, besides, every node is sound and has room, and none has long been missing a payload.
 	Healthy bool   `json:"healthy"`

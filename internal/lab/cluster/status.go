@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
@@ -29,6 +28,7 @@ func (c *Cluster) Leader(ctx context.Context) (int, error) {
 	leaders := make(chan int, len(nodes))
 	for _, n := range nodes {
 		go func() {
+			leads := func(s wire.Status, self wire.NodeStatus) bool { return s.Readable && self.Leads }
 			if n.await(ctx, admin, leads) == nil {
 				leaders <- n.number
 			}
@@ -40,12 +40,6 @@ func (c *Cluster) Leader(ctx context.Context) (int, error) {
 	case <-ctx.Done():
 		return 0, fmt.Errorf("no node leads: %w", ctx.Err())
 	}
-}
-
-// leads does not ask that uploads are served if a disk is full, as the ledger goes on.
-func leads(s wire.Status, self wire.NodeStatus) bool {
-	anyFull := slices.ContainsFunc(s.Nodes, func(n wire.NodeStatus) bool { return n.DiskFull })
-	return self.Leads && (s.Serving || anyFull && self.State == wire.NodeSound)
 }
 
 // WaitSound waits until every node that no fault holds down or paused is sound and serving. It gives up if one crashes.
