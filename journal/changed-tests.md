@@ -20,6 +20,11 @@ We filled the leader's disk, isolated it, and asked at once. `Leader` named the 
 Torture draws full disks and isolations together, so such a fault could miss the real leader. No verdict rests on it, and runs with no full disk are as before.
 `status` now has `readable`, which means what `serving` did, and the lab asks for that.
 
+An independent check of that change, 1252ccf, finds `Leader` exactly as strict as at 7ac417b, with and without zones. `readable` asks for a leader and
+either enough sound nodes with room, or enough sound nodes but too few with room. The nodes with room are among the sound ones, so that comes to the old
+`serving`: a leader and enough sound nodes. We gave the old and the new `summary.go` the same 200,000 random clusters, each judged with zones and without,
+with nodes down, catching up or full. The old `serving` and the new `readable` never differed; in 70,815 of the 400,000 the new `serving` did.
+
 ## Made stricter
 
 ceb88ba put the zone that `zones/lose` loses for good into the record. The old test was wrong: it timed a gap in which that zone was
