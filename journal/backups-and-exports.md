@@ -17,6 +17,9 @@ memory ([full-size.md](full-size.md)), so an export must end within the horizon.
 The other way was to stop collecting while a backup runs. At the target that keeps 175 MB more each second. Pins keep
 at most the backup itself, and are let go shard by shard.
 
+A pin here keeps nothing that is not here. The independent check saw a slow export break off at a node whose disk was full: it had never stored some payloads, and
+its peers had freed them. A backup would have come out incomplete. So a shard of which the node lacks anything is now pinned at its other holders too, until the end.
+
 Three nodes, `workloads/failover.toml` without its events at `--scale 0.4` (2,500 counted uploads/s, a 3 s window):
 
 | | |

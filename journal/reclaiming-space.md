@@ -79,7 +79,12 @@ counted twice. That design was replaced in `bd47a41`; the first row is the same 
 ## What went wrong
 A restart kept dead space for most of a minute, and three restarts filled an 8 GB disk in the [independent check](independent-check.md). There were two causes. A recount kept
 everything until a time on the ledger's clock, but the store compares with the cut-off, which is 10 s behind. And a sweep during that time, which could free nothing, put the next one off by 30 s.
-Both are fixed in `4db530c`. A restart still holds space back for one window and about three seconds.
+Both are fixed in `4db530c`, after which a restart held space back for one window.
+
+That was the longest window of *any* exchange, and it stopped the sweeping of new segments too. The next check added an idle exchange with the default window beside its busy one, and
+a disk was full within a minute, and still so ten minutes later: 6.56 GB of payloads for 0.12 GB live. Every test of ours had used one exchange, or windows of seconds. The rule dated from when only the
+store knew what was within its window. The state has listed that since 75ff085, so a recount now keeps the rest for one second, for reads under way.
+With zones, a slice that the node no longer holds still stays for the longest window: an entry that is yet to be replayed may give it back.
 
 A reused file was first judged by its whole length, not by the records in it. A few survivors copied into a large spare then looked
 sparse, and were copied into the next spare, for ever. The random-history test hung on it. The length now counts only on a nearly full

@@ -15,16 +15,25 @@ import (
 // pinsLast is how long a peer keeps the pins of a node that has gone quiet.
 const pinsLast = time.Minute
 
-// PinAtPeers has the holders of the groups that this node does not hold keep these payloads, until unpin is called.
+// NeedsPeers says whether this node cannot count on its own disk for these payloads of a group:
+// it does not hold the group, or it lacks some, as it does while it lags or its disk is full.
+func (c *Copies) NeedsPeers(group uint32, digests []wire.Digest) bool {
+	return !c.cluster.Membership().HeldBy(c.self).Has(group) ||
+		slices.ContainsFunc(digests, func(d wire.Digest) bool { return !c.store.Has(d) })
+}
+
+// PinAtPeers has the other holders of the groups keep these payloads, until unpin is called.
 // It does not wait for them. A pin that is lost, as when a peer restarts, can only make a later View fail.
 func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var pinning sync.WaitGroup
 	m := c.cluster.Membership()
-	here := m.HeldBy(c.self)
 	for i := range m.Members {
+		if m.Members[i].Name == c.self {
+			continue
+		}
 		var digests []wire.Digest
-		theirs := m.Members[i].Held().Without(here)
+		theirs := m.Members[i].Held()
 		for group, some := range groups {
 			if theirs.Has(group) {
 				digests = append(digests, some...)

@@ -77,14 +77,23 @@ func TestAMajorityOfNodesIsNoMajorityOfZones(t *testing.T) {
 
 func TestPinsAtPeersKeepWhatNoReceiptUses(t *testing.T) {
 	nodes, _, _ := startZones(t)
-	holder := nodes[3]
+	pinsOutlastReceipts(t, nodes[0], nodes[3])
+}
+
+// A node whose disk is full holds every group, and lacks what came since.
+func TestANodePinsAtPeersWhatItShouldHaveAndLacks(t *testing.T) {
+	nodes := startNodes(t, 3, "")
+	pinsOutlastReceipts(t, nodes[0], nodes[1])
+}
+
+func pinsOutlastReceipts(t *testing.T, asker, holder *node) {
 	holder.store.Collect(1000)
 	// Nothing says when a pin has arrived, so a try in which it came too late is repeated.
 	eventually(t, "a pinned payload outlasts another", func() bool {
 		items := newItems(2, 100)
 		holder.hold(items)
 		must(t, holder.store.Put(items, 1))
-		unpin := nodes[0].PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}})
+		unpin := asker.PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}})
 		defer unpin()
 		time.Sleep(100 * time.Millisecond)
 		holder.store.Release(items[0].Digest, 1)

@@ -118,7 +118,12 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	q.members = members
 	held := members.HeldBy(q.self)
 	q.counted.Store(0)
-	q.payloads.Recount(keepUntil(st.KeptUntilMs()), func(hold func(wire.Digest, uint32, uint64)) {
+	if members.Zoned() {
+		// As in add. Entries that are yet to be replayed may give a slice back, and count on its payloads being here.
+		q.payloads.Keep(func(shard uint32) bool { return !held.Has(shard) }, keepUntil(st.KeptUntilMs()))
+	}
+	// The state lists what is within its window, so the rest is kept only for the reads that are under way.
+	q.payloads.Recount(keepUntil(st.ClockMs), func(hold func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is
 		// whole up to its readmission, and the snapshot that it is sent is usually of a later index.
 		st.EachUse(func(u exchange.Use) {

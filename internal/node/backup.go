@@ -49,12 +49,15 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 		return n.refusal(machine.ErrReset)
 	}
 	// A payload that was replaced since the snapshot is not collected for many seconds yet.
-	unpins := map[uint32]func(){}
+	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
 	for shard, digests := range live {
 		unpins[shard] = n.Payloads.Pin(digests)
 		defer unpins[shard]()
+		if n.Copies.NeedsPeers(shard, digests) {
+			elsewhere[shard] = digests
+		}
 	}
-	defer n.Copies.PinAtPeers(live)()
+	defer n.Copies.PinAtPeers(elsewhere)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	for err == nil {

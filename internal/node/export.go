@@ -60,7 +60,7 @@ type cut struct {
 	charter  *exchange.Charter
 	versions []Query
 	resets   uint64
-	// elsewhere has the payloads of the shards that other machines of the zone hold.
+	// elsewhere has the payloads of the shards that are not all on this disk.
 	elsewhere map[uint32][]wire.Digest
 	unpins    []func()
 }
@@ -90,7 +90,6 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 	if err != nil {
 		return err
 	}
-	here := n.Ledger.Membership().HeldBy(n.Self.Name)
 	cut.elsewhere = map[uint32][]wire.Digest{}
 	for i := range cut.versions {
 		v, err := n.rebuild(c, cut, i)
@@ -104,7 +103,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 		}
 		cut.versions[i].Number, cut.unpins = v.Number, append(cut.unpins, n.Payloads.Pin(v.Digests))
 		cut.head.Receipts += len(v.List)
-		if !here.Has(v.Shard) {
+		if n.Copies.NeedsPeers(v.Shard, v.Digests) {
 			cut.elsewhere[v.Shard] = v.Digests
 		}
 	}
