@@ -6,7 +6,7 @@ keeps it for hours. Disk and memory must level off in both, and copying may add 
 
 ## When a payload is dead
 It has no reference and no pin, and both its stamp and the end of its window are below a cut-off that the ledger ordered and this node
-has applied. No local clock takes part. A recount withdraws the cut-off before it touches any reference.
+has applied. No local clock can hasten that. A recount withdraws the cut-off before it touches any reference.
 
 ## When a segment is copied
 Uploads that arrive together expire together, so a segment that is nearly dead is usually about to be wholly dead. The usual rule,
@@ -84,7 +84,10 @@ Both are fixed in `4db530c`, after which a restart held space back for one windo
 That was the longest window of *any* exchange, and it stopped the sweeping of new segments too. The next check added an idle exchange with the default window beside its busy one, and
 a disk was full within a minute, and still so ten minutes later: 6.56 GB of payloads for 0.12 GB live. Every test of ours had used one exchange, or windows of seconds. The rule dated from when only the
 store knew what was within its window. The state has listed that since 75ff085, so a recount now keeps the rest for one second, for reads under way.
-With zones, a slice that the node no longer holds still stays for the longest window: an entry that is yet to be replayed may give it back.
+
+A review of that change found what else the old rule had been doing. A node can vouch for a copy with an old stamp: one that was dead but not yet swept when the same bytes were uploaded again, or when
+a slice came back. After a crash, the replay moves the cut-off before it reaches that entry, and the copy would go. So nothing is collected until the whole log that was found has been applied, nor for 3 s, in which peers renew their pins.
+A slice that a running node hands on still stays for the longest window, once.
 
 A reused file was first judged by its whole length, not by the records in it. A few survivors copied into a large spare then looked
 sparse, and were copied into the next spare, for ever. The random-history test hung on it. The length now counts only on a nearly full

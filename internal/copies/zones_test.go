@@ -83,6 +83,12 @@ func TestPinsAtPeersKeepWhatNoReceiptUses(t *testing.T) {
 // A node whose disk is full holds every group, and lacks what came since.
 func TestANodePinsAtPeersWhatItShouldHaveAndLacks(t *testing.T) {
 	nodes := startNodes(t, 3, "")
+	items := newItems(2, 100)
+	must(t, nodes[0].store.Put(items[:1], 1))
+	here, absent := items[0].Digest, items[1].Digest
+	if nodes[0].NeedsPeers(1, []wire.Digest{here}) || !nodes[0].NeedsPeers(1, []wire.Digest{here, absent}) {
+		t.Error("it needs its peers just when it lacks a payload")
+	}
 	pinsOutlastReceipts(t, nodes[0], nodes[1])
 }
 

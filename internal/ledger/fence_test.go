@@ -54,6 +54,16 @@ func TestRestartBesideADeadNode(t *testing.T) {
 	}
 }
 
+func TestAMachineIsToldHowFarItMayHaveApplied(t *testing.T) {
+	n := newCluster(t, 1, 0).nodes[0]
+	n.write(50)
+	applied := n.machine.Mark().Index
+	n.kill()
+	if n.start(); n.machine.replaying < applied {
+		t.Errorf("it had applied entry %d, and is told of %d", applied, n.machine.replaying)
+	}
+}
+
 func TestAllLosePowerAndOneItsDisk(t *testing.T) {
 	c := newCluster(t, 3, 0)
 	c.nodes[0].write(50)

@@ -49,6 +49,8 @@ type Machine interface {
 	// Mark says where the machine stands: zero for a new one. After a crash it may be
 	// earlier than what had been applied, but never earlier than the last Checkpoint.
 	Mark() Mark
+	// Replaying is told, before any Apply, that an earlier process may have applied the entries up to last.
+	Replaying(last uint64)
 	// Apply is called by one goroutine, in order. Entries is empty when only the mark
 	// moves. The bytes of commands and marks are never modified later.
 	Apply(entries []Entry, mark Mark)

@@ -19,9 +19,10 @@ import (
 type machine struct {
 	fs vfs.FS
 	// lacking makes Whole false. Holding stall holds up Apply.
-	lacking  *atomic.Bool
-	stall    sync.Mutex
-	restores atomic.Int32
+	lacking   *atomic.Bool
+	stall     sync.Mutex
+	restores  atomic.Int32
+	replaying uint64
 
 	mu    sync.Mutex
 	state machineState
@@ -48,6 +49,8 @@ func (m *machine) Mark() ledger.Mark {
 	defer m.mu.Unlock()
 	return m.state.Mark
 }
+
+func (m *machine) Replaying(last uint64) { m.replaying = last }
 
 func (m *machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.stall.Lock()

@@ -161,6 +161,9 @@ func (m *Machine) Mark() ledger.Mark {
 	return m.mark
 }
 
+// Replaying implements ledger.Machine.
+func (m *Machine) Replaying(last uint64) { m.uses.holdBack(last) }
+
 // Apply implements ledger.Machine. An entry's result is an exchange.Outcome.
 func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	commands := make([]exchange.Command, len(entries))
@@ -255,6 +258,7 @@ func (m *Machine) Reset() error {
 	if err := m.store.Reset(); err != nil {
 		return err
 	}
+	m.uses.holdBack(0) // the log has gone too
 	return m.load()
 }
 

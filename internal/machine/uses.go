@@ -3,6 +3,7 @@ package machine
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
@@ -16,6 +17,9 @@ const maxUncounted = 4 << 20
 // readSlackMs lets a read that began just inside the window finish. One that is slower still is refused, and retried.
 const readSlackMs = 1000
 
+// timeToPinAgain is how long peers have to renew the pins that a restart has lost.
+const timeToPinAgain = 3 * time.Second
+
 // uses tells the payload store, in the ledger's order but behind it, which of the payloads
 // that this node holds receipts use.
 // A tick can end a hundred thousand at once, and no receipt need wait for that.
@@ -25,6 +29,9 @@ type uses struct {
 	payloads *payload.Store
 	counted  atomic.Uint64 // up to this index
 	counting sync.WaitGroup
+	// Nothing is collected before this index and this time. They change only while nothing is being counted.
+	collectFrom  uint64
+	collectAfter time.Time
 
 	mu        sync.Mutex
 	queue     []usesAt
@@ -95,7 +102,9 @@ func (q *uses) count() {
 				q.payloads.Reconsider() // those that were asked for a payload may have handed it on
 			}
 			// Only now, with every use up to this entry counted, is an unused payload known to be unused.
-			q.payloads.Collect(at.cutoffMs)
+			if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {
+				q.payloads.Collect(at.cutoffMs)
+			}
 			q.counted.Store(at.last)
 		}
 	}
@@ -112,16 +121,19 @@ func (q *uses) tell(u exchange.Use, index uint64) {
 // keepUntil is the store's cutoff at which a payload may go, if its window closes at untilMs.
 func keepUntil(untilMs uint64) uint64 { return exchange.CutoffAt(untilMs + readSlackMs) }
 
+// holdBack collects nothing until the entries up to last are counted. The process before may have
+// vouched for a copy that looked dead until one of them came to use it.
+func (q *uses) holdBack(last uint64) {
+	q.counting.Wait()
+	q.collectFrom, q.collectAfter = last, time.Now().Add(timeToPinAgain)
+}
+
 // recount starts again from a state that stands at index.
 func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Membership) {
 	q.counting.Wait()
 	q.members = members
 	held := members.HeldBy(q.self)
 	q.counted.Store(0)
-	if members.Zoned() {
-		// As in add. Entries that are yet to be replayed may give a slice back, and count on its payloads being here.
-		q.payloads.Keep(func(shard uint32) bool { return !held.Has(shard) }, keepUntil(st.KeptUntilMs()))
-	}
 	// The state lists what is within its window, so the rest is kept only for the reads that are under way.
 	q.payloads.Recount(keepUntil(st.ClockMs), func(hold func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is

@@ -84,18 +84,6 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 	s.counted.Store(true)
 }
 
-// Keep makes all that is here of some groups stay until a cutoff passes until, whatever its references.
-func (s *Store) Keep(groups func(uint32) bool, until uint64) {
-	s.table.each(func(p *part) {
-		for _, e := range p.entries.all() {
-			if e.segment != 0 && groups(e.group) {
-				e.keep = max(e.keep, until)
-				s.segments.get(e.segment).raiseKeep(e.keep)
-			}
-		}
-	})
-}
-
 // Collect lets the background reclaim the unreferenced payloads whose stamp and keepUntil are below cutoff.
 func (s *Store) Collect(cutoff uint64) { s.cutoff.Store(cutoff) }
 
