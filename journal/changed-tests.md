@@ -25,6 +25,11 @@ either enough sound nodes with room, or enough sound nodes but too few with room
 `serving`: a leader and enough sound nodes. We gave the old and the new `summary.go` the same 200,000 random clusters, each judged with zones and without,
 with nodes down, catching up or full. The old `serving` and the new `readable` never differed; in 70,815 of the 400,000 the new `serving` did.
 
+## A test that was wrong
+
+The dashboard's test failed once. With two nodes of three killed it expected "1 of 3 nodes are sound". The last node says that for 2 s, until it counts itself out of touch, and
+the page asks every 2 s. Since daa2cce the test expects what lasts: "0 of 3", "node1 is waiting" and "node2 unreachable". A review timed the two states on real processes, and found it as strict.
+
 ## Made stricter
 
 ceb88ba put the zone that `zones/lose` loses for good into the record. The old test was wrong: it timed a gap in which that zone was
@@ -81,6 +86,7 @@ moving slices, for which no time is promised, and never loses both voters of a z
 | 6dd0504 | to settle, the crosscheck takes the number of shards from the cluster's list, not from its own record | As strict in effect. The judge checks the length of every list but an exchange's first, and settling asks for two. |
 | 6dd0504 | the crosscheck's own test also takes backups, and restores one | Stricter. The load and the limit are the same, every earlier fault is still planted in the first history, and there are ten more. |
 | 701e95a | no test changed, but a cut-off node now ends a response at its first refusal | A gap as of that commit. The crosscheck records the frames behind it as unanswered, and its limit of 5 s is met by quick silence too. `TestACutOffNodeEndsTheRequestsThatItHasBegun` does require the last line to be `no_quorum`. |
+| ab9f1f4, daa2cce | the test of pins at peers shares its body with a new one; the ledger's test machine records `Replaying` | As strict: the same asker, holder, waits and assertions. No limit or seed changed. |
 
 ## Benchmarks
 

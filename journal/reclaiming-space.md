@@ -87,6 +87,7 @@ store knew what was within its window. The state has listed that since 75ff085, 
 
 A review of that change found what else the old rule had been doing. A node can vouch for a copy with an old stamp: one that was dead but not yet swept when the same bytes were uploaded again, or when
 a slice came back. After a crash, the replay moves the cut-off before it reaches that entry, and the copy would go. So nothing is collected until the whole log that was found has been applied, nor for 3 s, in which peers renew their pins.
+An entry can be applied before it is on this disk, so a node now also waits for that before it reports itself whole.
 A slice that a running node hands on still stays for the longest window, once.
 
 A reused file was first judged by its whole length, not by the records in it. A few survivors copied into a large spare then looked

@@ -118,9 +118,11 @@ func Open(cfg Config) (_ *Ledger, err error) {
 		return nil, errors.Join(err, w.Close(), store.Close())
 	}
 	cfg.Log.Info("opened the ledger", "disk", describe(found, trust), "applied", mark.At.Index, "term", found.Term)
+	last := mark.At.Index
 	if n := len(found.Entries); n > 0 {
-		cfg.Machine.Replaying(found.Entries[n-1].GetIndex())
+		last = found.Entries[n-1].GetIndex()
 	}
+	cfg.Machine.Replaying(last)
 
 	l := &Ledger{
 		cfg: cfg, store: store, witness: w,

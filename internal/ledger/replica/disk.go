@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -71,6 +73,7 @@ func (d Disk) reconcile(machine Mark) (Disk, bool) {
 // pendingWrite holds back what may be said only once a write is durable.
 type pendingWrite struct {
 	since    int64
+	first    uint64 // of its entries, or 0
 	last     uint64 // the log's last index
 	trust    fence.Trust
 	messages []*pb.Message
@@ -103,8 +106,17 @@ func (r *Replica) save(w Write) {
 func (r *Replica) enqueue(w Write, then func()) {
 	w.Replace, r.writes.replace = w.Replace || r.writes.replace, false
 	r.out.Writes = append(r.out.Writes, w)
-	r.writes.pending = append(r.writes.pending, pendingWrite{since: r.now, last: r.log.lastIndex(), trust: w.Trust, then: then})
+	pending := pendingWrite{since: r.now, last: r.log.lastIndex(), trust: w.Trust, then: then}
+	if len(w.Entries) > 0 {
+		pending.first = w.Entries[0].GetIndex()
+	}
+	r.writes.pending = append(r.writes.pending, pending)
 	r.writes.latest = Write{State: w.State, Trust: w.Trust}
+}
+
+// onDisk says whether the log's entries up to index are durable here.
+func (r *Replica) onDisk(index uint64) bool {
+	return !slices.ContainsFunc(r.writes.pending, func(w pendingWrite) bool { return w.first != 0 && w.first <= index })
 }
 
 // saveChanges queues a write if more than the commit index has changed.

@@ -49,8 +49,9 @@ func (r *Replica) Applied(index uint64) {
 }
 
 // WholeWanted is the index about which the host should ask its machine, or 0.
+// The entry must be on the disk, since after a crash the machine keeps payloads only for the log that is found.
 func (r *Replica) WholeWanted() uint64 {
-	if index := r.membership.At.Index; index > r.machine.whole && index <= r.machine.applied && r.frozen == 0 {
+	if index := r.membership.At.Index; index > r.machine.whole && index <= r.machine.applied && r.onDisk(index) && r.frozen == 0 {
 		return index
 	}
 	return 0
