@@ -12,9 +12,10 @@ import (
 
 // spaceScenes need each node to have a file system of its own.
 var spaceScenes = map[string]func(*scene){
-	"full":         func(s *scene) { s.full(s.victims, nearly, record.Fault{}) },
-	"brim":         func(s *scene) { s.full(s.victims, 0, record.Fault{}) },
-	"all-full":     func(s *scene) { s.full(s.all(), nearly, record.Fault{NoMajority: true}) },
+	"full":         func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 2*long) },
+	"long-full":    func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 100*time.Second) }, // for slow exports and backups at each of three nodes
+	"brim":         func(s *scene) { s.full(s.victims, 0, record.Fault{}, 2*long) },
+	"all-full":     func(s *scene) { s.full(s.all(), nearly, record.Fault{NoMajority: true}, 2*long) },
 	"full-by-dead": func(s *scene) { s.fullBesideDead(nearly) },
 	"brim-by-dead": func(s *scene) { s.fullBesideDead(0) },
 	"restart-full": func(s *scene) { s.restartFull(restart) },
@@ -67,8 +68,8 @@ func (c *Cluster) starve(nodes []int, left int64, do func()) {
 	}
 }
 
-func (s *scene) full(nodes []int, left int64, f record.Fault) {
-	s.starve(nodes, left, func() { s.hold(lacking(f, nodes, left), 2*long) })
+func (s *scene) full(nodes []int, left int64, f record.Fault, d time.Duration) {
+	s.starve(nodes, left, func() { s.hold(lacking(f, nodes, left), d) })
 }
 
 // lacking asks nothing of a node with no byte left, and of one within its reserve only what the docs say of that.
