@@ -1,7 +1,7 @@
 # A full disk is a failure that the ledger cannot see
 
 A node keeps a reserve for its ledger, so with a full disk it still votes, leads and answers. It only stores no payloads.
-Everything that asked the ledger how the cluster stood was therefore wrong, as the [independent check](independent-check.md#before-that-dc661df) found.
+Everything that asked the ledger how the cluster stood was therefore wrong, as the [independent check](independent-check.md#dc661df) found.
 `internal/copies/full_test.go` shows each case with real processes, on 3 nodes and on 6 in 3 zones. The times are our own, from single runs on a 32-core machine; those in the table had no load.
 
 | | before | after |
