@@ -25,10 +25,14 @@ either enough sound nodes with room, or enough sound nodes but too few with room
 `serving`: a leader and enough sound nodes. We gave the old and the new `summary.go` the same 200,000 random clusters, each judged with zones and without,
 with nodes down, catching up or full. The old `serving` and the new `readable` never differed; in 70,815 of the 400,000 the new `serving` did.
 
-## A test that was wrong
+## Tests that were wrong
 
 The dashboard's test failed once. With two nodes of three killed it expected "1 of 3 nodes are sound". The last node says that for 2 s, until it counts itself out of touch, and
 the page asks every 2 s. Since daa2cce the test expects what lasts: "0 of 3", "node1 is waiting" and "node2 unreachable". A review timed the two states on real processes, and found it as strict.
+
+A heavy run of the independent check on e51fa92 shared its machine with three other runs, and saw six requests refused late. Its recorder was late itself: a timeout of 8 s fired after up to 12.6 s,
+and five of the refusals were logged 3 to 4 s after the node had gone back to serving. That does not clear the node, so the run stays failed. Heavy runs now have the machine to themselves, with the same seeds,
+load, faults and limits. A review that had no part in either found that as strict, provided that the rate is no lower and the next result stands. What is lost is an accidental test of nodes that are short of processor time.
 
 ## Made stricter
 
