@@ -106,7 +106,15 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	hung := &op{Kind: record.Newest, Start: now, End: now + 5.1, Reason: record.Silent}
 	expect("P4 a cut-off node gives no receipt and no newest version", real.Ops, cut)
 	expect("P4 a cut-off node refuses within 5 s", []*op{hung}, cut)
-	expect("P4 a cut-off node does not just hang up", []*op{{Kind: record.Send, Start: now, End: now + 0.1, Reason: record.Silent, BrokeOff: true}}, cut)
+	// A hang-up counts in a cut's first second, also after a resend or just after a restart.
+	restart, begun := record.Fault{Begin: now - 1, End: now, Down: []int{0}}, record.Fault{Begin: now, End: now + 10, CutOff: []int{0}}
+	early := op{Kind: record.Send, Start: now + 0.2, End: now + 0.3, Reason: record.Silent}
+	resent, unreached := early, early
+	resent.Resent, unreached.Unreached = true, true
+	expect("P4 a cut-off node does not just hang up", []*op{&early}, begun)
+	expect("P4 a cut-off node does not just hang up", []*op{&early}, restart, begun)
+	expect("P4 a cut-off node does not just hang up", []*op{&resent}, begun)
+	expect("P4 a cut-off node does not just hang up", []*op{&unreached}, begun)
 	expect("P4 a cut-off node does not just hang up", []*op{{Kind: record.Send, Start: now + 5, End: now + 5.1, Reason: record.Silent}}, cut)
 	cut.NoMajority = true
 	expect("P4 a cluster that waits says why", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Serving: true, Detail: "Serving"}}, cut)

@@ -87,7 +87,7 @@ func (c *Client) Do(node int, method, path string, body io.Reader, headers ...st
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response, err := c.http.Do(request)
+	response, err := c.roundTrip(request)
 	if err != nil || response.StatusCode < 400 {
 		return response, err
 	}

@@ -64,6 +64,7 @@ func Judge(r *record.Record) *Verdict {
 			h.noteRate()
 		}
 	}
+	v.noteResent(ops)
 	v.checkTokens(ops)
 	v.checkGaps(byExchange[record.Pulse])
 	for _, fault := range r.Faults {

@@ -15,8 +15,6 @@ const (
 	recoverS = 30.0
 	// A fault is recorded once it is wholly in force, which takes a moment.
 	onsetS = 1.5
-	// For so long after a node is started again, the client may still pick a connection to the one before.
-	idleS = 12.0
 )
 
 // calm says whether an operation was well clear of every fault.
@@ -29,6 +27,31 @@ func (v *Verdict) wasDown(node int, since float64, f record.Fault) bool {
 	return slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
 		return slices.Contains(before.Down, node) && before.Begin < f.Begin && since < before.End
 	})
+}
+
+// notRunning says whether an operation found nothing listening, as its node was being killed or started.
+func (v *Verdict) notRunning(op *record.Op) bool {
+	return op.Unreached && slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool {
+		return slices.Contains(f.Down, op.Node) && op.End > f.Begin-onsetS && op.Start < f.End+onsetS
+	})
+}
+
+// noteResent counts the requests that were resent. A request's frames share their site, node and start.
+func (v *Verdict) noteResent(ops []*record.Op) {
+	all, cutOff := map[[3]float64]bool{}, map[[3]float64]bool{}
+	for _, op := range ops {
+		if !op.Resent {
+			continue
+		}
+		request := [3]float64{float64(op.Site), float64(op.Node), op.Start}
+		all[request] = true
+		if slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool {
+			return slices.Contains(f.CutOff, op.Node) && op.Start >= f.Begin && op.End < f.End
+		}) {
+			cutOff[request] = true
+		}
+	}
+	v.Notes = append(v.Notes, fmt.Sprintf("%d requests were resent after a kept connection closed, %d of them to a cut-off node", len(all), len(cutOff)))
 }
 
 // noteRate says how heavy the load really was.
@@ -50,7 +73,7 @@ func (v *Verdict) checkGaps(pulse []*record.Op) {
 	r := v.record
 	times := make([][]float64, r.Exchanges[record.Pulse].Shards)
 	for _, op := range pulse {
-		if op.Kind == record.Send && op.Reason == "" && op.End < r.End {
+		if op.Kind == record.Send && op.Reason == "" && !op.Resent && op.End < r.End {
 			times[op.Shard] = append(times[op.Shard], op.End)
 		}
 	}
@@ -110,16 +133,15 @@ func (v *Verdict) checkFault(f record.Fault, ops []*record.Op) {
 				v.SlowestRefusal = max(v.SlowestRefusal, took)
 			}
 			if op.Kind == record.Send && !op.Doomed && op.End < f.End {
-				// A request may meet a kept connection as it closes: one to an earlier process, or one whose response the cut has just ended.
-				raced := op.Start < f.Begin+refuseS || v.wasDown(op.Node, op.Start-idleS, f)
-				v.expect(op.Reason != record.Silent || raced && !op.BrokeOff, "P4 a cut-off node does not just hang up", op, "")
+				// A request that met a kept connection as it closed was resent, and this is the outcome of that. No other rule excuses it.
+				v.expect(op.Reason != record.Silent || v.notRunning(op), "P4 a cut-off node does not just hang up", op, "")
 			}
 			if fresh && op.Start > f.Begin+refuseS && op.End < f.End {
-				v.expect(op.Status != 0, "P4 a cut-off node gives a retryable reason", op, "")
+				v.expect(op.Status != 0 && !op.Resent, "P4 a cut-off node gives a retryable reason", op, "")
 			}
 		case !f.NoMajority && op.Start > f.Begin+resumeS && op.End < f.End:
 			// A broken frame may end the response before the rest of it has been read, so silence counts only for the others.
-			v.expect(op.Answered() || op.Status == 429 || op.Reason == record.Silent && op.Kind == record.Send && !fresh,
+			v.expect((op.Answered() || op.Status == 429) && !(fresh && op.Resent) || op.Reason == record.Silent && op.Kind == record.Send && !fresh,
 				"P4 after 3 s every node of the majority serves, labels too", op, "")
 		}
 	}

@@ -32,7 +32,7 @@ func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
 		case op.Kind == record.Send && op.Exchange == record.Pulse:
 			// The docs give no time for this, so it is that of a cut-off node.
 			if op.Start+refuseS < f.End {
-				v.expect(op.Reason == "disk_full" && op.End-op.Start <= refuseS, "API with too little room, a new upload is refused as disk_full within 5 s", op, "")
+				v.expect(op.Reason == "disk_full" && !op.Resent && op.End-op.Start <= refuseS, "API with too little room, a new upload is refused as disk_full within 5 s", op, "")
 			}
 		case op.Kind == record.Send && within && op.Damage == "" && receipted[upload{op.Exchange, op.Upload}]:
 			v.expect(op.Answered() || op.Status == 429 || op.Reason == record.Silent && op.End-op.Start < refuseS, "API with too little room, retries go on", op, "")

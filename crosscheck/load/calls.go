@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,14 +41,25 @@ func (l *Load) post(exchange, node int, uploads []record.Upload, damage string) 
 	for _, op := range ops {
 		op.Start, op.Doomed = start, damage != ""
 	}
-	err := l.sites[exchange][uploads[0].Site].Upload(node, x.Name, bytes.NewReader(body), func(a api.Answer) {
+	each := func(a api.Answer) {
 		if answered == len(ops) {
 			l.finish(&record.Op{Kind: record.Probe, Start: start}, fmt.Errorf("%w: more answers than frames", api.ErrGarbled))
 			return
 		}
 		l.answer(ops[answered], a)
 		answered++
-	})
+	}
+	site := l.sites[exchange][uploads[0].Site]
+	err := site.Upload(node, x.Name, bytes.NewReader(body), each)
+	if errors.Is(err, api.ErrKeptClosed) {
+		// Nothing is recorded yet. The first send may have counted, so both are one operation, from the first's start.
+		for _, op := range ops {
+			op.Resent = true
+		}
+		fresh, hangUp := site.Afresh()
+		defer hangUp()
+		err = fresh.Upload(node, x.Name, bytes.NewReader(body), each)
+	}
 	if err == nil && answered < len(ops) {
 		err = endedEarly(ops[:answered])
 	}

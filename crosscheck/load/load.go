@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -137,7 +138,7 @@ func (l *Load) finish(op *record.Op, err error) error {
 	case errors.Is(err, api.ErrGarbled):
 		op.Reason, op.Detail = record.Garbled, err.Error()
 	case err != nil:
-		op.Reason, op.Detail, op.BrokeOff = record.Silent, err.Error(), errors.Is(err, api.ErrBrokenOff)
+		op.Reason, op.Detail, op.Unreached = record.Silent, err.Error(), errors.Is(err, syscall.ECONNREFUSED)
 	}
 	l.Record.Add(op)
 	return err

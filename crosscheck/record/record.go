@@ -53,11 +53,13 @@ type Op struct {
 	Doomed     bool               `json:",omitempty"` // its request has a damaged frame
 	Form       string             `json:",omitempty"` // of the labels asked for
 
-	Reason   string `json:",omitempty"` // empty for a yes
-	Status   int    `json:",omitempty"`
-	Final    bool   `json:",omitempty"`
-	Detail   string `json:",omitempty"`
-	BrokeOff bool   `json:",omitempty"` // there was no answer, but one had begun
+	Reason string `json:",omitempty"` // empty for a yes
+	Status int    `json:",omitempty"`
+	Final  bool   `json:",omitempty"`
+	Detail string `json:",omitempty"`
+
+	Resent    bool `json:",omitempty"` // a kept connection closed with no byte of an answer, so it was sent once more, on a new one
+	Unreached bool `json:",omitempty"` // there was no answer, because nothing listened at the node's address
 
 	Version    int    `json:",omitempty"` // of the receipt, or the one that was read
 	Clock      int    `json:",omitempty"` // the generation of the version, or of the instant
