@@ -2,12 +2,13 @@
 
 [crosscheck/](../crosscheck) is a second client, recorder, fault driver and judge, written from the promises and `docs/`
 without reading the code. **On commit 5b4e251 its 19 runs recorded 97.4 million operations and 13.6 million receipts under 422 faults, and broke no rule.**
-Receipts never stopped for more than 1.35 s while a majority stood, and no cut-off node took more than 2.55 s to refuse.
-Each of the three commits checked before it [failed](#the-checks-that-failed), and [some things are not checked](#not-checked).
+Receipts never stopped for more than 1.35 s while a majority stood. A cut-off node took at most 2.55 s to refuse the requests that were sent with over 5 s of the cut left;
+those already under way were only checked against 5 s. The 19 runs had too wide an allowance for hanging up, so [some were made again](#again-with-a-stricter-rule-on-hanging-up) without it.
+Each of the three commits fully checked before it [failed](#the-checks-that-failed), as did a trial on a fourth, and [some things are not checked](#not-checked).
 
 ## The runs on 5b4e251
 
-Each frame of a request is an operation. The rate is of new receipts, in the median second. The machine has 32 cores. Each VM has 8, and a disk of 8 GB; the speed of their
+Each frame of a request is an operation. The rate is of new receipts, in the median second. The slowest refusal is among requests sent with over 5 s of a cut left. The machine has 32 cores. Each VM has 8, and a disk of 8 GB; the speed of their
 processors and network varies. Every run was made once, but for run 9: it had failed on and off, so we decided beforehand to make it three times and count all three.
 
 | | nodes | where | faults | receipts a second | operations | receipts | how many faults | longest gap | slowest refusal |
@@ -105,9 +106,9 @@ version is fetched, and every node exports every live upload. Counts are over th
 | **P4** One site is enough; a half-sent upload delays nobody | two probes | 38 | held |
 | Every shard gives receipts again within 3 s | gaps in each of 12 shards, which every node is sent five times a second | 437,523 | held: 1.35 s |
 | After that every node of the majority serves, a full one too | all requests from 3 s into a fault; `overloaded` counts as an answer | 6,318,129 | held |
-| A cut-off node refuses within 5 s | its uploads and newest reads | 1,289,723 | held: 2.55 s |
-| So it does what was under way | the same, timed from the cut | 94,818 | held |
-| It gives a reason, and does not just hang up | no answer breaks off; from 5 s into the cut, every upload gets one | 3,851,561 | held, but see finding 14 |
+| A cut-off node refuses within 5 s | its uploads and newest reads, if sent with over 5 s of the cut left | 1,289,723 | held: 2.55 s |
+| So it does what was under way | its uploads and newest reads, timed from the cut | 94,818 | held; the slowest was not noted |
+| It gives a reason, and does not just hang up | no answer breaks off; from 5 s into the cut and 12 s after a restart, every upload gets one. Requests with a damaged frame are skipped | 3,851,561 | held, with that wide allowance: see finding 14 |
 | It gives no new receipt or newest version; nor do A and C in the trap | its new uploads and newest reads | 222,237 | held |
 | A cluster that waits says why | in the trap, their status is "not serving", with a summary | 193 | held |
 | Once all are back, it resumes by itself | no operator acted; our own limit is 30 s | every such fault | held: 2.00 s |
@@ -128,9 +129,32 @@ version is fetched, and every node exports every live upload. Counts are over th
 | A valid token is never turned away; roles | every answer; a probe of 12 routes with 6 callers | 79,066,871 | held |
 | Refusals have the documented status and `final`; a response ends early only with one | every answer | 97,354,377 | held |
 
-**It can fail.** `go test ./crosscheck` plants 45 breaches in a real record, and each must be found under its rule's name.
+**It can fail.** `go test ./crosscheck` plants 48 breaches in a real record, and each must be found under its rule's name.
 `-faults planted-rollback -rate 1000 -seed 707` rolls back and reboots all nodes, which [the fence cannot see](../docs/fence.md): on 5b4e251 that broke 21 rules.
 Run 15 broke two on e51fa92.
+
+## Again, with a stricter rule on hanging up
+
+A review found that the 19 runs excused any upload for which no answer had begun, in a cut's first 5 s or within 12 s of a restart: whatever the error, and even on a new connection.
+Since 99483bc, a request is sent once more, on a new connection, only if its connection had been used before and closed before any byte of an answer. A timeout is no close.
+Both sends are one operation, timed from the first, and it must get a reason. The other rules that counted such a silence still do.
+One exception is left: a connection that is refused within 1.5 s of the node's being down, because the trap's last step begins before the restarted node listens.
+Requests with a damaged frame are still skipped by this rule.
+
+The server was the same binary of 5b4e251, with the same loads, seeds and limits. Each run was made once.
+
+| run | receipts a second | operations | frames under this rule | requests resent | of those, to a cut-off node | longest gap | slowest refusal | rules broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1,396 | 2,312,663 | 109,763 | 985 | 0 | 1.11 s | 1.99 s | none |
+| 2 | 725 | 1,895,435 | 74,025 | 947 | 0 | 1.23 s | 2.57 s | none |
+| 3 | 873 | 2,171,211 | 75,733 | 1,397 | 0 | 1.04 s | 2.57 s | none |
+| 4 | 686 | 2,515,234 | 69,535 | 1,005 | 0 | 1.13 s | 2.52 s | none |
+| 5 | 19,341 | 14,609,575 | 477,507 | 272 | 1 | 1.40 s | 1.97 s | none |
+| 9 | 18,956 | 10,023,072 | 500,880 | 1,885 | 18 | 0.98 s | 1.70 s | none |
+| 10 | 17,365 | 9,681,262 | 503,043 | 2,793 | 85 | 1.01 s | 2.15 s | none |
+
+Run 5 had the machine to itself during its load. Runs 1 to 4 shared it with each other and with the settling of run 6, at a load average of up to 231.
+Run 6 had no verdict when this was written, and counts as not made. Runs 7, 8, 11 and 12 also have cuts, and were not made again.
 
 ## The checks that failed
 
@@ -145,6 +169,11 @@ Uploads waited or got `overloaded`, never `disk_full`, and `status` said "Servin
 
 Ten runs, 86.3 million operations, 323 faults. In the trap of run 9, **A took more than 5 s to refuse 80 uploads**, and some had no answer in 8 s. Bodies that had already been refused
 were flooding the link: see [refusing.md](refusing.md).
+
+### 701e95a
+
+One trial, at 21,000 receipts a second, broke the first draft of the rule that a cut-off node does not just hang up: **34 frames of 413,113 got no reason**, about 2 s into a cut.
+They had been sent on kept connections that the node was closing. We left the node as it was and narrowed the rule, too far: see finding 14.
 
 ### e51fa92
 
@@ -176,7 +205,7 @@ Run 15 was then written for the exports. It showed that **a slow backup from a f
 | 11 | **A cut-off node refused too slowly** under heavy load | fixed in 701e95a |
 | 12 | **After a restart, dead uploads were kept for the longest window of any exchange**, until disks filled | fixed in ab9f1f4 |
 | 13 | **Slow backups from a node with a full disk lacked uploads**, and its exports broke off | fixed in ab9f1f4 |
-| 14 | When a cut ends an HTTP/1.1 response early, the connection still looks usable, and the next request on it fails at once with no reason: 34 frames of 413,113 in a trial on 701e95a | left. A first draft of the rule counted them; it now allows a request for which no answer has begun to fail in a cut's first 5 s |
+| 14 | When a cut ends an HTTP/1.1 response early, the connection still looks usable, and the next request on it fails at once with no reason: 34 frames of 413,113 in a trial on 701e95a | left in the node. A first draft of the rule counted them. The second excused far more, and the 19 runs had that; [the third](#again-with-a-stricter-rule-on-hanging-up) resends them and requires a reason |
 
 Fifteen earlier runs, from 0a193a9 to f7dac7f, had 52 million operations. Four failed, all by finding 8.
 
@@ -193,6 +222,7 @@ Fifteen earlier runs, from 0a193a9 to f7dac7f, had 52 million operations. Four f
 ## Not checked
 
 - **Nodes that are short of processor time**, which finding 7 and run 5 on e51fa92 suggest may be slow to refuse or resume. The heavy runs had the machine, or 8 cores a node, to themselves.
+- Whether a cut-off node hangs up on a request that has a damaged frame.
 - How long a request waits if it is sent in the last 5 s of a cut, or to a node that is catching up after one.
 - Failing disks, beyond flipped bits; a cut between clients and nodes. On one machine a kill keeps the page cache, so only the runs on VMs test syncs.
 - On separate machines: five nodes, five zones, changes of the membership, backups and restores. There the victims were taken in turn, not by who led.
