@@ -150,11 +150,12 @@ The server was the same binary of 5b4e251, with the same loads, seeds and limits
 | 3 | 873 | 2,171,211 | 75,733 | 1,397 | 0 | 1.04 s | 2.57 s | none |
 | 4 | 686 | 2,515,234 | 69,535 | 1,005 | 0 | 1.13 s | 2.52 s | none |
 | 5 | 19,341 | 14,609,575 | 477,507 | 272 | 1 | 1.40 s | 1.97 s | none |
+| 6 | 18,731 | 14,886,072 | 484,245 | 1,458 | 2 | 0.75 s | 2.02 s | none |
 | 9 | 18,956 | 10,023,072 | 500,880 | 1,885 | 18 | 0.98 s | 1.70 s | none |
 | 10 | 17,365 | 9,681,262 | 503,043 | 2,793 | 85 | 1.01 s | 2.15 s | none |
 
-Run 5 had the machine to itself during its load. Runs 1 to 4 shared it with each other and with the settling of run 6, at a load average of up to 231.
-Run 6 had no verdict when this was written, and counts as not made. Runs 7, 8, 11 and 12 also have cuts, and were not made again.
+Runs 5 and 6 had the machine to themselves during their load. Runs 1 to 4 shared it with each other and with the settling of run 6, at a load average of up to 231.
+Runs 7, 8, 11 and 12 also have cuts, and were not made again.
 
 ## The checks that failed
 
