@@ -34,6 +34,12 @@ A heavy run of the independent check on e51fa92 shared its machine with three ot
 and five of the refusals were logged 3 to 4 s after the node had gone back to serving. That does not clear the node, so the run stays failed. Heavy runs now have the machine to themselves, with the same seeds,
 load, faults and limits. A review that had no part in either found that as strict, provided that the rate is no lower and the next result stands. What is lost is an accidental test of nodes that are short of processor time.
 
+A new rule of the check, that a cut-off node does not just hang up, failed in its first draft on 34 frames. They had crossed the close of a kept HTTP/1.1 connection, which no node can answer.
+Its author then excused any silence in a cut's first 5 s (3ed33b9). A review found that far too wide: a node that dropped every upload for 5 s would have passed.
+Since 99483bc only an unanswered close of a reused connection is excused, or a refused connection while the node was down. The request is sent once more, and must have its reason within 5 s of the first send.
+A second review, by reading, found that as strict a test of P4, with two remarks. The resend could hide a hang from the rule on retries beside full disks, which is mended as it proposed.
+And a resend that outlasts a fault escapes the rules that end with the fault, which is left. No test covers the resending itself.
+
 ## Made stricter
 
 ceb88ba put the zone that `zones/lose` loses for good into the record. The old test was wrong: it timed a gap in which that zone was

@@ -35,7 +35,8 @@ func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
 				v.expect(op.Reason == "disk_full" && !op.Resent && op.End-op.Start <= refuseS, "API with too little room, a new upload is refused as disk_full within 5 s", op, "")
 			}
 		case op.Kind == record.Send && within && op.Damage == "" && receipted[upload{op.Exchange, op.Upload}]:
-			v.expect(op.Answered() || op.Status == 429 || op.Reason == record.Silent && op.End-op.Start < refuseS, "API with too little room, retries go on", op, "")
+			prompt := op.End-op.Start < refuseS
+			v.expect((op.Answered() || op.Status == 429) && (prompt || !op.Resent) || op.Reason == record.Silent && prompt, "API with too little room, retries go on", op, "")
 		case slices.Contains([]string{record.Newest, record.Earlier, record.LookUp, record.Fate, record.Content}, op.Kind) && within:
 			v.expect(op.Answered() || op.Status == 429, "API with too little room, reads go on", op, "")
 		}
