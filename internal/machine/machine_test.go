@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
@@ -33,35 +34,57 @@ func newMachine(t *testing.T) (*Machine, *payload.Store) {
 	return m, payloads
 }
 
+// rig is node a's machine, with a ledger played by hand. It has one exchange and one site.
+type rig struct {
+	*Machine
+	payloads *payload.Store
+	members  *ledger.Membership
+	index    uint64
+}
+
+func alone() *ledger.Membership {
+	return &ledger.Membership{Epoch: 1, Members: []ledger.Member{{Name: "a", Replica: 1, Voter: true}}}
+}
+
+func newRig(t *testing.T, members *ledger.Membership, x wire.Settings) *rig {
+	r := &rig{members: members}
+	r.Machine, r.payloads = newMachine(t)
+	act := func(a exchange.Act) {
+		r.View(func(s *exchange.State) { a.By, _ = s.Principal(wire.HashToken("admin")) })
+		a.Nonce = r.index
+		r.apply(exchange.Command{Act: &a})
+	}
+	x.Name, x.Classes, x.ItemsPerShard = "x", []string{"a"}, 1
+	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
+	act(exchange.Act{Create: &wire.NewExchange{Settings: x}})
+	act(exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
+	return r
+}
+
+// apply returns once the entry's uses are counted.
+func (r *rig) apply(c exchange.Command) exchange.Outcome {
+	r.index++
+	entries := []ledger.Entry{{Index: r.index, Command: c.Encode(), Membership: r.members}}
+	r.Apply(entries, ledger.Mark{Index: r.index, Opaque: replica.Mark{Membership: r.members}.Encode()})
+	r.uses.counting.Wait()
+	return entries[0].Result.(exchange.Outcome)
+}
+
 // A wiped node is readmitted at one index, and gets a snapshot of a later one. Torture found
 // such a node sound with no payloads at all, since they counted as needed only from the snapshot on.
 func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
-	leader, _ := newMachine(t)
-	members := &ledger.Membership{Epoch: 1, Members: []ledger.Member{{Name: "a", Replica: 1, Voter: true}}}
-	var index uint64
-	apply := func(c exchange.Command) {
-		index++
-		leader.Apply([]ledger.Entry{{Index: index, Command: c.Encode(), Membership: members}}, ledger.Mark{Index: index})
-	}
-	act := func(a exchange.Act) {
-		leader.View(func(s *exchange.State) { a.By, _ = s.Principal(wire.HashToken("admin")) })
-		a.Nonce = index
-		apply(exchange.Command{Act: &a})
-	}
+	leader := newRig(t, alone(), wire.Settings{Shards: 1})
 	content := wire.NewContent(1, []byte{1}, []byte{7})
-	apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
-	act(exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
-	act(exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
-	apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 1, Generation: 1, Digest: content.Digest(), Evidence: []byte{1}},
 	}}})
 	// Its receipt is replaced, and stays within its window.
 	later := wire.NewContent(1, []byte{1}, []byte{8})
-	apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 2, Generation: 1, Digest: later.Digest(), Evidence: []byte{1}},
 	}}})
-	readmitted := index
-	apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+	readmitted := leader.index
+	leader.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
 
 	wiped, payloads := newMachine(t)
 	_, rows, err := leader.Snapshot()

@@ -5,25 +5,15 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // One exchange with a long window once made a restart keep the dead payloads of all for that long.
 func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
-	m, payloads := newMachine(t)
-	members := &ledger.Membership{Epoch: 1, Members: []ledger.Member{{Name: "a", Replica: 1, Voter: true}}}
-	var index, revision uint64
-	apply := func(c exchange.Command) {
-		index++
-		m.Apply([]ledger.Entry{{Index: index, Command: c.Encode(), Membership: members}}, ledger.Mark{Index: index})
-	}
-	act := func(a exchange.Act) {
-		m.View(func(s *exchange.State) { a.By, _ = s.Principal(wire.HashToken("admin")) })
-		a.Nonce = index
-		apply(exchange.Command{Act: &a})
-	}
+	m := newRig(t, alone(), wire.Settings{Shards: 1, Window: wire.Duration(time.Hour)})
+	payloads := m.payloads
+	var revision uint64
 	put := func(value byte, bytes int) wire.Digest {
 		content := wire.NewContent(1, []byte{value}, make([]byte, bytes))
 		must(0, payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0))
@@ -31,25 +21,22 @@ func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
 	}
 	record := func(d wire.Digest) {
 		revision++
-		apply(exchange.Command{Record: &exchange.Record{Epoch: 1, StampMs: m.Clock().Ms, Holders: []uint64{1}, Uploads: []exchange.Upload{
+		m.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, StampMs: m.Clock().Ms, Holders: []uint64{1}, Uploads: []exchange.Upload{
 			{Revision: revision, Generation: 1, Digest: d, Evidence: []byte{1}},
 		}}})
 	}
 	step := func() {
-		apply(exchange.Command{Step: &exchange.Step{FromMs: m.Clock().Ms, StepMs: exchange.MaxStepMs}})
+		m.apply(exchange.Command{Step: &exchange.Step{FromMs: m.Clock().Ms, StepMs: exchange.MaxStepMs}})
 		time.Sleep(20 * time.Millisecond)
 	}
-	apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
-	act(exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Window: wire.Duration(time.Hour)}}})
-	act(exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
 	replaced, live, usedLater, dead := put(1, 1), put(2, 1), put(3, 1), put(4, 4000)
 	record(replaced)
 	record(live)
 
 	// The restart has a long log to replay, whose last entry uses a copy with an old stamp.
 	const steps = 250 // which outlast timeToPinAgain
-	m.View(func(s *exchange.State) { m.uses.recount(s, index, members) })
-	m.Replaying(index + steps + 1)
+	m.View(func(s *exchange.State) { m.uses.recount(s, m.index, m.members) })
+	m.Replaying(m.index + steps + 1)
 	for range steps {
 		step()
 	}
