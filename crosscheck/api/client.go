@@ -23,9 +23,6 @@ const Patience = 8 * time.Second
 // ErrGarbled marks an answer that came whole, but is not what the docs describe.
 var ErrGarbled = errors.New("garbled answer")
 
-// ErrBrokenOff marks an answer that began, and did not end.
-var ErrBrokenOff = errors.New("the answer broke off")
-
 // A Refusal is an answer that says no.
 type Refusal struct {
 	Status int
@@ -93,7 +90,7 @@ func (c *Client) Do(node int, method, path string, body io.Reader, headers ...st
 	}
 	data, err := readAll(response)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBrokenOff, err)
+		return nil, fmt.Errorf("the answer broke off: %w", err)
 	}
 	var refusal Refusal
 	if json.Unmarshal(data, &refusal) != nil || refusal.Status != response.StatusCode {

@@ -92,7 +92,7 @@ func (c *Client) Upload(node int, exchange string, frames io.Reader, each func(A
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("%w: %w", ErrBrokenOff, err)
+			return fmt.Errorf("the answer broke off: %w", err)
 		}
 		var a Answer
 		if json.Unmarshal(line, &a) != nil || a.Index != index || (a.Receipt == nil) == (a.Refusal == nil) {
