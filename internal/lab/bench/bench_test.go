@@ -109,8 +109,36 @@ func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
 	if diff := cmp.Diff([]load.Span{{From: 12 * time.Second, To: 15 * time.Second}}, excused); diff != "" {
 		t.Error(diff)
 	}
-	if gap := longestGap([]load.Span{{From: 11 * time.Second, To: 17 * time.Second}}, excused); gap.Length() != 2*time.Second {
-		t.Errorf("the gap is %v", gap)
+	silence := load.Silence{Span: load.Span{From: 11 * time.Second, To: 17 * time.Second}}
+	if gapS, _ := longestGap([]load.Silence{silence}, excused); gapS != 2 {
+		t.Errorf("the gap is %v s", gapS)
+	}
+}
+
+// Every sync takes so long that no receipt can come in time. A busy machine can only lengthen that wait.
+func TestSitesWithLinksShowAGap(t *testing.T) {
+	const syncTime = 2 * time.Second
+	w := loadFile(t, "steady.toml")
+	w.Sites[0].Link = workload.Link{Kbit: 10_000, RTT: 40 * time.Millisecond, Loss: 0.001}
+	w.Events = []workload.Event{{At: time.Second, Do: "slow", Target: "all", By: syncTime, For: 2 * syncTime}}
+	r, err := Run(t.Context(), w, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if seen := r.LongestGapS >= seconds(syncTime/2); !seen {
+		t.Errorf("the longest gap is %v s, although every sync took %v", r.LongestGapS, syncTime)
+	}
+}
+
+func TestWithNoUploadsTheGapIsNotMeasured(t *testing.T) {
+	w := loadFile(t, "tiny.toml")
+	w.Sites[0].Rate = 0
+	r, err := Run(t.Context(), w, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text, _ := json.Marshal(r.LongestGapS); string(text) != "null" {
+		t.Errorf("the longest gap is %s; want null", text)
 	}
 }
 

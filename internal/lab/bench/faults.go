@@ -93,14 +93,16 @@ func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) 
 	return load.Merged(excused)
 }
 
-// longestGap returns the longest stretch of a silence that is not excused.
-func longestGap(silences, excused []load.Span) (longest load.Span) {
+// longestGap returns the longest gap that is not excused, and when its silence began, in seconds.
+// Both are unmeasured if no site waited for anything at a time that can be judged.
+func longestGap(silences []load.Silence, excused []load.Span) (gapS, atS Figure) {
+	var pieces []load.Silence
 	for _, silence := range silences {
-		for _, piece := range silence.Without(excused) {
-			if piece.Length() > longest.Length() {
-				longest = piece
-			}
-		}
+		pieces = append(pieces, silence.Without(excused)...)
 	}
-	return longest
+	if len(pieces) == 0 {
+		return unmeasured, unmeasured
+	}
+	longest := slices.MaxFunc(pieces, func(a, b load.Silence) int { return cmp.Compare(a.Gap(), b.Gap()) })
+	return seconds(longest.Gap()), seconds(longest.From)
 }

@@ -94,11 +94,11 @@ func seconds(d time.Duration) Figure { return Figure(d.Seconds()) }
 func (r *run) summarise(m load.Measures) *Result {
 	w := r.w
 	perS := func(n int) Figure { return Figure(float64(n) / max(w.Duration.Seconds(), 1e-9)) }
-	gap := longestGap(m.Silences, withoutMajority(workload.Cluster{Nodes: r.admin.Nodes(), Zones: r.w.Cluster.Zones}, r.spans, r.start))
+	gapS, gapAtS := longestGap(m.Silences, withoutMajority(workload.Cluster{Nodes: r.admin.Nodes(), Zones: r.w.Cluster.Zones}, r.spans, r.start))
 	result := &Result{
 		Name: w.Name, Seed: w.Seed, Scale: r.Scale, Nodes: r.admin.Nodes(), DurationS: seconds(w.Duration), ElapsedS: seconds(m.Elapsed),
 		HotShard: m.HotShard, HotShardP99Ms: quantileMs(m.Hot, 0.99), ReadsPerS: perS(m.ReadsInTime), ReadP99Ms: quantileMs(m.Reads, 0.99),
-		LongestGapS: seconds(gap.Length()), LongestGapAtS: seconds(gap.From), Groups: map[string]Group{},
+		LongestGapS: gapS, LongestGapAtS: gapAtS, Groups: map[string]Group{},
 		ServerCPUS: unmeasured, PeakRSSMB: unmeasured, DiskWrittenBytes: unmeasured,
 		GeneratorCPUS: seconds(r.generatorCPU), RepairLagS: Figure(r.repairLagS), Notes: r.notes,
 	}

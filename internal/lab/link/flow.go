@@ -17,6 +17,8 @@ var origin = time.Now()
 
 func now() instant { return instant(origin.UnixNano()) + time.Since(origin) }
 
+func timeOf(t instant) time.Time { return origin.Add(t - instant(origin.UnixNano())) }
+
 // The figures of Linux over a path with an MTU of 1,500.
 const (
 	segmentBytes = 1448
@@ -37,6 +39,7 @@ type flow struct {
 	counter   *atomic.Int64
 	random    *rand.Rand
 	window    cubic
+	onLoss    func(sent, resent time.Time)
 
 	unsent int
 	// ending is true while the end of the stream waits to be sent, and ended once it has arrived.
@@ -81,6 +84,7 @@ func newFlow(l *Link, d Direction, seed uint64) *flow {
 		counter:   &l.bytes[d],
 		random:    rand.New(rand.NewPCG(seed, uint64(d))),
 		window:    newCubic(limit),
+		onLoss:    l.OnLoss,
 	}
 }
 
@@ -135,6 +139,9 @@ func (f *flow) learn() {
 	if done.lost {
 		f.window.lose(done.sent, done.known)
 		f.transmit(done.known, done.segment)
+		if f.onLoss != nil {
+			f.onLoss(timeOf(done.sent), timeOf(done.known))
+		}
 	} else if 2*len(f.flight) >= f.window.size() {
 		f.window.acknowledge(done.sent, done.known, f.spec.RTT)
 	}

@@ -55,6 +55,9 @@ type Link struct {
 	// BusyUntil holds when each direction will have sent what it has queued, in Unix nanoseconds. Two processes
 	// share one link's speed by pointing these at the same memory.
 	BusyUntil [2]*atomic.Int64
+	// OnLoss, if set, is told of each lost packet: when it was sent, and when it was sent again.
+	// It is called from any goroutine, and must not use the link.
+	OnLoss func(sent, resent time.Time)
 
 	spec  Spec
 	bytes [2]atomic.Int64
@@ -116,6 +119,9 @@ func (l *Link) handshake(ctx context.Context) error {
 		}
 		if !lost && !l.silent(Out) && !l.silent(In) {
 			return sleep(ctx, l.spec.RTT)
+		}
+		if lost && l.OnLoss != nil {
+			l.OnLoss(time.Now(), time.Now().Add(wait))
 		}
 		if err := sleep(ctx, wait); err != nil {
 			return err

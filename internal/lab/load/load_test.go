@@ -81,3 +81,29 @@ func TestSpellsHaveTheirMeans(t *testing.T) {
 		t.Errorf("offline for %.3f of the time", share)
 	}
 }
+
+func TestAGapIsWhatTheLinkDoesNotExplain(t *testing.T) {
+	s := Silence{Span: Span{10, 30}, LinkTime: 3, Losses: []Span{{5, 12}, {20, 21}}}
+	if got := s.Gap(); got != 14 {
+		t.Errorf("the gap is %d; want the 20 of the wait, less 3 of losses and 3 of the link's own time", got)
+	}
+	var gaps []time.Duration
+	for _, piece := range s.Without([]Span{{14, 22}}) {
+		gaps = append(gaps, piece.Gap())
+	}
+	if diff := cmp.Diff([]time.Duration{0, 5}, gaps); diff != "" {
+		t.Errorf("around an outage: %s", diff)
+	}
+}
+
+func TestSequentialReadersStartApart(t *testing.T) {
+	var first []uint32
+	for index := range 5 {
+		p := picker{order: workload.Sequential, ranks: make([]uint32, 4000)}
+		p.startApart(index, 5)
+		first = append(first, p.next())
+	}
+	if diff := cmp.Diff([]uint32{0, 800, 1600, 2400, 3200}, first); diff != "" {
+		t.Error(diff)
+	}
+}

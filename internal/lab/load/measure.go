@@ -28,8 +28,8 @@ type Measures struct {
 	Reads []Wait
 	// ReadsInTime counts the fetches, by readers and sites, that were answered within the run's duration.
 	ReadsInTime int
-	// Silences holds the longer times in which an online site with no link limit waited for a receipt.
-	Silences []Span
+	// Silences holds the longer times in which an online site waited for a receipt.
+	Silences []Silence
 	// Elapsed is the time from the start of the clock to the end of the drain.
 	Elapsed time.Duration
 }
@@ -124,13 +124,14 @@ func (s *site) measure(m *Measures, gm *GroupMeasures, wronged map[history.Uploa
 	}
 	gm.Drain = max(gm.Drain, drain)
 
-	if !s.limited {
-		waits := append([]Span{t.longestShort}, t.waits...)
-		if t.open > 0 {
-			waits = append(waits, Span{t.waitingSince, s.l.ended})
-		}
-		for _, w := range waits {
-			m.Silences = append(m.Silences, w.Without(s.absences)...)
-		}
+	waits := append([]Silence{t.longestShort}, t.waits...)
+	if t.open > 0 {
+		linkTime := s.group.linkTime(s.l.frameBytes(), true, t.open)
+		waits = append(waits, Silence{Span: Span{t.waitingSince, s.l.ended}, LinkTime: linkTime})
+	}
+	losses := s.losses.spans(s.l.start)
+	for _, w := range waits {
+		w.Losses = losses
+		m.Silences = append(m.Silences, w.Without(s.absences)...)
 	}
 }

@@ -41,6 +41,12 @@ type picker struct {
 	turn  int
 }
 
+// startApart spreads count readers that take the shards in turn evenly over them; index is from 0.
+// Readers that moved in step would find the labels already made for one another.
+func (p *picker) startApart(index, count int) {
+	p.turn = index * len(p.ranks) / count
+}
+
 func (p *picker) next() uint32 {
 	switch p.order {
 	case workload.Uniform:

@@ -162,6 +162,10 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 		return err
 	}
 	l.auditor = newAuditor(l, c)
+	readers := 0
+	for _, spec := range l.w.Readers {
+		readers += spec.Count
+	}
 	index := 0
 	for _, spec := range l.w.Readers {
 		curve := newCurve(spec.Pick, len(l.ranks))
@@ -172,7 +176,9 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 			if c, err = add(fmt.Sprintf("reader-%d", index), spec.Rate); err != nil {
 				return err
 			}
-			l.readers = append(l.readers, l.newReader(caller{l: l, client: c}, spec.Count, spec.Rate, spec.Pick, curve, l.random("reader", index)))
+			r := l.newReader(caller{l: l, client: c}, spec.Count, spec.Rate, spec.Pick, curve, l.random("reader", index))
+			r.picker.startApart(index-1, readers)
+			l.readers = append(l.readers, r)
 		}
 	}
 	for batch := range slices.Chunk(enrol, 1000) {
@@ -202,4 +208,13 @@ func (l *Load) Meet(ctx context.Context, stage string) error {
 		pace.Sleep(ctx, 20*time.Millisecond)
 	}
 	return fmt.Errorf("waiting for the other load machines: %w", err)
+}
+
+// siteCount is how many sites the workload has, on all the load machines together.
+func (l *Load) siteCount() int {
+	count := 0
+	for _, spec := range l.w.Sites {
+		count += spec.Count
+	}
+	return count
 }

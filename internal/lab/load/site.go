@@ -30,6 +30,7 @@ type site struct {
 	repeater *client.Uploader
 	reader   *reader
 	absences []Span
+	losses   lossLog
 
 	online     atomic.Bool
 	generation atomic.Uint32 // the newest that it has heard of
@@ -48,6 +49,7 @@ type site struct {
 func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal bool) (*site, error) {
 	s := &site{index: uint32(index), group: g, frugal: frugal, random: l.random("uploads", index)}
 	s.link = link.New(link.Spec(g.Link), l.random("link", index).Uint64())
+	s.link.OnLoss = s.losses.add
 	// A request may wait behind a window of uploads, and its answer may be a version with a long list.
 	queued := g.path.Window(l.frameBytes())*l.frameBytes() + 2*l.shape.Values() + 32<<10
 	c, err := l.newClient(credentials, client.Options{Dial: s.link.Dial, Patience: time.Second + 4*g.path.RTT + g.path.Time(queued)})
@@ -69,6 +71,7 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	if g.Reads > 0 {
 		s.reader = l.newReader(s.caller, g.Count, g.Reads, g.Pick, g.curve, l.random("reads", index))
 		s.reader.site, s.reader.picker.assigned = s, &s.assigned
+		s.reader.picker.startApart(index, l.siteCount())
 	}
 	s.absences = g.absences(l.w.Duration, l.random("spells", index))
 	return s, nil

@@ -22,8 +22,8 @@ type tally struct {
 
 	// waitingSince is the last final answer, or when the site next had an upload to be answered.
 	waitingSince time.Duration
-	waits        []Span // the long ones
-	longestShort Span
+	waits        []Silence // the long ones
+	longestShort Silence
 
 	recent []answeredAt // kept only for a rollback
 }
@@ -87,11 +87,14 @@ func (t *tally) answered(u *upload, a *wire.Answer, at time.Duration) {
 	if u.Flaw != history.Valid {
 		return
 	}
+	sentAgain := u.firstSent != 0
+	linkTime := u.site.group.linkTime(u.site.l.frameBytes(), sentAgain, t.open)
 	t.opened(u, -1)
-	t.waited(Span{t.waitingSince, at})
+	t.waited(Silence{Span: Span{t.waitingSince, at}, LinkTime: linkTime})
 	t.waitingSince = max(t.waitingSince, at)
-	if u.firstSent != 0 {
-		t.waited(Span{u.firstSent, at}) // one upload may be held up while others pass
+	if sentAgain {
+		// One upload may be held up while others pass. This wait includes its first trip over the link.
+		t.waited(Silence{Span: Span{u.firstSent, at}, LinkTime: 2 * linkTime})
 	}
 	if u.backlog {
 		t.backlogDone = max(t.backlogDone, at)
@@ -110,10 +113,13 @@ func (t *tally) answered(u *upload, a *wire.Answer, at time.Duration) {
 	t.last, t.slowest = u.Upload, max(t.slowest, at-u.due)
 }
 
-func (t *tally) waited(s Span) {
-	if s.Length() > 100*time.Millisecond {
+// shortGap separates the waits that are all kept from those of which only the longest is, to save memory.
+const shortGap = 100 * time.Millisecond
+
+func (t *tally) waited(s Silence) {
+	if s.Gap() > shortGap {
 		t.waits = append(t.waits, s)
-	} else if s.Length() > t.longestShort.Length() {
+	} else if s.Gap() >= t.longestShort.Gap() {
 		t.longestShort = s
 	}
 }
