@@ -1,0 +1,269 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/peer/peertest"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// This file runs whole nodes inside the test's process, with real sockets between them and disks in memory.
+// Unlike the lab's processes, they can be stopped at an exact step, which is what tests of ordering need.
+
+const (
+	exchangeName = "xray"
+	siteName     = "clinic"
+	adminToken   = "admin"
+)
+
+// testNode is a node whose payload syncs and whose applying of the log can be held up.
+type testNode struct {
+	*node.Node
+	t        *testing.T
+	syncs    gate
+	applying gate
+
+	mu      sync.Mutex
+	records []exchange.Record // all that it has applied, void or not
+}
+
+// gate holds up whoever passes it while it is shut.
+type gate struct {
+	mu      sync.Mutex
+	opened  chan struct{} // nil while the gate is open
+	waiting int
+}
+
+func (g *gate) pass() {
+	g.mu.Lock()
+	opened := g.opened
+	g.waiting++
+	g.mu.Unlock()
+	if opened != nil {
+		<-opened
+	}
+}
+
+func (g *gate) shut() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.opened = make(chan struct{})
+	g.waiting = 0
+}
+
+func (g *gate) open() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.opened != nil {
+		close(g.opened)
+		g.opened = nil
+	}
+}
+
+// holdsSomeone says whether anyone has come to the gate since it was shut.
+func (g *gate) holdsSomeone() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiting > 0
+}
+
+// watchedMachine stands between the ledger and the real machine.
+type watchedMachine struct {
+	*machine.Machine
+	n *testNode
+}
+
+func (m watchedMachine) Apply(entries []ledger.Entry, mark ledger.Mark) {
+	m.n.applying.pass()
+	for _, e := range entries {
+		if c, err := exchange.Decode(e.Command); err == nil && c.Record != nil {
+			m.n.mu.Lock()
+			m.n.records = append(m.n.records, *c.Record)
+			m.n.mu.Unlock()
+		}
+	}
+	m.Machine.Apply(entries, mark)
+}
+
+func (n *testNode) appliedRecords() []exchange.Record {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.records)
+}
+
+// startCluster returns serving nodes, the leader first. They have one exchange with one site.
+func startCluster(t *testing.T, count int) []*testNode {
+	t.Parallel()
+	authority := peertest.NewAuthority(t)
+	networks := make([]*peer.Network, count)
+	members := make([]ledger.Member, count)
+	for i := range networks {
+		name := fmt.Sprint("node", i+1)
+		network, err := peer.Listen(name, "127.0.0.1:0", authority.TLS(name), nil)
+		require(t, err)
+		t.Cleanup(func() { network.Close() })
+		networks[i] = network
+		members[i] = ledger.Member{Name: name, Peer: network.Addr()}
+	}
+	nodes := make([]*testNode, count)
+	for i := range nodes {
+		nodes[i] = startNode(t, members[i], members, networks[i])
+	}
+	for _, n := range nodes {
+		waitUntil(t, "the node serves", func() bool { return n.Ready() == nil })
+	}
+	waitUntil(t, "a node leads", func() bool {
+		leader := slices.IndexFunc(nodes, func(n *testNode) bool { return n.Ledger.Leads() })
+		if leader > 0 {
+			nodes[0], nodes[leader] = nodes[leader], nodes[0]
+		}
+		return leader >= 0
+	})
+	settings := wire.Settings{Name: exchangeName, Classes: []string{"a"}, Shards: 4, ItemsPerShard: 1}
+	nodes[0].administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings}})
+	site := wire.Enrolment{Name: siteName, TokenHash: wire.HashToken(siteName)}
+	nodes[0].administer(exchangeName, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{site}}})
+	return nodes
+}
+
+func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, network *peer.Network) *testNode {
+	n := &testNode{t: t}
+	log := slog.New(slog.DiscardHandler)
+	disk := vfs.NewMem()
+	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken(adminToken)}}
+	require(t, ledger.Create(disk, "ledger", "marker", "test", self.Name, founders, genesis.Encode()))
+
+	payloadDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			n.syncs.pass()
+		}
+		return nil
+	}))
+	payloads, err := payload.Open(payloadDisk, "payloads", payload.Options{Log: log})
+	require(t, err)
+	t.Cleanup(func() { payloads.Close() })
+	store, err := state.Open(disk, "state", log)
+	require(t, err)
+	t.Cleanup(func() { store.Close() })
+	m, err := machine.New(self.Name, store, payloads)
+	require(t, err)
+	l, err := ledger.Open(ledger.Config{
+		FS: disk, Dir: "ledger", WitnessDir: "marker", Cluster: "test",
+		Self: self, Seeds: founders, Network: network, Machine: watchedMachine{m, n}, Log: log,
+	})
+	require(t, err)
+	t.Cleanup(func() { l.Close() })
+	c := copies.New(self.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
+	t.Cleanup(func() { c.Close() })
+	n.Node = node.New(node.Parts{
+		Self: self, Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network, WallClock: time.Now, Log: log,
+	})
+
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { n.Run(ctx) })
+	t.Cleanup(func() {
+		n.syncs.open()
+		n.applying.open()
+		stop()
+		running.Wait()
+	})
+	return n
+}
+
+// principal returns the owner of a token, once this node has applied all that was committed before the call.
+func (n *testNode) principal(token string) (p exchange.Principal) {
+	waitUntil(n.t, "the token is known", func() bool {
+		var err error
+		p, err = n.Authenticate(wire.HashToken(token))
+		return err == nil
+	})
+	return p
+}
+
+func (n *testNode) administer(exchangeName string, act exchange.Act) {
+	n.t.Helper()
+	require(n.t, n.Administer(node.Caller{Principal: n.principal(adminToken), Of: exchangeName}, act))
+}
+
+func (n *testNode) setWithdrawn(withdrawn bool) {
+	n.t.Helper()
+	amend := exchange.Amend{Role: wire.RoleSite, Name: siteName, Amendment: wire.Amendment{Withdraw: &withdrawn}}
+	n.administer(exchangeName, exchange.Act{Amend: &amend})
+}
+
+// advanceClock moves the ledger's clock to at least untilMs, without waiting for that time to pass.
+func (n *testNode) advanceClock(untilMs uint64) {
+	for n.Machine.Clock().Ms < untilMs {
+		step := exchange.Command{Step: &exchange.Step{FromMs: n.Machine.Clock().Ms, StepMs: exchange.MaxStepMs}}
+		_, err := n.Ledger.Propose(step.Encode()).Wait(n.t.Context())
+		require(n.t, err)
+	}
+}
+
+// answer is what became of an upload.
+type answer struct {
+	version uint64
+	refusal *wire.Refusal
+}
+
+type answerChannel chan answer
+
+func (c answerChannel) Answered(version uint64, refusal *wire.Refusal) { c <- answer{version, refusal} }
+
+// submit sends the site's one upload, always the same, without waiting for its answer.
+func (n *testNode) submit(site exchange.Principal) <-chan answer {
+	answers := make(answerChannel, 1)
+	u := new(node.Upload)
+	u.Init(site, 1, wire.Frame{Revision: 1, Content: wire.NewContent(1, []byte{1}, []byte{7})}, answers)
+	n.Submit(u)
+	return answers
+}
+
+// finalAnswer sends the upload again after each retryable refusal, as a site would. It begins with pending.
+func (n *testNode) finalAnswer(site exchange.Principal, pending <-chan answer) (a answer) {
+	waitUntil(n.t, "the upload has a final answer", func() bool {
+		a = <-pending
+		if a.refusal == nil || wire.IsFinal(a.refusal) {
+			return true
+		}
+		pending = n.submit(site)
+		return false
+	})
+	return a
+}
+
+func require(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for !holds() {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
