@@ -1139,14 +1139,32 @@ components:
 
     Status:
       type: object
-      required: [node, readable, serving, healthy, leader, survives, summary, nodes, exchanges]
+      required: [node, readable, serving, healthy, leader, survives, tolerates, summary, nodes, exchanges]
       properties:
         node: {type: string, description: The one that answered.}
         readable: {type: boolean, description: A sound majority has a leader.}
         serving: {type: boolean, description: "Besides, it has room for uploads."}
-        healthy: {type: boolean, description: "Besides, every node is sound and has room, and none has long been missing a payload."}
+        healthy: {type: boolean, description: "Besides, nothing is wrong with any node, its disk, its payloads or its links to the others."}
         leader: {type: string, description: Empty if there is none.}
-        survives: {type: integer, description: How many more nodes may fail now. One with a full disk counts as failed.}
+        survives:
+          type: integer
+          description: >-
+            How many more nodes (or, if there are zones, how many zones) may fail now in any way, with the cluster going on and
+            nothing lost. It is the smaller of `tolerates.stops` and `tolerates.disk_losses`.
+        tolerates:
+          type: object
+          description: >-
+            How many nodes (or zones) may suffer each kind of failure at once, whichever ones they are. The numbers do not add up.
+            All are 0 while the cluster is not serving.
+          required: [stops, disk_losses, reboots]
+          properties:
+            stops: {type: integer, description: "Killed, paused, cut off or switched off. Uploads and reads go on while they are away."}
+            disk_losses: {type: integer, description: "Disks lost for good. Uploads and reads go on, and no receipted upload is lost."}
+            reboots:
+              type: integer
+              description: >-
+                Crashes, power cuts or reboots from which the nodes come back with their disks. If this is more than `stops`, the
+                cluster pauses until they are back, but it then resumes without waiting for any node that is out now.
         summary: {type: array, description: All this in words., items: {type: string}}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         exchanges: {type: array, items: {$ref: "#/components/schemas/Exchange"}}
@@ -1157,8 +1175,12 @@ components:
         name: {type: string}
         peer: {type: string, description: Where other nodes reach it.}
         address: {type: string}
-        state: {type: string, enum: [sound, waiting, catching_up, unreachable]}
+        state: {type: string, enum: [sound, waiting, catching_up, stalled, unreachable]}
         why: {type: string, description: Explains any state but sound.}
+        needs_operator: {type: boolean, description: "It will not become sound by itself, even when every other node is running."}
+        unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for two seconds.}
+        rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
+        disk_trouble: {type: string, description: "Names a disk that is hung, failing or very slow, and says how."}
         voter: {type: boolean}
         leads: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}
@@ -1170,6 +1192,7 @@ components:
         free_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         missing_payloads: {$ref: "#/components/schemas/Count"}
+        overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}
         lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that no node has.}
         repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}
         max_repair_lag_s: {type: number, description: The largest `repair_lag_s` since the process started.}

@@ -64,6 +64,10 @@ type Status struct {
 	State State
 	// Why explains any state but Sound.
 	Why string
+	// NeedsOperator is true if the node will not become sound by itself, even when every other node is running.
+	NeedsOperator bool
+	// Unheard names the members that have gone quiet.
+	Unheard []string
 	// Leader is empty unless the node is in touch with one that has a majority.
 	Leader        string
 	Leads, Voter  bool
@@ -78,6 +82,8 @@ func (l *Ledger) Status() Status {
 	l.step(func(r *replica.Replica) {
 		status := r.Status()
 		s.Why, s.Leader, s.Voter, s.Term = status.Why, status.Leader, status.Voter, status.Term
+		s.NeedsOperator = status.NeedsOperator
+		s.Unheard = status.Unheard
 		s.Leads = status.Leader == l.cfg.Self.Name
 		if len(status.Members) > 0 {
 			s.Members = status.Members

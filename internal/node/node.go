@@ -71,8 +71,9 @@ type Node struct {
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
 type contact struct {
-	ctx context.Context
-	end context.CancelCauseFunc
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	began time.Time
 }
 
 // New makes a node. It answers nothing until Run.
@@ -98,7 +99,7 @@ func (n *Node) Run(ctx context.Context) {
 }
 
 func (n *Node) beginContact() *contact {
-	c := &contact{}
+	c := &contact{began: time.Now()}
 	c.ctx, c.end = context.WithCancelCause(context.Background())
 	n.contact.Store(c)
 	return c

@@ -3,23 +3,56 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// OwnStatus is what this node says of itself.
+// inFlightFor is how long a payload may be missing and still be taken to be on its way. A record often arrives
+// before its payload, and a node fetches what has not arrived after a second.
+const inFlightFor = 3 * time.Second
+
+// OwnStatus is what this node says of itself. It must not wait for the disk, which may be hung.
 func (n *Node) OwnStatus() wire.NodeStatus {
 	l, p := n.Ledger.Status(), n.Payloads.Stats()
 	lag, maxLag := n.Copies.RepairLag()
-	return wire.NodeStatus{
-		Name: n.Self.Name, Address: n.Self.Public, Peer: n.Self.Peer, State: string(l.State), Why: l.Why,
-		Voter: l.Voter, Leads: l.Leads, Term: l.Term, Applied: l.Applied,
-		PayloadBytes: p.Bytes, FreeBytes: p.FreeBytes, DiskFull: p.LatelyFull, MissingPayloads: p.Missing,
-		LostPayloads: min(p.Lost, int(n.lost.Load())), // only those that receipts are known to need
-		RepairLagS:   lag.Seconds(), MaxRepairLagS: maxLag.Seconds(),
+	own := wire.NodeStatus{
+		Name:    n.Self.Name,
+		Address: n.Self.Public,
+		Peer:    n.Self.Peer,
+
+		State:         string(l.State),
+		Why:           l.Why,
+		NeedsOperator: l.NeedsOperator,
+		Unheard:       l.Unheard,
+		Voter:         l.Voter,
+		Leads:         l.Leads,
+		Term:          l.Term,
+		Applied:       l.Applied,
+
+		PayloadBytes:    p.Bytes,
+		FreeBytes:       p.FreeBytes,
+		DiskFull:        p.LatelyFull,
+		MissingPayloads: p.Missing,
+		OverduePayloads: n.overduePayloads(p.Missing),
+		LostPayloads:    min(p.Lost, int(n.lost.Load())), // only those that receipts are known to need
+		RepairLagS:      lag.Seconds(),
+		MaxRepairLagS:   maxLag.Seconds(),
 	}
+	return own
+}
+
+// overduePayloads counts those of the missing payloads that are not merely on their way. A payload that is on its way
+// is safe without this node, since a majority synced it moments ago. Nothing of the kind is known of the others.
+func (n *Node) overduePayloads(missing int) int {
+	c := n.contact.Load()
+	if missing == 0 || c.ctx.Err() != nil {
+		return missing
+	}
+	// What was missing before the node began to answer was not sent to it, or has gone from its disk.
+	return n.Payloads.CountOverdue(min(inFlightFor, time.Since(c.began)))
 }
 
 // Status asks every node how it is. It needs no majority, so its exchanges may be out of date.
@@ -40,16 +73,6 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 			s.Exchanges = append(s.Exchanges, e.Describe())
 		}
 	})
-	var leaderTerm uint64
-	for _, n := range s.Nodes {
-		if n.Leads && n.Term >= leaderTerm {
-			s.Leader, leaderTerm = n.Name, n.Term
-		}
-	}
-	if m := (&ledger.Membership{Members: members}); m.Zoned() {
-		assessZones(s.Nodes, m).summarise(&s)
-	} else {
-		assess(s.Nodes, m.Seats()).summarise(&s) // a node that is being replaced still has a seat, which counts as failed
-	}
+	summarise(&s, &ledger.Membership{Members: members})
 	return s
 }

@@ -3,144 +3,155 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// healthyLagS is how long a payload may be missing before it is more than on its way.
-const healthyLagS = 5
-
-// An assessment is how the nodes stand, in the phrases of a summary.
-type assessment struct {
-	// spare is how many more nodes, or zones, may fail. It is below 0 if too many have.
-	// A node with a full disk has failed.
-	spare int
-	// needsRoom is true if too many have failed only because of full disks.
-	needsRoom bool
-	// have counts what is sound, and lack goes on from it if that is too little.
-	have, lack string
-	// survives says what may fail now.
-	survives string
-	troubles []string
-}
-
-func (a assessment) summarise(s *wire.Status) {
-	s.Serving = s.Leader != "" && a.spare >= 0
-	s.Readable = s.Serving || s.Leader != "" && a.needsRoom
-	s.Healthy, s.Survives = s.Serving && len(a.troubles) == 0, max(a.spare, 0)
-	headline := fmt.Sprintf("Serving: %s, and %s leads. The cluster %s.", a.have, s.Leader, a.survives)
-	if s.Readable && !s.Serving {
-		headline = fmt.Sprintf("Not serving uploads, as far as %s can see: %s%s. Reads go on. It resumes by itself when enough nodes have room.", s.Node, a.have, a.lack)
-	} else if a.spare < 0 {
-		headline = fmt.Sprintf("Not serving, as far as %s can see: %s%s. It resumes by itself when they are back.", s.Node, a.have, a.lack)
-	} else if !s.Serving {
-		headline = fmt.Sprintf("Not serving: %s, and they are electing a leader.", a.have)
+// summarise fills in the verdict of a status that has only its Node and its Nodes, which are in the order of the members.
+func summarise(s *wire.Status, membership *ledger.Membership) {
+	for i, member := range membership.Members {
+		if member.Zone != "" {
+			s.Nodes[i].Zone = member.Zone
+			s.Nodes[i].Share = float64(member.Keeps.Len()) / roster.SliceCount
+			s.Nodes[i].Leaving = member.Leaving
+		}
 	}
-	s.Summary = append([]string{headline}, a.troubles...)
+	s.Leader = leaderOf(s.Nodes)
+	if membership.Seats() == 0 { // these are not members, but the nodes that this node's file names
+		s.Summary = summaryWithoutMembership(s)
+		return
+	}
+
+	a := assess(membership, s.Nodes)
+	s.Readable = s.Leader != "" && a.spare(a.atLeast(gradeAnswers)) >= 0
+	s.Serving = s.Leader != "" && a.spare(a.atLeast(gradeStores)) >= 0
+	s.Healthy = s.Serving && len(a.troubles) == 0
+	if s.Serving {
+		s.Tolerates = a.tolerance()
+		s.Survives = min(s.Tolerates.Stops, s.Tolerates.DiskLosses)
+	}
+	s.Summary = slices.Concat([]string{a.headline(s)}, a.troubles, a.rebootWarning(s))
 }
 
-func assess(nodes []wire.NodeStatus, seats int) (a assessment) {
-	sound, storing, majority := 0, 0, seats/2+1
+// leaderOf names the node that leads in the highest term, if any does.
+func leaderOf(nodes []wire.NodeStatus) string {
+	var leader wire.NodeStatus
 	for _, n := range nodes {
-		if n.State == wire.NodeSound && n.Voter {
-			if sound++; !n.DiskFull {
-				storing++
-			}
+		if n.Leads && n.Term >= leader.Term {
+			leader = n
 		}
-		a.troubles = append(a.troubles, troublesOf(n)...)
 	}
-	a.spare, a.needsRoom = storing-majority, storing < majority && sound >= majority
-	a.have = fmt.Sprintf("%d of %d nodes are sound%s", sound, seats, withRoom(storing, sound))
-	a.lack = fmt.Sprintf(", and %d are needed", majority)
-	if a.survives = "cannot survive the loss of any sound node"; a.spare > 0 {
-		a.survives = fmt.Sprintf("can survive the loss of any %d", a.spare)
-	} else if storing < sound {
-		a.survives += " that has room"
-	}
-	return a
+	return leader.Name
 }
 
-func withRoom(storing, sound int) string {
-	if storing == sound {
-		return ""
-	}
-	return fmt.Sprintf(", %d of them with room for uploads", storing)
-}
-
-// assessZones also tells each node's place in its zone. The members are in the order of the nodes.
-func assessZones(nodes []wire.NodeStatus, m *ledger.Membership) (a assessment) {
-	var sound, storing []uint64
-	voters, whole := 0, m.Zones()
-	for i, member := range m.Members {
-		n := &nodes[i]
-		n.Zone, n.Share, n.Leaving = member.Zone, float64(member.Keeps.Len())/roster.SliceCount, member.Leaving
-		if n.State == wire.NodeSound {
-			if sound = append(sound, member.Replica); member.Voter {
-				voters++
-			}
+// summaryWithoutMembership is for a node with an empty disk that has yet to learn who the members are.
+func summaryWithoutMembership(s *wire.Status) []string {
+	headline := fmt.Sprintf("Unknown: %s has an empty disk and has not heard from a member, so it cannot tell how the cluster is. "+
+		"Ask another node. If no node has data, the cluster will not start by itself: put the disks back, restore a backup, "+
+		"or for a new cluster run `logitx create`.", s.Node)
+	summary := []string{headline}
+	for _, n := range s.Nodes {
+		for _, p := range problemsOf(n) {
+			summary = append(summary, p.words)
 		}
-		if n.State == wire.NodeSound && !n.DiskFull {
-			storing = append(storing, member.Replica)
-		} else if member.Voter || member.Heir || !member.Keeps.IsZero() {
-			whole = slices.DeleteFunc(whole, func(zone string) bool { return zone == member.Zone })
+	}
+	return summary
+}
+
+func (a *assessment) headline(s *wire.Status) string {
+	switch {
+	case s.Serving:
+		return fmt.Sprintf("Serving: %s, and %s leads. The cluster %s.", a.whatWorks(), s.Leader, a.whatItSurvives(s))
+	case s.Readable:
+		return fmt.Sprintf("Not serving uploads, as far as %s can see: %s%s. Reads go on. It resumes by itself when enough nodes have room.",
+			s.Node, a.whatWorks(), a.whatIsLacking())
+	case a.spare(a.atLeast(gradeStores)) >= 0:
+		return fmt.Sprintf("Not serving: %s, and they are electing a leader.", a.whatWorks())
+	}
+	return fmt.Sprintf("Not serving, as far as %s can see: %s%s. %s", s.Node, a.whatWorks(), a.whatIsLacking(), a.outlook())
+}
+
+func (a *assessment) whatWorks() string {
+	sound, storing := a.count(a.atLeast(gradeAnswers)), a.count(a.atLeast(gradeStores))
+	withRoom := ""
+	if storing < sound {
+		withRoom = fmt.Sprintf(", %d of them with room for uploads", storing)
+	}
+	if a.membership.Zoned() {
+		return fmt.Sprintf("%d of %d zones are whole, with %d of %d nodes sound%s", a.wholeZones(), a.units(), sound, len(a.nodes), withRoom)
+	}
+	return fmt.Sprintf("%d of %d nodes are sound%s", sound, a.units(), withRoom)
+}
+
+// whatIsLacking goes on from whatWorks, when that is too little.
+func (a *assessment) whatIsLacking() string {
+	sound := a.atLeast(gradeAnswers)
+	switch {
+	case !a.membership.Zoned():
+		return fmt.Sprintf(", and %d are needed", a.majority())
+	case a.spareVotes(sound) < 0:
+		return fmt.Sprintf(". Of the voters %d are sound, and %d are needed", a.voters(sound), a.majority())
+	case a.spareCopies(sound) < 0:
+		return fmt.Sprintf(". Some shards have a sound node in fewer than %d zones", a.units()/2+1)
+	}
+	return fmt.Sprintf(". Some shards have a sound node with room in fewer than %d zones", a.units()/2+1)
+}
+
+func (a *assessment) whatItSurvives(s *wire.Status) string {
+	zoned := a.membership.Zoned()
+	const kinds = "whether by a stop, a reboot or the loss of a disk"
+	switch {
+	case s.Survives > 0 && zoned:
+		return fmt.Sprintf("can survive the loss of any %d of the zones, with all of their nodes, %s", s.Survives, kinds)
+	case s.Survives > 0:
+		return fmt.Sprintf("can survive the loss of any %d, %s", s.Survives, kinds)
+	case s.Tolerates.Stops > 0:
+		return "would go on if a node stopped or rebooted, but may not survive the loss of a disk"
+	case zoned:
+		return "may not survive the loss of a node in another zone"
+	case a.count(a.atLeast(gradeReliable)) < a.count(a.atLeast(gradeStores)) || a.spare(a.atLeast(gradeStores)) > 0:
+		return "may not survive the loss of a node"
+	case a.count(a.atLeast(gradeStores)) < a.count(a.atLeast(gradeAnswers)):
+		return "cannot survive the loss of any sound node that has room"
+	}
+	return "cannot survive the loss of any sound node"
+}
+
+// outlook says whether a cluster that has too few nodes will resume without an operator.
+func (a *assessment) outlook() string {
+	var stuck []string
+	for _, n := range a.nodes {
+		if n.NeedsOperator {
+			stuck = append(stuck, n.Name)
 		}
-		a.troubles = slices.Concat(a.troubles, troublesOf(*n), movesOf(member))
 	}
-	zones, majority := len(m.Zones()), m.Seats()/2+1
-	spareVoters := voters - majority
-	if m.Seats() > zones && spareVoters > 0 {
-		spareVoters-- // one zone has two votes for a moment
+	if a.spare(func(i int) bool { return !a.nodes[i].NeedsOperator }) < 0 {
+		return fmt.Sprintf("It will not resume until an operator acts: see what is said of %s below.", strings.Join(stuck, " and "))
 	}
-	if m.Seats() < zones {
-		a.troubles = append(a.troubles, fmt.Sprintf("Only %d of the zones have a voter yet.", m.Seats()))
-	}
-	a.spare = min(spareVoters, m.Spare(storing))
-	a.needsRoom = a.spare < 0 && min(spareVoters, m.Spare(sound)) >= 0
-	a.have = fmt.Sprintf("%d of %d zones are whole, with %d of %d nodes sound%s", len(whole), zones, len(sound), len(m.Members), withRoom(len(storing), len(sound)))
-	if a.lack = fmt.Sprintf(". Some shards have a sound node in fewer than %d zones", zones/2+1); spareVoters < 0 {
-		a.lack = fmt.Sprintf(". Of the voters %d are sound, and %d are needed", voters, majority)
-	} else if a.needsRoom {
-		a.lack = fmt.Sprintf(". Some shards have a sound node with room in fewer than %d zones", zones/2+1)
-	}
-	if a.survives = "may not survive the loss of a node in another zone"; a.spare > 0 {
-		a.survives = fmt.Sprintf("can survive the loss of any %d of the zones, with all of their nodes", a.spare)
-	}
-	return a
+	return "It resumes by itself when they are back."
 }
 
-func troublesOf(n wire.NodeStatus) (troubles []string) {
-	if words := map[string]string{
-		wire.NodeWaiting: "is waiting", wire.NodeCatchingUp: "is catching up", wire.NodeUnreachable: "is unreachable",
-	}[n.State]; words != "" {
-		troubles = append(troubles, fmt.Sprintf("%s %s: %s.", n.Name, words, n.Why))
+// rebootWarning says when a reboot would cost more than the time that it takes, and how to avoid that.
+func (a *assessment) rebootWarning(s *wire.Status) []string {
+	if !s.Serving || s.Tolerates.Reboots == a.units() {
+		return nil
 	}
-	if n.State == wire.NodeSound && !n.Voter && n.Zone == "" {
-		troubles = append(troubles, fmt.Sprintf("%s is new, and has no vote yet.", n.Name))
+	var absent []string
+	for i, member := range a.membership.Members {
+		if (member.Voter || member.Heir) && a.grades[i] < gradeReliable {
+			absent = append(absent, member.Name)
+		}
 	}
-	if n.DiskFull {
-		troubles = append(troubles, fmt.Sprintf("%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20))
+	who := "another node reboots or loses power"
+	if reboots := s.Tolerates.Reboots; reboots > 0 && a.membership.Zoned() {
+		who = fmt.Sprintf("more than %d of the other zones reboot or lose power together", reboots)
+	} else if reboots > 0 {
+		who = fmt.Sprintf("more than %d of the other nodes reboot or lose power together", reboots)
 	}
-	if n.MissingPayloads > 0 && (n.RepairLagS > healthyLagS || n.State != wire.NodeSound) {
-		troubles = append(troubles, fmt.Sprintf("%d uploads are under-replicated: %s lacks them and is fetching them.", n.MissingPayloads, n.Name))
-	}
-	if n.LostPayloads > 0 {
-		troubles = append(troubles, fmt.Sprintf("%s found %d uploads on no node at all; their shards have no labels until they are replaced or expire.", n.Name, n.LostPayloads))
-	}
-	return troubles
-}
-
-func movesOf(m ledger.Member) []string {
-	switch coming := m.Due.Without(m.Keeps); {
-	case m.Leaving:
-		return []string{fmt.Sprintf("%s is leaving zone %s; keep it running until it is no longer listed.", m.Name, m.Zone)}
-	case m.Heir:
-		return []string{fmt.Sprintf("%s is new, and has yet to get the vote of zone %s.", m.Name, m.Zone)}
-	case !coming.IsZero():
-		return []string{fmt.Sprintf("%s is taking over %.0f%% of the shards in zone %s.", m.Name, 100*float64(coming.Len())/roster.SliceCount, m.Zone)}
-	case !m.Settled():
-		return []string{fmt.Sprintf("%s is handing shards over within zone %s.", m.Name, m.Zone)}
-	}
-	return nil
+	return []string{fmt.Sprintf("If %s now, the cluster may stop until %s can take part again, because a rebooted node "+
+		"cannot prove that its disk was not restored from a backup. To avoid this, repair what is broken first, remove a dead node with "+
+		"`logitx node remove`, or keep the rollback markers on a second device.", who, strings.Join(absent, " and "))}
 }

@@ -8,23 +8,45 @@ type Status struct {
 	Readable bool `json:"readable"`
 	// Serving is true if, besides, it has room for uploads.
 	Serving bool `json:"serving"`
-	// Healthy is true if, besides, every node is sound and has room, and none has long been missing a payload.
+	// Healthy is true if, besides, nothing is wrong with any node, its disk, its payloads or its links to the others.
 	Healthy bool   `json:"healthy"`
 	Leader  string `json:"leader"`
-	// Survives is how many more nodes may fail now or, if there are zones, how many zones. A full disk counts as failed.
-	Survives int `json:"survives"`
+	// Survives is how many more nodes (or, if there are zones, how many zones) may fail now in any way, with the
+	// cluster going on and nothing lost. It is the smaller of Tolerates.Stops and Tolerates.DiskLosses.
+	Survives  int       `json:"survives"`
+	Tolerates Tolerance `json:"tolerates"`
 	// Summary says all this in words.
 	Summary   []string     `json:"summary"`
 	Nodes     []NodeStatus `json:"nodes"`
 	Exchanges []Exchange   `json:"exchanges"`
 }
 
-// States of a node.
+// Tolerance says how many nodes (or zones) may suffer each kind of failure at once, whichever ones they are.
+// Each number stands by itself, so they do not add up. All are 0 while the cluster is not serving.
+type Tolerance struct {
+	// Stops is how many may be killed, paused, cut off or switched off. Uploads and reads go on while they are away.
+	Stops int `json:"stops"`
+	// DiskLosses is how many may lose their disks for good. Uploads and reads go on, and no receipted upload is lost.
+	DiskLosses int `json:"disk_losses"`
+	// Reboots is how many may crash, lose power or reboot, and come back with their disks. If that is more than Stops,
+	// the cluster pauses until they are back, but it then resumes without waiting for any node that is out now.
+	Reboots int `json:"reboots"`
+}
+
+// States of a node. With spaces for underscores, each completes the sentence "node2 is ...".
 const (
 	NodeSound       = "sound"
 	NodeWaiting     = "waiting"
 	NodeCatchingUp  = "catching_up"
 	NodeUnreachable = "unreachable"
+	// NodeStalled is a node whose disk has stopped answering.
+	NodeStalled = "stalled"
+)
+
+// Where a node keeps its rollback marker. One in memory does not outlive a reboot.
+const (
+	MarkerOnDevice = "device"
+	MarkerInMemory = "memory"
 )
 
 // NodeStatus is what a node says of itself.
@@ -35,11 +57,15 @@ type NodeStatus struct {
 	Peer  string `json:"peer"`
 	State string `json:"state"`
 	// Why explains any state but sound.
-	Why     string `json:"why,omitempty"`
-	Voter   bool   `json:"voter"`
-	Leads   bool   `json:"leads"`
-	Term    uint64 `json:"term"`
-	Applied uint64 `json:"applied"`
+	Why string `json:"why,omitempty"`
+	// NeedsOperator is true if the node will not become sound by itself, even when every other node is running.
+	NeedsOperator bool `json:"needs_operator,omitempty"`
+	// Unheard names the members from which the node has heard nothing for two seconds.
+	Unheard []string `json:"unheard,omitempty"`
+	Voter   bool     `json:"voter"`
+	Leads   bool     `json:"leads"`
+	Term    uint64   `json:"term"`
+	Applied uint64   `json:"applied"`
 
 	// Zone is empty if the cluster has none. Share is then 0, and otherwise the part of the shards that the node answers for.
 	Zone  string  `json:"zone,omitempty"`
@@ -47,11 +73,18 @@ type NodeStatus struct {
 	// Leaving is set on a node that has been removed from a zone, and must run until it is no longer listed.
 	Leaving bool `json:"leaving,omitempty"`
 
-	PayloadBytes int64 `json:"payload_bytes"`
-	FreeBytes    int64 `json:"free_bytes"`
+	// RollbackMarker is where the node keeps it: MarkerOnDevice or MarkerInMemory.
+	RollbackMarker string `json:"rollback_marker,omitempty"`
+
+	// DiskTrouble names a disk that is hung, failing or very slow, and says how.
+	DiskTrouble  string `json:"disk_trouble,omitempty"`
+	PayloadBytes int64  `json:"payload_bytes"`
+	FreeBytes    int64  `json:"free_bytes"`
 	// DiskFull is true while the node refuses to store uploads, and for 5 s after it has refused one.
 	DiskFull        bool `json:"disk_full"`
 	MissingPayloads int  `json:"missing_payloads"`
+	// OverduePayloads are those of the missing payloads that are not merely on their way to the node.
+	OverduePayloads int `json:"overdue_payloads"`
 	// LostPayloads are those that every node has said it lacks, and that are still needed.
 	LostPayloads int `json:"lost_payloads"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.

@@ -47,10 +47,14 @@ func (r *Replica) Leads() bool { return r.election.leader == r.id }
 type Status struct {
 	Condition Condition
 	// Why explains any condition but Ready.
-	Why    string
-	Leader string
-	Term   uint64
-	Voter  bool
+	Why string
+	// NeedsOperator is true if the node will not become ready by itself, even when every other node is running.
+	NeedsOperator bool
+	// Unheard names the members that have gone quiet.
+	Unheard []string
+	Leader  string
+	Term    uint64
+	Voter   bool
 	// Members are the newest known to be committed.
 	Members []roster.Member
 }
@@ -63,6 +67,12 @@ func (r *Replica) Status() Status {
 	}
 	if s.Condition != Ready {
 		s.Why = r.why()
+		s.NeedsOperator = r.known.Epoch > 0 && (!r.member() || !r.inContact() && r.tooManyLost())
+	}
+	for _, member := range r.known.Members {
+		if member.Name != r.Self.Name && r.now-r.peer(member.Name).heardAt >= patienceTicks {
+			s.Unheard = append(s.Unheard, member.Name)
+		}
 	}
 	return s
 }
@@ -97,7 +107,19 @@ func (r *Replica) why() string {
 
 // hindrances names the voters that cannot help.
 func (r *Replica) hindrances() string {
-	var absent, lost []string
+	absent, lost := r.absentAndLost()
+	var words string
+	if len(absent) > 0 {
+		words = "; no word from " + strings.Join(absent, ", ")
+	}
+	if r.tooManyLost() {
+		words += "; too many disks were lost (" + strings.Join(lost, ", ") + "): put them back, or see `logitx node override`"
+	}
+	return words
+}
+
+// absentAndLost names the voters that have gone quiet, and those that say that they have lost their disks.
+func (r *Replica) absentAndLost() (absent, lost []string) {
 	for _, name := range r.known.Voters() {
 		if report, ok := r.recent(name); !ok {
 			absent = append(absent, name)
@@ -105,12 +127,11 @@ func (r *Replica) hindrances() string {
 			lost = append(lost, name)
 		}
 	}
-	var words string
-	if len(absent) > 0 {
-		words = "; no word from " + strings.Join(absent, ", ")
-	}
-	if 2*len(lost) >= len(r.known.Voters()) {
-		words += "; too many disks were lost (" + strings.Join(lost, ", ") + "): put them back, or see `logitx node override`"
-	}
-	return words
+	return absent, lost
+}
+
+// tooManyLost says whether the voters that still have their disks are too few to elect a leader.
+func (r *Replica) tooManyLost() bool {
+	_, lost := r.absentAndLost()
+	return 2*len(lost) >= len(r.known.Voters())
 }
