@@ -47,6 +47,7 @@ var plants = []struct {
 	{"P1 the content is what was sent", is(record.Content, ""), func(o *op) { o.Digest = "other" }},
 	{"P2 no reader sees less than was seen before it asked", labelled, func(o *op) { o.Version-- }},
 	{"P2 a version lists exactly its receipts", labelled, func(o *op) { o.List = "other" }},
+	{"P2 no version lists an upload past the bound of its own generation", labelled, func(o *op) { o.Oldest, o.Clock = 1, 1e5 }},
 	{"P2 labels follow from the list, bit for bit", labelled, func(o *op) { o.Labels = "other" }},
 	{"P3 a version with no new receipt is an expiry or a withdrawal", labelled, nil},
 	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.Fate, o.EndVersion = "live", 0 }},

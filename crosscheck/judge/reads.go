@@ -61,6 +61,9 @@ func (h *history) checkVersion(op *record.Op) bool {
 	if op.Kind == record.Newest {
 		h.checkNewest(op, op.Shard, op.Version)
 	}
+	if op.Oldest != 0 {
+		h.expect(op.Oldest >= op.Clock-h.x.Bound, "P2 no version lists an upload past the bound of its own generation", op, "")
+	}
 	if op.Reason != "" || op.Version >= len(s.versions) {
 		return false
 	}

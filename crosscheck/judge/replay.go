@@ -57,17 +57,18 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 	case g == due:
 		next.earliest = max(next.earliest, h.lastSeen[g-1])
 	default:
-		leaving := h.withdrawnFrom(last, s.sums[n])
+		leaving := h.withdrawnFrom(last, g, s.sums[n])
 		if !h.expect(leaving != nil && g < due, "P3 a version with no new receipt is an expiry or a withdrawal", nil,
 			"shard %d, version %d in generation %d has the list %s, after %s", i, n, g, s.sums[n], last.sum) {
 			return false
 		}
 		next.earliest = max(next.earliest, h.withdrawals[leaving.Site].asked)
+		byAge := fateOf
 		fateOf = func(r *receipt) string {
 			if r == leaving {
 				return "withdrawn"
 			}
-			return "live"
+			return byAge(r)
 		}
 	}
 	for _, r := range last.list {
@@ -99,14 +100,23 @@ func (h *history) expiryDue(v version) int {
 	return oldest + h.x.Bound + 1
 }
 
-// withdrawnFrom finds the receipt of a withdrawn site without which a version's list has the given sum.
-func (h *history) withdrawnFrom(v version, sum string) *receipt {
-	for i, r := range v.list {
-		if w := h.withdrawals[r.Site]; w != nil && v.earliest < w.undone && listSum(slices.Concat(v.list[:i], v.list[i+1:])) == sum {
-			return r
+// withdrawnFrom finds the receipt of a withdrawn site without which, and without those that are past the bound in
+// the given generation, a version's list has the given sum. If every receipt is past the bound, several may fit.
+// It was then the earliest withdrawal that made the version.
+func (h *history) withdrawnFrom(v version, generation int, sum string) (leaving *receipt) {
+	for _, r := range v.list {
+		w := h.withdrawals[r.Site]
+		if w == nil || v.earliest >= w.undone {
+			continue
+		}
+		rest := slices.DeleteFunc(slices.Clone(v.list), func(other *receipt) bool {
+			return other == r || other.Generation < generation-h.x.Bound
+		})
+		if listSum(rest) == sum && (leaving == nil || w.asked < h.withdrawals[leaving.Site].asked) {
+			leaving = r
 		}
 	}
-	return nil
+	return leaving
 }
 
 func listSum(list []*receipt) string {

@@ -138,6 +138,11 @@ func (l *Load) fetch(exchange, node, shard, number int, form string, held api.Ve
 
 func describe(op *record.Op, v api.Version) {
 	op.Shard, op.Version, op.Clock, op.List = v.Shard, v.Number, v.Generation, record.ListSum(v.List)
+	for _, entry := range v.List {
+		if op.Oldest == 0 || entry.Generation < op.Oldest {
+			op.Oldest = entry.Generation
+		}
+	}
 	if op.Form != "none" {
 		op.Labels = record.LabelSum(v.Labels)
 	}

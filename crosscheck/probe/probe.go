@@ -26,6 +26,7 @@ var probes = map[string]func(*trial){
 	"past the horizon a refused upload stays out":         refusedStaysOut,
 	"lists and labels last from when a version ends":      lasting,
 	"a withdrawn receipt never returns":                   withdrawal,
+	"a withdrawal makes no stale upload look fresh":       withdrawalAmongStale,
 	"malformed frames are refused and change nothing":     malformedFrames,
 	"a half-sent upload delays nobody and never counts":   halfSent,
 	"labels are right with audit weights, caps, and JSON": weights,

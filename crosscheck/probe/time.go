@@ -91,6 +91,20 @@ func withdrawal(t *trial) {
 	t.want("the fate after that", t.fate(t.a, "0:1:a"), "withdrawn 2")
 }
 
+func withdrawalAmongStale(t *trial) {
+	t.create(api.Object{"generation_period": "200ms", "staleness_bound": 1})
+	t.want("an upload", t.send(t.a, frame(0, 1, 1)), "0:1:a")
+	t.want("another site's", t.send(t.b, frame(0, 1, 1)), "0:2:b")
+	for range 3 {
+		t.advance()
+	}
+	t.want("the receipts that the shard has kept past the bound", t.newest(0).Count, 2)
+	t.amend("b", api.Object{"withdraw": true})
+	v := t.newest(0)
+	t.want("the version that the withdrawal made", []any{v.Number, v.Count}, []any{3, 0})
+	t.want("the other site's fate", t.fate(t.a, "0:1:a"), "expired 3")
+}
+
 // The version is the newest for longer than the horizon, which must not count against it.
 func lasting(t *trial) {
 	const horizon, window = 3 * time.Second, 2 * time.Second

@@ -126,6 +126,8 @@ func (e *Exchange) row(shard uint32, i int) Row {
 // which they begin, and no shard gains 2^22 versions a second, so every earlier history has stayed below it.
 func (s *State) versionFloor() uint64 { return uint64(s.History) << 22 }
 
+// newVersion stamps the shard with the current generation. No version may list a receipt that is more than the
+// bound behind its own generation, so the caller must expire those in the same step.
 func (e *Exchange) newVersion(sh *shard) {
 	sh.version = max(sh.version, e.state.versionFloor()) + 1
 	sh.generation = e.Generation
@@ -141,6 +143,17 @@ func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	w.Payloads = append(w.Payloads, Payload{r.Digest, shard})
 	if fate != Replaced { // else the slot is about to be overwritten
 		e.state.ended = append(e.state.ended, endedSlot{e.ID, shard, r.Site})
+	}
+}
+
+// retire makes a new version without the live receipt of seat i. Receipts that the shard has kept past the bound
+// leave with it, even if that empties the list: in a version of the current generation they would pass for fresh.
+func (e *Exchange) retire(shard uint32, i int, fate Fate) {
+	sh := &e.shards[shard]
+	e.newVersion(sh)
+	e.end(shard, i, fate)
+	if sh.mayHoldStale {
+		e.expire(shard)
 	}
 }
 

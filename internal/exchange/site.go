@@ -91,8 +91,7 @@ func (e *Exchange) withdraw(site uint32) {
 	for number := range e.Shards {
 		sh := &e.shards[number]
 		if i, ok := sh.find(site); ok && sh.seats[i].liveGeneration != 0 {
-			e.newVersion(sh)
-			e.end(number, i, Withdrawn)
+			e.retire(number, i, Withdrawn)
 		}
 	}
 }

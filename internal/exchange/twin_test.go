@@ -147,7 +147,9 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site]}}
 			h.apply(h.act("x", exchange.Act{Amend: amend}))
 			for i := range twins {
-				if kept, dropped := twins[i].without(func(r twinReceipt) bool { return r.Site == site && withdrawn[site] }); dropped {
+				leaves := func(r twinReceipt) bool { return r.Site == site && withdrawn[site] }
+				if _, dropped := twins[i].without(leaves); dropped {
+					kept, _ := twins[i].without(func(r twinReceipt) bool { return leaves(r) || c.stale(r.Generation) })
 					twins[i].publish(c, kept)
 				}
 			}
@@ -178,6 +180,9 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 				})
 				if !same || got.Number != uint64(number) || got.Generation != want.generation {
 					t.Fatalf("op %d: version %d is %+v, want %+v", op, number, got, want)
+				}
+				if slices.ContainsFunc(got.List, func(r wire.Listed) bool { return r.Generation+c.bound < got.Generation }) {
+					t.Fatalf("op %d: version %d lists an upload that is past the bound: %+v", op, number, got)
 				}
 				if !got.PastWindow && slices.ContainsFunc(got.Digests, func(d wire.Digest) bool { return h.uses[d] == 0 }) {
 					t.Fatalf("op %d: version %d is within its window, but a payload of it is not in use", op, number)

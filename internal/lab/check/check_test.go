@@ -82,7 +82,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"withdraws for nothing":             ruleJustified,
 		"goes back a generation":            ruleGenerationFell,
 		"ticks early":                       ruleGenerationPace,
-		"keeps what has expired":            ruleExpires,
+		"keeps what has expired":            ruleWithinBound,
 		"expires late":                      ruleExpires,
 		"admits a withdrawn site":           ruleWithdrawn,
 		"calls an ended receipt live":       ruleFate,
@@ -101,6 +101,27 @@ func TestPlantedBugsAreFound(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A shard keeps uploads that have all gone stale, but must not carry them into the version that a withdrawal makes.
+func TestAWithdrawalMayNotRenewStaleUploads(t *testing.T) {
+	t.Parallel()
+	for _, bug := range []string{"", "withdraws without expiring"} {
+		c := newClients(1, bug)
+		c.run(1000, false)
+		for range *c.Exchange.StalenessBound + 1 {
+			c.advance(c.now + time.Duration(c.Exchange.GenerationPeriod))
+		}
+		c.buggy = func(name string) bool { return name == bug }
+		c.run(1, true)
+		for range 200 {
+			c.readSome()
+		}
+		result := Check(c.recorders[0].Record())
+		if bug == "" && len(result.Violations) > 0 || bug != "" && result.Broken[ruleWithinBound.name] == 0 {
+			t.Errorf("with the bug %q, the broken rules are %v", bug, result.Broken)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *shard) checkLists() {
 			listed, known = s.checkListed(v, read, listed[:0])
 			live = s.checkUnlisted(v, read, live, listed)
 		} else {
-			live = slices.DeleteFunc(live, func(u *upload) bool { return len(s.withdrawals) == 0 && s.pastBound(u.Generation, v.generation) })
+			live = slices.DeleteFunc(live, func(u *upload) bool { return s.pastBound(u.Generation, v.generation) })
 			listed, known = append(listed[:0], live...), s.listFollows(v)
 			if first := &v.reads[0]; known && int(first.Receipts) != len(listed) {
 				s.violate(ruleExactList, "version %d has %d receipts %v, but must have %d", v.number, first.Receipts, when(first.Call), len(listed))
@@ -123,9 +123,8 @@ func (s *shard) checkListed(v *version, read *history.Read, listed []*upload) (_
 			s.violate(ruleNeverReturns, "version %d lists %v %v, which version %d did not", v.number, u, when(read.Call), u.absentFrom)
 		case u.next != nil && u.next.version <= v.number:
 			s.violate(ruleOneVoice, "version %d lists %v %v, which %v had replaced", v.number, u, when(read.Call), u.next)
-		case s.pastBound(u.Generation, v.generation) && (len(s.withdrawals) == 0 || s.receiptAt(v.number) != nil):
-			// Only a withdrawal makes a version without expiring what is past the bound.
-			s.violate(ruleExpires, "version %d of generation %d lists %v %v", v.number, v.generation, u, when(read.Call))
+		case s.pastBound(u.Generation, v.generation):
+			s.violate(ruleWithinBound, "version %d of generation %d lists %v %v", v.number, v.generation, u, when(read.Call))
 		}
 		u.mark, u.lastListed, listed = v, max(u.lastListed, v.number), append(listed, u)
 	}

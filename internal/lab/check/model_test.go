@@ -93,7 +93,15 @@ func (m *model) withdraw(site uint32) {
 	m.withdrawn[site] = true
 	for shard := range m.Exchange.Shards {
 		if slices.ContainsFunc(m.live(shard), func(r *modelReceipt) bool { return r.Site == site }) {
-			m.publish(shard, nil, func(r *modelReceipt) string { return map[bool]string{true: "withdrawn"}[r.Site == site] })
+			m.publish(shard, nil, func(r *modelReceipt) string {
+				if r.Site == site {
+					return "withdrawn"
+				}
+				if m.buggy("withdraws without expiring") {
+					return ""
+				}
+				return m.expired(r)
+			})
 		}
 	}
 }

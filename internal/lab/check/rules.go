@@ -35,6 +35,7 @@ var (
 	ruleExactList     = rule{"P2", "exact-list"}
 	ruleOneVoice      = rule{"P2", "one-voice"}
 	ruleRevisionOrder = rule{"P2", "revision-order"}
+	ruleWithinBound   = rule{"P2", "within-bound"}
 	ruleWeights       = rule{"P2", "weights"}
 	ruleLabels        = rule{"P2", "labels"}
 	ruleEarlier       = rule{"P2", "earlier-versions-kept"}
