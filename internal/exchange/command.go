@@ -3,10 +3,12 @@ package exchange
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"math"
+	"reflect"
 	"time"
 
+	"github.com/lanternway/logitx/internal/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -126,20 +128,63 @@ func (c Command) Encode() []byte {
 	return b
 }
 
-var errCommand = errors.New("the command is damaged, or from a later release")
+var errRecord = fmt.Errorf("%w (the record of uploads is malformed)", strictjson.ErrNotUnderstood)
 
-// Decode is the inverse of Encode. The result points into b.
-func Decode(b []byte) (c Command, err error) {
+// Decode is the inverse of Encode. The result points into b. It refuses a command of which any part would be
+// ignored, because the node that proposed it may run a later release, and will carry out all of it.
+func Decode(b []byte) (Command, error) {
+	var c Command
+	var err error
 	switch {
 	case len(b) > 0 && b[0] == formatRecord:
 		c.Record, err = decodeRecord(b[1:])
 	case len(b) > 0 && b[0] == formatJSON:
-		err = json.Unmarshal(b[1:], &c)
+		err = strictjson.Unmarshal(b[1:], &c)
+	default:
+		err = fmt.Errorf("%w (the command has an unknown format)", strictjson.ErrNotUnderstood)
 	}
-	if err == nil && c == (Command{}) {
-		err = errCommand
+	if err != nil {
+		return Command{}, err
 	}
-	return c, err
+	if n := pointersSet(c); n != 1 {
+		return Command{}, fmt.Errorf("%w (it is %d commands, not one)", strictjson.ErrNotUnderstood, n)
+	}
+	if c.Act != nil {
+		if err := c.Act.checkUnderstood(); err != nil {
+			return Command{}, fmt.Errorf("%w (%v)", strictjson.ErrNotUnderstood, err)
+		}
+	}
+	return c, nil
+}
+
+// checkUnderstood looks only at what the proposing node fills in. Whatever a caller can get wrong is for the rules to
+// refuse: a command that Decode refuses stops every node that meets it in the log.
+func (a *Act) checkUnderstood() error {
+	actions := pointersSet(*a)
+	if a.Note != "" {
+		actions++
+	}
+	known := func(role wire.Role) bool { return role == wire.RoleSite || role == wire.RoleReader }
+	switch {
+	case actions > 1:
+		return fmt.Errorf("the act has %d actions", actions)
+	case a.Enrol != nil && !known(a.Enrol.Role):
+		return fmt.Errorf("the act enrols the role %q", a.Enrol.Role)
+	case a.Amend != nil && !known(a.Amend.Role):
+		return fmt.Errorf("the act amends the role %q", a.Amend.Role)
+	}
+	return nil
+}
+
+// pointersSet counts the fields of a struct that are pointers, and not nil. It uses reflection so that a new kind of
+// command or action cannot be left out of the count.
+func pointersSet(v any) (n int) {
+	for _, field := range reflect.ValueOf(v).Fields() {
+		if field.Kind() == reflect.Pointer && !field.IsNil() {
+			n++
+		}
+	}
+	return n
 }
 
 func decodeRecord(b []byte) (*Record, error) {
@@ -148,6 +193,11 @@ func decodeRecord(b []byte) (*Record, error) {
 		v, n := binary.Uvarint(b)
 		ok, b = ok && n > 0, b[max(n, 0):]
 		return v
+	}
+	get32 := func() uint32 {
+		v := get()
+		ok = ok && v <= math.MaxUint32
+		return uint32(v)
 	}
 	length := func() int {
 		n := get()
@@ -162,16 +212,16 @@ func decodeRecord(b []byte) (*Record, error) {
 	}
 	r.Uploads = make([]Upload, length())
 	for i := range r.Uploads {
-		u := Upload{Exchange: uint32(get()), Site: uint32(get()), Serial: uint32(get()), Shard: uint32(get()), Revision: get(), Generation: uint32(get())}
+		u := Upload{Exchange: get32(), Site: get32(), Serial: get32(), Shard: get32(), Revision: get(), Generation: get32()}
 		n := length()
 		if !ok || len(b) < n+len(u.Digest) {
-			return nil, errCommand
+			return nil, errRecord
 		}
 		u.Evidence, u.Digest, b = b[:n], wire.Digest(b[n:]), b[n+len(u.Digest):]
 		r.Uploads[i] = u
 	}
 	if !ok || len(b) > 0 {
-		return nil, errCommand
+		return nil, errRecord
 	}
 	return r, nil
 }

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -27,6 +29,9 @@ const (
 	// Eras, volumes and revisions are inverted, so that going back in time is a forward scan.
 	kindArchived = 't' // exchange, ^era, ^volume, shard, site, ^revision
 )
+
+// knownKinds has every kind above. Load refuses a store that has rows of any other.
+var knownKinds = []byte{kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived}
 
 var be = binary.BigEndian
 
@@ -120,7 +125,7 @@ func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
 func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 	return scan(db, kind, func(_, v []byte) error {
 		var row T
-		err := json.Unmarshal(v, &row)
+		err := strictjson.Unmarshal(v, &row)
 		*rows = append(*rows, row)
 		return err
 	})
@@ -139,17 +144,48 @@ func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
 
 // readHead gives the zero position for an empty store.
 func readHead(db pebble.Reader) (head, error) {
-	var heads []head
-	if err := scanJSON(db, kindHead, &heads); err != nil {
+	var encoded []byte
+	err := scan(db, kindHead, func(_, v []byte) error {
+		encoded = slices.Clone(v)
+		return nil
+	})
+	if err != nil {
 		return head{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	if len(heads) == 0 {
+	if encoded == nil {
 		return head{}, nil
 	}
-	if heads[0].Format != format {
-		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", heads[0].Format, format)
+	// The format comes first, since another format may have other fields.
+	var h head
+	if json.Unmarshal(encoded, &h) == nil && h.Format != format {
+		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", h.Format, format)
 	}
-	return heads[0], nil
+	if err := strictjson.Unmarshal(encoded, &h); err != nil {
+		return head{}, damagedUnlessLater(err)
+	}
+	return h, nil
+}
+
+// damagedUnlessLater keeps rows that a later release wrote from being set aside as damaged. Their checksums are right.
+func damagedUnlessLater(err error) error {
+	if errors.Is(err, strictjson.ErrNotUnderstood) {
+		return fmt.Errorf("a row of the saved state: %w", err)
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// checkKinds refuses rows that Load would pass over. It looks at one row of each kind.
+func checkKinds(db pebble.Reader) error {
+	it, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; ok = it.SeekGE([]byte{it.Key()[0] + 1}) {
+		if kind := it.Key()[0]; !slices.Contains(knownKinds, kind) {
+			return errors.Join(fmt.Errorf("%w (it is of the kind %q)", strictjson.ErrNotUnderstood, kind), it.Close())
+		}
+	}
+	return it.Close()
 }
 
 // Load reads the state, and where it stands.
@@ -160,10 +196,10 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 	}
 	s.db.archived = h.Archived
 	c := exchange.Changes{Meta: h.Meta}
-	err = errors.Join(scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
+	err = errors.Join(checkKinds(s.db), scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
 		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers), scanWindows(s.db, &c.Windows))
 	if err != nil {
-		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, Position{}, damagedUnlessLater(err)
 	}
 	st := exchange.Load(&c)
 	if err := scanSlots(s.db, st.LoadSlot); err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/strictjson"
 )
 
 // commandHeaderBytes hold the proposing process and the proposal's number in it.
@@ -40,14 +41,18 @@ func encodeMembership(m *roster.Membership) []byte {
 	}))
 }
 
-// MembershipOf returns the membership that an entry puts in force, or nil.
+// MembershipOf returns the membership that an entry puts in force, or nil. It stops the node at an entry that it
+// does not fully understand, since the node would otherwise count votes by other rules than its peers.
 func MembershipOf(e *pb.Entry) *roster.Membership {
-	if e.GetType() != pb.EntryConfChangeV2 {
+	if e.GetType() == pb.EntryNormal {
 		return nil
 	}
+	if e.GetType() != pb.EntryConfChangeV2 {
+		panic(fmt.Errorf("entry %d of the ledger has the type %v: %w", e.GetIndex(), e.GetType(), strictjson.ErrNotUnderstood))
+	}
 	change, m := new(pb.ConfChangeV2), new(roster.Membership)
-	if err := errors.Join(proto.Unmarshal(e.GetData(), change), json.Unmarshal(change.GetContext(), m)); err != nil {
-		panic(fmt.Errorf("entry %d is no membership: %w", e.GetIndex(), err))
+	if err := errors.Join(proto.Unmarshal(e.GetData(), change), strictjson.Unmarshal(change.GetContext(), m)); err != nil {
+		panic(fmt.Errorf("the membership in entry %d of the ledger: %w", e.GetIndex(), err))
 	}
 	m.At = roster.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 	return m
@@ -100,7 +105,7 @@ func DecodeMark(index uint64, data []byte) (Mark, error) {
 		return mark, errors.New("the mark is cut short")
 	}
 	mark.At = roster.Position{Term: binary.LittleEndian.Uint64(data), Index: index}
-	return mark, json.Unmarshal(data[8:], mark.Membership)
+	return mark, strictjson.Unmarshal(data[8:], mark.Membership)
 }
 
 // must is for encoding values that always can be.
