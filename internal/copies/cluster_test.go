@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ type node struct {
 	disk       *vfs.MemFS
 	stall      sync.RWMutex // held to stop its syncs
 	fenced     atomic.Bool
+	unreadable atomic.Bool // set to fail its reads
 	witnessed  atomic.Int64
 	// outages is odd while the node is cut off. A connection made before an outage never carries anything again.
 	outages atomic.Int64
@@ -57,6 +59,9 @@ func startNodes(t testing.TB, count int, dir string) []*node {
 			if op.Kind == errorfs.OpFileSyncData {
 				n.stall.RLock()
 				defer n.stall.RUnlock()
+			}
+			if op.Kind == errorfs.OpFileReadAt && n.unreadable.Load() {
+				return syscall.EIO
 			}
 			return nil
 		}))

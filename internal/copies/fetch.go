@@ -1,8 +1,10 @@
 package copies
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -12,22 +14,28 @@ import (
 )
 
 // fetch asks the peer for the wanted items, and calls use with those that it has and that match their digest.
+// If it returns nil, the peer lacks the rest. If the peer could not read one, the error is payload.ErrUnreadable.
 func (l *link) fetch(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	dial := func() (net.Conn, error) {
 		raw, err := l.dial(ctx, fetchService)
 		return &impatient{Conn: raw, patience: silence}, err
 	}
-	return l.fetches.Call(ctx, dial, func(c *idle.Conn) error {
+	var unread error
+	err := l.fetches.Call(ctx, dial, func(c *idle.Conn) error {
 		for some := range slices.Chunk(wanted, maxFetchDigests) {
-			if err := fetchOver(c, items, some, use); err != nil {
+			err := fetchOver(c, items, some, use)
+			if errors.Is(err, payload.ErrUnreadable) {
+				unread = err // the whole reply has been read, so the connection is still good
+			} else if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	return cmp.Or(err, unread)
 }
 
-func fetchOver(c *idle.Conn, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
+func fetchOver(c *idle.Conn, items []payload.Item, wanted []int, use func(i int, data []byte)) (unread error) {
 	c.Buffer = le.AppendUint32(c.Buffer[:0], uint32(len(wanted)))
 	for _, i := range wanted {
 		c.Buffer = append(c.Buffer, items[i].Digest[:]...)
@@ -42,6 +50,9 @@ func fetchOver(c *idle.Conn, items []payload.Item, wanted []int, use func(i int,
 		size := le.Uint32(c.Buffer[:4])
 		if size == absent {
 			continue
+		} else if size == unreadable {
+			unread = payload.ErrUnreadable
+			continue
 		} else if size > payload.MaxItemBytes {
 			return errProtocol
 		}
@@ -53,5 +64,5 @@ func fetchOver(c *idle.Conn, items []payload.Item, wanted []int, use func(i int,
 			use(i, c.Buffer)
 		}
 	}
-	return nil
+	return unread
 }

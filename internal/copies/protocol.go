@@ -28,12 +28,12 @@ import (
 // On fetchService the caller asks, and reads the whole reply before it asks again:
 //
 //	request: count u32 | digests
-//	reply:   for each digest: size u32, or absent | data
+//	reply:   for each digest: size u32 | data, or only absent or unreadable in place of the size
 //
 // On pinService the caller sends requests as for a fetch, and gets no reply. One with no digests is a heartbeat.
 const (
 	pushService  = "payloads/push/2"
-	fetchService = "payloads/fetch/1"
+	fetchService = "payloads/fetch/2"
 	pinService   = "payloads/pin/1"
 
 	pushHeaderBytes = 4 + 8
@@ -41,7 +41,9 @@ const (
 	answerBytes     = 8 + 8 + 1
 	maxPushBytes    = 128 << 20
 	maxFetchDigests = 1024
-	absent          = 1<<32 - 1
+	// absent says that the node lacks a payload. unreadable says that it has a copy which it cannot read just now.
+	absent     = 1<<32 - 1
+	unreadable = 1<<32 - 2
 
 	heartbeat = 250 * time.Millisecond
 	// silence is how long a connection may bring nothing before it is given up. TCP alone would take minutes.

@@ -100,7 +100,9 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 		if errors.Is(err, payload.ErrMissing) && c.cluster.Membership() == members {
 			// Every holder has answered. Mostly this node lags, and will soon learn that they are not needed.
 			for _, i := range rest {
-				c.store.GiveUp(items[i].Digest)
+				if c.store.Lacks(items[i].Digest) {
+					c.store.GiveUp(items[i].Digest)
+				}
 			}
 		}
 		return err

@@ -110,6 +110,8 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 			})
 			if errors.Is(err, payload.ErrMissing) {
 				_, _ = w.Write(le.AppendUint32(w.AvailableBuffer(), absent))
+			} else if errors.Is(err, payload.ErrUnreadable) {
+				_, _ = w.Write(le.AppendUint32(w.AvailableBuffer(), unreadable))
 			} else if err != nil {
 				return
 			}

@@ -36,6 +36,9 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
 	// They may have arrived meanwhile.
 	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
+		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
+			err = fmt.Errorf("%w: %w", ErrUnreachable, payload.ErrUnreadable) // this node's own copy may be intact
+		}
 		// Readers are shown this error, and a digest would let one confirm a guess at an upload.
 		return fmt.Errorf("fetching %d payloads of shard %d: %w", len(wanted), items[wanted[0]].Group, err)
 	}

@@ -4,12 +4,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/integrity"
 )
 
 const writeCategory vfs.DiskWriteCategory = "payloads"
@@ -56,7 +58,7 @@ func (s *Store) newSegment() (*segment, error) {
 		return nil, fmt.Errorf("creating %s: %w", path, err)
 	}
 	g := s.segments.add(mark, reader, old.bytes)
-	g.writer, g.inheritedBytes, g.scrubAt = writer, old.bytes, time.Now().Add(firstScrubAfter)
+	g.writer, g.inheritedBytes, g.scrubAt = writer, old.bytes, time.Now().Add(min(firstScrubAfter, s.options.ScrubEvery))
 	return g, nil
 }
 
@@ -93,21 +95,36 @@ func (s *Store) writeIndex(g *segment) {
 	}
 }
 
-func (s *Store) readIndex(g *segment) ([]record, bool) {
+// errBadIndex means that an index was read, and is not what was written.
+var errBadIndex = errors.New("it does not match its checksum")
+
+// readIndex may fail for any reason at no cost to the payloads: an index only repeats what its segment says.
+func (s *Store) readIndex(g *segment) ([]record, error) {
 	f, err := s.fs.Open(s.path(g.mark, indexKind))
 	if err != nil {
-		return nil, false
+		return nil, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	if err != nil || info.Size() > 2*g.fileBytes.Load()+pageBytes {
-		return nil, false
+	if err != nil {
+		return nil, err
 	}
-	b := make([]byte, info.Size())
-	if n, _ := f.ReadAt(b, 0); n < len(b) {
-		return nil, false
+	return g.indexFrom(f, info.Size())
+}
+
+func (g *segment) indexFrom(file io.ReaderAt, size int64) ([]record, error) {
+	if size > 2*g.fileBytes.Load()+pageBytes {
+		return nil, errBadIndex
 	}
-	return parseIndex(b, g.mark)
+	b := make([]byte, size)
+	if n, err := file.ReadAt(b, 0); n < len(b) {
+		return nil, err
+	}
+	records, ok := parseIndex(b, g.mark)
+	if !ok {
+		return nil, errBadIndex
+	}
+	return records, nil
 }
 
 // recordsOf returns at least those records of a sealed segment that the table points at.
@@ -115,11 +132,16 @@ func (s *Store) recordsOf(g *segment) []record {
 	if g.unindexed {
 		return g.records
 	}
-	records, ok := s.readIndex(g)
-	if ok {
-		return records
+	records, err := s.readIndex(g)
+	if err != nil {
+		return s.rebuildIndex(g, err)
 	}
-	s.options.Log.Warn("an index of payloads is damaged, and will be written again", "file", s.path(g.mark, indexKind))
+	return records
+}
+
+// rebuildIndex takes a sealed segment's records from the table, and has reclaim write them as its index.
+func (s *Store) rebuildIndex(g *segment, why error) (records []record) {
+	s.options.Log.Warn("an index of payloads cannot be used, and will be written again", "file", s.path(g.mark, indexKind), "error", why)
 	s.table.each(func(p *part) {
 		for d, e := range p.entries.all() {
 			if e.segment == g.id {
@@ -136,15 +158,28 @@ func (s *Store) recordsOf(g *segment) []record {
 func (s *Store) drop(g *segment, mayReuse bool) {
 	s.segments.remove(g)
 	// Cached pages come in runs shaped by the old writes, and Linux counts a whole run as written if any of it is.
-	dropCache(g.reader)
+	integrity.DropCache(g.reader)
 	g.close()
 	size := g.fileBytes.Load()
-	if mayReuse && size >= s.options.SegmentBytes && s.fs.Rename(s.path(g.mark, segmentKind), s.path(g.mark, spareKind)) == nil {
+	mayReuse = mayReuse && size >= s.options.SegmentBytes && !g.readFailed.Load()
+	if g.damaged.Load() {
+		s.setAside(g)
+	} else if mayReuse && s.fs.Rename(s.path(g.mark, segmentKind), s.path(g.mark, spareKind)) == nil {
 		s.segments.pushSpare(spare{g.mark, size, time.Now()})
 	} else {
 		s.remove(g.mark, segmentKind)
 	}
 	s.remove(g.mark, indexKind)
+}
+
+// setAside keeps a damaged segment for the operator. All that could be read of it has been written elsewhere.
+func (s *Store) setAside(g *segment) {
+	path, err := integrity.SetAside(s.fs, s.dir, nameOf(g.mark, segmentKind))
+	if err == nil {
+		s.options.Log.Warn("a damaged file of payloads has been set aside", "path", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.options.Log.Warn("a damaged file of payloads stays where it is until the next start", "error", err)
+	}
 }
 
 func (s *Store) remove(mark uint64, kind string) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/integrity"
 )
 
 // load fills the table from the indexes. Only segments that were open at a crash are read themselves.
@@ -15,7 +17,7 @@ func (s *Store) load() error {
 	}
 	names, err := s.fs.List(s.dir)
 	if err != nil {
-		return err
+		return integrity.Unreadable(err)
 	}
 	marks := map[string][]uint64{}
 	for _, name := range names {
@@ -71,18 +73,24 @@ func (s *Store) makeDir() error {
 func (s *Store) loadSegment(mark uint64) error {
 	reader, err := s.fs.Open(s.path(mark, segmentKind))
 	if err != nil {
-		return err
+		return integrity.Unreadable(err)
 	}
 	g := s.segments.add(mark, reader, 0)
 	info, err := reader.Stat()
 	if err != nil {
-		return err
+		return integrity.Unreadable(err)
 	}
 	g.fileBytes.Store(info.Size())
-	records, indexed := s.readIndex(g)
-	if indexed {
+	records, err := s.readIndex(g)
+	if err == nil {
 		g.unindexed = false
+		indexed := len(records)
 		records = slices.DeleteFunc(records, func(r record) bool { return int64(r.offset)+int64(r.bytes()) > info.Size() })
+		if len(records) < indexed {
+			g.damaged.Store(true)
+			s.damaged.Add(int64(indexed - len(records)))
+			s.reportDamage(g, uint32(info.Size()))
+		}
 	} else {
 		if records, err = s.salvage(g); err != nil {
 			return err
@@ -96,23 +104,23 @@ func (s *Store) loadSegment(mark uint64) error {
 }
 
 // salvage returns the records that are really on the disk, in a segment that has no sound index.
+// If any part of the file cannot be read it fails, because nothing else says what that part holds.
 func (s *Store) salvage(g *segment) ([]record, error) {
 	// A killed process leaves writes that were never synced, and the store is about to vouch for them.
 	path := s.path(g.mark, segmentKind)
 	f, err := s.fs.OpenReadWrite(path, writeCategory)
 	if err != nil {
-		return nil, err
+		return nil, integrity.Unreadable(err)
 	}
 	defer f.Close()
 	if err := f.SyncData(); err != nil {
 		return nil, s.fail(fmt.Errorf("syncing %s: %w", path, err))
 	}
 	// After a failed sync, Linux still serves from memory the pages that it could not write.
-	dropCache(f)
+	integrity.DropCache(f)
 	b := make([]byte, g.fileBytes.Load())
-	const stepBytes = 1 << 20
-	for at := 0; at < len(b); at += stepBytes {
-		_, _ = g.reader.ReadAt(b[at:min(at+stepBytes, len(b))], int64(at)) // what cannot be read stays zero, and is missing
+	if n, err := g.reader.ReadAt(b, 0); n < len(b) {
+		return nil, integrity.Unreadable(err)
 	}
 	return scanRecords(b, g.mark), nil
 }

@@ -1,6 +1,9 @@
 package payload
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -9,8 +12,17 @@ import (
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+var (
+	// errMismatch means that a record was read, and is not what was written.
+	errMismatch = errors.New("a record does not match its checksum")
+	// errMoved means that the table no longer points at the copy that was to be read.
+	errMoved = errors.New("the payload is no longer there")
+)
+
 // View calls use with a payload's bytes, checked, which are valid only during the call.
-// A payload that turns out to be damaged is missing from then on.
+//
+// It fails with ErrMissing if the payload is absent or turns out to be damaged, and with ErrUnreadable if the disk
+// returned an error. Only the first says that this node lacks the payload.
 func (s *Store) View(d wire.Digest, use func(data []byte)) error {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
@@ -24,9 +36,13 @@ func (s *Store) View(d wire.Digest, use func(data []byte)) error {
 			continue // moved or reclaimed just now
 		}
 		*buffer = slices.Grow((*buffer)[:0], int(e.bytes()))[:e.bytes()]
-		if s.read(g, d, e.offset, *buffer) {
+		err := s.read(g, d, e.offset, *buffer)
+		if err == nil {
 			use((*buffer)[headerBytes:])
 			return nil
+		}
+		if !errors.Is(err, errMoved) {
+			return err
 		}
 		if s.ctx.Err() != nil {
 			return ErrClosed
@@ -34,22 +50,59 @@ func (s *Store) View(d wire.Digest, use func(data []byte)) error {
 	}
 }
 
-// read fills b with the record of d at offset. If that fails, the table no longer points there.
-func (s *Store) read(g *segment, d wire.Digest, offset uint32, b []byte) bool {
+// read fills b with the record of d at offset. A record that is damaged is taken out of the table, which gives
+// errMoved. One that cannot be read stays in the table as a suspect, which gives ErrUnreadable.
+func (s *Store) read(g *segment, d wire.Digest, offset uint32, b []byte) error {
 	g.readers.RLock()
 	if g.reader == nil {
 		g.readers.RUnlock()
-		return false
+		return errMoved
 	}
-	n, err := g.reader.ReadAt(b, int64(offset))
+	err := readRecord(g.reader, d, offset, b)
 	g.readers.RUnlock()
-	if r, ok := parseRecord(b[:n], offset); ok && r.digest == d && r.bytes() == len(b) {
-		return true
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errMismatch):
+		if s.lose(d, g, offset) {
+			s.reportDamage(g, offset)
+		}
+		return errMoved
+	case s.suspect(d, g, offset):
+		s.reportReadError(g, offset, err)
+		// The system's error is for the log alone: this one may be shown to a client, and has no path in it.
+		return fmt.Errorf("%w from this node's disk", ErrUnreadable)
 	}
-	// A bad stretch of disk holds thousands of records; one line for the file is enough.
-	if s.lose(d, g, offset) && !g.damaged.Swap(true) {
-		s.options.Log.Warn("a payload is damaged; it will be fetched from a peer if it is still needed",
+	return errMoved
+}
+
+// readRecord fills b with the record of d at offset. It returns errMismatch if the file has other bytes there or
+// ends too soon, and otherwise the system's error.
+func readRecord(file io.ReaderAt, d wire.Digest, offset uint32, b []byte) error {
+	n, err := file.ReadAt(b, int64(offset))
+	if n < len(b) && !errors.Is(err, io.EOF) {
+		return err
+	}
+	r, ok := parseRecord(b[:n], offset)
+	if !ok || r.digest != d || r.bytes() != len(b) {
+		return errMismatch
+	}
+	return nil
+}
+
+// reportDamage logs the first damage in a file. A bad stretch of disk holds thousands of records.
+func (s *Store) reportDamage(g *segment, offset uint32) {
+	if !g.damageReported.Swap(true) {
+		s.options.Log.Warn("a payload is damaged; it will be fetched from a peer if it is still needed, and its file set aside",
+			"file", s.path(g.mark, segmentKind), "offset", offset)
+	}
+}
+
+// reportReadError counts every error, and logs the first in a file.
+func (s *Store) reportReadError(g *segment, offset uint32, err error) {
+	s.readErrors.Add(1)
+	if !g.readFailed.Swap(true) {
+		s.options.Log.Warn("a payload cannot be read; its file is kept, and it will be read again or fetched from a peer",
 			"file", s.path(g.mark, segmentKind), "offset", offset, "error", err)
 	}
-	return false
 }

@@ -2,8 +2,11 @@ package payload
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/lanternway/logitx/internal/integrity"
 )
 
 const (
@@ -28,7 +31,10 @@ func (s *Store) reclaim() {
 	cutoff := s.safeCutoff()
 	// Under a light load a segment would take hours to fill, with most of it dead.
 	spent := func(g *segment) bool {
-		return g.damaged.Load() || g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes
+		mostlyDead := g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes
+		// The scrub checks only sealed segments.
+		scrubOverdue := time.Since(g.scrubAt) > s.options.ScrubEvery
+		return mostlyDead || scrubOverdue || g.damaged.Load() || g.readFailed.Load()
 	}
 	for _, g := range s.segments.takeIdle(spent) {
 		s.seal(g)
@@ -51,7 +57,7 @@ func (s *Store) reclaim() {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {
-			s.drop(g, !tight && !g.damaged.Load())
+			s.drop(g, !tight)
 			continue
 		}
 		s.writeIndex(g)
@@ -61,7 +67,7 @@ func (s *Store) reclaim() {
 	}
 	// One at a time, so that dead segments and uploads never wait long behind the copying.
 	if sparsest != nil && s.compact(sparsest) {
-		s.drop(sparsest, !tight && !sparsest.damaged.Load())
+		s.drop(sparsest, !tight)
 	}
 }
 
@@ -76,7 +82,7 @@ func (s *Store) uncache(all []*segment, cutoff uint64) {
 	})
 	slices.SortFunc(cold, func(a, b *segment) int { return cmp.Compare(a.newest, b.newest) })
 	for ; len(cold) > 0 && s.uncachedBytes < written; cold = cold[1:] {
-		dropCache(cold[0].reader)
+		integrity.DropCache(cold[0].reader)
 		cold[0].uncached = true
 		s.uncachedBytes += cold[0].recordBytes
 	}
@@ -109,9 +115,11 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
 		sparse = 1.0 / 2
 	}
 	switch {
+	case g.suspects.Load() > 0: // it could not be emptied, and would keep the others from their turn
+		return false
 	case share <= 1.0/16, share <= 1.0/8 && g.lane == briefLane: // what has outlived its cohort is here to stay
 		return true
-	case g.damaged.Load(): // else the next start could take the damaged copy for the good one
+	case g.damaged.Load(), g.outdated.Load(): // else the next start could take the bad copy for the good one
 		return true
 	case tight && 4*g.placedBytes.Load() <= 3*max(g.recordBytes, g.inheritedBytes):
 		return true
@@ -133,6 +141,7 @@ func (s *Store) sweep(g *segment) {
 		p := s.table.lock(d)
 		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
 		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && !p.pinned(d) {
+			p.clearSuspect(*d, g)
 			g.count(e, -1)
 			p.entries.remove(d)
 		}
@@ -168,10 +177,17 @@ func (s *Store) compact(g *segment) bool {
 			return false
 		}
 		buffer = slices.Grow(buffer, r.bytes())
-		if b := buffer[len(buffer):][:r.bytes()]; s.read(g, r.digest, r.offset, b) {
-			buffer = buffer[:len(buffer)+len(b)]
-			items, stamps = append(items, Item{Digest: r.digest, Group: r.group, Data: b[headerBytes:]}), append(stamps, r.stamp)
+		b := buffer[len(buffer):][:r.bytes()]
+		err := s.read(g, r.digest, r.offset, b)
+		if errors.Is(err, errMoved) {
+			continue
 		}
+		if err != nil {
+			break // the segment stays, with what has not been copied
+		}
+		buffer = buffer[:len(buffer)+len(b)]
+		items = append(items, Item{Digest: r.digest, Group: r.group, Data: b[headerBytes:]})
+		stamps = append(stamps, r.stamp)
 	}
 	return flush() == nil && g.placedBytes.Load() == 0
 }

@@ -15,7 +15,7 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e, _ := p.entries.obtain(&d)
-	if e.segment == 0 {
+	if e.segment == 0 || p.suspects[d] {
 		old, known := p.missing[d]
 		if !known {
 			old = gap{index: index, since: time.Since(s.table.began), group: group}
@@ -26,7 +26,8 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 		}
 		old.index, e.group = min(old.index, index), group
 		p.missing[d] = old
-	} else if e.references == 0 {
+	}
+	if e.segment != 0 && e.references == 0 {
 		s.segments.get(e.segment).heldBytes.Add(e.bytes())
 	}
 	e.references++
@@ -51,6 +52,9 @@ func (s *Store) Release(d wire.Digest, keepUntil uint64) {
 		g.raiseKeep(e.keep)
 		if e.references == 0 {
 			g.heldBytes.Add(-e.bytes())
+			if p.suspects[d] {
+				p.closeGap(d)
+			}
 		}
 	} else if e.references == 0 {
 		p.entries.remove(&d)
@@ -166,13 +170,24 @@ func (s *Store) Reconsider() {
 	})
 }
 
-// Has says whether d is here.
-func (s *Store) Has(d wire.Digest) bool { return s.table.get(&d).segment != 0 }
+// Has says whether d is here, and has not failed to be read.
+func (s *Store) Has(d wire.Digest) bool {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	e := p.entries.find(&d)
+	return e != nil && e.segment != 0 && !p.suspects[d]
+}
 
-// IsMissing says whether d is referenced and not here.
+// Lacks says whether d is absent or has been found damaged. It is the only ground for telling another node that the
+// payload is not here. Of a copy that could not be read, neither Has nor Lacks is true.
+func (s *Store) Lacks(d wire.Digest) bool { return s.table.get(&d).segment == 0 }
+
+// IsMissing says whether d is referenced and needs a new copy, because it is not here or could not be read.
 func (s *Store) IsMissing(d wire.Digest) bool {
-	e := s.table.get(&d)
-	return e.segment == 0 && e.references > 0
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	_, missing := p.missing[d]
+	return missing
 }
 
 // LongestMissing is for how long the payload that went missing first has been so, or 0.

@@ -1,66 +1,116 @@
 package payload
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/lanternway/logitx/internal/integrity"
 )
 
-// The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound.
-// It starts with what was on the disk at Open, and covers 18 GB in about an hour and a quarter.
+// The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound. It starts with
+// what was on the disk at Open. It reads the disk itself: the page cache would hide damage for as long as it lasts.
 const (
-	scrubInterval    = time.Second
-	scrubBytesPerS   = 4 << 20
-	firstScrubAfter  = 10 * time.Minute
-	scrubAgainAfter  = 6 * time.Hour
-	scrubBurstPeriod = 50 * time.Millisecond
+	scrubInterval   = time.Second
+	firstScrubAfter = 10 * time.Minute
+	// retryScrubAfter is the wait for a segment that could not be checked.
+	retryScrubAfter = time.Minute
 )
 
 // scrub checks the segments that are due.
 func (s *Store) scrub() {
 	for _, g := range s.segments.all() {
-		if g.sealed.Load() && s.ctx.Err() == nil && time.Now().After(g.scrubAt) {
-			g.scrubAt = time.Now().Add(scrubAgainAfter)
-			s.scrubSegment(g)
+		if !g.sealed.Load() || s.ctx.Err() != nil || time.Now().Before(g.scrubAt) {
+			continue
+		}
+		g.scrubAt = time.Now().Add(s.options.ScrubEvery)
+		if !s.scrubSegment(g) {
+			g.scrubAt = time.Now().Add(min(retryScrubAfter, s.options.ScrubEvery))
 		}
 	}
 }
 
-func (s *Store) scrubSegment(g *segment) {
+// scrubSegment makes a suspect of each copy that the disk does not return intact. It is false if the segment could
+// not be checked.
+func (s *Store) scrubSegment(g *segment) bool {
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.saveRemoved(g, err)
+	}
+	if err != nil {
+		s.options.Log.Warn("a file of payloads cannot be checked just now", "error", err)
+		if integrity.BlamesDisk(err) {
+			// The open descriptor may still work, but the next start would stop at this file.
+			s.readErrors.Add(1)
+			g.readFailed.Store(true)
+			g.outdated.Store(true)
+		}
+		return false
+	}
+	defer disk.Close()
 	var buffer []byte
-	var burst time.Duration
-	for _, r := range s.checkFiles(g) {
+	for _, r := range s.scrubIndex(g) {
 		if e := s.table.get(&r.digest); e.segment != g.id || e.offset != r.offset {
 			continue
 		}
 		buffer = slices.Grow(buffer[:0], r.bytes())[:r.bytes()]
-		s.read(g, r.digest, r.offset, buffer)
-		if burst += time.Duration(r.bytes()) * time.Second / scrubBytesPerS; burst >= scrubBurstPeriod {
-			select {
-			case <-s.ctx.Done():
-				return
-			case <-time.After(burst):
-				burst = 0
-			}
+		err := readRecord(disk, r.digest, r.offset, buffer)
+		switch {
+		case err == nil:
+		case s.ctx.Err() != nil, integrity.IsShortage(err):
+			return false
+		case !s.suspect(r.digest, g, r.offset): // it has moved meanwhile, and the file may have been written over
+		case errors.Is(err, errMismatch):
+			s.scrubbedDamage(g, r, buffer)
+		default:
+			s.reportReadError(g, r.offset, err)
 		}
+	}
+	return true
+}
+
+// scrubbedDamage deals with a suspect that is wrong on the disk. If the page cache has it right, it stays a suspect
+// until retrySuspects has written it again. Otherwise it is missing.
+func (s *Store) scrubbedDamage(g *segment, r record, buffer []byte) {
+	g.damaged.Store(true)
+	s.reportDamage(g, r.offset)
+	if s.read(g, r.digest, r.offset, buffer) == nil {
+		s.damaged.Add(1)
 	}
 }
 
-// checkFiles returns the segment's records. If its file has been removed, they can still be read until the
-// process ends, and are copied.
-func (s *Store) checkFiles(g *segment) []record {
+// scrubIndex returns the segment's records in the order of the file, and checks its index on the way.
+func (s *Store) scrubIndex(g *segment) []record {
+	var records []record
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, indexKind))
+	if err == nil {
+		defer disk.Close()
+		records, err = g.indexFrom(disk, disk.Size())
+	}
+	s.reclaiming.Lock()
+	defer s.reclaiming.Unlock()
+	switch {
+	case s.segments.get(g.id) == nil, s.ctx.Err() != nil:
+		return nil
+	case g.unindexed:
+		records = slices.Clone(g.records)
+	case err != nil:
+		records = slices.Clone(s.rebuildIndex(g, err))
+	}
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
+	return records
+}
+
+// saveRemoved copies the payloads of a segment whose file has been removed, and says whether all are safe.
+// They can still be read until the process ends.
+func (s *Store) saveRemoved(g *segment, why error) bool {
 	s.reclaiming.Lock()
 	defer s.reclaiming.Unlock()
 	if s.segments.get(g.id) == nil {
-		return nil
+		return true // it was reclaimed
 	}
-	if _, err := s.fs.Stat(s.path(g.mark, segmentKind)); errors.Is(err, fs.ErrNotExist) {
-		s.options.Log.Warn("a file of payloads has been removed; writing them again", "error", err)
-		if !s.compact(g) {
-			g.scrubAt = time.Now().Add(time.Minute)
-		}
-		return nil
-	}
-	return s.recordsOf(g)
+	s.options.Log.Warn("a file of payloads has been removed; writing them again", "error", why)
+	return s.compact(g)
 }

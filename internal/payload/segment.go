@@ -21,7 +21,14 @@ type segment struct {
 	// placedBytes is the size of the records that the table points at, heldBytes of those that are referenced.
 	placedBytes, heldBytes atomic.Int64
 	keep                   atomic.Uint64 // no entry here has a later one
-	sealed, damaged        atomic.Bool
+	sealed                 atomic.Bool
+	// damaged is set once a record has not matched its checksum, and readFailed once the disk has returned an error.
+	// Neither kind of file is written over. A damaged one is set aside once the table no longer points at it.
+	damaged, damageReported, readFailed atomic.Bool
+	// outdated is set if the next start could prefer a bad copy here to the good one that has replaced it.
+	outdated atomic.Bool
+	// suspects counts the copies here that are marked in part.suspects.
+	suspects atomic.Int32
 
 	readers sync.RWMutex
 	reader  vfs.File // nil once closed

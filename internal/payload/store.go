@@ -17,9 +17,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -28,8 +30,11 @@ import (
 const MaxItemBytes = 16 << 20
 
 var (
-	// ErrMissing means that no sound copy of a payload is here.
+	// ErrMissing means that this node lacks a payload: it is absent, or its checksum does not match.
 	ErrMissing = errors.New("the payload is missing")
+	// ErrUnreadable means that this node has a copy of a payload, which the disk did not return. The copy may be
+	// intact, so this is never evidence that the payload is lost.
+	ErrUnreadable = errors.New("the payload cannot be read just now")
 	// ErrDiskFull means that a write was refused for lack of space. It passes when space returns.
 	ErrDiskFull = errors.New("the disk is full")
 	// ErrBusy means that too much is already waiting for the disk.
@@ -56,6 +61,8 @@ type Options struct {
 	Fail func(error)
 	// SegmentBytes is the size at which a segment is sealed. The default is 32 MiB.
 	SegmentBytes int64
+	// ScrubEvery is how often each segment is checked on the disk. The default is integrity.DefaultScrubEvery.
+	ScrubEvery time.Duration
 }
 
 // Store is safe for concurrent use.
@@ -77,7 +84,7 @@ type Store struct {
 	witness   witness
 	failure   atomic.Pointer[error]
 
-	writtenBytes, compactedBytes, damaged atomic.Int64
+	writtenBytes, compactedBytes, damaged, readErrors atomic.Int64
 
 	reclaiming    sync.Mutex      // held while sealed segments are examined, changed or dropped
 	uncachedBytes int64           // trails writtenBytes; under reclaiming
@@ -95,6 +102,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.background.Go(func() { pace.Every(s.ctx, spaceInterval, s.measureSpace) })
 	s.background.Go(func() { pace.Every(s.ctx, reclaimInterval, s.reclaim) })
 	s.background.Go(func() { pace.Every(s.ctx, scrubInterval, s.scrub) })
+	s.background.Go(func() { pace.Every(s.ctx, retryInterval, s.retrySuspects) })
 	return s, nil
 }
 
@@ -102,6 +110,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, 32<<20)
+	options.ScrubEvery = cmp.Or(options.ScrubEvery, integrity.DefaultScrubEvery)
 	if options.Fail == nil {
 		options.Fail = func(error) { os.Exit(1) }
 	}
@@ -157,17 +166,20 @@ type Stats struct {
 	Full, LatelyFull bool
 	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
 	Payloads, Missing, Segments int
+	// Unreadable counts the copies that could not be read and have not been replaced yet. Those that are referenced
+	// count as missing too.
+	Unreadable int
 	// Lost counts those of the missing that no node has. A node that lags may yet learn that they are not needed.
 	Lost int
-	// WrittenBytes, of which CompactedBytes were copies, and Damaged payloads are counted since Open.
-	WrittenBytes, CompactedBytes, Damaged int64
+	// WrittenBytes, of which CompactedBytes were copies, Damaged payloads and ReadErrors are counted since Open.
+	WrittenBytes, CompactedBytes, Damaged, ReadErrors int64
 }
 
 // Stats is cheap, whatever the store's size.
 func (s *Store) Stats() Stats {
 	stats := Stats{
 		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.damaged.Load(),
-		Full: s.space.full(), LatelyFull: s.space.latelyFull(),
+		Full: s.space.full(), LatelyFull: s.space.latelyFull(), ReadErrors: s.readErrors.Load(),
 	}
 	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
 		stats.FreeBytes = max(free, 0)
@@ -180,6 +192,7 @@ func (s *Store) Stats() Stats {
 	s.table.each(func(p *part) {
 		stats.Payloads += p.entries.count - len(p.missing)
 		stats.Missing += len(p.missing)
+		stats.Unreadable += len(p.suspects)
 		stats.Lost += p.lost
 	})
 	return stats

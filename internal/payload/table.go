@@ -35,13 +35,14 @@ type table struct {
 }
 
 type part struct {
-	mu      sync.Mutex
-	entries entries
-	missing map[wire.Digest]gap // exactly the entries with no segment
-	pins    map[uint32]int32    // by pin.key
-	lost    int                 // of missing
-	bloated bool                // missing has been large, and maps do not shrink
-	_       [32]byte            // fills two cache lines
+	mu       sync.Mutex
+	entries  entries
+	missing  map[wire.Digest]gap  // exactly the referenced entries that have no segment or are suspects
+	suspects map[wire.Digest]bool // see suspects.go; nil on a healthy disk
+	pins     map[uint32]int32     // by pin.key
+	lost     int                  // of missing
+	bloated  bool                 // missing has been large, and maps do not shrink
+	_        [24]byte             // fills two cache lines
 }
 
 func (t *table) init() {
@@ -77,6 +78,12 @@ func (t *table) get(d *wire.Digest) entry {
 	return entry{}
 }
 
+// openGap lists as missing a payload that was here. Which ledger entry first needed it is not kept, so the
+// earliest is assumed.
+func (p *part) openGap(d wire.Digest, group uint32, now time.Duration) {
+	p.missing[d] = gap{index: 0, since: now, group: group}
+}
+
 func (p *part) closeGap(d wire.Digest) {
 	p.bloated = p.bloated || len(p.missing) > 256
 	if p.lost > 0 && p.missing[d].lost {
@@ -89,15 +96,19 @@ func (p *part) closeGap(d wire.Digest) {
 }
 
 // place points the table at synced records. Of two copies of a payload, that with the later stamp counts:
-// the other may then be dropped, and the stamp still survives a crash.
+// the other may then be dropped, and the stamp still survives a crash. Any new copy replaces a suspect.
 func (s *Store) place(g *segment, records []record) {
 	for i := range records {
 		r := &records[i]
 		p := s.table.lock(&r.digest)
 		e, known := p.entries.obtain(&r.digest)
-		if e.segment == 0 || r.stamp >= e.stamp {
+		if e.segment == 0 || r.stamp >= e.stamp || p.suspects[r.digest] {
 			if e.segment != 0 {
-				s.segments.get(e.segment).count(e, -1)
+				old := s.segments.get(e.segment)
+				if p.clearSuspect(r.digest, old) && r.stamp <= e.stamp {
+					old.outdated.Store(true)
+				}
+				old.count(e, -1)
 			} else if known {
 				p.closeGap(r.digest)
 			}
@@ -117,6 +128,9 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	if e == nil || e.segment != g.id || e.offset != offset {
 		return false
 	}
+	// The flag goes first, or reclaim could find the segment dead and delete it.
+	g.damaged.Store(true)
+	p.clearSuspect(d, g)
 	g.count(e, -1)
 	s.damaged.Add(1)
 	if e.references == 0 {
@@ -124,7 +138,6 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 		return true
 	}
 	e.segment = 0
-	// Which entry first needed it is not kept, so the earliest is assumed.
-	p.missing[d] = gap{index: 0, since: time.Since(s.table.began), group: e.group}
+	p.openGap(d, e.group, time.Since(s.table.began))
 	return true
 }

@@ -1,0 +1,116 @@
+package payload
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A suspect is a copy of a payload that could not be read, or that the scrub found wrong on the disk while the page
+// cache may still have it right.
+//
+// The node does not count as holding a suspect: the payload is listed as missing, so that the repair fetches another
+// copy. But the node does not lack it either, since the error may pass. So the table still points at the suspect,
+// which keeps its file from being reclaimed, and every reader tries it again.
+//
+// A copy stops being a suspect when it reads well from the disk, when another copy has been synced, when a read shows
+// it to be damaged, or when nothing needs it any more.
+
+const (
+	retryInterval = time.Second
+	// maxFailedRetries bounds one round of retries, because a disk can take seconds to give up on a sector.
+	maxFailedRetries = 8
+)
+
+// suspect marks the copy of d at offset. It is false if the table no longer pointed at that copy.
+func (s *Store) suspect(d wire.Digest, g *segment, offset uint32) bool {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	e := p.entries.find(&d)
+	if e == nil || e.segment != g.id || e.offset != offset {
+		return false
+	}
+	if p.suspects[d] {
+		return true
+	}
+	if p.suspects == nil {
+		p.suspects = map[wire.Digest]bool{}
+	}
+	p.suspects[d] = true
+	g.suspects.Add(1)
+	if e.references > 0 {
+		p.openGap(d, e.group, time.Since(s.table.began))
+	}
+	return true
+}
+
+// clearSuspect takes the mark off the copy of d in g, and says whether there was one.
+func (p *part) clearSuspect(d wire.Digest, g *segment) bool {
+	if !p.suspects[d] {
+		return false
+	}
+	delete(p.suspects, d)
+	g.suspects.Add(-1)
+	p.closeGap(d)
+	return true
+}
+
+// retrySuspects is how a node recovers from a passing error when no peer has the payload, or there is no peer.
+func (s *Store) retrySuspects() {
+	var suspects []wire.Digest
+	s.table.each(func(p *part) { suspects = slices.AppendSeq(suspects, maps.Keys(p.suspects)) })
+	// Those that never read again must not always come first.
+	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	failures := 0
+	for _, d := range suspects {
+		if failures == maxFailedRetries || s.ctx.Err() != nil {
+			return
+		}
+		if s.retry(d) != nil {
+			failures++
+		}
+	}
+}
+
+// retry clears a suspect that the disk now returns intact. If only the page cache has it, it is written again.
+func (s *Store) retry(d wire.Digest) error {
+	e := s.table.get(&d)
+	g := s.segments.get(e.segment)
+	if g == nil {
+		return nil
+	}
+	b := make([]byte, e.bytes())
+	if s.readFromDisk(g, d, e.offset, b) == nil {
+		p := s.table.lock(&d)
+		defer p.mu.Unlock()
+		if now := p.entries.find(&d); now != nil && now.segment == g.id && now.offset == e.offset {
+			p.clearSuspect(d, g)
+		}
+		return nil
+	}
+	err := s.read(g, d, e.offset, b)
+	if errors.Is(err, errMoved) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	items := []Item{{Digest: d, Group: e.group, Data: b[headerBytes:]}}
+	// The later stamp makes the next start prefer the new copy.
+	stamp := func(int) uint64 { return e.stamp + 1 }
+	return wait(func(done func(error)) error { return s.enqueue(items, stamp, true, done, s.waitForRoom(s.ctx)) })
+}
+
+func (s *Store) readFromDisk(g *segment, d wire.Digest, offset uint32, b []byte) error {
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind))
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	return readRecord(disk, d, offset, b)
+}
