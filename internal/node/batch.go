@@ -21,18 +21,30 @@ const retryAfter = 10 * time.Millisecond
 // batch takes uploads from the queue to their answers.
 type batch struct {
 	n       *Node
+	group   *ownerGroup
 	uploads []*Upload
 	archive exchange.Archive
-	// turn closes when the batch before has been proposed, and next when this one has.
-	turn     <-chan struct{}
-	next     chan struct{}
-	passTurn func()
+	// takeTurn waits until the group's batch before this one has been proposed. passTurn does so too,
+	// and then lets the next one go.
+	takeTurn, passTurn func()
+	// detached is true if the uploads are copies that nobody waits for: see ownerGroup.
+	detached bool
+	running  *sync.WaitGroup
 }
 
-func newBatch(n *Node, uploads []*Upload, turn <-chan struct{}) *batch {
-	b := &batch{n: n, uploads: uploads, archive: n.Machine.Archive(), turn: turn, next: make(chan struct{})}
-	b.passTurn = sync.OnceFunc(func() { <-b.turn; close(b.next) })
-	return b
+// newBatch puts a batch at the end of its group's line.
+func newBatch(n *Node, group *ownerGroup, uploads []*Upload, running *sync.WaitGroup) *batch {
+	turn := group.turn
+	next := make(chan struct{})
+	group.turn = next
+	return &batch{
+		n: n, group: group, uploads: uploads, archive: n.Machine.Archive(), running: running,
+		takeTurn: func() { <-turn },
+		passTurn: sync.OnceFunc(func() {
+			<-turn
+			close(next)
+		}),
+	}
 }
 
 func (b *batch) run() {
@@ -77,6 +89,10 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	if noRoom, ok := errors.AsType[*copies.NoRoom](err); ok {
 		open, err = refuseWithoutRoom(open, noRoom), nil
 	}
+	if errors.Is(err, errBlocked) {
+		b.detach(open)
+		open, err = nil, nil
+	}
 	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, copies.ErrBeyondReach) || errors.Is(err, ledger.ErrUnknown) {
 		err = nil
 	}
@@ -102,7 +118,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	return open, err
 }
 
-// withinReach refuses the uploads whose holders are gone in too many zones. They would hold up all the others.
+// withinReach refuses the uploads whose holders are gone in too many zones. There is no point in sending those anywhere.
 func (b *batch) withinReach(uploads []*Upload) []*Upload {
 	beyond := b.n.Copies.BeyondReach()
 	if beyond.IsZero() {
@@ -110,7 +126,7 @@ func (b *batch) withinReach(uploads []*Upload) []*Upload {
 	}
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
 		if beyond.Has(u.record.Shard) {
-			u.sink.Answered(0, wire.Refuse(wire.NoQuorum, "node %s cannot reach shard %d in a majority of the zones", b.n.Self.Name, u.record.Shard))
+			b.refuseShard(u, "node %s cannot reach shard %d in a majority of the zones")
 			return true
 		}
 		return false
@@ -153,12 +169,12 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Cohort: u.cohort, Data: u.content}, u.record
 	}
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
-	holders, err := b.n.Copies.Save(ctx, members, items, stampMs)
+	holders, err := b.save(ctx, members, items, stampMs)
 	if err != nil {
 		return err
 	}
 	command := exchange.Command{Record: &exchange.Record{StampMs: stampMs, Epoch: members.Epoch, Holders: holders, Uploads: records}}.Encode()
-	<-b.turn
+	b.takeTurn()
 	proposal := b.n.Ledger.Propose(command)
 	b.passTurn()
 	o, err := outcome(ctx, proposal)

@@ -52,8 +52,8 @@ type uploadQueue struct {
 	arrived chan struct{}
 }
 
-// Submit starts an upload on its way, and does not block. Barring faults, uploads reach the ledger in the
-// order of these calls.
+// Submit starts an upload on its way, and does not block. Barring faults, the uploads of one shard
+// reach the ledger in the order of these calls.
 func (n *Node) Submit(u *Upload) {
 	q := &n.queue
 	q.mu.Lock()
@@ -72,12 +72,12 @@ func (n *Node) Submit(u *Upload) {
 	}
 }
 
-// gather cuts the queue into batches, which are saved side by side and proposed in order.
+// gather cuts the queue into batches, which are saved side by side. Those of one ownerGroup are proposed in order.
 func (n *Node) gather(ctx context.Context) {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	q, turn := &n.queue, make(chan struct{})
-	close(turn)
+	q := &n.queue
+	var groups ownerGroups
 	for closed := false; !closed; {
 		select {
 		case <-q.arrived:
@@ -88,15 +88,23 @@ func (n *Node) gather(ctx context.Context) {
 		uploads := q.uploads
 		q.uploads, q.closed = make([]*Upload, 0, len(uploads)), closed
 		q.mu.Unlock()
-		for len(uploads) > 0 {
-			count, bytes := 0, 0
-			for ; count < len(uploads) && bytes < maxBatchBytes; count++ {
-				bytes += len(uploads[count].content)
+		for group, own := range groups.split(n.Ledger.Membership(), uploads) {
+			for len(own) > 0 {
+				count := batchSize(own)
+				b := newBatch(n, group, own[:count], &batches)
+				own = own[count:]
+				batches.Go(b.run)
 			}
-			b := newBatch(n, uploads[:count], turn)
-			uploads, turn = uploads[count:], b.next
-			batches.Go(b.run)
 		}
 		pace.Sleep(ctx, batchEvery)
 	}
+}
+
+// batchSize is how many of the first uploads make one batch.
+func batchSize(uploads []*Upload) int {
+	count := 0
+	for bytes := 0; count < len(uploads) && bytes < maxBatchBytes; count++ {
+		bytes += len(uploads[count].content)
+	}
+	return count
 }

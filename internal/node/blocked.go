@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+var errBlocked = errors.New("the owners of these shards are too slow to be waited for")
+
+// save is Copies.Save, but fails with errBlocked rather than let one ownerGroup hold up the others.
+func (b *batch) save(ctx context.Context, members *ledger.Membership, items []payload.Item, stampMs uint64) ([]uint64, error) {
+	switch {
+	case b.group.alone:
+		return b.n.Copies.Save(ctx, members, items, stampMs)
+	case b.detached:
+		end := b.group.timeSave()
+		holders, err := b.n.Copies.Save(ctx, members, items, stampMs)
+		_, noRoom := errors.AsType[*copies.NoRoom](err)
+		end(noRoom || errors.Is(err, copies.ErrBeyondReach))
+		return holders, err
+	case b.group.blocked():
+		return nil, errBlocked
+	}
+	prompt, cancel := context.WithTimeout(ctx, overdueAfter)
+	defer cancel()
+	holders, err := b.n.Copies.Save(prompt, members, items, stampMs)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		b.group.block()
+		return nil, errBlocked
+	}
+	return holders, err
+}
+
+// detach refuses uploads whose owners are blocked, and goes on with copies of as many as there is room for.
+func (b *batch) detach(uploads []*Upload) {
+	var copied []*Upload
+	for _, u := range uploads {
+		if size := len(u.content); b.group.reserve(size) {
+			c := &Upload{record: u.record, content: slices.Clone(u.content), sink: detachedSink{b.group, size}}
+			c.record.Evidence = slices.Clone(u.record.Evidence) // it points into the content
+			copied = append(copied, c)
+		}
+		b.refuseShard(u, "node %s cannot get shard %d stored in a majority of the zones in time")
+	}
+	if len(copied) == 0 {
+		return
+	}
+	outOfLine := func() {}
+	rest := &batch{n: b.n, group: b.group, uploads: copied, archive: b.archive, takeTurn: outOfLine, passTurn: outOfLine, detached: true}
+	b.running.Go(rest.run)
+}
+
+// refuseShard refuses an upload for a reason that other shards do not share. Naming the shard among the
+// numbers tells a client to go on with those. The format takes this node's name and the shard.
+func (b *batch) refuseShard(u *Upload, format string) {
+	shard := u.record.Shard
+	u.sink.Answered(0, wire.Refuse(wire.NoQuorum, format, b.n.Self.Name, shard).With("shard", uint64(shard)))
+}
+
+// detachedSink tells nobody: the site has had its answer.
+type detachedSink struct {
+	group *ownerGroup
+	bytes int
+}
+
+func (s detachedSink) Answered(uint64, *wire.Refusal) { s.group.release(s.bytes) }

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+const (
+	// overdueAfter is how long the owners of some shards may take over a save before they count as blocked.
+	// A client that has heard nothing for this long tries another node in any case.
+	overdueAfter = time.Second
+	// blockedFor is how long they stay blocked after an overdue save has ended. It outlasts overdueAfter,
+	// so that the next save can show whether they still are before any upload waits for them again.
+	blockedFor = 2 * overdueAfter
+	// maxDetachedBytes bounds the refused uploads that one group of owners is still being given. The batch
+	// that passes the bound is the last, so an upload of any size can have its turn.
+	maxDetachedBytes = 2 << 20
+)
+
+// An ownerGroup is the shards whose payloads are counted on the same nodes. A cluster without zones has one.
+//
+// A batch never mixes groups, and waits only for the earlier batches of its own group. So when too many of one
+// group's owners fail, the other groups go on, and a site's revisions of one shard still keep their order.
+//
+// That is not enough by itself, since an upload that waits also holds room in the node, and holds back the answers
+// to the frames behind it in its request. So nothing waits for a group that is blocked. Its uploads are refused
+// at once, which tells the site nothing about whether they counted, and a few are detached: copied, and saved
+// with nobody waiting. Those show when the owners are back. If the owners are merely very slow,
+// a detached upload counts in the end, and the site's retry finds its receipt.
+type ownerGroup struct {
+	// alone is true of a group that has every shard. It holds up no other, so it is never blocked.
+	alone bool
+	// turn closes when the group's latest batch has been proposed. It belongs to Node.gather.
+	turn <-chan struct{}
+
+	mu            sync.Mutex
+	overdue       int // saves in progress that began more than overdueAfter ago
+	blockedUntil  time.Time
+	detachedBytes int
+}
+
+func (g *ownerGroup) blocked() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.overdue > 0 || time.Now().Before(g.blockedUntil)
+}
+
+// block notes that a save has been given up, or has ended, after overdueAfter.
+func (g *ownerGroup) block() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.blockedUntil = time.Now().Add(blockedFor)
+}
+
+// timeSave times the save of detached uploads. Call the result when it has ended. If the save ended by
+// learning why it cannot succeed, the next will learn that at once, so the group need not stay blocked.
+func (g *ownerGroup) timeSave() (end func(explained bool)) {
+	timer := time.AfterFunc(overdueAfter, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.overdue++
+	})
+	return func(explained bool) {
+		late := !timer.Stop()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if late {
+			g.overdue--
+		}
+		if late && !explained {
+			g.blockedUntil = time.Now().Add(blockedFor)
+		} else {
+			g.blockedUntil = time.Time{}
+		}
+	}
+}
+
+// reserve takes room for a detached upload, if there is any left.
+func (g *ownerGroup) reserve(bytes int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.detachedBytes >= maxDetachedBytes {
+		return false
+	}
+	g.detachedBytes += bytes
+	return true
+}
+
+func (g *ownerGroup) release(bytes int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.detachedBytes -= bytes
+}
+
+// ownerGroups finds the group of each shard. It belongs to Node.gather.
+type ownerGroups struct {
+	members *ledger.Membership
+	// bySlices lets a group outlive a change of the membership that leaves its shards together.
+	bySlices map[ledger.Slices]*ownerGroup
+	ofSlice  [roster.SliceCount]*ownerGroup
+}
+
+// split deals uploads into their groups, and keeps their order within each.
+func (gs *ownerGroups) split(members *ledger.Membership, uploads []*Upload) map[*ownerGroup][]*Upload {
+	if members != gs.members {
+		gs.regroup(members)
+	}
+	if first := gs.ofSlice[0]; first.alone {
+		return map[*ownerGroup][]*Upload{first: uploads}
+	}
+	dealt := make(map[*ownerGroup][]*Upload, len(gs.bySlices))
+	for _, u := range uploads {
+		g := gs.ofSlice[u.record.Shard%roster.SliceCount]
+		dealt[g] = append(dealt[g], u)
+	}
+	return dealt
+}
+
+func (gs *ownerGroups) regroup(members *ledger.Membership) {
+	before := gs.bySlices
+	gs.members = members
+	gs.bySlices = map[ledger.Slices]*ownerGroup{}
+	for _, set := range slicesByOwners(members) {
+		g := before[set]
+		if g == nil {
+			turn := make(chan struct{})
+			close(turn)
+			g = &ownerGroup{alone: set == roster.Everything, turn: turn}
+		}
+		gs.bySlices[set] = g
+		for slice := range set.All() {
+			gs.ofSlice[slice] = g
+		}
+	}
+}
+
+// slicesByOwners cuts the slices into the fewest sets of which each member keeps all or nothing.
+func slicesByOwners(members *ledger.Membership) []ledger.Slices {
+	sets := []ledger.Slices{roster.Everything}
+	for i := range members.Members {
+		kept := members.Members[i].Kept()
+		var finer []ledger.Slices
+		for _, set := range sets {
+			for _, part := range []ledger.Slices{set.And(kept), set.Without(kept)} {
+				if !part.IsZero() {
+					finer = append(finer, part)
+				}
+			}
+		}
+		sets = finer
+	}
+	return sets
+}

@@ -1,0 +1,45 @@
+# Shards that cannot be stored
+
+With zones, a node keeps a separate line of batches for each set of owners, so a shard whose owners have failed holds up no other shard.
+When a set takes more than a second to store a batch, the node refuses its uploads at once, and goes on saving a few of them in the background.
+
+## The problem
+
+Outside testing ran 6 nodes in 3 zones, with one owner of the odd shards dead and another catching up or stalled. One site retried one upload
+of an odd shard. Of 400 uploads to healthy shards, 353 took over a second, with a median of 4.5 s (an earlier experiment, not repeated).
+Only owners that were silent or full had been recognised. An upload waited behind a blocked one in four places:
+
+1. A batch was saved as a whole, for up to 8 s.
+2. Batches were proposed in one order, so the later ones waited too.
+3. The answers of one request are written in order, and a node reads only 512 frames ahead of them.
+4. An upload that waits holds some of the node's room for uploads, which all sites share.
+
+## Options
+
+Only the last was built. The others were weighed by reasoning.
+
+| Option | Why not, or why |
+| --- | --- |
+| Recognise more kinds of failed owner, from heartbeats | A stalled disk sends heartbeats, and the next kind of failure would be missed again. |
+| Split a batch once some of it has been saved | Every healthy upload pays the time that we wait before splitting, and a site's later revision can overtake its earlier one. |
+| Answer frames out of order | It cures only the third place, and clients rely on the order. |
+| Refuse after a second, and forget the upload | An owner whose syncs take longer than that would never give a receipt, where it used to give one slowly. |
+| **A line for each set of owners; refuse at once while a set is blocked, and keep saving 2 MiB of what was refused** | The first two places vanish with no timer at all. The copies tell us when the owners are back, and a retry finds the receipt that a slow owner made possible. |
+
+A cluster without zones has one set, which is never blocked: there is nothing else for its uploads to hold up.
+
+## Measured
+
+One request of 1,100 frames that alternate between blocked and healthy shards, on a shared 32-core machine. Single runs of
+`go test -v ./internal/copies -run CannotBeStored`:
+
+| One owner is dead, and another is | Before | After: the first request | After: later requests |
+| --- | --- | --- | --- |
+| stalled | 24.0 s, and healthy shards were refused too | 1.06 s | 40 to 51 ms |
+| catching up | 24.0 s, and healthy shards were refused too | 1.05 s | 39 to 45 ms |
+
+## What it costs
+
+- In the second that it takes to notice, frames behind a blocked one in the same request still wait, and so can others if the blocked ones use up the room.
+- Owners that are overloaded for more than a second now cause refusals, which clients retry, where they used to cause only waiting.
+- A node proposes one record for each set of owners that has uploads, not one for all. The ledger still syncs them together.
