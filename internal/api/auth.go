@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// caller says who is asking, if the route is for their role.
+// caller says who is asking, if the route is for their role and their exchange.
 func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if rt.roles == nil {
 		return node.Caller{}, nil
@@ -30,7 +30,14 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if !slices.Contains(rt.roles, p.Role) {
 		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
 	}
-	return node.Caller{Principal: p, Of: r.PathValue("exchange")}, nil
+	c := node.Caller{Principal: p, Of: r.PathValue("exchange")}
+	// A site's commands act on its own exchange, whatever the path says, so no handler may run before this check.
+	if p.Role != wire.RoleAdmin && c.Of != "" {
+		if _, err := a.node.Charter(c); err != nil {
+			return node.Caller{}, err
+		}
+	}
+	return c, nil
 }
 
 // authenticate looks at the address only once a token is unknown here, so failures never count against a valid one.
