@@ -54,14 +54,14 @@ func (b *Board) Advise(site Site, ask Request, generation uint32) Plan {
 
 func (b *Board) capacity(hospital bool, plan Plan) int {
 	n := int(plan.Capacity)
-	switch held := plan.Held.Len(); {
-	case n > 0:
-	case hospital && held == 0:
-		n = int(b.shards)
-	case hospital:
-		n = held
-	default:
-		n = min(DefaultClinicShards, cmp.Or(held, DefaultClinicShards))
+	if n == 0 {
+		n = DefaultClinicShards
+		if hospital {
+			n = int(b.shards)
+		}
+		if plan.Held != nil { // an empty set is a statement too: the site holds nothing
+			n = min(n, plan.Held.Len())
+		}
 	}
 	return min(n, int(b.shards))
 }

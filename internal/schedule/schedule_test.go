@@ -138,6 +138,8 @@ func TestSizes(t *testing.T) {
 		{"only what it holds", 50, true, Request{Held: NewSet(50, 7, 8, 49)}, 3, 3},
 		{"some of what it holds", 50, false, Request{Capacity: 2, Held: NewSet(50, 7, 8, 49)}, 2, 2},
 		{"more than it holds", 50, false, Request{Capacity: 5, Held: NewSet(50, 7, 8, 49)}, 5, 3},
+		{"a clinic that holds nothing, and states no capacity", 50, false, Request{Held: NewSet(50)}, 0, 0},
+		{"a hospital that holds nothing, and states no capacity", 50, true, Request{Held: NewSet(50)}, 0, 0},
 		{"holds nothing yet", 50, false, Request{Capacity: 5, Held: NewSet(50)}, 5, 0},
 	} {
 		got := NewBoard(c.shards).Advise(Site{Hospital: c.hospital}, c.ask, 1).Shards
