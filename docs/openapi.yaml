@@ -821,7 +821,7 @@ components:
     Duration: {type: string, pattern: "^([0-9]+(\\.[0-9]+)?(ns|us|µs|ms|s|m|h))+$", example: 30m}
     Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Count: {type: integer, format: int64, minimum: 0}
-    Revision: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Revision: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: "Above 2^52, at most 2^28 above the site's highest so far."}
     EvidenceCap: {type: integer, enum: [0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024]}
     ReceiptID: {type: string, pattern: "^[^:/]+:[0-9]+:[0-9]+:[^:/]+$", description: "exchange:shard:version:site"}
     Pin:

@@ -12,7 +12,7 @@ import (
 
 func malformedFrames(t *trial) {
 	t.create(nil)
-	f, good := frame(0, 1, 1), frame(1, 1<<53-1, 1)
+	f, good := frame(0, 1, 1), frame(1, 1<<52+1<<28, 1)
 	with := func(change func(*api.Frame)) api.Frame { g := frame(0, 1, 1); change(&g); return g }
 	flipped := func(i int) []byte { b := f.Plain(); b[i] ^= 0x80; return b }
 	long := with(func(g *api.Frame) { g.Values = make([]byte, classes*items+classes) })
@@ -26,6 +26,7 @@ func malformedFrames(t *trial) {
 	}{
 		{"revision 0", frame(0, 0, 1).Plain(), []any{"malformed" + goesOn}},
 		{"revision 2^53", frame(0, 1<<53, 1).Plain(), []any{"malformed" + goesOn}},
+		{"the last revision, which would end the site's name", frame(0, 1<<53-1, 1).Plain(), []any{"malformed" + goesOn}},
 		{"generation 0", frame(0, 1, 0).Plain(), []any{"malformed" + goesOn}},
 		{"a shard past the last", frame(4, 1, 1).Plain(), []any{"unknown_shard" + goesOn}},
 		{"evidence code 12", with(func(g *api.Frame) { g.Evidence[1] = 12 }).Plain(), []any{"malformed" + goesOn}},

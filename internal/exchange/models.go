@@ -27,7 +27,7 @@ func (s *State) NumberModels(p Principal, asked wire.Models) ([]wire.Numbered, *
 	e := s.Exchanges[p.Exchange]
 	ms := e.Sites[p.ID].Models
 	ms.Asked, ms.Moved = slices.Clone(ms.Asked), slices.Clone(ms.Moved)
-	previous, highest := asked.Above, max(e.DescribeSite(p.ID).HighestRevision, ms.highest())
+	previous, highest := asked.Above, e.highestRevision(p.ID)
 	answers, changed := make([]wire.Numbered, len(asked.Models)), false
 	for i, m := range asked.Models {
 		m.Revision = raise(m.Revision, previous)
@@ -40,6 +40,9 @@ func (s *State) NumberModels(p Principal, asked wire.Models) ([]wire.Numbered, *
 			*list, highest, changed = append(*list, m), revision, true
 		}
 		if refusal := wire.CheckModel(revision, m.Generation); refusal != nil {
+			return nil, refusal
+		}
+		if refusal := e.checkLeap(p.ID, revision); refusal != nil {
 			return nil, refusal
 		}
 		answers[i], previous = wire.Numbered{Revision: revision, Known: known}, max(previous, revision)
@@ -73,8 +76,10 @@ func (ms *Models) recall(m wire.Model) (revision uint64, known bool) {
 
 func (ms *Models) highest() uint64 {
 	highest := ms.ForgottenRevision
-	for _, m := range slices.Concat(ms.Asked, ms.Moved) {
-		highest = max(highest, m.Revision)
+	for _, list := range [...][]wire.Model{ms.Asked, ms.Moved} {
+		if len(list) > 0 {
+			highest = max(highest, list[len(list)-1].Revision)
+		}
 	}
 	return highest
 }

@@ -104,3 +104,29 @@ func TestASiteThatMakesManyModelsIsSavedOnce(t *testing.T) {
 		t.Errorf("the rows to save are %+v", rows)
 	}
 }
+
+func TestOneRequestCannotUseUpASitesRevisions(t *testing.T) {
+	n := newNumberer(t)
+	for _, o := range []exchange.Outcome{n.number(0, model(wire.MaxRevision, 1)), n.number(wire.MaxRevision-2*wire.RevisionTags, model(1, 1))} {
+		if o.Refusal == nil {
+			t.Errorf("got %v", o.Numbered)
+		}
+	}
+
+	// A site that has leapt as far as it may still gets a full request's worth of revisions, and can upload under them.
+	const farthest = 1<<52 + 1<<28
+	n.expect(n.number(0, model(farthest, 1)), fresh(farthest))
+	var models []wire.Model
+	for tag := range uint64(wire.MaxModels) {
+		models = append(models, model(1+tag, 1))
+	}
+	o := n.number(0, models...)
+	if o.Refusal != nil {
+		t.Fatal(o.Refusal)
+	}
+	last := o.Numbered[wire.MaxModels-1].Revision
+	upload := exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: last, Generation: 1, Evidence: []byte{1}}
+	if v, _ := n.submit(0, upload); v.Refusal != nil {
+		t.Error(v.Refusal)
+	}
+}

@@ -48,6 +48,9 @@ func (s *State) Judge(u *Upload) Verdict {
 	if latest != nil && latest.Revision == u.Revision {
 		return retried(u, latest)
 	}
+	if refusal := e.checkLeap(u.Site, u.Revision); refusal != nil {
+		return Verdict{Refusal: refusal}
+	}
 	superseded := latest != nil && latest.Revision > u.Revision
 	v := Verdict{InDoubt: superseded && u.Revision >= latest.FirstRevision}
 	if v.Refusal = e.checkModel(site, u.Generation); v.Refusal == nil && superseded {

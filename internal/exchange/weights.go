@@ -53,6 +53,9 @@ func (s *State) AddScore(p Principal, score Score) *wire.Refusal {
 		}
 		return nil
 	}
+	if refusal := e.checkLeap(p.ID, score.Revision); refusal != nil {
+		return refusal
+	}
 	if refusal := e.checkModel(site, score.Generation); refusal != nil {
 		return refusal
 	}
