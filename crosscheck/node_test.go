@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -97,7 +98,10 @@ func (n *node) found(command string, flags ...string) *api.Client {
 		args = append(args, "--authority", n.authority)
 	}
 	n.run(n.binary, args...)
-	check(n.t, cluster.SetWitness(config, filepath.Join(dir, "witness")))
+	memory, err := os.MkdirTemp("/dev/shm", "crosscheck-")
+	check(n.t, err)
+	n.t.Cleanup(func() { os.RemoveAll(memory) })
+	check(n.t, cluster.SetWitness(config, memory))
 	n.run(n.binary, append([]string{"create", "--config", config}, flags...)...)
 	process := exec.Command(n.binary, "serve", "--config", config)
 	check(n.t, process.Start())

@@ -54,7 +54,8 @@ node's file as used, and refuses while another node of the cluster is serving.`,
 }
 
 func createDisk(cfg *config.Node, backup string) error {
-	env := server.Env{Log: slog.New(slog.DiscardHandler)}
+	warnings := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})
+	env := server.Env{Log: slog.New(warnings)}
 	if backup == "" {
 		return server.Create(cfg, env)
 	}

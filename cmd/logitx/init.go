@@ -28,6 +28,10 @@ Every node holds everything, unless the hosts are put in 3 or 5 zones: places th
 then divide the uploads among them, and the cluster survives the loss of any minority of the zones. End each HOST
 with @ZONE, or have --zones deal them out in turn.
 
+Give --marker-dir if the hosts have a second device, however small. Each node keeps a file there by which it can tell
+that its data was not restored from a backup, and so votes again after a power cut even while another node is dead.
+Never let a snapshot or backup cover that device: restored together with the data, the file can cost receipts.
+
 DIR gets NAME.json for each host, admin.json, and authority.json, which no node needs. Keep the last two safe.`,
 		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org\n" +
 			"  logitx init --dir setup lx1@north lx2@north lx3@east lx4@east lx5@south lx6@south",
@@ -95,6 +99,8 @@ func zonesFlag(cmd *cobra.Command) *int {
 func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	f := cmd.Flags()
 	data := f.String("data-dir", "/var/lib/logitx/data", "a node's data `DIR` on its host; {name} stands for its name")
+	marker := f.String("marker-dir", "", "a `DIR` for the node's rollback marker, on a second device that no snapshot or backup covers; "+
+		"{name} stands for its name (default in memory)")
 	monitor := f.String("monitor-listen", "", "an `ADDRESS` such as :7445 for health and metrics, in plain HTTP with no token")
 	cert := f.String("public-cert", "", "the `FILE` on each host with your own certificate chain for the public port")
 	key := f.String("public-key", "", "the `FILE` on each host with that certificate's key")
@@ -102,6 +108,7 @@ func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	return func(n *config.Node) {
 		n.MonitorListen = *monitor
 		name := strings.NewReplacer("{name}", n.Name)
+		n.WitnessDir = name.Replace(*marker)
 		n.DataDir, n.PublicCertFile, n.PublicKeyFile = name.Replace(*data), name.Replace(*cert), name.Replace(*key)
 	}
 }

@@ -125,6 +125,8 @@ func (n *Node) check() error {
 	switch {
 	case n.Cluster == "" || n.DataDir == "" || n.PeerListen == "" || n.PublicListen == "":
 		return errors.New("cluster, data_dir, peer_listen and public_listen must all be set")
+	case n.WitnessDir != "" && within(n.DataDir, n.WitnessDir):
+		return errors.New("the rollback marker's directory (witness_dir) must be outside data_dir, to outlive it")
 	case n.Self().Name == "":
 		return fmt.Errorf("node %q is not among its own nodes", n.Name)
 	case (n.PublicCertFile == "") != (n.PublicKeyFile == ""):

@@ -23,3 +23,16 @@ func Sync(fs vfs.FS, dir string) error {
 	}
 	return nil
 }
+
+// Make makes a directory that a power cut will not take away again.
+func Make(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); err != nil && fs.PathDir(dir) != dir {
+		if err := errors.Join(Make(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
+			return err
+		}
+	}
+	if err := Sync(fs, fs.PathDir(dir)); !errors.Is(err, ErrUnopened) {
+		return err
+	}
+	return nil // a service may not read the directory above its own, and then did not write there either
+}

@@ -42,6 +42,8 @@ type Parts struct {
 	Payloads *payload.Store
 	Copies   *copies.Copies
 	Network  *peer.Network
+	// MarkerPlace is where the ledger keeps its rollback marker: wire.MarkerInMemory or wire.MarkerOnDevice.
+	MarkerPlace string
 	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
 	AdminTokenHash wire.Digest
 	// WallClock only dates the audit log.

@@ -32,6 +32,8 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		Term:          l.Term,
 		Applied:       l.Applied,
 
+		RollbackMarker: n.MarkerPlace,
+
 		PayloadBytes:    p.Bytes,
 		FreeBytes:       p.FreeBytes,
 		DiskFull:        p.LatelyFull,

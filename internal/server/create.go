@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,25 +11,15 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 )
 
-// makeDir makes a directory that a power cut will not take away again.
-func makeDir(fs vfs.FS, dir string) error {
-	if _, err := fs.Stat(dir); err != nil && fs.PathDir(dir) != dir {
-		if err := errors.Join(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
-			return err
-		}
-	}
-	if err := dirs.Sync(fs, fs.PathDir(dir)); !errors.Is(err, dirs.ErrUnopened) {
-		return err
-	}
-	return nil // a service may not read the directory above its own, and then did not write there either
-}
-
 // Create makes a founding node's disk. Nothing else ever starts a cluster: an empty disk alone might be
 // one that was wiped.
 func Create(cfg *config.Node, env Env) error {
 	env = env.withDefaults()
 	if cfg.Restore != nil {
 		return fmt.Errorf("%s is to go on from a backup: pass that with --backup FILE", cfg.Name)
+	}
+	if _, err := locateMarker(cfg, env); err != nil {
+		return err
 	}
 	if err := checkUnused(cfg, env.FS); err != nil {
 		return err
@@ -47,7 +36,7 @@ func checkUnused(cfg *config.Node, fs vfs.FS) error {
 	if err := config.CheckFounders(cfg.Nodes); err != nil {
 		return err
 	}
-	if err := makeDir(fs, cfg.DataDir); err != nil {
+	if err := dirs.Make(fs, cfg.DataDir); err != nil {
 		return err
 	}
 	for _, part := range []string{StateDir, PayloadDir} {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
@@ -25,11 +26,14 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	if cfg.Restore == nil {
 		return fmt.Errorf(`the file of %s was not written by "logitx restore", which must first declare a new history`, cfg.Name)
 	}
+	if _, err := locateMarker(cfg, env); err != nil {
+		return err
+	}
 	if err := checkUnused(cfg, fs); err != nil {
 		return err
 	}
 	staging := fs.PathJoin(cfg.DataDir, stagingDir)
-	if err := errors.Join(fs.RemoveAll(staging), makeDir(fs, staging)); err != nil {
+	if err := errors.Join(fs.RemoveAll(staging), dirs.Make(fs, staging)); err != nil {
 		return err
 	}
 	defer fs.RemoveAll(staging)
@@ -39,7 +43,7 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 		}
 		for _, part := range []string{PayloadDir, StateDir} {
 			to := fs.PathJoin(cfg.DataDir, part)
-			if err := errors.Join(fs.RemoveAll(to), fs.Rename(fs.PathJoin(staging, part), to), makeDir(fs, to)); err != nil {
+			if err := errors.Join(fs.RemoveAll(to), fs.Rename(fs.PathJoin(staging, part), to), dirs.Make(fs, to)); err != nil {
 				return err
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -43,6 +44,8 @@ type Env struct {
 	KeepLogBytes int
 	// SegmentBytes is the size of a file of payloads.
 	SegmentBytes int64
+	// MarkerPlace, is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
+	MarkerPlace string
 }
 
 func (env Env) withDefaults() Env {
@@ -72,7 +75,7 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go limitGarbage(ctx)
-	if err := makeDir(env.FS, cfg.DataDir); err != nil {
+	if err := dirs.Make(env.FS, cfg.DataDir); err != nil {
 		return err
 	}
 	lock, err := env.FS.Lock(env.FS.PathJoin(cfg.DataDir, "LOCK"))
@@ -80,6 +83,10 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 		return fmt.Errorf("locking %s (is the node running already?): %w", cfg.DataDir, err)
 	}
 	defer lock.Close()
+	env.MarkerPlace, err = locateMarker(cfg, env)
+	if err != nil {
+		return err
+	}
 	for {
 		if err := runOnce(ctx, cfg, env); !errors.Is(err, state.ErrDamaged) || ctx.Err() != nil {
 			return err
@@ -123,7 +130,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	defer c.Close()
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
-		AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 	})
 	face := api.New(n, log)
 	face.Metrics.Watch(func(r metrics.Report) { reportExpiry(r, "peer", peerTLS) })

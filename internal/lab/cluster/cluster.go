@@ -54,6 +54,9 @@ type Options struct {
 	KeepLogBytes int
 	// SegmentBytes, if small, makes nodes seal and reclaim files of payloads within seconds.
 	SegmentBytes int64
+	// MarkerOnDevice gives each node a second device for its rollback marker, in place of memory. Reboots, wipes and
+	// rollbacks leave that device alone, and a power cut takes from it only what was not synced.
+	MarkerOnDevice bool
 }
 
 // Cluster is a set of running nodes, numbered from 1. It is safe for concurrent use.
@@ -141,7 +144,7 @@ func (c *Cluster) found() (err error) {
 			if err != nil {
 				return err
 			}
-			return server.Create(cfg, server.Env{Log: slog.New(slog.DiscardHandler)})
+			return server.Create(cfg, server.Env{Log: slog.New(slog.DiscardHandler), MarkerPlace: c.markerPlace()})
 		})
 	}
 	return errors.Join(founding.Wait(), config.WriteJSON(c.AdminFile(), c.admin))
@@ -179,7 +182,7 @@ func (c *Cluster) AddNode() (number int, address config.Address, err error) {
 	if err == nil {
 		c.admin.Addresses = append(slices.Clip(c.admin.Addresses), n.address.Public)
 		_, err = config.AddNode(c.dir, n.address, others, c.placeWitness)
-		err = errors.Join(err, os.Mkdir(n.dataDir(), 0o700), config.WriteJSON(c.AdminFile(), c.admin))
+		err = errors.Join(err, os.Mkdir(n.dataDir(), 0o700), os.Mkdir(c.witnessDir(n.address.Name), 0o700), config.WriteJSON(c.AdminFile(), c.admin))
 	}
 	c.mu.Unlock()
 	if err != nil {
@@ -189,8 +192,22 @@ func (c *Cluster) AddNode() (number int, address config.Address, err error) {
 }
 
 func (c *Cluster) placeWitness(cfg *config.Node) { cfg.WitnessDir = c.witnessDir(cfg.Name) }
-func (c *Cluster) witnessDir(name string) string { return filepath.Join(c.memoryDir, name+".witness") }
 func (c *Cluster) switchesFile() string          { return filepath.Join(c.memoryDir, "switches") }
+
+func (c *Cluster) witnessDir(name string) string {
+	if c.options.MarkerOnDevice {
+		return filepath.Join(c.dir, name+".device")
+	}
+	return filepath.Join(c.memoryDir, name+".witness")
+}
+
+// markerPlace is what the nodes are told, since their memory and their devices are all directories of one machine.
+func (c *Cluster) markerPlace() string {
+	if c.options.MarkerOnDevice {
+		return wire.MarkerOnDevice
+	}
+	return wire.MarkerInMemory
+}
 
 // Dir has the authority, and each node's file, log and data directory, under its name.
 func (c *Cluster) Dir() string { return c.dir }

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/logitx/internal/lab/disk"
 	"github.com/lanternway/logitx/internal/lab/link"
 	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const nodeCommand = "lab-node"
@@ -39,6 +40,7 @@ type launch struct {
 	KeepLogBytes                      int
 	SegmentBytes                      int64
 	Seed                              uint64
+	MarkerPlace                       string
 }
 
 // RunIfNode never returns in a process that a Cluster started. Call it first in main, or in TestMain.
@@ -79,8 +81,13 @@ func (l launch) run() error {
 func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	self := numberOf(cfg.Name)
 	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
+	env.MarkerPlace = l.MarkerPlace
 	if l.Record {
-		env.FS = disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
+		data := disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
+		if l.MarkerPlace == wire.MarkerOnDevice {
+			data.FS = markerRecorder(cfg.WitnessDir)
+		}
+		env.FS = data
 	}
 	if l.Trouble {
 		troubled := disk.Troubled{FS: env.FS, Root: cfg.DataDir, Trouble: &s.trouble[self]}

@@ -16,7 +16,7 @@ type Kind string
 const (
 	// Kill is SIGKILL, and a restart when the fault ends. What was written stays, synced or not.
 	Kill Kind = "kill"
-	// PowerCut is a Kill that loses what was not synced, and the witness.
+	// PowerCut is a Kill that loses what was not synced, and a rollback marker that is in memory.
 	PowerCut Kind = "powercut"
 	// Wipe is a Kill that empties the disk, and Rollback one that puts it back as it was Age ago.
 	Wipe     Kind = "wipe"
@@ -75,7 +75,7 @@ type Fault struct {
 	Age  time.Duration `json:"age,omitempty"`
 	// Total makes a PowerCut lose all that was not synced, where it would leave that to chance.
 	Total bool `json:"total,omitempty"`
-	// Reboot makes a Kill, Wipe or Rollback lose the witness, as a machine does that is restarted.
+	// Reboot makes a Kill, Wipe or Rollback lose a rollback marker that is in memory, as a machine does that is restarted.
 	Reboot    bool  `json:"reboot,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
 	// In is a subdirectory of the node's data. The default is that of the payloads.

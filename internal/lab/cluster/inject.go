@@ -80,10 +80,8 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 	recorder := disk.NewRecorder(n.dataDir(), n.undoDir(), c.hooks.MaxAge)
 	defer recorder.Close()
 	switch {
-	case f.Do == PowerCut && f.Total:
-		err = recorder.TotalPowerCut()
 	case f.Do == PowerCut:
-		err = recorder.PowerCut(random)
+		err = cutPower(recorder, f, random)
 	case f.Do == Rollback:
 		err = recorder.Rollback(began.Add(-f.Age))
 	case f.Do == Wipe && c.hooks.Record:
@@ -98,8 +96,30 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 	case f.Do != Kill:
 		return nil
 	}
-	if f.Do == PowerCut || f.Reboot {
-		err = errors.Join(err, os.RemoveAll(c.witnessDir(n.address.Name)))
+	return errors.Join(err, n.damageMarker(f, random))
+}
+
+// damageMarker does what a fault does to the rollback marker of a node that is down.
+func (n *node) damageMarker(f Fault, random *rand.Rand) error {
+	dir := n.cluster.witnessDir(n.address.Name)
+	onDevice := n.cluster.options.MarkerOnDevice
+	switch {
+	case onDevice && f.Do == PowerCut:
+		recorder := markerRecorder(dir)
+		defer recorder.Close()
+		return cutPower(recorder, f, random)
+	case !onDevice && (f.Do == PowerCut || f.Reboot):
+		return os.RemoveAll(dir)
 	}
-	return err
+	return nil
+}
+
+// markerRecorder follows the writes to a marker's device. No rollback reaches that, so it keeps no past.
+func markerRecorder(dir string) *disk.Recorder { return disk.NewRecorder(dir, dir+".undo", 0) }
+
+func cutPower(recorder *disk.Recorder, f Fault, random *rand.Rand) error {
+	if f.Total {
+		return recorder.TotalPowerCut()
+	}
+	return recorder.PowerCut(random)
 }

@@ -77,8 +77,8 @@ func (n *node) start() error {
 	argument, err := json.Marshal(launch{
 		hooks: c.hooks, ConfigFile: n.configFile(), SwitchesFile: c.switchesFile(), UndoDir: n.undoDir(),
 		ProfileDir: c.options.ProfileDir, SkipSyncsIn: c.options.SkipSyncsIn, KeepLogBytes: c.options.KeepLogBytes,
-		SegmentBytes: c.options.SegmentBytes,
-		Link:         c.options.Link, Seed: c.options.Seed,
+		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
+		Link: c.options.Link, Seed: c.options.Seed,
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,8 @@ func scenarios() (all []scenario) {
 		}
 		add("blackout", (*stage).blackout)
 		add("restart-beside-dead", (*stage).restartBesideDead)
+		add(onDevice+"power-cut-beside-dead", (*stage).powerCutBesideDead)
+		add(onDevice+"fence", func(s *stage) { s.fence(cluster.Fault{Do: cluster.Rollback, Reboot: true}, cluster.PowerCut) })
 	}
 	return append(all,
 		scenario{"grow/3", 3, (*stage).grow, true},

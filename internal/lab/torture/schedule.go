@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
@@ -29,6 +30,8 @@ const (
 	Random = "random"
 	// scenarioEvery is how many seeds there are to each that plays a scenario.
 	scenarioEvery = 4
+	// deviceEvery is how many seeds there are to each random schedule whose rollback markers are on devices.
+	deviceEvery = 8
 )
 
 // Schedule is all that a seed decides. The order in which processes run is still the machine's.
@@ -44,6 +47,8 @@ type Schedule struct {
 	SyncDelay time.Duration
 	// WithdrawAt, unless 0, is when an operator withdraws a site.
 	WithdrawAt time.Duration
+	// MarkerOnDevice gives every node a second device for its rollback marker.
+	MarkerOnDevice bool
 	// Faults is the plan of a random schedule; a scenario has a script.
 	Faults []cluster.Fault
 	script func(*stage)
@@ -63,9 +68,11 @@ func NewSchedule(seed uint64) Schedule {
 		all := scenariosOf(seed)
 		scenario := all[seed/every%uint64(len(all))]
 		s.Name, s.script, nodes, narrow = scenario.name, scenario.script, scenario.nodes, scenario.narrow
+		s.MarkerOnDevice = strings.Contains(scenario.name, onDevice)
 	} else {
 		narrow = d.IntN(4) == 0
 		s.Faults = d.faults(nodes, narrow)
+		s.MarkerOnDevice = seed%deviceEvery == deviceEvery-1
 	}
 	if s.Workload = d.workload(nodes); seed >= FirstZoned {
 		s.Workload.Cluster.Zones = zoneCount

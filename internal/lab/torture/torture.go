@@ -108,6 +108,7 @@ type play struct {
 func (p *play) configure(o *cluster.Options) {
 	o.AllFaults, o.Plan = true, []cluster.Fault{{Do: cluster.Rollback, Age: maxAge}}
 	o.KeepLogBytes, o.SegmentBytes = p.KeepLogBytes, p.SegmentBytes
+	o.MarkerOnDevice = p.MarkerOnDevice
 	if p.Configure != nil {
 		p.Configure(o)
 	}
@@ -190,6 +191,9 @@ func (p *play) keep(c *cluster.Cluster, result *bench.Result) error {
 	var report strings.Builder
 	fmt.Fprintf(&report, "seed %d, %s; log kept %d B, segments %d B (0: the default)\n%+v\n%+v\n",
 		p.Seed, p.Name, p.KeepLogBytes, p.SegmentBytes, p.Workload.Cluster, p.Workload.Exchange)
+	if p.MarkerOnDevice {
+		fmt.Fprintln(&report, "the rollback markers are on devices")
+	}
 	if result != nil {
 		err = errors.Join(err, history.Save(filepath.Join(dir, "record.zst"), result.Record))
 		p.describeFaults(&report, result.Record.Start)

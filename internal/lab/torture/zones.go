@@ -28,6 +28,7 @@ func zoneScenarios() []scenario {
 		{"zones/blackout/6", 6, (*stage).blackout, false},
 		{"zones/restart-beside-dead/6", 6, (*stage).restartBesideDead, false},
 		{"zones/fence/6", 6, (*stage).fenceZones, false},
+		{"zones/" + onDevice + "power-cut-beside-dead/6", 6, (*stage).powerCutBesideDead, false},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
@@ -63,11 +64,19 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	return w, w.trust, nil
 }
 
+// open makes the file's name durable too, or a power cut could take a marker from its device however often it was synced.
 func open(fs vfs.FS, dir, name string) (vfs.File, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := dirs.Make(fs, dir); err != nil {
 		return nil, err
 	}
-	return fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	f, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := dirs.Sync(fs, dir); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // Next returns the stamps for the next write to the log.

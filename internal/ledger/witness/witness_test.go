@@ -49,3 +49,35 @@ func TestVerdicts(t *testing.T) {
 	}
 	expect("the same, after a further payload", "x", "/other", current, fence.Voting)
 }
+
+// A marker on a device that fell behind in a power cut would call the current disk old, and an old disk current.
+func TestAMarkerOnADeviceIsCurrentAfterAPowerCut(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fs := vfs.NewCrashableMem()
+	w, _, err := Open(fs, "/device/marker", "/disk", "x", Stamps{})
+	must(err)
+	expectAfterPowerCut := func(what string, log Stamps, want fence.Trust) {
+		t.Helper()
+		_, got, err := Open(fs.CrashClone(vfs.CrashCloneCfg{}), "/device/marker", "/disk", "x", log)
+		must(err)
+		if got != want {
+			t.Errorf("%s: trust %d, want %d", what, got, want)
+		}
+	}
+	must(w.Stored())
+	must(w.SyncTally())
+	old := w.Next()
+	must(w.Logged(old, fence.Sound))
+	current := w.Next()
+	must(w.Logged(current, fence.Sound))
+	expectAfterPowerCut("the current disk", current, fence.Sound)
+	expectAfterPowerCut("a disk from one write earlier", old, fence.Lost)
+
+	must(w.Stored())
+	expectAfterPowerCut("a disk that may lack the last payloads", current, fence.Voting)
+}
