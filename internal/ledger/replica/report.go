@@ -116,7 +116,10 @@ func (r *Replica) sendReports() {
 		}
 		report, p := common, r.peer(address.Name)
 		report.Answering, report.Echo, report.Refusal = p.Question, p.Beat, p.refusal
-		if p.Epoch < r.known.Epoch {
+		// What a quiet node last said may no longer hold. If it has lost its disk and its file names only former
+		// members, it speaks to nobody who is left until it is told who they are. The membership is committed, and
+		// only tells it whom to ask for readmission, so it is safe to send to any disk.
+		if p.Epoch < r.known.Epoch || r.now-p.heardAt >= quorumTicks {
 			report.Membership = r.known
 		}
 		if member, _ := r.membership.Named(address.Name); report.Leads && r.membership.Epoch == r.known.Epoch {
