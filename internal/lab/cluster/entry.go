@@ -94,7 +94,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 		if l.SkipSyncsIn != "" {
 			troubled.SkipSyncsIn = filepath.Join(cfg.DataDir, l.SkipSyncsIn)
 		}
-		env.FS = troubled
+		env.FS = disk.Hanging{FS: troubled, Root: cfg.DataDir, Trouble: troubled.Trouble}
 	}
 	if l.Clock {
 		env.WallClock = func() time.Time {

@@ -30,6 +30,8 @@ const (
 	// Slow makes each sync take By longer, and Skew shifts the wall clock By that much.
 	Slow Kind = "slow"
 	Skew Kind = "skew"
+	// Hang blocks every read, write and sync of the disk until the fault ends. The process goes on.
+	Hang Kind = "hang"
 	// FailSync fails every sync. A node that stops is started again when the fault ends.
 	FailSync Kind = "failsync"
 	// SkipSync plants the bug that a PowerCut must expose: files report a sync that was not done. See Options.SkipSyncsIn.
@@ -99,7 +101,7 @@ func (h *hooks) of(kind Kind) *bool {
 	switch kind {
 	case PowerCut, Rollback:
 		return &h.Record
-	case Slow, FailSync, SkipSync, FullDisk:
+	case Slow, Hang, FailSync, SkipSync, FullDisk:
 		return &h.Trouble
 	case Isolate, Cut:
 		return &h.Silence

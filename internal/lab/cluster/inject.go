@@ -35,6 +35,8 @@ func (a *Active) apply(n *node, step int) error {
 		}
 	case Slow:
 		trouble.SyncDelayNanos.Add(int64(step) * int64(f.By))
+	case Hang:
+		trouble.Hanging.Add(int32(step))
 	case Skew:
 		s.skewNanos[n.number].Add(int64(step) * int64(f.By))
 	case FailSync:

@@ -24,6 +24,8 @@ type Trouble struct {
 	// While Filled is above zero, files can grow by FreeBytes, and removing them adds to that.
 	Filled    atomic.Int32
 	FreeBytes atomic.Int64
+	// While Hanging is above zero, the file system of that name blocks.
+	Hanging atomic.Int32
 }
 
 // Troubled is a file system that has Trouble under Root.
