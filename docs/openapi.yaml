@@ -1181,6 +1181,7 @@ components:
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for two seconds.}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
         disk_trouble: {type: string, description: "Names a disk that is hung, failing or very slow, and says how."}
+        disk_wait_s: {type: number, description: How long the oldest unfinished write or sync has been outstanding.}
         voter: {type: boolean}
         leads: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}

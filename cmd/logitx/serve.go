@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/server"
 )
 
@@ -27,11 +28,12 @@ It never creates a cluster. With an empty or old disk it catches up from the oth
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options := &slog.HandlerOptions{Level: level}
+		log := diskwatch.NewLogWriter(cmd.ErrOrStderr())
 		switch *format {
 		case "json":
-			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)))
+			slog.SetDefault(slog.New(slog.NewJSONHandler(log, options)))
 		case "text":
-			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)))
+			slog.SetDefault(slog.New(slog.NewTextHandler(log, options)))
 		default:
 			return misuse(cmd, fmt.Errorf("--log-format %q is neither json nor text", *format))
 		}

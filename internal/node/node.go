@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/delegate"
+	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
@@ -44,6 +45,8 @@ type Parts struct {
 	Network  *peer.Network
 	// MarkerPlace is where the ledger keeps its rollback marker: wire.MarkerInMemory or wire.MarkerOnDevice.
 	MarkerPlace string
+	// DiskHealth must not wait for the disk. If it is nil, the disks are taken to be well.
+	DiskHealth func() diskwatch.Health
 	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
 	AdminTokenHash wire.Digest
 	// WallClock only dates the audit log.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/wire"
@@ -43,7 +44,20 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		RepairLagS:      lag.Seconds(),
 		MaxRepairLagS:   maxLag.Seconds(),
 	}
+	if n.DiskHealth != nil {
+		noteDiskHealth(&own, n.DiskHealth())
+	}
 	return own
+}
+
+// noteDiskHealth overrules the ledger, which calls a follower sound as long as it applies what the others commit.
+func noteDiskHealth(own *wire.NodeStatus, health diskwatch.Health) {
+	own.DiskTrouble = health.Trouble
+	own.DiskWaitS = health.Waiting.Seconds()
+	if health.Hung && !own.NeedsOperator {
+		own.State = wire.NodeStalled
+		own.Why = health.Trouble
+	}
 }
 
 // overduePayloads counts those of the missing payloads that are not merely on their way. A payload that is on its way

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -87,15 +88,18 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	if err != nil {
 		return err
 	}
+	disks, stopWatching := watchDisks(ctx, cfg, env)
+	defer stopWatching()
+	env.FS = disks
 	for {
-		if err := runOnce(ctx, cfg, env); !errors.Is(err, state.ErrDamaged) || ctx.Err() != nil {
+		if err := runOnce(ctx, cfg, env, disks); !errors.Is(err, state.ErrDamaged) || ctx.Err() != nil {
 			return err
 		}
 		env.Log.Error("the saved state is damaged; starting again to fetch it from the other nodes")
 	}
 }
 
-func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
+func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Watcher) error {
 	fs, log := env.FS, env.Log
 	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log, SegmentBytes: env.SegmentBytes})
 	if err != nil {
@@ -131,6 +135,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env) error {
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+		DiskHealth: disks.Health,
 	})
 	face := api.New(n, log)
 	face.Metrics.Watch(func(r metrics.Report) { reportExpiry(r, "peer", peerTLS) })

@@ -77,9 +77,11 @@ type NodeStatus struct {
 	RollbackMarker string `json:"rollback_marker,omitempty"`
 
 	// DiskTrouble names a disk that is hung, failing or very slow, and says how.
-	DiskTrouble  string `json:"disk_trouble,omitempty"`
-	PayloadBytes int64  `json:"payload_bytes"`
-	FreeBytes    int64  `json:"free_bytes"`
+	DiskTrouble string `json:"disk_trouble,omitempty"`
+	// DiskWaitS is for how long the oldest unfinished write or sync has been outstanding.
+	DiskWaitS    float64 `json:"disk_wait_s"`
+	PayloadBytes int64   `json:"payload_bytes"`
+	FreeBytes    int64   `json:"free_bytes"`
 	// DiskFull is true while the node refuses to store uploads, and for 5 s after it has refused one.
 	DiskFull        bool `json:"disk_full"`
 	MissingPayloads int  `json:"missing_payloads"`

@@ -1,0 +1,181 @@
+package diskwatch
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func create(t *testing.T, fs vfs.FS, path string) {
+	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = f.Write([]byte("some content"))
+		f.Close()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// watchIdle runs a watcher of /data, in a bubble, on a disk that calls onSync before each sync.
+func watchIdle(t *testing.T, onSync func() error) *Watcher {
+	disk := vfs.NewMem()
+	must(t, disk.MkdirAll("/data", 0o700))
+	w := New(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			return onSync()
+		}
+		return nil
+	})), "/data")
+	go w.Run(t.Context())
+	return w
+}
+
+func TestAnIdleNodeFindsItsDiskHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var frozen atomic.Bool
+		thawed := make(chan struct{})
+		w := watchIdle(t, func() error {
+			if frozen.Load() {
+				<-thawed
+			}
+			return nil
+		})
+		expect := func(after time.Duration, words string, hung bool) {
+			t.Helper()
+			time.Sleep(after)
+			synctest.Wait()
+			health := w.Health()
+			if health.Hung != hung || !strings.Contains(health.Trouble, words) || words == "" && health.Trouble != "" {
+				t.Errorf("%+v; want %q, and hung %v", health, words, hung)
+			}
+		}
+		expect(time.Minute, "", false)
+		frozen.Store(true)
+		expect(probeEvery+SlowAfter, "the disk of /data has not finished", false)
+		expect(HungAfter-SlowAfter, "the disk of /data has not finished", true)
+		close(thawed)
+		expect(time.Second, "has just taken", false)
+		expect(rememberSlowFor, "", false)
+	})
+}
+
+func TestAFailedProbeIsTroubleUnlessTheDiskIsOnlyFull(t *testing.T) {
+	for failure, troubled := range map[error]bool{syscall.EIO: true, syscall.ENOSPC: false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := watchIdle(t, func() error { return failure })
+			synctest.Wait()
+			if trouble := w.Health().Trouble; (trouble != "") != troubled {
+				t.Errorf("after %v: %q", failure, trouble)
+			}
+		})
+	}
+}
+
+func TestFilesThatOthersChangeAreFound(t *testing.T) {
+	for name, meddle := range map[string]func(path string) error{
+		"deleted":             os.Remove,
+		"cut short":           func(path string) error { return os.Truncate(path, 1) },
+		"its directory moved": func(path string) error { return os.Rename(filepath.Dir(path), filepath.Dir(path)+".old") },
+		"replaced": func(path string) error {
+			create(t, vfs.Default, path+".copy")
+			return os.Rename(path+".copy", path)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			path := filepath.Join(dir, "payloads", "segment")
+			w := New(vfs.Default, dir)
+			must(t, w.MkdirAll(filepath.Dir(path), 0o700))
+			create(t, w, path)
+			must(t, w.files.checkSome())
+
+			must(t, meddle(path))
+			if f, err := w.Open(path); err == nil { // which must not make the watcher accept the file
+				f.Close()
+			}
+			if err := w.Run(t.Context()); err == nil || !strings.Contains(err.Error(), path) {
+				t.Errorf("the watcher says %v", err)
+			}
+		})
+	}
+}
+
+func TestWhatTheNodeItselfDoesRaisesNoAlarm(t *testing.T) {
+	dir := t.TempDir()
+	w := New(vfs.Default, dir)
+	var working sync.WaitGroup
+	var done atomic.Bool
+	for worker := range 4 {
+		sub := filepath.Join(dir, fmt.Sprint(worker))
+		a, b := filepath.Join(sub, "a"), filepath.Join(sub, "b")
+		go func() {
+			for !done.Load() {
+				if f, err := w.Open(a); err == nil {
+					f.Close()
+				}
+			}
+		}()
+		working.Go(func() {
+			for range 100 {
+				_ = w.MkdirAll(sub, 0o700)
+				create(t, w, a)
+				create(t, w, a)
+				_ = w.Remove(a)
+				create(t, w, a)
+				if f, err := w.ReuseForWrite(a, b, vfs.WriteCategoryUnspecified); err == nil {
+					f.Close()
+				}
+				create(t, w, a)
+				_ = w.Rename(b, a)
+				create(t, w, b)
+				_ = w.Rename(sub, sub+".aside")
+				_ = os.RemoveAll(sub + ".aside") // an operator may delete what was set aside
+				_ = w.MkdirAll(sub, 0o700)
+				create(t, w, a)
+				_ = w.RemoveAll(sub)
+			}
+		})
+	}
+	go func() {
+		working.Wait()
+		done.Store(true)
+	}()
+	defer working.Wait()
+	for !done.Load() {
+		must(t, w.files.checkSome())
+	}
+}
+
+func TestAHungLogHoldsNobodyUpAndCatchesUpLater(t *testing.T) {
+	reader, log := io.Pipe() // whose writes hang until they are read
+	w := NewLogWriter(log)
+	for i := range 2 * maxQueuedLines {
+		fmt.Fprintln(w, i)
+	}
+	lines := bufio.NewScanner(reader)
+	for i := range maxQueuedLines {
+		if !lines.Scan() || lines.Text() != fmt.Sprint(i) {
+			t.Fatalf("line %d is %q", i, lines.Text())
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package diskwatch
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// Health is how the node's disks are doing.
+type Health struct {
+	// Waiting is for how long the oldest unfinished write or sync has been outstanding.
+	Waiting time.Duration
+	// Hung is true if that is HungAfter or more.
+	Hung bool
+	// Trouble is empty if the disks can be relied on. Otherwise it names the disk, by a path on it, and says what is wrong.
+	Trouble string
+}
+
+// Health never waits for the disk.
+func (w *Watcher) Health() Health {
+	oldest, slow := w.timer.worst()
+	health := Health{Waiting: oldest.took, Hung: oldest.took >= HungAfter}
+	switch failure := w.probeFailure.Load(); {
+	case oldest.took >= SlowAfter:
+		health.Trouble = fmt.Sprintf("the disk of %s has not finished a %s of %s after %.0f s",
+			w.diskOf(oldest.path), oldest.what, oldest.path, oldest.took.Seconds())
+	case failure != nil:
+		health.Trouble = fmt.Sprintf("the disk of %s has failed a test write (%v)", w.dataDir, *failure)
+	case slow.took > 0:
+		health.Trouble = fmt.Sprintf("the disk of %s has just taken %.1f s for a %s of %s",
+			w.diskOf(slow.path), slow.took.Seconds(), slow.what, slow.path)
+	}
+	return health
+}
+
+// diskOf is the directory by which an operator knows a file's disk. Only the rollback marker is outside the data directory.
+func (w *Watcher) diskOf(path string) string {
+	if within(w.dataDir, path) {
+		return w.dataDir
+	}
+	return w.PathDir(path)
+}
+
+type operation struct {
+	what, path string
+	began      time.Time
+	took       time.Duration
+}
+
+// timer knows which operations are in progress. A node writes in batches, so there are far fewer of them than uploads.
+type timer struct {
+	now func() time.Time
+
+	// mu is never held across I/O.
+	mu      sync.Mutex
+	running map[*operation]struct{}
+	// lastSlow is the last operation to finish that took SlowAfter or more.
+	lastSlow operation
+}
+
+func (t *timer) init(now func() time.Time) {
+	t.now = now
+	t.running = map[*operation]struct{}{}
+}
+
+// begin notes an operation, until the result is called.
+func (t *timer) begin(what, path string) (end func()) {
+	op := &operation{what: what, path: path, began: t.now()}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.running[op] = struct{}{}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.running, op)
+		op.took = t.now().Sub(op.began)
+		if op.took >= SlowAfter {
+			t.lastSlow = *op
+		}
+	}
+}
+
+// worst returns the oldest operation in progress, and a slow one that finished lately. Either is zero if there is none.
+func (t *timer) worst() (oldest, slow operation) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.now()
+	for op := range t.running {
+		if took := now.Sub(op.began); took > oldest.took {
+			oldest = *op
+			oldest.took = took
+		}
+	}
+	if finished := t.lastSlow.began.Add(t.lastSlow.took); now.Sub(finished) < rememberSlowFor {
+		slow = t.lastSlow
+	}
+	return oldest, slow
+}
