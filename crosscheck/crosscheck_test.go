@@ -52,6 +52,7 @@ var plants = []struct {
 	{"P3 a version with no new receipt is an expiry or a withdrawal", labelled, nil},
 	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.Fate, o.EndVersion = "live", 0 }},
 	{"P3 a refusal's reason is true, and the first that applies", is(record.Send, "stale"), refuse("future_generation", 409, false)},
+	{"P3 only a site at its quota is refused as over_quota", is(record.Send, "stale"), refuse("over_quota", 429, false)},
 	{"P3 the generation never falls", aged, func(o *op) { o.Clock-- }},
 	{"P3 the generation never runs faster than its period", aged, func(o *op) { o.Clock += 1e5 }},
 	{"P1 receipts, fates and lists last for the horizon", is(record.Send, ""), refuse("too_old", 410, true)},

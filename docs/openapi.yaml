@@ -175,6 +175,25 @@ paths:
         "200": {$ref: "#/components/responses/Exchange"}
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
+    patch:
+      operationId: changeExchange
+      tags: [administration]
+      x-roles: [admin]
+      summary: Change the quota of the exchange's sites
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [site_quota_bytes]
+              properties:
+                site_quota_bytes: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: The quota of each site that has none of its own.}
+            example: {site_quota_bytes: 5000000000}
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
 
   /v1/exchanges/{exchange}/generation:
     parameters: [$ref: "#/components/parameters/exchange"]
@@ -484,7 +503,7 @@ paths:
       operationId: amendSite
       tags: [administration]
       x-roles: [admin]
-      summary: Revoke or replace a site's token, cap its evidence, or withdraw it
+      summary: Revoke or replace a site's token, cap its evidence, set its quota, or withdraw it
       requestBody: {$ref: "#/components/requestBodies/Amendment"}
       responses:
         "204": {description: "Done, for every node."}
@@ -844,7 +863,7 @@ components:
           enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape,
                  unknown_shard, malformed, too_large, unknown_format, bad_checksum, cut_stream, unknown_exchange,
                  no_version, not_found, exists, unsafe, bad_token, forbidden, overloaded, no_quorum, catching_up,
-                 disk_full, unavailable]
+                 over_quota, disk_full, unavailable]
         final: {type: boolean, description: Sending the same thing again is pointless.}
         detail: {type: string}
         next: {type: string, description: What to do about it.}
@@ -1003,6 +1022,7 @@ components:
         evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: By default 1024.}
         horizon: {allOf: [$ref: "#/components/schemas/Duration"], description: How long ended receipts and earlier lists are kept; by default 168h.}
         window: {allOf: [$ref: "#/components/schemas/Duration"], description: How long the content of an ended receipt is kept; by default one generation.}
+        site_quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: 'The quota of each site that has none of its own. For the default, see "Quotas" in docs/api.md.'}
     NewExchange:
       allOf:
         - $ref: "#/components/schemas/Settings"
@@ -1014,7 +1034,7 @@ components:
         - $ref: "#/components/schemas/Settings"
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [single_label, generation_period, staleness_bound, half_life, participation_percent, evidence_cap, horizon, window, audit_items]
+          required: [single_label, generation_period, staleness_bound, half_life, participation_percent, evidence_cap, horizon, window, site_quota_bytes, audit_items]
           properties:
             audit_items: {type: integer, minimum: 0, description: 0 if there is no audit set.}
             manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
@@ -1038,10 +1058,11 @@ components:
         revoke: {type: boolean, description: Ends the token. A site's uploads stay.}
         token_hash: {allOf: [$ref: "#/components/schemas/Digest"], description: "Replaces the token, revoked or not."}
         evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: Sites only. Bounds the evidence of later uploads; 0 makes them abstain.}
+        quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: "Sites only. Gives it a quota of its own; 0 gives it the exchange's again."}
         withdraw: {type: boolean, description: Sites only. True takes its uploads out of every shard and refuses new ones; false admits new ones again.}
     Site:
       type: object
-      required: [name, kind, region, revoked, withdrawn, evidence_cap, highest_revision, model_generation, receipts]
+      required: [name, kind, region, revoked, withdrawn, evidence_cap, highest_revision, model_generation, receipts, used_bytes, archive_bytes, quota_bytes]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         kind: {type: string, enum: [clinic, hospital]}
@@ -1052,6 +1073,9 @@ components:
         highest_revision: {$ref: "#/components/schemas/Count"}
         model_generation: {allOf: [$ref: "#/components/schemas/Uint32"], description: That of the highest revision.}
         receipts: {$ref: "#/components/schemas/Count"}
+        used_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: What counts against its quota.}
+        archive_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The part of that which is its rows in the archive.}
+        quota_bytes: {$ref: "#/components/schemas/Count"}
         idle_s: {type: number, description: The time since its last receipt; absent if it has none.}
     Capacity:
       type: object

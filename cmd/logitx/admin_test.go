@@ -49,7 +49,7 @@ func TestExchanges(t *testing.T) {
 	d.dev("")
 	d.write("labels.npy", auditLabels)
 	const create = "exchange create xray --classes a,b,c --shards 51 --items-per-shard 500 --generation 90s --staleness-bound 0 " +
-		"--half-life 0 --participation 0 --evidence-cap 64 --horizon 48h --window 1h --single-label --audit-labels labels.npy"
+		"--half-life 0 --participation 0 --evidence-cap 64 --horizon 48h --window 1h --site-quota 1.5GB --single-label --audit-labels labels.npy"
 	d.run(create)
 	d.run(create)
 	d.fails(create+" --shards 52", "exists", "Next:")
@@ -61,6 +61,7 @@ func TestExchanges(t *testing.T) {
 		Name: "xray", Classes: []string{"a", "b", "c"}, Shards: 51, ItemsPerShard: 500, SingleLabel: true,
 		StalenessBound: new(uint32), HalfLife: new(uint32), ParticipationPercent: new(uint32), EvidenceCap: 64,
 		GenerationPeriod: wire.Duration(90 * time.Second), Horizon: wire.Duration(48 * time.Hour), Window: wire.Duration(time.Hour),
+		SiteQuotaBytes: 1_500_000_000,
 	}
 	if diff := cmp.Diff(want, x.Settings); diff != "" || x.AuditItems != 4 {
 		t.Errorf("%d audit items\n%s", x.AuditItems, diff)
@@ -71,6 +72,7 @@ func TestExchanges(t *testing.T) {
 		Name: "ecg", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
 		StalenessBound: new(uint32(16)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(5)), EvidenceCap: 1024,
 		GenerationPeriod: wire.Duration(30 * time.Minute), Horizon: wire.Duration(168 * time.Hour), Window: wire.Duration(30 * time.Minute),
+		SiteQuotaBytes: 25_000_000 + 24*(6+160) + 3000*(84+2),
 	}
 	if diff := cmp.Diff(want, x.Settings); diff != "" {
 		t.Error(diff)

@@ -20,6 +20,7 @@ func exchangeCommand() *cobra.Command {
 		exchangeCreateCommand(),
 		exchangeListCommand(),
 		exchangeShowCommand(),
+		exchangeSetCommand(),
 	)
 }
 
@@ -27,7 +28,7 @@ func exchangeCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: arguments(1),
 		Short:   "Create an exchange",
-		Long:    "Create an exchange. Its settings cannot be changed later. Repeating the same command is harmless.",
+		Long:    "Create an exchange. Of its settings, only the sites' quota can be changed later. Repeating the same command is harmless.",
 		Example: "  logitx exchange create xray --classes effusion,nodule,pneumonia --shards 51 --items-per-shard 500",
 	}
 	var x wire.NewExchange
@@ -55,6 +56,7 @@ func exchangeCreateCommand() *cobra.Command {
 	f.Uint32Var(&x.EvidenceCap, "evidence-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024 (default 1024)")
 	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
+	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
 	labels := f.String("audit-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"classes", "shards", "items-per-shard"} {
@@ -130,6 +132,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"evidence cap", x.EvidenceCap},
 		{"horizon", time.Duration(x.Horizon)},
 		{"window", time.Duration(x.Window)},
+		{"site quota", formatBytes(int64(x.SiteQuotaBytes))},
 		{"audit items", x.AuditItems},
 	}
 	if x.Manifest != (wire.Digest{}) {

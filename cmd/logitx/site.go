@@ -20,6 +20,7 @@ func siteCommand() *cobra.Command {
 		siteRole.revokeCommand(),
 		siteRole.rotateCommand(),
 		siteCapCommand(),
+		siteQuotaCommand(),
 		siteWithdrawCommand(),
 	)
 }
@@ -43,12 +44,15 @@ func siteListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
 		}
-		return printTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP", sites, func(s wire.Site) []any {
+		return printTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP,USED,QUOTA", sites, func(s wire.Site) []any {
 			last := "never"
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
 			}
-			return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last, s.EvidenceCap}
+			return []any{
+				s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last,
+				s.EvidenceCap, formatBytes(int64(s.UsedBytes)), formatBytes(int64(s.QuotaBytes)),
+			}
 		})
 	})
 }
@@ -78,7 +82,9 @@ func siteWithdrawCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "withdraw NAME --exchange X", Short: "Take a site's uploads out of every shard, and refuse new ones",
 		Long: `Take a site's uploads out of every shard, and refuse new ones. Its token still reads; "revoke" ends that.
-Uploads that were taken out never return, even after --undo.`,
+Uploads that were taken out never return, even after --undo.
+The nodes free the space of its uploads once the reads, exports and backups in progress have ended. Earlier versions
+that list one of them keep their lists, but their labels can no longer be had.`,
 	}
 	undo := cmd.Flags().Bool("undo", false, "admit new uploads again")
 	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {

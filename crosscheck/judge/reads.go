@@ -51,7 +51,8 @@ func (h *history) checkVersion(op *record.Op) bool {
 		if op.Form == "none" {
 			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.HorizonS, op.End), lastsHorizon, op, "")
 		} else {
-			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.WindowS, op.End), lastsWindow, op, "")
+			gone := s.past(op.Version+1, h.x.WindowS, op.End) || h.listsReleased(op.Shard, op.Version, op.End)
+			h.expect(op.Kind == record.Earlier && gone, lastsWindow, op, "")
 		}
 		return false
 	default:
@@ -95,7 +96,7 @@ func (h *history) checkReceipt(op *record.Op) {
 	case r == nil:
 		h.expect(false, "P1 the content is what was sent", op, "no such upload has a receipt")
 	case op.Kind == record.Content && op.Reason == "too_old":
-		h.expect(s.past(r.end, h.x.WindowS, op.End), lastsWindow, op, "it ended in version %d", r.end)
+		h.expect(s.past(r.end, h.x.WindowS, op.End) || h.mayBeReleased(r, op.End), lastsWindow, op, "it ended in version %d", r.end)
 	case op.Reason == "too_old":
 		h.expect(s.past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
 	case op.Kind == record.Content:

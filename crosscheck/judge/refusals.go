@@ -13,7 +13,7 @@ var forms = map[string]form{
 	"stale": {409, true}, "superseded": {409, true}, "conflict": {409, true}, "withdrawn": {403, true}, "too_old": {410, true},
 	"future_generation": {409, false}, "not_received": {404, false}, "no_version": {404, true},
 	"wrong_shape": {400, true}, "bad_checksum": {400, false}, "cut_stream": {400, false}, "bad_token": {401, true},
-	"overloaded": {429, false}, "no_quorum": {503, false}, "catching_up": {503, false}, "disk_full": {503, false}, "unavailable": {503, false},
+	"overloaded": {429, false}, "over_quota": {429, false}, "no_quorum": {503, false}, "catching_up": {503, false}, "disk_full": {503, false}, "unavailable": {503, false},
 }
 
 func (v *Verdict) checkForm(op *record.Op) {

@@ -22,6 +22,9 @@ func (h *history) checkUploads() {
 			continue
 		}
 		r := h.receipts[identityOf(op.Upload)]
+		if op.Reason == "over_quota" {
+			h.expect(h.mayBeOverQuota(op), "P3 only a site at its quota is refused as over_quota", op, "")
+		}
 		switch {
 		case op.Damage != "":
 			h.expect(op.Reason == damageReasons[op.Damage], "P1 a damaged frame is refused", op, "")
@@ -74,6 +77,8 @@ func (h *history) justified(op *record.Op, later []*receipt) bool {
 		return op.Generation > low
 	case "superseded":
 		return timely && len(later) > 0 && later[0].sent < op.End
+	case "over_quota":
+		return timely && op.Kind == record.Send && (len(later) == 0 || !h.existed(later[0], op.Start))
 	case "not_received":
 		return timely && op.Kind == record.LookUp && (len(later) == 0 || !h.existed(later[0], op.Start))
 	}

@@ -39,6 +39,9 @@ type Load struct {
 
 const week = 7 * 86400
 
+// ampleQuotaBytes is a quota that the load never meets. The probes try the quota itself.
+const ampleQuotaBytes = 1 << 40
+
 // New creates the exchanges and enrols their sites.
 func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
@@ -50,7 +53,9 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 		record.Brief: {Name: name + "-brief", Classes: 3, Items: 40, Shards: 6, Sites: 6 * briefSites,
 			Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, HorizonS: 20},
 	}}}
-	for i, x := range l.Record.Exchanges {
+	for i := range l.Record.Exchanges {
+		l.Record.Exchanges[i].QuotaBytes = ampleQuotaBytes
+		x := l.Record.Exchanges[i]
 		if err := admin.Insist(ctx, 0, func(node int) error { return l.create(node, x) }); err != nil {
 			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
 		}
@@ -80,6 +85,7 @@ func (l *Load) create(node int, x record.Exchange) error {
 		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
 		"staleness_bound": x.Bound, "half_life": x.HalfLife, "evidence_cap": 1 << (record.ExchangeCap - 1),
 		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"), "horizon": fmt.Sprint(x.HorizonS, "s"),
+		"site_quota_bytes": x.QuotaBytes,
 	}, nil)
 	if err == nil {
 		err = errors.Join(l.admin.Enrol(node, x.Name, "site", sites...), l.admin.Enrol(node, x.Name, "reader", "reader"))

@@ -27,6 +27,8 @@ var probes = map[string]func(*trial){
 	"lists and labels last from when a version ends":      lasting,
 	"a withdrawn receipt never returns":                   withdrawal,
 	"a withdrawal makes no stale upload look fresh":       withdrawalAmongStale,
+	"a withdrawal releases only that site's content":      withdrawalReleases,
+	"the quota is exact, and spares retries":              exactQuota,
 	"malformed frames are refused and change nothing":     malformedFrames,
 	"a half-sent upload delays nobody and never counts":   halfSent,
 	"labels are right with audit weights, caps, and JSON": weights,

@@ -24,6 +24,7 @@ type Exchange struct {
 	Classes, Items, Shards, Sites int
 	Bound, HalfLife               int
 	PeriodS, WindowS, HorizonS    float64
+	QuotaBytes                    int // of each site
 }
 
 // An Upload stands for its content, which Frame makes again whenever it is needed.

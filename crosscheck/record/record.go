@@ -83,7 +83,7 @@ type Op struct {
 
 // Answered says whether the operation got an answer that tells something about the exchange.
 func (o *Op) Answered() bool {
-	return o.Reason != Silent && o.Reason != Garbled && o.Status != 503 && o.Status != 429
+	return o.Reason != Silent && o.Reason != Garbled && o.Status != 503 && (o.Status != 429 || o.Reason == "over_quota")
 }
 
 // A Fault was wholly in force from Begin to End. Nodes count from 0, in the order of the credentials.

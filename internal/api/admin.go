@@ -68,6 +68,17 @@ func (a *API) createExchange(w http.ResponseWriter, r *http.Request, c node.Call
 	return a.exchange(w, r, c)
 }
 
+func (a *API) changeExchange(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var change wire.ExchangeChange
+	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
+		return err
+	}
+	if err := a.node.Administer(c, exchange.Act{Change: &change}); err != nil {
+		return err
+	}
+	return a.exchange(w, r, c)
+}
+
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	return describe(a, w, c, func(e *exchange.Exchange) wire.Sites {
 		sites := make([]wire.Site, len(e.Sites))

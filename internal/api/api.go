@@ -76,6 +76,7 @@ func (a *API) routes() []route {
 		{"POST /v1/override", admin, a.override},
 		{"GET /v1/exchanges", admin, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
+		{"PATCH " + x, admin, a.changeExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"GET " + x + "/coverage", admin, a.coverage},
 		{"GET " + x + "/sites", admin, a.sites},

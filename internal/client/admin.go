@@ -19,6 +19,11 @@ func (c *Client) CreateExchange(ctx context.Context, x wire.NewExchange) (wire.E
 	return call[wire.Exchange](ctx, c, http.MethodPost, "/v1/exchanges", x)
 }
 
+// ChangeExchange changes an exchange's settings, and describes it as it then is.
+func (c *Client) ChangeExchange(ctx context.Context, exchange string, change wire.ExchangeChange) (wire.Exchange, error) {
+	return call[wire.Exchange](ctx, c, http.MethodPatch, ExchangePath(exchange), change)
+}
+
 // Exchanges lists the cluster's exchanges.
 func (c *Client) Exchanges(ctx context.Context) ([]wire.Exchange, error) {
 	list, err := call[wire.Exchanges](ctx, c, http.MethodGet, "/v1/exchanges", nil)
@@ -65,7 +70,7 @@ func (c *Client) Readers(ctx context.Context, exchange string) ([]wire.Reader, e
 	return list.Readers, err
 }
 
-// AmendSite revokes, rotates, caps or withdraws a site.
+// AmendSite revokes, rotates, caps or withdraws a site, or sets its quota.
 func (c *Client) AmendSite(ctx context.Context, exchange, name string, a wire.Amendment) error {
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/sites/"+url.PathEscape(name), a, nil)
 }

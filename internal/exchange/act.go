@@ -22,13 +22,14 @@ type Act struct {
 	ActID
 	By   Principal
 	Time time.Time
-	// Exchange is the one that Enrol, Amend and Manifest are for.
+	// Exchange is the one that Change, Enrol, Amend and Manifest are for.
 	Exchange string `json:",omitempty"`
 
-	Create   *wire.NewExchange `json:",omitempty"`
-	Enrol    *Enrol            `json:",omitempty"`
-	Amend    *Amend            `json:",omitempty"`
-	Manifest *wire.Digest      `json:",omitempty"`
+	Create   *wire.NewExchange    `json:",omitempty"`
+	Change   *wire.ExchangeChange `json:",omitempty"`
+	Enrol    *Enrol               `json:",omitempty"`
+	Amend    *Amend               `json:",omitempty"`
+	Manifest *wire.Digest         `json:",omitempty"`
 	// AdminTokenHash replaces the administrator's own token.
 	AdminTokenHash *wire.Digest `json:",omitempty"`
 	// Note logs an act that takes effect elsewhere, such as a change of nodes.
@@ -105,6 +106,8 @@ func (s *State) carryOut(a *Act) (what string, refusal *wire.Refusal) {
 	switch {
 	case refusal != nil:
 		return "", refusal
+	case a.Change != nil:
+		return e.change(a.Change)
 	case a.Enrol != nil:
 		return e.enrol(a.Enrol)
 	case a.Amend != nil:

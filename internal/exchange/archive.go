@@ -78,7 +78,8 @@ func Resolve(a Archive, u *Upload, v Verdict) (Verdict, error) {
 // Trail is a copy of one slot, from which the site's earlier receipts on that shard can be followed.
 type Trail struct {
 	Row
-	SiteName string
+	SiteName        string
+	releasedBeforeS uint32 // as in the site's Profile
 }
 
 // Trail gives a site's slot on a shard, if it has one.
@@ -87,7 +88,7 @@ func (e *Exchange) Trail(shard, site uint32) (Trail, bool) {
 	if !ok {
 		return Trail{}, false
 	}
-	t := Trail{e.row(shard, i), e.Sites[site].Name}
+	t := Trail{e.row(shard, i), e.Sites[site].Name, e.Sites[site].ReleasedBeforeS}
 	t.Weights = slices.Clone(t.Weights)
 	return t, true
 }

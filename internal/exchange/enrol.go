@@ -72,10 +72,12 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 	switch {
 	case !ok:
 		return "", wire.Refuse(wire.NotFound, "exchange %s has no %s %.80q", e.Name, a.Role, a.Name)
-	case a.Role == wire.RoleReader && (a.EvidenceCap != nil || a.Withdraw != nil):
-		return "", wire.Refuse(wire.Malformed, "a reader has no uploads to cap or withdraw")
+	case a.Role == wire.RoleReader && (a.EvidenceCap != nil || a.Withdraw != nil || a.QuotaBytes != nil):
+		return "", wire.Refuse(wire.Malformed, "a reader has no uploads to cap, limit or withdraw")
 	case a.EvidenceCap != nil && !validCap(*a.EvidenceCap):
 		return "", wire.Refuse(wire.Malformed, "an evidence cap is 0 or a power of two, at most 1,024")
+	case a.QuotaBytes != nil && *a.QuotaBytes > MaxQuotaBytes:
+		return "", checkQuota(*a.QuotaBytes)
 	}
 	did, refusal := e.state.setToken(p, a.TokenHash, a.Revoke)
 	if refusal != nil {
@@ -91,9 +93,13 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 		site.EvidenceCap = *a.EvidenceCap
 		parts = append(parts, fmt.Sprintf("capped evidence at %d", site.EvidenceCap))
 	}
+	if a.QuotaBytes != nil {
+		parts = append(parts, site.setOwnQuota(*a.QuotaBytes))
+	}
 	if a.Withdraw != nil && *a.Withdraw != site.Withdrawn {
 		if site.Withdrawn = *a.Withdraw; site.Withdrawn {
 			e.withdraw(p.ID)
+			e.releasePayloads(p.ID)
 			parts = append(parts, "withdrawn")
 		} else {
 			parts = append(parts, "admitted again")

@@ -50,6 +50,8 @@ type Progress struct {
 	// FirstEra is the oldest era of the archive that is not forgotten.
 	FirstEra uint32
 	Manifest wire.Digest
+	// AmendedQuotaBytes, unless it is 0, takes the place of the SiteQuotaBytes that the exchange was created with.
+	AmendedQuotaBytes uint64 `json:",omitempty"`
 }
 
 // Shape is that of one upload.
@@ -64,7 +66,9 @@ func (c *Charter) AuditShape() wire.Shape {
 
 // Describe gives what any participant may know. The audit labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
-	return wire.Exchange{Settings: e.Settings, Generation: e.Clock(), AuditItems: uint32(e.AuditShape().Items), Manifest: e.Manifest}
+	settings := e.Settings
+	settings.SiteQuotaBytes = e.siteQuotaBytes()
+	return wire.Exchange{Settings: settings, Generation: e.Clock(), AuditItems: uint32(e.AuditShape().Items), Manifest: e.Manifest}
 }
 
 // CheckShard refuses a shard that the exchange does not have.
@@ -107,6 +111,9 @@ func WithDefaults(s wire.Settings) wire.Settings {
 	if s.Window == 0 {
 		s.Window = s.GenerationPeriod
 	}
+	if s.SiteQuotaBytes == 0 {
+		s.SiteQuotaBytes = defaultQuotaBytes(s)
+	}
 	return s
 }
 
@@ -143,7 +150,7 @@ func checkCharter(n wire.NewExchange) *wire.Refusal {
 	case len(n.AuditLabels) > 0 && (slices.Max(n.AuditLabels) != 1 || slices.Min(n.AuditLabels) != 0):
 		problem = "the audit labels are 0 or 1, with some of each"
 	default:
-		return nil
+		return checkQuota(n.SiteQuotaBytes)
 	}
 	return wire.Refuse(wire.Malformed, "%s", problem)
 }

@@ -25,6 +25,9 @@ func (s *State) Advance(fromMs, stepMs uint64) {
 		} else if e.DueInMs() == 0 && e.enoughTookPart() {
 			e.tick()
 		}
+		if ended := uint32(fromMs / e.eraMs()); ended != e.era() {
+			e.endEra(ended)
+		}
 		e.forget()
 		e.closeWindows(s.ClockMs)
 		if e.Progress != before {
@@ -40,6 +43,9 @@ func (s *State) CutoffMs() uint64 { return CutoffAt(s.ClockMs) }
 func CutoffAt(clockMs uint64) uint64 { return clockMs - min(clockMs, GraceMs) }
 
 func (s *State) clockS() uint32 { return uint32(s.ClockMs / 1000) }
+
+// secondsSince is 0 for a receipt that is dated ahead of the clock: see Profile.ReleasedBeforeS.
+func (s *State) secondsSince(atS uint32) uint32 { return s.clockS() - min(atS, s.clockS()) }
 
 // Clock gives the exchange's generation.
 func (e *Exchange) Clock() wire.Generation {
@@ -110,6 +116,7 @@ func (e *Exchange) forget() {
 	first := uint32((now - min(now, ms(e.Horizon)+MaxStepMs)) / e.eraMs())
 	if first > e.FirstEra {
 		e.FirstEra = first
+		e.refundForgotten()
 		e.state.changes.Forgotten = append(e.state.changes.Forgotten, Forgotten{e.ID, first})
 	}
 }

@@ -25,7 +25,11 @@ func Load(saved *Changes) *State {
 		s.Exchanges[a.Exchange].addReader(a.Value)
 	}
 	for _, row := range saved.Windows {
-		w := s.Exchanges[row.Exchange].window(row.UntilMs)
+		e := s.Exchanges[row.Exchange]
+		for _, p := range row.Payloads {
+			e.Sites[p.Site].Retained++
+		}
+		w := e.window(row.UntilMs)
 		w.Payloads = append(w.Payloads, row.Payloads...)
 		w.First = uint32(len(w.Payloads))
 	}
@@ -51,10 +55,12 @@ func (s *State) LoadSlot(r Row) error {
 	copy(e.row(r.Shard, i).Weights, r.Weights)
 	if r.Fate == Live {
 		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true
+		e.Sites[r.Site].Live++
 	}
 	// The newest version either added or ended a receipt that is still in its slot.
 	sh.version, sh.generation = max(sh.version, r.Version, r.End), max(sh.generation, r.AcceptedIn, r.EndedIn)
 	e.Sites[r.Site].note(&r.Receipt)
 	e.Sites[r.Site].Receipts += uint64(r.Ordinal)
+	e.Sites[r.Site].Archived += uint64(r.Ordinal - 1)
 	return nil
 }

@@ -4,18 +4,20 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// PastWindow returns a test of whether a receipt's content may by now have been collected.
-// A backup leaves out the content of those that had ended.
-func (e *Exchange) PastWindow() func(*Receipt) bool {
+// PastWindow returns a test of whether the content of a receipt on a trail may by now have been collected.
+// A backup leaves out the content of those that had ended, and a withdrawal releases that of its site.
+func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
 	now, floor := e.state.ClockMs, e.state.versionFloor()
-	return func(r *Receipt) bool { return r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor) }
+	return func(t *Trail, r *Receipt) bool {
+		return r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
+	}
 }
 
 // Past is a copy of a shard's slots, from which its earlier versions can be rebuilt.
 type Past struct {
 	shard      uint32
 	trails     []Trail
-	pastWindow func(*Receipt) bool
+	pastWindow func(*Trail, *Receipt) bool
 }
 
 // Past gives the past of a shard.
@@ -50,7 +52,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		}
 		if r.Fate == Live || r.End > number {
 			v.add(p.trails[i].SiteName, &r.Receipt, r.Weights)
-			v.PastWindow = v.PastWindow || p.pastWindow(&r.Receipt)
+			v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
 		}
 	}
 	if v.Generation == 0 {

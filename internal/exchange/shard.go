@@ -139,8 +139,8 @@ func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	r := sh.receipt(i)
 	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
 	sh.seats[i].liveGeneration = 0
-	w := e.window(e.keptUntilMs(r))
-	w.Payloads = append(w.Payloads, Payload{r.Digest, shard})
+	e.Sites[r.Site].Live--
+	e.retain(shard, r)
 	if fate != Replaced { // else the slot is about to be overwritten
 		e.state.ended = append(e.state.ended, endedSlot{e.ID, shard, r.Site})
 	}

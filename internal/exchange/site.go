@@ -8,6 +8,7 @@ import (
 type Site struct {
 	Profile
 	Activity
+	Usage
 }
 
 // Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.
@@ -22,6 +23,16 @@ type Profile struct {
 	Plan   []byte
 	Plans  uint64
 	Models Models `json:",omitzero"`
+
+	// OwnQuotaBytes, unless it is 0, takes the place of the exchange's quota.
+	OwnQuotaBytes uint64 `json:",omitempty"`
+	// Forgotten counts the site's rows that the archive has dropped. ArchiveTotals has the ended eras
+	// that are not yet forgotten and in which the site added rows, oldest first.
+	Forgotten     uint64         `json:",omitempty"`
+	ArchiveTotals []ArchiveTotal `json:",omitempty"`
+	// ReleasedBeforeS divides the site's receipts at its last withdrawal. Those with an earlier AcceptedAtS have no
+	// payload retention. To make that exact, a receipt from later in the withdrawal's own second is dated the next.
+	ReleasedBeforeS uint32 `json:",omitempty"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.
@@ -63,11 +74,13 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		EvidenceCap:     min(s.EvidenceCap, e.EvidenceCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
 	}
+	d.QuotaBytes = e.QuotaBytes(id)
+	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)
 	if n := len(s.Scores); n > 0 && s.Scores[n-1].Revision > d.HighestRevision {
 		d.HighestRevision, d.ModelGeneration = s.Scores[n-1].Revision, s.Scores[n-1].Generation
 	}
 	if s.Receipts > 0 {
-		d.IdleS = new(float64(e.state.clockS() - s.UploadedAtS))
+		d.IdleS = new(float64(e.state.secondsSince(s.UploadedAtS)))
 	}
 	return d
 }

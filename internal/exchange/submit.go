@@ -27,9 +27,11 @@ type Verdict struct {
 	// InDoubt means that the identity may be that of a replaced receipt, which only the archive knows.
 	// Refusal then holds only if it is not; call Resolve.
 	InDoubt bool
+	// Retried means that the receipt had been issued before.
+	Retried bool
 }
 
-// Judge gives the verdict on an upload without changing anything.
+// Judge gives the verdict on an upload without changing anything. It leaves out the quota, which Admit adds.
 func (s *State) Judge(u *Upload) Verdict {
 	if refusal := s.Recognise(Principal{Role: wire.RoleSite, Exchange: u.Exchange, ID: u.Site, Serial: u.Serial}); refusal != nil {
 		return Verdict{Refusal: refusal}
@@ -73,7 +75,7 @@ func retried(u *Upload, r *Receipt) Verdict {
 		return Verdict{Refusal: wire.Refuse(wire.Conflict, "revision %d of shard %d was accepted with other content", u.Revision, u.Shard).
 			With("revision", u.Revision).With("version", r.Version)}
 	}
-	return Verdict{Version: r.Version}
+	return Verdict{Version: r.Version, Retried: true}
 }
 
 func (e *Exchange) checkModel(site *Site, generation uint32) *wire.Refusal {
@@ -102,7 +104,7 @@ func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
 	s.changes.Uses = slices.Grow(s.changes.Uses, len(uploads))
 	for i := range uploads {
 		u := &uploads[i]
-		if verdicts[i] = s.Judge(u); verdicts[i] == (Verdict{}) {
+		if verdicts[i] = s.Admit(u); verdicts[i] == (Verdict{}) {
 			verdicts[i].Version = s.Exchanges[u.Exchange].accept(u)
 		}
 	}
@@ -116,7 +118,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	r := Receipt{
 		Digest: u.Digest, Revision: u.Revision, Version: sh.version, Site: u.Site,
 		FirstRevision: u.Revision, FirstVersion: sh.version, Ordinal: 1,
-		Generation: u.Generation, AcceptedIn: e.Generation, AcceptedAtS: e.state.clockS(),
+		Generation: u.Generation, AcceptedIn: e.Generation, AcceptedAtS: max(e.state.clockS(), site.ReleasedBeforeS),
 	}
 	i, known := sh.find(u.Site)
 	if known {
@@ -126,6 +128,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 		old := e.row(u.Shard, i)
 		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
 		c.archive(e.era(), old)
+		site.Archived++
 	} else {
 		e.addSeat(sh, i, u.Site)
 	}
@@ -136,6 +139,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
 	site.note(&r)
 	site.Receipts++
+	site.Live++
 	if sh.mayHoldStale {
 		e.expire(u.Shard)
 	}

@@ -62,6 +62,7 @@ func (s *script) run() string {
 			Name: name, Classes: arg(s, "classes", []string{"a", "b"}), Shards: s.number("shards", 2), ItemsPerShard: 4,
 			GenerationPeriod: s.duration("period", time.Second), Horizon: s.duration("horizon", time.Hour),
 			StalenessBound: new(s.number("bound", 2)), ParticipationPercent: new(s.number("participation", 0)),
+			Window: s.duration("window", 0), SiteQuotaBytes: arg(s, "quota", uint64(0)),
 		}}
 		if s.d.HasArg("audit") {
 			n.AuditLabels = []byte{0, 1, 1, 0}
@@ -82,10 +83,20 @@ func (s *script) run() string {
 		if s.d.HasArg("cap") {
 			a.EvidenceCap = new(s.number("cap", 0))
 		}
+		if s.d.HasArg("quota") {
+			a.QuotaBytes = new(arg(s, "quota", uint64(0)))
+		}
 		if s.d.HasArg("withdraw") {
 			a.Withdraw = new(arg(s, "withdraw", true))
 		}
 		return s.administer(name, exchange.Act{Amend: a})
+	case "change":
+		return s.administer(name, exchange.Act{Change: &wire.ExchangeChange{SiteQuotaBytes: arg(s, "quota", uint64(0))}})
+	case "use":
+		d := e.DescribeSite(s.principal(e).ID)
+		return fmt.Sprintf("%d of %d bytes, %d of them in the archive", d.UsedBytes, d.QuotaBytes, d.ArchiveBytes)
+	case "payloads":
+		return fmt.Sprintf("%d in use", len(s.uses))
 	case "repeat-act":
 		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)
 	case "audit-log":

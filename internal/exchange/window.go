@@ -16,10 +16,10 @@ type Window struct {
 	Payloads []Payload
 }
 
-// Payload is where a receipt's content is to be found.
+// Payload is where a receipt's content is to be found, and whose quota it counts against.
 type Payload struct {
-	Digest wire.Digest
-	Shard  uint32
+	Digest      wire.Digest
+	Shard, Site uint32
 }
 
 // keptUntilMs is the end of an ended receipt's window. The slack covers the rounding of EndedAtS,
@@ -36,6 +36,49 @@ func (e *Exchange) window(untilMs uint64) *Window {
 	return &e.windows[len(e.windows)-1]
 }
 
+// retain keeps the payload of a receipt that has just ended, until its window closes.
+func (e *Exchange) retain(shard uint32, r *Receipt) {
+	w := e.window(e.keptUntilMs(r))
+	w.Payloads = append(w.Payloads, Payload{r.Digest, shard, r.Site})
+	e.Sites[r.Site].Retained++
+}
+
+// release undoes retain, but for taking the payload out of its window.
+func (e *Exchange) release(p Payload, untilMs uint64) {
+	c := e.state.changes
+	c.Uses = append(c.Uses, Use{Digest: p.Digest, Shard: p.Shard, UntilMs: untilMs})
+	e.Sites[p.Site].Retained--
+}
+
+// withdrawnPayloadsLastMs is how long the nodes keep a withdrawn site's payloads for the reads that had already
+// begun. A node gives up a read before then. Exports and backups, which can take longer, pin what they need.
+const withdrawnPayloadsLastMs = 10_000
+
+// releasePayloads ends the payload retention of all of a site's ended receipts at once. Where another receipt has
+// the same digest, the payload stays, since each receipt is a use of its own.
+func (e *Exchange) releasePayloads(site uint32) {
+	e.Sites[site].ReleasedBeforeS = max(e.state.clockS(), e.Sites[site].UploadedAtS) + 1
+	isOfSite := func(p Payload) bool { return p.Site == site }
+	for i := range e.windows {
+		w := &e.windows[i]
+		if !slices.ContainsFunc(w.Payloads, isOfSite) {
+			continue
+		}
+		var others []Payload // a new list, since rows that are being saved share the old one
+		for _, p := range w.Payloads {
+			if isOfSite(p) {
+				e.release(p, min(w.UntilMs, e.state.ClockMs+withdrawnPayloadsLastMs))
+			} else {
+				others = append(others, p)
+			}
+		}
+		// The window's rows are deleted, and what is left of it is saved again from the start.
+		e.state.changes.Closed = append(e.state.changes.Closed, Window{Exchange: e.ID, UntilMs: w.UntilMs})
+		*w = Window{Exchange: e.ID, UntilMs: w.UntilMs, Payloads: others}
+	}
+	e.windows = slices.DeleteFunc(e.windows, func(w Window) bool { return len(w.Payloads) == 0 })
+}
+
 // closeWindows ends the use of the payloads whose window closes before beforeMs.
 func (e *Exchange) closeWindows(beforeMs uint64) {
 	c := e.state.changes
@@ -43,17 +86,20 @@ func (e *Exchange) closeWindows(beforeMs uint64) {
 		w := &e.windows[0]
 		c.Uses = slices.Grow(c.Uses, len(w.Payloads))
 		for _, p := range w.Payloads {
-			c.Uses = append(c.Uses, Use{Digest: p.Digest, Shard: p.Shard, UntilMs: w.UntilMs})
+			e.release(p, w.UntilMs)
 		}
 		c.Closed = append(c.Closed, Window{Exchange: e.ID, UntilMs: w.UntilMs})
 		*w, e.windows = Window{}, e.windows[1:]
 	}
 }
 
-// saveWindows adds to c the payloads that it has not had. Only the latest windows can have any.
+// saveWindows adds to c the payloads that it has not had.
 func (e *Exchange) saveWindows(c *Changes) {
-	for i := len(e.windows) - 1; i >= 0 && int(e.windows[i].First) < len(e.windows[i].Payloads); i-- {
+	for i := range e.windows {
 		w := &e.windows[i]
+		if int(w.First) == len(w.Payloads) {
+			continue
+		}
 		c.Windows = append(c.Windows, Window{e.ID, w.UntilMs, w.First, w.Payloads[w.First:]})
 		w.First = uint32(len(w.Payloads))
 	}

@@ -29,5 +29,6 @@ func (n *Node) Score(c Caller, charter *exchange.Charter, f wire.Frame) error {
 	classes := len(charter.Classes)
 	losses := audit.Losses(charter.AuditLabels, f.Content.Values(classes), classes)
 	score := exchange.Score{Revision: f.Revision, Generation: f.Content.Generation(), Losses: losses}
-	return n.command(exchange.Command{Scored: &exchange.Scored{By: c.Principal, Score: score}})
+	_, err := n.decideFor(c, exchange.Command{Scored: &exchange.Scored{By: c.Principal, Score: score}})
+	return err
 }

@@ -56,7 +56,7 @@ func (n *Node) Assign(c Caller, stated wire.Capacity) (wire.Assignments, error) 
 			return wire.Assignments{}, wire.Refuse(wire.Unavailable, "other requests of site %s keep changing its plan", c.Name)
 		}
 		planned := &exchange.Planned{By: c.Principal, After: p.plans, Plan: plan.Encode()}
-		if err := n.command(exchange.Command{Planned: planned}); err != nil {
+		if _, err := n.decideFor(c, exchange.Command{Planned: planned}); err != nil {
 			return wire.Assignments{}, err
 		}
 	}

@@ -28,6 +28,9 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
 	n.Machine.View(func(s *exchange.State) { head.History = s.History })
+	// A payload may be replaced or withdrawn between the snapshot and its pin.
+	resumeCollection := n.Payloads.Postpone()
+	defer resumeCollection()
 	live := map[uint32][]wire.Digest{}
 	var rows io.ReadCloser
 	var err error
@@ -48,7 +51,6 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	if n.Machine.Resets() != resets {
 		return n.refusal(machine.ErrReset)
 	}
-	// A payload that was replaced since the snapshot is not collected for many seconds yet.
 	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
 	for shard, digests := range live {
 		unpins[shard] = n.Payloads.Pin(digests)
@@ -57,6 +59,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 			elsewhere[shard] = digests
 		}
 	}
+	resumeCollection()
 	defer n.Copies.PinAtPeers(elsewhere)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)

@@ -69,18 +69,22 @@ func (b *batch) run() {
 // try answers what it can, and returns the uploads that are still open.
 func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err error) {
 	// This node's state may lag, so here it only spares the disks what looks like a retry or a refusal.
-	var fresh, known []*Upload
+	var fresh, known, waiting, turnedAway []*Upload
 	b.n.Machine.View(func(s *exchange.State) {
 		for _, u := range uploads {
-			if v := s.Judge(&u.record); v == (exchange.Verdict{}) || aheadOfUs(v) {
+			if v := s.Judge(&u.record); (v == (exchange.Verdict{}) || aheadOfUs(v)) && s.FitsQuota(&u.record, 0) {
 				fresh, u.cohort = append(fresh, u), cohortOf(s, &u.record)
 			} else {
 				known = append(known, u)
 			}
 		}
+		fresh, waiting, turnedAway = b.n.allowances.reserve(s, fresh, time.Now())
 	})
+	b.answer(turnedAway)
 	if fresh = b.withinReach(fresh); len(fresh) > 0 {
-		if err = b.record(ctx, fresh); err != nil {
+		err = b.record(ctx, fresh)
+		b.n.allowances.settle(fresh, time.Now())
+		if err != nil {
 			open = fresh
 		} else {
 			b.answer(fresh)
@@ -96,6 +100,10 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	if errors.Is(err, errVoid) || errors.Is(err, copies.ErrNewMembership) || errors.Is(err, copies.ErrBeyondReach) || errors.Is(err, ledger.ErrUnknown) {
 		err = nil
 	}
+	if len(waiting) > 0 {
+		b.passTurn() // what they wait for may be in a later batch
+		open = append(open, waiting...)
+	}
 	if len(known) == 0 {
 		return open, err
 	}
@@ -103,7 +111,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	var judged []*Upload
 	readErr := b.n.current(func(s *exchange.State) error {
 		for _, u := range known {
-			if u.verdict = s.Judge(&u.record); u.verdict == (exchange.Verdict{}) {
+			if u.verdict = s.Admit(&u.record); u.verdict == (exchange.Verdict{}) {
 				open = append(open, u)
 			} else {
 				judged = append(judged, u)
@@ -126,6 +134,7 @@ func (b *batch) withinReach(uploads []*Upload) []*Upload {
 	}
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
 		if beyond.Has(u.record.Shard) {
+			b.n.allowances.settle([]*Upload{u}, time.Now())
 			b.refuseShard(u, "node %s cannot reach shard %d in a majority of the zones")
 			return true
 		}

@@ -72,8 +72,10 @@ func (c *cut) release() {
 }
 
 // take notes only the numbers at one instant, since copying every list would hold up the ledger. What is replaced
-// before its turn comes is still there: its list for the horizon, and its payloads for longer than the window.
+// before its turn comes is still there: its list for the horizon, and its payloads because their collection is postponed.
 func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
+	resumeCollection := n.Payloads.Postpone()
+	defer resumeCollection()
 	err := n.Read(c, func(e *exchange.Exchange) error {
 		cut.charter, cut.head.Exchange = &e.Charter, e.Describe()
 		if q.Shard != nil {
@@ -99,7 +101,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 		case err != nil:
 			return err
 		case v.PastWindow && q.Shard != nil: // of a whole cut, if a payload has really gone, reading it fails
-			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window", v.Number)
+			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window, or one is of a site that was withdrawn", v.Number)
 		}
 		cut.versions[i].Number, cut.unpins = v.Number, append(cut.unpins, n.Payloads.Pin(v.Digests))
 		cut.head.Receipts += len(v.List)

@@ -57,10 +57,11 @@ type Parts struct {
 // Node serves one node's clients.
 type Node struct {
 	Parts
-	blends    *blend.Cache
-	delegates *delegate.Delegates
-	queue     uploadQueue
-	contact   atomic.Pointer[contact]
+	blends     *blend.Cache
+	delegates  *delegate.Delegates
+	queue      uploadQueue
+	allowances allowances
+	contact    atomic.Pointer[contact]
 	// lastLoss is why the last contact ended.
 	lastLoss atomic.Pointer[error]
 

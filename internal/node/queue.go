@@ -24,6 +24,7 @@ type Upload struct {
 	record  exchange.Upload
 	content wire.Content
 	cohort  payload.Cohort
+	account *account // of its site, once it is in flight
 	sink    Sink
 	verdict exchange.Verdict
 }

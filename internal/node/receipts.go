@@ -80,7 +80,7 @@ func (n *Node) find(c Caller, id wire.ReceiptID) (r *exchange.Row, pastWindow bo
 	archive := n.Machine.Archive()
 	notFound := wire.Refuse(wire.NotFound, "exchange %s never issued receipt %.200s", c.Of, id)
 	var trail exchange.Trail
-	var isPastWindow func(*exchange.Receipt) bool
+	var isPastWindow func(*exchange.Trail, *exchange.Receipt) bool
 	err = n.Read(c, func(e *exchange.Exchange) error {
 		if c.Role == wire.RoleSite && id.Site != c.Name {
 			return wire.Refuse(wire.Forbidden, "a site may ask only about its own receipts")
@@ -105,7 +105,7 @@ func (n *Node) find(c Caller, id wire.ReceiptID) (r *exchange.Row, pastWindow bo
 	if r == nil || r.Version != id.Version {
 		return nil, false, notFound
 	}
-	return r, isPastWindow(&r.Receipt), nil
+	return r, isPastWindow(&trail, &r.Receipt), nil
 }
 
 // Fate says what became of a receipt.
@@ -132,7 +132,7 @@ func (n *Node) Content(c Caller, id wire.ReceiptID) (content wire.Content, err e
 		return nil, err
 	}
 	if pastWindow {
-		return nil, wire.Refuse(wire.TooOld, "the content of receipt %s is past the window", id)
+		return nil, wire.Refuse(wire.TooOld, "the content of receipt %s is past the window, or its site was withdrawn", id)
 	}
 	err = n.contents(r.Shard, []wire.Digest{r.Digest}, func(_ int, c wire.Content) { content = slices.Clone(c) })
 	return content, n.refusal(err)

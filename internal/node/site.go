@@ -17,7 +17,7 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	if refusal := models.Check(); refusal != nil {
 		return wire.Numbering{}, refusal
 	}
-	o, err := n.decide(exchange.Command{Made: &exchange.Made{By: c.Principal, Models: models}})
+	o, err := n.decideFor(c, exchange.Command{Made: &exchange.Made{By: c.Principal, Models: models}})
 	if err != nil {
 		return wire.Numbering{}, err
 	}

@@ -93,7 +93,7 @@ func (s *Store) safeCutoff() uint64 {
 	if !s.counted.Load() {
 		return 0
 	}
-	return s.cutoff.Load()
+	return min(s.cutoff.Load(), s.postponed.limit())
 }
 
 // share is how much of the segment may still be needed.

@@ -81,6 +81,7 @@ type Store struct {
 	recounts  atomic.Uint64 // how many have begun
 	cutoff    atomic.Uint64 // of the last Collect
 	keptUntil atomic.Uint64 // of the last Recount
+	postponed postponements
 	witness   witness
 	failure   atomic.Pointer[error]
 

@@ -28,6 +28,7 @@ func newNetwork() *network {
 	n.zipf = rand.NewZipf(n.random, 1.1, 1, 3999)
 	n.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1_800_000_000})
 	settings := wire.Settings{Name: "x", Shards: 4000, ItemsPerShard: 1, GenerationPeriod: wire.Duration(3 * time.Second), StalenessBound: new(uint32(6))}
+	settings.SiteQuotaBytes = exchange.MaxQuotaBytes
 	for class := range 14 {
 		settings.Classes = append(settings.Classes, fmt.Sprint(class))
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const format = 2
+const format = 3
 
 // A key is a kind and then big-endian numbers.
 const (

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	payloadBytes   = len(wire.Digest{}) + 4
+	payloadBytes   = len(wire.Digest{}) + 4 + 4 // and its shard and site
 	payloadsPerRow = 4096
 )
 
@@ -21,6 +21,7 @@ func windowKey(ex uint32, untilMs uint64, first uint32) []byte {
 
 func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
 	// Closed comes first: a new history closes every window, and the latest may then be opened again.
+	// A withdrawal likewise closes the windows that it changes, and saves them anew.
 	for _, w := range c.Closed {
 		err = errors.Join(err, b.DeleteRange(windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0), nil))
 	}
@@ -30,6 +31,7 @@ func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
 			v = v[:0]
 			for _, p := range some {
 				v = be.AppendUint32(append(v, p.Digest[:]...), p.Shard)
+				v = be.AppendUint32(v, p.Site)
 			}
 			err = errors.Join(err, b.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil))
 			w.First += uint32(len(some))
@@ -45,7 +47,8 @@ func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
 		}
 		w := exchange.Window{Exchange: be.Uint32(k[1:]), UntilMs: be.Uint64(k[5:]), First: be.Uint32(k[13:])}
 		for p := range slices.Chunk(v, payloadBytes) {
-			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(p[len(wire.Digest{}):])})
+			numbers := p[len(wire.Digest{}):]
+			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(numbers), Site: be.Uint32(numbers[4:])})
 		}
 		*rows = append(*rows, w)
 		return nil

@@ -20,6 +20,13 @@ type Settings struct {
 	Horizon Duration `json:"horizon,omitzero"`
 	// Window is how long the content of an ended receipt is kept.
 	Window Duration `json:"window,omitzero"`
+	// SiteQuotaBytes is the quota of each site that has none of its own.
+	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
+}
+
+// ExchangeChange changes an exchange's settings. Those that it leaves out stay as they are.
+type ExchangeChange struct {
+	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
 }
 
 // NewExchange creates an exchange. Repeating the same request is harmless.
@@ -87,6 +94,8 @@ type Amendment struct {
 	EvidenceCap *uint32 `json:"evidence_cap,omitempty"`
 	// Withdraw takes the site's uploads out of every shard and refuses new ones; false admits new ones again.
 	Withdraw *bool `json:"withdraw,omitempty"`
+	// QuotaBytes gives the site a quota of its own; 0 gives it the exchange's again.
+	QuotaBytes *uint64 `json:"quota_bytes,omitempty"`
 }
 
 // Site describes an enrolled site.
@@ -101,6 +110,10 @@ type Site struct {
 	// ModelGeneration is that of the highest revision.
 	ModelGeneration uint32 `json:"model_generation"`
 	Receipts        uint64 `json:"receipts"`
+	// UsedBytes is what counts against QuotaBytes. ArchiveBytes is the part of it that is rows of the archive.
+	UsedBytes    uint64 `json:"used_bytes"`
+	ArchiveBytes uint64 `json:"archive_bytes"`
+	QuotaBytes   uint64 `json:"quota_bytes"`
 	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.
 	IdleS *float64 `json:"idle_s,omitempty"`
 }

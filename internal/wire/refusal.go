@@ -37,6 +37,7 @@ const (
 	BadToken         Reason = "bad_token"
 	Forbidden        Reason = "forbidden"
 	Overloaded       Reason = "overloaded"
+	OverQuota        Reason = "over_quota"
 	NoQuorum         Reason = "no_quorum"
 	CatchingUp       Reason = "catching_up"
 	DiskFull         Reason = "disk_full"
@@ -72,6 +73,7 @@ var reasons = map[Reason]struct {
 	BadToken:         {401, 0, "ask the operator for new credentials"},
 	Forbidden:        {403, 0, "use credentials of a role that may do this"},
 	Overloaded:       {429, time.Second, "wait, then send it again"},
+	OverQuota:        {429, 10 * time.Second, "keep it and send it again; upload less often, or ask the operator to raise the quota"},
 	NoQuorum:         {503, 200 * time.Millisecond, tryElsewhere},
 	CatchingUp:       {503, 500 * time.Millisecond, tryElsewhere},
 	DiskFull:         {503, 2 * time.Second, tryElsewhere},

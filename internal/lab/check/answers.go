@@ -26,7 +26,7 @@ func (s *shard) checkAnswers() {
 // checkRefusal returns whether the refusal is final and justified.
 func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	reason := a.Outcome.Reason()
-	if !a.Outcome.Final() && reason != wire.NotReceived {
+	if !a.Outcome.Final() && reason != wire.NotReceived && reason != wire.OverQuota {
 		return false
 	}
 	if reason != wire.TooOld {
@@ -44,6 +44,9 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	justified, broken, lacking := false, ruleJustified, "it is well formed"
 	switch reason {
 	case wire.NotReceived:
+		return false
+	case wire.OverQuota:
+		s.checkOverQuota(u, a)
 		return false
 	case wire.Stale:
 		justified, lacking = s.pastBound(u.Generation, s.clock.atMost(a.Done)), "it was within the bound"

@@ -64,6 +64,7 @@ func Check(r *history.Record) Result {
 		})
 	}
 	_ = workers.Wait() // none fails
+	run.checkQuotas(found, &total)
 	for i := range found {
 		total.add(&found[i])
 	}
@@ -81,6 +82,8 @@ type run struct {
 	outages         *outages
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
+	// metQuota is true if any upload was refused as over_quota.
+	metQuota bool
 }
 
 func newRun(r *history.Record) (*run, error) {
@@ -92,7 +95,7 @@ func newRun(r *history.Record) (*run, error) {
 		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
 		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
 		evidenceCap: wire.MaxEvidenceCode, clock: newGenerations(r), outages: newOutages(r),
-		withdrawals: map[uint32][]history.Call{},
+		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r),
 	}
 	for x.EvidenceCap != 0 && wire.Evidence(c.evidenceCap) > x.EvidenceCap {
 		c.evidenceCap--
@@ -116,7 +119,7 @@ func (c *run) wasWithdrawn(site uint32, t time.Duration) bool {
 	return slices.ContainsFunc(c.withdrawals[site], func(w history.Call) bool { return w.Outcome == history.OK && w.Done+c.Slack < t })
 }
 
-// shard is the checking of one shard. No rule but the generation's spans two.
+// shard is the checking of one shard. Only the rules on generations and on quotas span two.
 type shard struct {
 	*run
 	findings
@@ -151,6 +154,7 @@ func (c *run) checkShard(number uint32) findings {
 	s.checkAcceptance()
 	s.checkFates()
 	s.checkAnswers()
+	s.gatherCosts()
 	s.checkOutages()
 	return s.findings
 }

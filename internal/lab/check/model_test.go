@@ -16,6 +16,10 @@ type model struct {
 	// buggy says whether the named bug strikes now.
 	buggy func(name string) bool
 
+	// quotaBytes is 0 for no quota. keepsCharging is a bug that, unlike the others, strikes every time.
+	quotaBytes    uint64
+	keepsCharging bool
+
 	now, ticked time.Duration
 	generation  uint32
 	withdrawn   map[uint32]bool
@@ -166,6 +170,8 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 		return refused(wire.Conflict)
 	case lookup:
 		return refused(wire.NotReceived)
+	case m.overQuota(u):
+		return refused(wire.OverQuota)
 	}
 	r := &modelReceipt{Upload: u, fate: "live"}
 	m.publish(u.Shard, r, func(old *modelReceipt) string {
@@ -222,6 +228,9 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	members := versions[number-1].list
+	if form != wire.NoLabels && slices.ContainsFunc(members, func(r *modelReceipt) bool { return m.withdrawn[r.Site] && r.endVersion != 0 }) {
+		return nil, wire.Refuse(wire.TooOld, "")
+	}
 	if number > 3 && m.buggy("lists an old version's receipts") {
 		members = versions[number-4].list
 	}

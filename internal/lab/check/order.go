@@ -63,7 +63,8 @@ func (s *shard) checkRead(r *history.Read) {
 		if r.HasList {
 			kept = s.horizon
 		}
-		if !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {
+		released := !r.HasList && s.mayBeSucceeded(r.Asked, r.Done) && s.mayListWithdrawn(r.Asked, r.Done)
+		if !released && !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {
 			s.violate(ruleEarlier, "version %d was too old %v, less than %v after it was the newest", r.Asked, when(r.Call), kept)
 		}
 	case r.Outcome.Final():

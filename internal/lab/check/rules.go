@@ -43,6 +43,7 @@ var (
 	ruleStaleAccepted  = rule{"P3", "stale-refused"}
 	ruleFutureAccepted = rule{"P3", "future-not-accepted"}
 	ruleJustified      = rule{"P3", "refusal-justified"}
+	ruleQuota          = rule{"P3", "quota-justified"}
 	ruleGenerationFell = rule{"P3", "generation-never-falls"}
 	ruleGenerationPace = rule{"P3", "generation-pace"}
 	ruleNeverDropped   = rule{"P3", "never-dropped"}
@@ -66,6 +67,9 @@ const keptPerRule = 10
 type findings struct {
 	Result
 	prefix string
+	// These are a shard's part in the rule on quotas.
+	costs         []cost
+	quotaRefusals []quotaRefusal
 }
 
 func (f *findings) violate(r rule, format string, args ...any) {

@@ -23,7 +23,7 @@ var outcomes = []wire.Reason{
 	wire.WrongShape, wire.UnknownShard, wire.Malformed, wire.TooLarge, wire.UnknownFormat,
 	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden,
 	wire.FutureGeneration, wire.NotReceived, wire.BadChecksum, wire.CutStream,
-	wire.Overloaded, wire.NoQuorum, wire.CatchingUp, wire.DiskFull, wire.Unavailable,
+	wire.Overloaded, wire.NoQuorum, wire.CatchingUp, wire.DiskFull, wire.Unavailable, wire.OverQuota,
 }
 
 var firstRetryable = Refused(wire.FutureGeneration)

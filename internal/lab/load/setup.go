@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,9 @@ import (
 
 // patienceUntimed bounds each step before and after the timed part.
 const patienceUntimed = 30 * time.Second
+
+// ampleQuotaBytes is a quota that no run meets. A workload sends in a minute what a real site would in days.
+const ampleQuotaBytes = 1 << 50
 
 // New creates the workload's exchange and enrols its sites and readers.
 func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Options) (*Load, error) {
@@ -59,6 +63,7 @@ func (l *Load) charter() wire.NewExchange {
 	s := wire.Settings{
 		Name: l.Exchange, Shards: uint32(x.Shards), ItemsPerShard: uint32(x.ItemsPerShard),
 		GenerationPeriod: wire.Duration(x.Generation), StalenessBound: new(uint32(x.StalenessBound)), Horizon: wire.Duration(x.Horizon),
+		SiteQuotaBytes: uint64(cmp.Or(x.SiteQuotaBytes, ampleQuotaBytes)),
 	}
 	for c := range x.Classes {
 		s.Classes = append(s.Classes, fmt.Sprintf("class%d", c+1))

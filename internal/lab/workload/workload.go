@@ -54,6 +54,8 @@ type Exchange struct {
 	Generation     time.Duration `toml:"generation"`
 	StalenessBound int           `toml:"staleness_bound"`
 	Horizon        time.Duration `toml:"horizon"`
+	// SiteQuotaBytes is 0 for a quota that no run meets.
+	SiteQuotaBytes int64 `toml:"site_quota_bytes"`
 	// Prefill is how many live uploads each shard has before the clock starts.
 	Prefill int `toml:"prefill"`
 }
