@@ -17,11 +17,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down, cut off, catching up or out of disk space, so the cluster survives one failure less."}
+      # Not increase(): a node that catches up counts all the old losses again.
       - alert: LogitxUploadsLost
-        expr: logitx_payloads_lost > 0
-        for: 1m
+        expr: max(logitx_uploads_lost_total) - (max(max_over_time(logitx_uploads_lost_total[1d] offset 1d)) or vector(0)) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} receipted uploads are on no node."}
+        annotations: {summary: "{{ $value }} receipted uploads were declared lost in the last day, because no node had their content. `logitx exchange lost` names them; check every disk."}
       - alert: LogitxRepairIsSlow
         expr: logitx_repair_lag_seconds > 60
         for: 2m

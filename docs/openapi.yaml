@@ -391,6 +391,29 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/lost:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getLost
+      tags: [reading]
+      x-roles: [site, admin]
+      summary: The lost receipts that no later upload of the same site and shard has made up for
+      description: >-
+        A receipt is lost when no node has its upload's content. A site is given its own, and an administrator those
+        of every site. To count again, the upload must be sent under a new revision.
+      responses:
+        "200":
+          description: By site, and then by shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [receipts]
+                properties:
+                  receipts: {type: array, items: {$ref: "#/components/schemas/Fate"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/exchanges/{exchange}/export:
     parameters: [$ref: "#/components/parameters/exchange"]
     get:
@@ -642,11 +665,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, possible, detail]
+                required: [node, possible, detail, live_uploads, lost_uploads]
                 properties:
                   node: {type: string}
                   possible: {type: boolean}
                   detail: {type: string, description: "What may be lost, or why it is not possible."}
+                  live_uploads: {allOf: [$ref: "#/components/schemas/Count"], description: "The live receipts in this node's ledger."}
+                  lost_uploads: {allOf: [$ref: "#/components/schemas/Count"], description: "Those of them whose content is on no node that answers, and that would be declared lost."}
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
@@ -918,7 +943,7 @@ components:
         shard: {$ref: "#/components/schemas/Uint32"}
         revision: {$ref: "#/components/schemas/Revision"}
         generation: {$ref: "#/components/schemas/Uint32"}
-        fate: {type: string, enum: [live, replaced, expired, withdrawn]}
+        fate: {type: string, enum: [live, replaced, expired, withdrawn, lost]}
         end_version: {type: integer, format: int64, description: The first that no longer lists the receipt.}
 
     Generation:
@@ -1076,6 +1101,7 @@ components:
         used_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: What counts against its quota.}
         archive_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The part of that which is its rows in the archive.}
         quota_bytes: {$ref: "#/components/schemas/Count"}
+        lost_receipts: {allOf: [$ref: "#/components/schemas/Count"], description: "How many of its receipts have ever been declared lost; absent if none. When it changes, ask `lost` which."}
         idle_s: {type: number, description: The time since its last receipt; absent if it has none.}
     Capacity:
       type: object
@@ -1218,6 +1244,6 @@ components:
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         missing_payloads: {$ref: "#/components/schemas/Count"}
         overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}
-        lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that no node has.}
+        lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: The receipts that the cluster has ever declared lost.}
         repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}
         max_repair_lag_s: {type: number, description: The largest `repair_lag_s` since the process started.}

@@ -135,6 +135,12 @@ func TestAPayloadThatIsReallyGoneIsReported(t *testing.T) {
 	d.serve(1)
 	await(t, "the loss to be reported", func() bool {
 		status, _, _ := d.try("status")
-		return strings.Contains(status, "found 1 uploads on no node at all")
+		return strings.Contains(status, "no node had their content: 1. The last was receipt xray:0:1:site, of site site on shard 0.")
 	})
+	d.run("exchange lost xray", "xray:0:1:site")
+	d.run("audit-log", "xray:0:1:site")
+	d.run("status --wait")
+	d.run("verify")
+	d.run("backup after-the-loss")
+	d.run("verify after-the-loss")
 }

@@ -21,6 +21,7 @@ func exchangeCommand() *cobra.Command {
 		exchangeListCommand(),
 		exchangeShowCommand(),
 		exchangeSetCommand(),
+		exchangeLostCommand(),
 	)
 }
 
@@ -108,6 +109,28 @@ func exchangeShowCommand() *cobra.Command {
 			return err
 		}
 		return printExchange(cmd.OutOrStdout(), x, *asJSON)
+	})
+}
+
+func exchangeLostCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "lost NAME", Short: "List the uploads that are lost, and that their sites have not sent again", Args: arguments(1),
+		Long: `List the uploads whose content was on no node, and that their sites have not sent again. Their shards have
+gone on without them. A site's Python client sends such an upload again by itself, if its spool still has it and
+the model is not stale. "logitx audit-log" names every receipt that was ever lost.`,
+	}
+	asJSON := jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		lost, err := c.Lost(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), wire.Lost{Receipts: lost})
+		}
+		return printTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.Fate) []any {
+			return []any{f.Site, f.Shard, f.ID, f.Revision, f.Generation, f.EndVersion}
+		})
 	})
 }
 

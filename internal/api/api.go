@@ -57,6 +57,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/export", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.export},
 		{"GET " + x + "/receipts/{id}", all, a.fate},
 		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.content},
+		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.lost},
 
 		{"POST " + x + "/uploads", site, a.uploads},
 		{"POST " + x + "/lookups", site, a.lookups},

@@ -56,7 +56,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("payload_bytes", "The size of the payload files.", float64(payloads.Bytes))
 	r.Gauge("payload_live_bytes", "The part of that which live receipts need.", float64(payloads.LiveBytes))
 	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))
-	r.Gauge("payloads_lost", "Missing payloads that no node has.", float64(own.LostPayloads))
+	r.Counter("uploads_lost_total", "Receipts that the cluster has ever declared lost, because no node had their content.", float64(own.LostPayloads))
 	r.Counter("payloads_damaged_total", "Payloads that did not match their digests.", float64(payloads.Damaged))
 	r.Gauge("repair_lag_seconds", "How long the oldest missing payload has been missing.", own.RepairLagS)
 

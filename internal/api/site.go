@@ -12,6 +12,11 @@ func (a *API) standing(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return reply(w, standing, err)
 }
 
+func (a *API) lost(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	receipts, err := a.node.Lost(c)
+	return reply(w, wire.Lost{Receipts: receipts}, err)
+}
+
 func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var models wire.Models
 	if err := readJSON(w, r, maxSiteBody, &models); err != nil {

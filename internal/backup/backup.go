@@ -81,7 +81,7 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	}
 	if s.Missing > 0 && !allowMissing {
 		return s, fmt.Errorf("no node had the content of %d of the %d live uploads\n"+
-			`Next: try again; if "logitx status" says that they are lost, pass --allow-missing`, s.Missing, s.Uploads)
+			`Next: try again in a moment, when the cluster has found them or declared them lost; or pass --allow-missing`, s.Missing, s.Uploads)
 	}
 	if err := f.Sync(); err != nil {
 		return s, err

@@ -75,6 +75,12 @@ func (c *Client) FateAt(ctx context.Context, node int, id wire.ReceiptID) (*wire
 	return getAt[*wire.Fate](ctx, c, node, ExchangePath(id.Exchange)+"/receipts/"+url.PathEscape(id.String()))
 }
 
+// Lost lists the lost receipts that no later upload has made up for: a site's own, or for an administrator all.
+func (c *Client) Lost(ctx context.Context, exchange string) ([]wire.Fate, error) {
+	lost, err := call[wire.Lost](ctx, c, http.MethodGet, ExchangePath(exchange)+"/lost", nil)
+	return lost.Receipts, err
+}
+
 func getAt[T any](ctx context.Context, c *Client, node int, path string) (out T, err error) {
 	answer, err := c.callAt(ctx, node, http.MethodGet, path, nil)
 	if err == nil && json.Unmarshal(answer, &out) != nil {

@@ -13,10 +13,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Cluster is what this package needs of the ledger.
@@ -40,6 +43,10 @@ type Copies struct {
 	turn atomic.Uint32 // spreads fetches over the peers
 	lag  lag
 
+	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
+	fetching *semaphore.Weighted
+	suspects chan []wire.Digest
+
 	mu    sync.Mutex
 	links map[address]*link
 
@@ -55,13 +62,14 @@ type address struct{ name, peer string }
 func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, clock func() uint64, log *slog.Logger) *Copies {
 	c := &Copies{
 		self: self, store: store, network: network, cluster: cluster, clock: clock, log: cmp.Or(log, slog.Default()),
-		links: map[address]*link{},
+		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	store.SetWitness(cluster.Witness)
 	network.Handle(pushService, c.servePushes)
 	network.Handle(fetchService, c.serveFetches)
 	network.Handle(pinService, c.servePins)
+	network.Handle(inquiryService, c.serveInquiry)
 	c.background.Go(c.watch)
 	c.background.Go(c.repair)
 	return c

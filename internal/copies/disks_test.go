@@ -45,7 +45,7 @@ func TestAPayloadDamagedEverywhereIsNotServedAndStopsNothingElse(t *testing.T) {
 		l.spoil(node, lost)
 	}
 	for node := 1; node <= 3; node++ {
-		t.Log(l.read(node, lost)) // a refusal, unless a sound copy was still on its way
+		t.Log(l.read(node, lost)) // a refusal or errEmpty, unless a sound copy was still on its way
 	}
 	delete(l.receipted, lost)
 	l.uploadSome(1, 3)

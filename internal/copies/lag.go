@@ -29,7 +29,7 @@ type lag struct {
 func (c *Copies) RepairLag() (now, longest time.Duration) {
 	_, sound := c.cluster.Replica()
 	cutOff, stats := c.cutOff(), c.store.Stats()
-	missesMany := stats.Missing-stats.Lost >= behindBy
+	missesMany := stats.Missing >= behindBy
 	l := &c.lag
 	l.mu.Lock()
 	defer l.mu.Unlock()

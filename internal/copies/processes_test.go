@@ -43,8 +43,12 @@ type lab struct {
 func startLab(t *testing.T, nodes int) *lab { return startLabInZones(t, nodes, 0) }
 
 func startLabInZones(t *testing.T, nodes, zones int) *lab {
+	return startLabWith(t, cluster.Options{Nodes: nodes, Zones: zones, AllFaults: true})
+}
+
+func startLabWith(t *testing.T, options cluster.Options) *lab {
 	t.Parallel()
-	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, cluster.Options{Nodes: nodes, Zones: zones, AllFaults: true})}
+	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, options)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	l.ctx, l.admin = ctx, l.newClient(l.Admin())
@@ -145,11 +149,20 @@ func (l *lab) uploadSome(node, count int) {
 	}
 }
 
+var errEmpty = errors.New("the upload is lost, and its shard has no labels")
+
 // read tries once. Wrong labels fail the test.
 func (l *lab) read(node int, shard uint32) error {
 	v, err := l.site.VersionAt(l.ctx, node-1, "xray", client.Query{Shard: shard, Labels: wire.ExactLabels}, new(bytes.Buffer))
 	if err != nil {
 		return err
+	}
+	if v.Receipts == 0 && !bytes.Contains(v.Present, []byte{1}) {
+		id := wire.ReceiptID{Exchange: "xray", Shard: shard, Version: v.Number - 1, Site: "clinic"}
+		if fate := l.statusOf(node, id); fate.Fate != "lost" {
+			l.t.Fatalf("node %d lists nothing for shard %d, and its receipt is %s", node, shard, fate.Fate)
+		}
+		return errEmpty
 	}
 	voice := blend.Voice{Generation: 1, Evidence: []byte{1, 1}, Audit: []byte{128, 128}}
 	want, err := blend.Blend(shape, 0, []blend.Voice{voice}, func(_ []wire.Digest, use func(int, wire.Content)) error {

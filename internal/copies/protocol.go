@@ -31,10 +31,20 @@ import (
 //	reply:   for each digest: size u32 | data, or only absent or unreadable in place of the size
 //
 // On pinService the caller sends requests as for a fetch, and gets no reply. One with no digests is a heartbeat.
+//
+// On inquiryService the caller puts the two questions of one round, and the connection then ends:
+//
+//	first:  count u32 | digests
+//	second: askAgain u8
+//	reply:  0 u8 | for each digest: lacksIt u8, or 0
 const (
-	pushService  = "payloads/push/2"
-	fetchService = "payloads/fetch/2"
-	pinService   = "payloads/pin/1"
+	pushService    = "payloads/push/2"
+	fetchService   = "payloads/fetch/2"
+	pinService     = "payloads/pin/1"
+	inquiryService = "payloads/inquiry/1"
+
+	askAgain = 2
+	lacksIt  = 1
 
 	pushHeaderBytes = 4 + 8
 	itemHeaderBytes = 4 + 4 + 4 + 32

@@ -1,7 +1,7 @@
 package copies
 
 import (
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/inquiry"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 	// maxRepairPause is the pause between tries at payloads that no peer gives.
 	maxRepairPause = time.Second
 	repairPatience = time.Second
+	// suspectAfter gives a copy that is still in a queue or a socket, where no round could see it, time to arrive.
+	suspectAfter = 2 * time.Second
+	// suspectWithoutRoomEvery is long, because the peers of a full node mostly do have what it lacks.
+	suspectWithoutRoomEvery = 5 * time.Second
 
 	repairWorkers    = 8
 	repairBatchItems = 256
@@ -28,17 +34,26 @@ const (
 
 // repair fetches missing payloads until Close.
 func (c *Copies) repair() {
-	var warned time.Time
+	var warned, suspected time.Time
 	for pause := repairEvery; pace.Sleep(c.ctx, pause); {
 		age := repairEvery
 		if _, sound := c.cluster.Replica(); sound {
 			age = inFlightFor
 		}
 		if stats := c.store.Stats(); stats.Missing == 0 || stats.Full {
+			// A node with no room fetches nothing, and must still not wait for ever for what no node has.
+			if stats.Missing > 0 && time.Since(suspected) > suspectWithoutRoomEvery {
+				suspected = time.Now()
+				c.suspect(c.store.Missing(age))
+			}
 			pause = repairEvery
 			continue
 		}
-		fetched, err := c.repairAll(c.store.Missing(age))
+		missing := c.store.Missing(age)
+		fetched, err := c.repairAll(missing)
+		if err != nil {
+			c.suspect(missing)
+		}
 		if fetched > 0 || err == nil {
 			pause = repairEvery
 			continue
@@ -48,6 +63,25 @@ func (c *Copies) repair() {
 			warned = time.Now()
 			c.log.Warn("missing payloads cannot be repaired for now", "missing", c.store.Stats().Missing, "error", err)
 		}
+	}
+}
+
+// suspect offers the items that a pass has left missing for a round of inquiry, unless one is under way.
+func (c *Copies) suspect(tried []payload.Item) {
+	var suspects []wire.Digest
+	for i := range tried {
+		if c.store.MissingFor(tried[i].Digest) >= suspectAfter {
+			suspects = append(suspects, tried[i].Digest)
+		}
+	}
+	if len(suspects) == 0 {
+		return
+	}
+	// At random, so that payloads which no round can settle do not keep the others waiting for ever.
+	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	select {
+	case c.suspects <- suspects[:min(len(suspects), inquiry.MaxPayloads)]:
+	default:
 	}
 }
 
@@ -77,6 +111,10 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 	if len(wanted) == 0 {
 		return nil
 	}
+	if err := c.fetching.Acquire(c.ctx, 1); err != nil {
+		return err
+	}
+	defer c.fetching.Release(1)
 	var writes sync.WaitGroup
 	var failure atomic.Pointer[error]
 	written := func(err error) {
@@ -87,7 +125,7 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 		}
 		writes.Done()
 	}
-	stamp, members := c.clock(), c.cluster.Membership()
+	stamp := c.clock()
 	rest, err := c.gather(c.ctx, items, wanted, repairPatience, func(i int, data []byte) {
 		writes.Add(1)
 		item := payload.Item{Digest: items[i].Digest, Group: items[i].Group, Data: data}
@@ -97,14 +135,6 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 	})
 	writes.Wait()
 	if len(rest) > 0 {
-		if errors.Is(err, payload.ErrMissing) && c.cluster.Membership() == members {
-			// Every holder has answered. Mostly this node lags, and will soon learn that they are not needed.
-			for _, i := range rest {
-				if c.store.Lacks(items[i].Digest) {
-					c.store.GiveUp(items[i].Digest)
-				}
-			}
-		}
 		return err
 	} else if err := failure.Load(); err != nil {
 		return *err

@@ -90,18 +90,22 @@ func TestRepairMakesAnEmptyNodeWhole(t *testing.T) {
 	}
 }
 
-func TestAPayloadThatNoNodeHasDoesNotKeepANodeOut(t *testing.T) {
+func TestAPayloadThatNoPeerGivesIsASuspectAndStaysMissing(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3, "")
 	items := newItems(1, 100)
 	nodes[0].fenced.Store(true)
 	nodes[0].hold(items)
-	eventually(t, "it is given up", func() bool { return nodes[0].store.Whole(1) })
-	if now, _ := nodes[0].RepairLag(); nodes[0].store.Stats().Lost != 1 || now != 0 {
-		t.Fatalf("%+v, and a lag of %v while fenced", nodes[0].store.Stats(), now)
+	for range 2 { // the second comes after the first pass has wholly ended
+		if suspects := <-nodes[0].Suspects(); len(suspects) != 1 || suspects[0] != items[0].Digest {
+			t.Fatalf("the suspects are %v", suspects)
+		}
+	}
+	if now, _ := nodes[0].RepairLag(); nodes[0].store.Whole(1) || now != 0 {
+		t.Fatalf("whole without its payload, or a lag of %v while fenced", now)
 	}
 	must(t, nodes[1].store.Put(items, 1))
-	eventually(t, "it is fetched after all", func() bool { return nodes[0].has(items) && nodes[0].store.Stats().Lost == 0 })
+	eventually(t, "it is fetched after all", func() bool { return nodes[0].has(items) && nodes[0].store.Whole(1) })
 }
 
 func TestACutOffNodeHasNoRepairLag(t *testing.T) {
@@ -111,7 +115,7 @@ func TestACutOffNodeHasNoRepairLag(t *testing.T) {
 	nodes[0].hold(newItems(1, 100))
 	eventually(t, "it notices", nodes[0].cutOff)
 	if now, _ := nodes[0].RepairLag(); now != 0 || nodes[0].store.Whole(1) {
-		t.Fatalf("a lag of %v, or given up with nobody asked", now)
+		t.Fatalf("a lag of %v, or whole without its payload", now)
 	}
 }
 

@@ -53,6 +53,7 @@ type Amend struct {
 func (s *State) Found(g Genesis) {
 	delete(s.tokens, s.Admin.TokenHash)
 	s.History = g.History
+	s.Inquiries = nil // they were held among the members of the history before
 	for _, e := range s.Exchanges {
 		e.closeWindows(math.MaxUint64) // a backup has only the live payloads
 	}

@@ -21,6 +21,9 @@ type Command struct {
 	Made    *Made    `json:",omitempty"`
 	Act     *Act     `json:",omitempty"`
 	Genesis *Genesis `json:",omitempty"`
+
+	OpenInquiry *OpenInquiry `json:",omitempty"`
+	DeclareLost *DeclareLost `json:",omitempty"`
 }
 
 // Record is a batch of uploads whose payloads are already synced.
@@ -71,7 +74,11 @@ type Outcome struct {
 	Verdicts []Verdict
 	// Numbered answers Made.
 	Numbered []wire.Numbered
-	Refusal  *wire.Refusal
+	// Inquiry answers OpenInquiry with the inquiry's number. It is 0 if the command was void.
+	Inquiry uint64
+	// Lost answers DeclareLost with the receipts that it ended.
+	Lost    []wire.ReceiptID
+	Refusal *wire.Refusal
 }
 
 // Apply carries out one command.
@@ -91,6 +98,10 @@ func (s *State) Apply(c Command) (o Outcome) {
 		o.Refusal = s.Administer(c.Act)
 	case c.Genesis != nil:
 		s.Found(*c.Genesis)
+	case c.OpenInquiry != nil:
+		o.Inquiry = s.openInquiry(c.OpenInquiry)
+	case c.DeclareLost != nil:
+		o.Lost = s.declareLost(c.DeclareLost)
 	}
 	return o
 }

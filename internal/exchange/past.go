@@ -4,12 +4,12 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// PastWindow returns a test of whether the content of a receipt on a trail may by now have been collected.
+// PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
 // A backup leaves out the content of those that had ended, and a withdrawal releases that of its site.
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
 	now, floor := e.state.ClockMs, e.state.versionFloor()
 	return func(t *Trail, r *Receipt) bool {
-		return r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
+		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
 	}
 }
 

@@ -15,9 +15,13 @@ const (
 	Replaced
 	Expired
 	Withdrawn
+	// Lost means that no node has the upload's content.
+	Lost
 )
 
-func (f Fate) String() string { return [...]string{"live", "replaced", "expired", "withdrawn"}[f] }
+func (f Fate) String() string {
+	return [...]string{"live", "replaced", "expired", "withdrawn", "lost"}[f]
+}
 
 // Receipt is an accepted upload. It is listed in the versions from Version up to, but not including, End.
 // It has no pointers: a node holds millions, and the garbage collector need not look at them.

@@ -33,6 +33,8 @@ type Profile struct {
 	// ReleasedBeforeS divides the site's receipts at its last withdrawal. Those with an earlier AcceptedAtS have no
 	// payload retention. To make that exact, a receipt from later in the withdrawal's own second is dated the next.
 	ReleasedBeforeS uint32 `json:",omitempty"`
+	// LostReceipts counts its receipts that have ever been declared lost.
+	LostReceipts uint64 `json:",omitempty"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.
@@ -73,6 +75,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		EvidenceCap:     min(s.EvidenceCap, e.EvidenceCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
+		LostReceipts: s.LostReceipts,
 	}
 	d.QuotaBytes = e.QuotaBytes(id)
 	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)

@@ -36,6 +36,7 @@ type Meta struct {
 	Acts uint64
 	// RecentActs lets a command that the ledger repeats take effect only once.
 	RecentActs []ActID
+	Losses
 }
 
 // Account is a name with a token.

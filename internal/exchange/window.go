@@ -58,16 +58,20 @@ const withdrawnPayloadsLastMs = 10_000
 // the same digest, the payload stays, since each receipt is a use of its own.
 func (e *Exchange) releasePayloads(site uint32) {
 	e.Sites[site].ReleasedBeforeS = max(e.state.clockS(), e.Sites[site].UploadedAtS) + 1
-	isOfSite := func(p Payload) bool { return p.Site == site }
+	e.releaseEarly(func(p Payload) bool { return p.Site == site }, e.state.ClockMs+withdrawnPayloadsLastMs)
+}
+
+// releaseEarly takes some payloads out of their windows. The nodes may collect them from untilMs on.
+func (e *Exchange) releaseEarly(which func(Payload) bool, untilMs uint64) {
 	for i := range e.windows {
 		w := &e.windows[i]
-		if !slices.ContainsFunc(w.Payloads, isOfSite) {
+		if !slices.ContainsFunc(w.Payloads, which) {
 			continue
 		}
 		var others []Payload // a new list, since rows that are being saved share the old one
 		for _, p := range w.Payloads {
-			if isOfSite(p) {
-				e.release(p, min(w.UntilMs, e.state.ClockMs+withdrawnPayloadsLastMs))
+			if which(p) {
+				e.release(p, min(w.UntilMs, untilMs))
 			} else {
 				others = append(others, p)
 			}

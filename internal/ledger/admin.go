@@ -69,17 +69,32 @@ func (l *Ledger) PlanOverride() (loss string, err error) {
 	return loss, err
 }
 
+// KnownMembership is the newest that this node knows to be committed, applied or not.
+func (l *Ledger) KnownMembership() *Membership {
+	known := l.Membership()
+	l.step(func(r *replica.Replica) { known = r.Known() })
+	return known
+}
+
+// Unapplied gives the commands that this node has logged and not applied. Override would commit them all.
+func (l *Ledger) Unapplied() (commands [][]byte) {
+	l.step(func(r *replica.Replica) { commands = r.Unapplied() })
+	return commands
+}
+
 // Override is the last resort when a majority of the disks is lost for good: this node
 // goes on as the only voter. The command is applied before any that is proposed afterwards.
-// It returns once the node answers again.
-func (l *Ledger) Override(ctx context.Context, command []byte) error {
+// The disks of the silent members are written off. It returns once the override is committed and applied;
+// the node answers again when it has fetched the payloads that it lacks, or they have been declared lost.
+func (l *Ledger) Override(ctx context.Context, command []byte, silent []string) error {
+	before := l.KnownMembership().Lineage
 	err := ErrClosed
 	l.step(func(r *replica.Replica) {
-		if err = r.Override(command); err != nil {
+		if err = r.Override(command, silent); err != nil {
 			err = &Refusal{err}
 		}
 	})
-	for err == nil && l.Ready() != nil {
+	for err == nil && (l.Membership().Lineage <= before || !l.Follows()) {
 		if !pace.Sleep(ctx, replica.TickInterval) {
 			err = ctx.Err()
 		}

@@ -77,12 +77,22 @@ func TestAllLosePowerAndOneItsDisk(t *testing.T) {
 	c.settle()
 }
 
+// A single node has nobody to fetch from. It gets out of that by a command that declares the payloads lost.
 func TestSingleNodeAfterAReboot(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	n := c.nodes[0]
 	n.powerCut()
-	n.lacking.Store(true) // there is nobody to fetch from
+	n.lacking.Store(true)
 	n.start()
+	n.says("fetching the uploads")
+	c.until("it commits a command while it lacks payloads", func() bool {
+		_, err := n.ProposeFollowing([]byte("declared lost")).Wait(t.Context())
+		return err == nil
+	})
+	if _, err := n.Propose([]byte("an upload")).Wait(t.Context()); !errors.Is(err, ledger.ErrFenced) {
+		t.Fatalf("it serves without its payloads: %v", err)
+	}
+	n.lacking.Store(false)
 	c.settle()
 }
 

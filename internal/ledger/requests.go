@@ -33,10 +33,20 @@ func (p *Proposal) Wait(ctx context.Context) (result any, err error) {
 // Propose does not block, and keeps none of the command. In the absence of faults, one
 // node's proposals are committed in the order of the calls. A proposal that seems lost
 // is made again, so a command may be applied more than once, even after later ones.
-func (l *Ledger) Propose(command []byte) *Proposal {
+func (l *Ledger) Propose(command []byte) *Proposal { return l.propose(command, false) }
+
+// ProposeFollowing is Propose for a command that the cluster may need before any node can be in sync again.
+// It is enough that this node Follows. No answer to a client may rest on the result.
+func (l *Ledger) ProposeFollowing(command []byte) *Proposal { return l.propose(command, true) }
+
+func (l *Ledger) propose(command []byte, followingIsEnough bool) *Proposal {
 	p, err := &Proposal{done: make(chan struct{})}, ErrClosed
 	l.step(func(r *replica.Replica) {
-		if err = l.Ready(); err == nil {
+		err = l.Ready()
+		if followingIsEnough && l.Follows() {
+			err = nil
+		}
+		if err == nil {
 			l.proposals[r.Propose(command)] = p
 		}
 	})

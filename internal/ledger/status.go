@@ -9,11 +9,12 @@ type summary struct {
 	err          error
 	replica      uint64
 	sound, leads bool
+	follows      bool
 }
 
 // publish needs the lock.
 func (l *Ledger) publish() {
-	now := summary{leads: l.replica.Leads()}
+	now := summary{leads: l.replica.Leads(), follows: l.replica.Follows()}
 	now.replica, now.sound = l.replica.Sound()
 	switch l.replica.Condition() {
 	case replica.Waiting, replica.CatchingUp:
@@ -36,6 +37,9 @@ func (l *Ledger) publish() {
 
 // Ready is cheap. It returns nil, or the error that Propose and Barrier would give at once.
 func (l *Ledger) Ready() error { return l.summary.Load().err }
+
+// Follows is cheap. It says whether this node has caught up with a working leader, if not yet with the payloads.
+func (l *Ledger) Follows() bool { return l.summary.Load().follows }
 
 // Leads is cheap. It says whether this node believes that it is the leader.
 func (l *Ledger) Leads() bool { return l.summary.Load().leads }

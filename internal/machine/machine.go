@@ -173,8 +173,7 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 			// Skipping it would make this node's answers differ from the others'.
 			panic(fmt.Errorf("entry %d of the ledger: %w", e.Index, err))
 		}
-		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
-		if r := c.Record; r == nil || r.Epoch == e.Membership.Epoch && e.Membership.Covers(r.Holders, slicesOf(r)) {
+		if Counts(c, e.Membership) {
 			commands[i] = c
 		}
 	}
@@ -209,6 +208,23 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	if unsaved > maxUnsaved {
 		m.Saved(func(*state.Store) {})
 	}
+}
+
+// Counts says whether a command that speaks of the nodes' disks is true of the membership under which it is
+// applied. The rules know nothing of nodes, so a command that does not count never reaches them.
+func Counts(c exchange.Command, m *ledger.Membership) bool {
+	switch {
+	case c.Record != nil:
+		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
+		return c.Record.Epoch == m.Epoch && m.Covers(c.Record.Holders, slicesOf(c.Record))
+	case c.OpenInquiry != nil:
+		return c.OpenInquiry.Epoch == m.Epoch
+	case c.DeclareLost != nil:
+		// A member that has joined since, or come back with another disk, was not asked. The same goes for
+		// nearly all of them if the round was held by a node that was replaying the log from its start.
+		return c.DeclareLost.Epoch == m.Epoch
+	}
+	return true
 }
 
 func slicesOf(r *exchange.Record) (s ledger.Slices) {

@@ -46,15 +46,13 @@ type usesAt struct {
 	cutoffMs    uint64
 	// held is the slices whose uses count here.
 	held ledger.Slices
-	// moved is set if the entries changed the members of zones. Then shifted takes up
-	// or lets go of the payloads in slices that this node has gained or lost.
-	moved   bool
+	// shifted takes up or lets go of the payloads in slices that the entries gave to this node or took from it.
 	shifted []exchange.Use
 }
 
 // add and recount are for the goroutine that applies. st and members are as the entries left them.
 func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
-	u.held, u.moved = q.members.HeldBy(q.self), members != q.members && members.Zoned()
+	u.held = q.members.HeldBy(q.self)
 	q.members = members
 	if held := members.HeldBy(q.self); held != u.held {
 		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.KeptUntilMs(), 1)
@@ -97,9 +95,6 @@ func (q *uses) count() {
 			}
 			for _, u := range at.shifted {
 				q.tell(u, 0) // as in recount
-			}
-			if at.moved {
-				q.payloads.Reconsider() // those that were asked for a payload may have handed it on
 			}
 			// Only now, with every use up to this entry counted, is an unused payload known to be unused.
 			if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {

@@ -122,7 +122,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	if readErr != nil {
 		return append(open, known...), readErr
 	}
-	b.answer(judged)
+	b.answerRetries(ctx, judged)
 	return open, err
 }
 

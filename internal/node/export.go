@@ -101,7 +101,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 		case err != nil:
 			return err
 		case v.PastWindow && q.Shard != nil: // of a whole cut, if a payload has really gone, reading it fails
-			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window, or one is of a site that was withdrawn", v.Number)
+			return wire.Refuse(wire.TooOld, "the uploads of version %d are past the window, or one is lost or of a site that was withdrawn", v.Number)
 		}
 		cut.versions[i].Number, cut.unpins = v.Number, append(cut.unpins, n.Payloads.Pin(v.Digests))
 		cut.head.Receipts += len(v.List)

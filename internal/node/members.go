@@ -4,10 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// surveyTimeout bounds the count of what an override would lose.
+	surveyTimeout = time.Minute
+	// answersSoon is how long an override that is done waits for the node to answer clients again.
+	answersSoon = 3 * time.Second
 )
 
 // ChangeNodes adds, removes or replaces a node. The request is logged first, so that
@@ -32,11 +41,22 @@ func (n *Node) Override(confirm bool) (wire.OverridePlan, error) {
 	if refusal, ok := errors.AsType[*ledger.Refusal](err); ok && !confirm {
 		plan.Detail, err = refusal.Error(), nil
 	}
-	if err != nil || !confirm {
+	if err != nil || !plan.Possible {
 		return plan, n.ledgerRefusal(err)
 	}
+	counting, stop := context.WithTimeout(context.Background(), surveyTimeout)
+	defer stop()
+	found, err := n.surveyPayloads(counting)
+	if err != nil {
+		return plan, wire.Refuse(wire.Unavailable, "node %s could not finish: %v", n.Self.Name, err)
+	}
+	plan.LiveUploads, plan.LostUploads = found.receipts, found.lost
+	plan.Detail = fmt.Sprintf("%s %s", loss, found)
+	if !confirm {
+		return plan, nil
+	}
 	// As after a restore: the numbers of what is given up must never be used again, and sites must be told.
-	next := exchange.Genesis{Time: n.WallClock().UTC(), From: fmt.Sprintf("the disk of %s by an override. %s", n.Self.Name, loss)}
+	next := exchange.Genesis{Time: n.WallClock().UTC(), From: fmt.Sprintf("the disk of %s by an override. %s", n.Self.Name, plan.Detail)}
 	var ok bool
 	n.Machine.View(func(s *exchange.State) {
 		next.AdminTokenHash = s.Admin.TokenHash
@@ -47,7 +67,15 @@ func (n *Node) Override(confirm bool) (wire.OverridePlan, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return plan, n.ledgerRefusal(n.Ledger.Override(ctx, exchange.Command{Genesis: &next}.Encode()))
+	if err := n.Ledger.Override(ctx, exchange.Command{Genesis: &next}.Encode(), found.silent); err != nil {
+		return plan, n.ledgerRefusal(err)
+	}
+	// The override is done. Mostly the node answers a moment later, but it may have much to fetch first.
+	fetching, giveUp := context.WithTimeout(ctx, answersSoon)
+	defer giveUp()
+	for n.Ledger.Ready() != nil && pace.Sleep(fetching, watchEvery) {
+	}
+	return plan, nil
 }
 
 func (n *Node) ledgerRefusal(err error) error {

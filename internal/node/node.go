@@ -72,7 +72,6 @@ type Node struct {
 	boards     sync.Map // a *board for each boardKey
 
 	backingUp atomic.Bool
-	lost      atomic.Int64 // payloads, as last confirmed
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.
@@ -100,7 +99,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.watch(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
-	wg.Go(func() { pace.Every(ctx, confirmLossesEvery, n.confirmLosses) })
+	wg.Go(func() { n.inquire(ctx) })
 	wg.Wait()
 }
 

@@ -57,9 +57,6 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.OverduePayloads > 0 {
 		add(gradeReliable, "%d uploads are under-replicated: %s lacks them and is fetching them.", n.OverduePayloads, n.Name)
 	}
-	if n.LostPayloads > 0 {
-		add(gradeReliable, "%s found %d uploads on no node at all; their shards have no labels until they are replaced or expire.", n.Name, n.LostPayloads)
-	}
 	return problems
 }
 

@@ -114,15 +114,19 @@ func (n *Node) Fate(c Caller, id wire.ReceiptID) (wire.Fate, error) {
 	if err != nil {
 		return wire.Fate{}, err
 	}
-	fate := wire.Fate{
-		Receipt: wire.Receipt{ID: id.String(), Version: r.Version, Digest: r.Digest},
-		Site:    id.Site, Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
-		Fate: r.Fate.String(), EndVersion: r.End,
-	}
+	fate := fateOf(id, r)
 	if c.Role == wire.RoleReader {
 		fate.Digest = wire.Digest{} // it would let a reader confirm a guess at the upload
 	}
 	return fate, nil
+}
+
+func fateOf(id wire.ReceiptID, r *exchange.Row) wire.Fate {
+	return wire.Fate{
+		Receipt: wire.Receipt{ID: id.String(), Version: r.Version, Digest: r.Digest},
+		Site:    id.Site, Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
+		Fate: r.Fate.String(), EndVersion: r.End,
+	}
 }
 
 // Content gives what was uploaded for a receipt.
@@ -130,6 +134,9 @@ func (n *Node) Content(c Caller, id wire.ReceiptID) (content wire.Content, err e
 	r, pastWindow, err := n.find(c, id)
 	if err != nil {
 		return nil, err
+	}
+	if r.Fate == exchange.Lost {
+		return nil, wire.Refuse(wire.TooOld, "the content of receipt %s is lost: no node has it", id)
 	}
 	if pastWindow {
 		return nil, wire.Refuse(wire.TooOld, "the content of receipt %s is past the window, or its site was withdrawn", id)

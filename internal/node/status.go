@@ -40,7 +40,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		DiskFull:        p.LatelyFull,
 		MissingPayloads: p.Missing,
 		OverduePayloads: n.overduePayloads(p.Missing),
-		LostPayloads:    min(p.Lost, int(n.lost.Load())), // only those that receipts are known to need
+		LostPayloads:    n.lostReceipts(),
 		RepairLagS:      lag.Seconds(),
 		MaxRepairLagS:   maxLag.Seconds(),
 	}
@@ -90,5 +90,6 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 		}
 	})
 	summarise(&s, &ledger.Membership{Members: members})
+	s.Summary = append(s.Summary, n.lossNote()...)
 	return s
 }

@@ -98,7 +98,7 @@ func present(v *exchange.Version, classes int) []byte {
 
 func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, newest bool) (*blend.Labels, error) {
 	if v.PastWindow {
-		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload of a site that was withdrawn; its list can still be had", v.Number)
+		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
 	}
 	r.voices = r.voices[:0]
 	for i, l := range v.List {

@@ -20,10 +20,6 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 		if !known {
 			old = gap{index: index, since: time.Since(s.table.began), group: group}
 		}
-		if old.lost { // the same bytes have been uploaded again
-			old.lost = false
-			p.lost--
-		}
 		old.index, e.group = min(old.index, index), group
 		p.missing[d] = old
 	}
@@ -82,7 +78,7 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 			e.references, e.keep = 0, max(e.keep, keepUntil)
 			g.raiseKeep(e.keep)
 		}
-		p.missing, p.lost, p.bloated = map[wire.Digest]gap{}, 0, false
+		p.missing, p.bloated = map[wire.Digest]gap{}, false
 	})
 	each(s.Hold)
 	s.counted.Store(true)
@@ -91,13 +87,15 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 // Collect lets the background reclaim the unreferenced payloads whose stamp and keepUntil are below cutoff.
 func (s *Store) Collect(cutoff uint64) { s.cutoff.Store(cutoff) }
 
-// Whole says whether every payload that the ledger's entries up to index still need is here, or lost.
+// Whole says whether every payload that the ledger's entries up to index still need is here.
+// Nothing excuses one that is missing: if it is lost, the ledger says so, and no longer needs it.
 func (s *Store) Whole(index uint64) bool {
 	recounts := s.recounts.Load()
 	whole := s.counted.Load()
 	s.table.each(func(p *part) {
 		for _, g := range p.missing {
-			if whole = whole && (g.index > index || g.lost); !whole {
+			if !whole || g.index <= index {
+				whole = false
 				return
 			}
 		}
@@ -130,46 +128,6 @@ func (s *Store) Missing(age time.Duration) []Item {
 	return items
 }
 
-// GiveUp records that no node has a missing payload, so that Whole does not wait for ever. It stays missing.
-func (s *Store) GiveUp(d wire.Digest) {
-	p := s.table.lock(&d)
-	defer p.mu.Unlock()
-	if g, ok := p.missing[d]; ok && !g.lost {
-		g.lost = true
-		p.missing[d] = g
-		p.lost++
-	}
-}
-
-// GivenUp lists the missing payloads that have been given up.
-func (s *Store) GivenUp() (ds []wire.Digest) {
-	s.table.each(func(p *part) {
-		if p.lost == 0 {
-			return
-		}
-		for d, g := range p.missing {
-			if g.lost {
-				ds = append(ds, d)
-			}
-		}
-	})
-	return ds
-}
-
-// Reconsider undoes every GiveUp.
-func (s *Store) Reconsider() {
-	s.table.each(func(p *part) {
-		if p.lost == 0 {
-			return
-		}
-		for d, g := range p.missing {
-			g.lost = false
-			p.missing[d] = g
-		}
-		p.lost = 0
-	})
-}
-
 // Has says whether d is here, and has not failed to be read.
 func (s *Store) Has(d wire.Digest) bool {
 	p := s.table.lock(&d)
@@ -188,6 +146,17 @@ func (s *Store) IsMissing(d wire.Digest) bool {
 	defer p.mu.Unlock()
 	_, missing := p.missing[d]
 	return missing
+}
+
+// MissingFor is for how long d has been missing, or 0 if it is not.
+func (s *Store) MissingFor(d wire.Digest) time.Duration {
+	p := s.table.lock(&d)
+	defer p.mu.Unlock()
+	g, missing := p.missing[d]
+	if !missing {
+		return 0
+	}
+	return time.Since(s.table.began) - g.since
 }
 
 // LongestMissing is for how long the payload that went missing first has been so, or 0.

@@ -170,8 +170,6 @@ type Stats struct {
 	// Unreadable counts the copies that could not be read and have not been replaced yet. Those that are referenced
 	// count as missing too.
 	Unreadable int
-	// Lost counts those of the missing that no node has. A node that lags may yet learn that they are not needed.
-	Lost int
 	// WrittenBytes, of which CompactedBytes were copies, Damaged payloads and ReadErrors are counted since Open.
 	WrittenBytes, CompactedBytes, Damaged, ReadErrors int64
 }
@@ -194,7 +192,6 @@ func (s *Store) Stats() Stats {
 		stats.Payloads += p.entries.count - len(p.missing)
 		stats.Missing += len(p.missing)
 		stats.Unreadable += len(p.suspects)
-		stats.Lost += p.lost
 	})
 	return stats
 }

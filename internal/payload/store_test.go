@@ -162,12 +162,8 @@ func TestWholeAndMissing(t *testing.T) {
 	if !s.Whole(3) || s.Whole(4) {
 		t.Fatal("arrival and release do not close gaps")
 	}
-	s.GiveUp(items[3].Digest)
-	if stats := s.Stats(); !s.Whole(4) || stats.Lost != 1 || stats.Missing != 1 || stats.Payloads != 2 {
+	if stats := s.Stats(); stats.Missing != 1 || stats.Payloads != 2 {
 		t.Fatalf("%+v", stats)
-	}
-	if s.Hold(items[3].Digest, 0, 5); s.Whole(5) || s.Stats().Lost != 0 {
-		t.Fatal("a payload that was uploaded again is still given up")
 	}
 }
 

@@ -25,7 +25,6 @@ type gap struct {
 	index uint64        // of the first ledger entry that needs it
 	since time.Duration // after table.began
 	group uint32
-	lost  bool // no node has it
 }
 
 // table is split by a digest's first byte, so that the apply loop seldom waits for a lock.
@@ -37,12 +36,12 @@ type table struct {
 type part struct {
 	mu       sync.Mutex
 	entries  entries
-	missing  map[wire.Digest]gap  // exactly the referenced entries that have no segment or are suspects
-	suspects map[wire.Digest]bool // see suspects.go; nil on a healthy disk
-	pins     map[uint32]int32     // by pin.key
-	lost     int                  // of missing
-	bloated  bool                 // missing has been large, and maps do not shrink
-	_        [24]byte             // fills two cache lines
+	missing  map[wire.Digest]gap     // exactly the referenced entries that have no segment or are suspects
+	suspects map[wire.Digest]bool    // see suspects.go; nil on a healthy disk
+	pins     map[uint32]int32        // by pin.key
+	watched  map[wire.Digest][]*bool // the flags of the watches; nil if there are none
+	bloated  bool                    // missing has been large, and maps do not shrink
+	_        [24]byte                // fills two cache lines
 }
 
 func (t *table) init() {
@@ -86,9 +85,6 @@ func (p *part) openGap(d wire.Digest, group uint32, now time.Duration) {
 
 func (p *part) closeGap(d wire.Digest) {
 	p.bloated = p.bloated || len(p.missing) > 256
-	if p.lost > 0 && p.missing[d].lost {
-		p.lost--
-	}
 	delete(p.missing, d)
 	if p.bloated && len(p.missing) == 0 {
 		p.missing, p.bloated = map[wire.Digest]gap{}, false
@@ -101,6 +97,7 @@ func (s *Store) place(g *segment, records []record) {
 	for i := range records {
 		r := &records[i]
 		p := s.table.lock(&r.digest)
+		p.noteArrival(&r.digest)
 		e, known := p.entries.obtain(&r.digest)
 		if e.segment == 0 || r.stamp >= e.stamp || p.suspects[r.digest] {
 			if e.segment != 0 {

@@ -63,7 +63,7 @@ type rowReader struct {
 
 func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error) {
 	r := exchange.Row{Exchange: ex, Shard: shard}
-	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Withdrawn) {
+	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Lost) {
 		return r, ErrDamaged
 	}
 	r.Site, r.Digest, r.Fate = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)])

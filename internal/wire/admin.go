@@ -114,6 +114,8 @@ type Site struct {
 	UsedBytes    uint64 `json:"used_bytes"`
 	ArchiveBytes uint64 `json:"archive_bytes"`
 	QuotaBytes   uint64 `json:"quota_bytes"`
+	// LostReceipts counts those that have ever been declared lost. When it rises, the site asks which they are.
+	LostReceipts uint64 `json:"lost_receipts,omitempty"`
 	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.
 	IdleS *float64 `json:"idle_s,omitempty"`
 }

@@ -40,6 +40,10 @@ type OverridePlan struct {
 	Possible bool   `json:"possible"`
 	// Detail says what may be lost, or why it is not possible.
 	Detail string `json:"detail"`
+	// LiveUploads counts the receipts that the node's ledger lists. LostUploads counts those of them whose
+	// content is on no node that answers, and that would therefore be declared lost.
+	LiveUploads int `json:"live_uploads"`
+	LostUploads int `json:"lost_uploads"`
 }
 
 // HistoryAt numbers a history by the second at which it is declared. Nothing on a disk or in a backup can tell how

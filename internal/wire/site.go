@@ -45,10 +45,15 @@ type Fate struct {
 	Shard      uint32 `json:"shard"`
 	Revision   uint64 `json:"revision"`
 	Generation uint32 `json:"generation"`
-	// Fate is "live", "replaced", "expired" or "withdrawn".
+	// Fate is "live", "replaced", "expired", "withdrawn" or "lost".
 	Fate string `json:"fate"`
 	// EndVersion is the first version that no longer lists the receipt.
 	EndVersion uint64 `json:"end_version,omitempty"`
+}
+
+// Lost lists the lost receipts that no later upload of the same site and shard has made up for.
+type Lost struct {
+	Receipts []Fate `json:"receipts"`
 }
 
 // Generation is an exchange's clock.

@@ -87,7 +87,7 @@ type NodeStatus struct {
 	MissingPayloads int  `json:"missing_payloads"`
 	// OverduePayloads are those of the missing payloads that are not merely on their way to the node.
 	OverduePayloads int `json:"overdue_payloads"`
-	// LostPayloads are those that every node has said it lacks, and that are still needed.
+	// LostPayloads counts the receipts that the ledger has ever declared lost, as far as this node has applied it.
 	LostPayloads int `json:"lost_payloads"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.
 	RepairLagS float64 `json:"repair_lag_s"`

@@ -75,10 +75,6 @@ func (r *Replica) checkSound() {
 		return
 	}
 	r.fence.Whole(r.machine.whole)
-	// The only voter has nobody to fetch from: what it lacks is lost, and waiting cures nothing.
-	if len(r.membership.Voters()) == 1 && r.membership.Votes(r.id) && !r.membership.Zoned() {
-		r.fence.Whole(r.machine.applied)
-	}
 	if r.fence.Trust() == fence.Sound {
 		r.Log.Info("this node has caught up, and is sound", "index", r.machine.applied)
 		r.reportSoon = true

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // PlanOverride says what may be lost if this node goes on as the only voter, or why it should not.
@@ -47,19 +48,33 @@ func (r *Replica) PlanOverride() (string, error) {
 	}
 	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
 		"Receipts, versions and administrative acts after that entry are given up. "+
-		"Earlier uploads whose content is on no remaining node are lost too. "+
 		"The other nodes discard their ledgers and rejoin as they come within reach.",
 		r.Self.Name, last.Index, last.Term, risk), nil
 }
 
+// Known is the newest membership that this node knows to be committed, which an override goes on from.
+func (r *Replica) Known() *roster.Membership { return r.known }
+
+// Unapplied gives the commands that are in the log and not yet in the machine. An override commits them all.
+func (r *Replica) Unapplied() (commands [][]byte) {
+	for _, e := range r.log.entries {
+		_, _, command := CommandOf(e)
+		if command != nil && e.GetIndex() > r.machine.applied {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
 // Override carries out PlanOverride, and commits the command with it. Nothing of it is acted on before it is durable.
-func (r *Replica) Override(command []byte) error {
+// The disks of the silent members are written off.
+func (r *Replica) Override(command []byte, silent []string) error {
 	loss, err := r.PlanOverride()
 	if err != nil {
 		return err
 	}
 	r.Log.Warn("the operator overrides a lost majority", "consequence", loss)
-	next := r.known.Override(r.Self.Name, r.log.last(), r.Rand.Uint32())
+	next := r.known.Override(r.Self.Name, silent, r.log.last(), r.Rand.Uint32())
 	self, _ := next.Named(r.Self.Name)
 	term, index := r.term()+1, r.log.lastIndex()+1
 	entries := founding(term, index, next, command)

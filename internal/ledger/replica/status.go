@@ -35,6 +35,12 @@ func (r *Replica) Condition() Condition {
 	return Ready
 }
 
+// Follows says whether the node has caught up with a leader that gets things committed. It may lack payloads.
+func (r *Replica) Follows() bool {
+	condition := r.Condition()
+	return condition == Ready || condition == CatchingUp && r.fence.Trust() >= fence.Voting && !r.behind()
+}
+
 // Sound returns the node's replica id, and whether its claims on payloads may be counted.
 func (r *Replica) Sound() (uint64, bool) {
 	return r.id, r.fence.Trust() == fence.Sound && r.frozen == 0

@@ -100,6 +100,7 @@ func (m *Membership) Readmit(tickets map[string]uint64) *Membership {
 	for i, member := range next.Members {
 		if ticket, ok := tickets[member.Name]; ok {
 			next.Members[i].Ticket = ticket
+			next.Members[i].WrittenOff = false
 		}
 	}
 	return next
@@ -118,8 +119,8 @@ func (m *Membership) Promote(name string) *Membership {
 
 // Override starts a lineage in which the survivor alone votes. The others become
 // new machines, which are promoted as they catch up. The salt tells apart two
-// overrides that knew nothing of each other.
-func (m *Membership) Override(survivor string, fork Position, salt uint32) *Membership {
+// overrides that knew nothing of each other. The disks of the silent members are written off.
+func (m *Membership) Override(survivor string, silent []string, fork Position, salt uint32) *Membership {
 	next := m.next()
 	next.Lineage, next.Fork = (m.Lineage>>32+1)<<32|uint64(salt), fork
 	for i, member := range next.Members {
@@ -127,6 +128,7 @@ func (m *Membership) Override(survivor string, fork Position, salt uint32) *Memb
 			Name: member.Name, Peer: member.Peer, Public: member.Public,
 			Replica: next.newReplica(i), Voter: member.Name == survivor,
 			Zone: member.Zone, Share: member.Share, Leaving: member.Leaving,
+			WrittenOff: slices.Contains(silent, member.Name),
 		}
 	}
 	return next

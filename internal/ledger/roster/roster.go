@@ -39,6 +39,9 @@ type Member struct {
 	Heir bool `json:",omitzero"`
 	// Ticket is the random number with which the node last asked to be readmitted.
 	Ticket uint64 `json:",omitzero"`
+	// WrittenOff is set on a node that did not answer when an operator overrode a lost majority, until it
+	// is readmitted. The operator has given its disk up, so uploads can be declared lost without its word.
+	WrittenOff bool `json:",omitzero"`
 
 	// Zone is set for every member of a cluster, or for none.
 	Zone string `json:",omitzero"`

@@ -1,0 +1,23 @@
+package machine_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine"
+)
+
+func TestARoundAmongAnotherMembershipDoesNotCount(t *testing.T) {
+	now := &ledger.Membership{Epoch: 5}
+	for _, epoch := range []uint64{1, 4, 5, 6} {
+		for _, c := range []exchange.Command{
+			{OpenInquiry: &exchange.OpenInquiry{Epoch: epoch}},
+			{DeclareLost: &exchange.DeclareLost{Epoch: epoch}},
+		} {
+			if counts := machine.Counts(c, now); counts != (epoch == now.Epoch) {
+				t.Errorf("%s counts: %v", c.Encode()[1:], counts)
+			}
+		}
+	}
+}
