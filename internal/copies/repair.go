@@ -40,7 +40,7 @@ func (c *Copies) repair() {
 		if _, sound := c.cluster.Replica(); sound {
 			age = inFlightFor
 		}
-		if stats := c.store.Stats(); stats.Missing == 0 || stats.Full {
+		if stats := c.store.Stats(); stats.Missing == 0 || !c.store.HasRoomForRepair() {
 			// A node with no room fetches nothing, and must still not wait for ever for what no node has.
 			if stats.Missing > 0 && time.Since(suspected) > suspectWithoutRoomEvery {
 				suspected = time.Now()
@@ -91,7 +91,7 @@ func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
 	var workers errgroup.Group
 	workers.SetLimit(repairWorkers)
 	for batch := range slices.Chunk(items, repairBatchItems) {
-		if c.ctx.Err() != nil || c.store.Stats().Full {
+		if c.ctx.Err() != nil || !c.store.HasRoomForRepair() {
 			break
 		}
 		workers.Go(func() error { return c.repairBatch(batch, &count) })
@@ -129,7 +129,7 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 	rest, err := c.gather(c.ctx, items, wanted, repairPatience, func(i int, data []byte) {
 		writes.Add(1)
 		item := payload.Item{Digest: items[i].Digest, Group: items[i].Group, Data: data}
-		if err := c.store.Append(c.ctx, []payload.Item{item}, stamp, written); err != nil {
+		if err := c.store.AppendRepair(c.ctx, []payload.Item{item}, stamp, written); err != nil {
 			written(err)
 		}
 	})

@@ -66,12 +66,17 @@ func wait(start func(done func(error)) error) error {
 // Append is Put without the wait for the sync: it copies the items, once there is room for them in memory.
 // Unless it returns an error, done is called once with the outcome, and must not block.
 func (s *Store) Append(ctx context.Context, items []Item, stamp uint64, done func(error)) error {
-	return s.enqueue(items, func(int) uint64 { return stamp }, false, done, s.waitForRoom(ctx))
+	return s.enqueue(items, func(int) uint64 { return stamp }, forUpload, done, s.waitForRoom(ctx))
+}
+
+// AppendRepair is Append for payloads that are missing. They may use some of the space that uploads must leave free.
+func (s *Store) AppendRepair(ctx context.Context, items []Item, stamp uint64, done func(error)) error {
+	return s.enqueue(items, func(int) uint64 { return stamp }, forRepair, done, s.waitForRoom(ctx))
 }
 
 // TryAppend is Append, but returns ErrBusy where that would wait.
 func (s *Store) TryAppend(items []Item, stamp uint64, done func(error)) error {
-	return s.enqueue(items, func(int) uint64 { return stamp }, false, done, func(bytes int64) error {
+	return s.enqueue(items, func(int) uint64 { return stamp }, forUpload, done, func(bytes int64) error {
 		if !s.queue.room.TryAcquire(bytes) {
 			return ErrBusy
 		}
@@ -90,7 +95,7 @@ func (s *Store) waitForRoom(ctx context.Context) func(int64) error {
 }
 
 // enqueue writes a payload again even if it is here: that is how its later stamp comes to survive a crash.
-func (s *Store) enqueue(items []Item, stamp func(i int) uint64, compacting bool, done func(error), takeRoom func(int64) error) error {
+func (s *Store) enqueue(items []Item, stamp func(i int) uint64, why purpose, done func(error), takeRoom func(int64) error) error {
 	if len(items) == 0 {
 		done(nil)
 		return nil
@@ -112,7 +117,7 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, compacting bool,
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.closed || !s.space.admits(int64(size), compacting) {
+	if q.closed || !s.space.admits(int64(size), why) {
 		q.room.Release(roomBytes)
 		if q.closed {
 			return ErrClosed

@@ -17,6 +17,9 @@ const (
 	patienceMs = 30_000
 	// A spare that has not been needed for spareLife is removed.
 	spareLife = 5 * time.Second
+	// While uploads are being refused, a segment is compacted for as little as this share of it. Withdrawing one of
+	// a dozen sites then makes room, at the price of copying 15 bytes for each that it frees.
+	leastGainWhenFull = 1.0 / 16
 )
 
 // reclaim gives space back. Payloads that arrive together mostly expire together, so it prefers waiting for a
@@ -25,13 +28,14 @@ func (s *Store) reclaim() {
 	s.reclaiming.Lock()
 	defer s.reclaiming.Unlock()
 	tight := s.space.tight()
+	full := tight && s.space.latelyFull()
 	for _, sp := range s.segments.takeUnwantedSpares(tight) {
 		s.remove(sp.mark, spareKind)
 	}
 	cutoff := s.safeCutoff()
 	// Under a light load a segment would take hours to fill, with most of it dead.
 	spent := func(g *segment) bool {
-		mostlyDead := g.oldest < cutoff && 2*g.heldBytes.Load() <= g.recordBytes
+		mostlyDead := g.oldest < cutoff && (2*g.heldBytes.Load() <= g.recordBytes || full && g.hasUnheld())
 		// The scrub checks only sealed segments.
 		scrubOverdue := time.Since(g.scrubAt) > s.options.ScrubEvery
 		return mostlyDead || scrubOverdue || g.damaged.Load() || g.readFailed.Load()
@@ -53,7 +57,7 @@ func (s *Store) reclaim() {
 			continue
 		}
 		// While a recount keeps everything, a sweep would only put off the next.
-		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight) {
+		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight, full) {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {
@@ -61,7 +65,7 @@ func (s *Store) reclaim() {
 			continue
 		}
 		s.writeIndex(g)
-		if g.worthCompacting(cutoff, crowded, tight) && (sparsest == nil || g.share() < sparsest.share()) {
+		if g.worthCompacting(cutoff, crowded, tight, full) && (sparsest == nil || g.share() < sparsest.share()) {
 			sparsest = g
 		}
 	}
@@ -101,15 +105,24 @@ func (g *segment) share() float64 {
 	return float64(g.placedBytes.Load()) / float64(g.recordBytes)
 }
 
-func (g *segment) worthSweeping(cutoff uint64, tight bool) bool {
+// hasUnheld says whether enough of the segment is unreferenced for a full disk to want it back.
+func (g *segment) hasUnheld() bool {
+	return float64(g.heldBytes.Load()) <= (1-leastGainWhenFull)*float64(g.recordBytes)
+}
+
+func (g *segment) worthSweeping(cutoff uint64, tight, full bool) bool {
 	placed := g.placedBytes.Load()
-	if unheld := placed - g.heldBytes.Load(); cutoff <= g.oldest || unheld <= 0 || 8*unheld < placed || time.Since(g.sweptAt) < sweepGap {
+	unheld := placed - g.heldBytes.Load()
+	if cutoff <= g.oldest || unheld <= 0 || time.Since(g.sweptAt) < sweepGap {
 		return false
+	}
+	if 8*unheld < placed {
+		return full && g.hasUnheld()
 	}
 	return tight || g.lane == briefLane || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
 }
 
-func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
+func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool {
 	share, sparse := g.share(), 1.0/4
 	if crowded {
 		sparse = 1.0 / 2
@@ -122,6 +135,8 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight bool) bool {
 	case g.damaged.Load(), g.outdated.Load(): // else the next start could take the bad copy for the good one
 		return true
 	case tight && 4*g.placedBytes.Load() <= 3*max(g.recordBytes, g.inheritedBytes):
+		return true
+	case full && share <= 1-leastGainWhenFull:
 		return true
 	case share > sparse || cutoff == 0:
 		return false
@@ -152,7 +167,7 @@ func (s *Store) sweep(g *segment) {
 // compact writes again what is still needed of a segment, and says whether the segment is now dead.
 // A crash in between leaves two copies, either of which will do.
 func (s *Store) compact(g *segment) bool {
-	if !s.space.admits(g.placedBytes.Load(), true) {
+	if !s.space.admits(g.placedBytes.Load(), forCompaction) {
 		return false
 	}
 	s.sweep(g)
@@ -166,7 +181,7 @@ func (s *Store) compact(g *segment) bool {
 		s.compactedBytes.Add(int64(len(buffer)))
 		defer func() { items, stamps, buffer = items[:0], stamps[:0], buffer[:0] }()
 		return wait(func(done func(error)) error {
-			return s.enqueue(items, func(i int) uint64 { return stamps[i] }, true, done, s.waitForRoom(s.ctx))
+			return s.enqueue(items, func(i int) uint64 { return stamps[i] }, forCompaction, done, s.waitForRoom(s.ctx))
 		})
 	}
 	for _, r := range s.recordsOf(g) {

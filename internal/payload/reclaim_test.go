@@ -2,6 +2,7 @@ package payload
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,4 +77,34 @@ func TestSpaceReturnsAsSoonAsARecountLetsGo(t *testing.T) {
 	}
 	requireHas(t, s, true, items[:2]...)
 	requireHas(t, s, false, items[2:]...)
+}
+
+// Another program has taken most of the reserve, and one of ten sites, whose uploads lie among the others', is withdrawn.
+func TestAFullDiskGivesBackASmallShareOfEachSegment(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openStill(t, fs)
+	recount(s, 0)
+	items := newItems(100, 4096-headerBytes)
+	for batch := range slices.Chunk(items, 10) {
+		must(t, s.Put(batch, 1))
+	}
+	for i, item := range items {
+		s.Hold(item.Digest, 0, 1)
+		if i%10 == 0 {
+			s.Release(item.Digest, 1)
+		}
+	}
+	before := s.Stats().Bytes
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 60 << 20})
+	s.measureSpace()
+	s.Collect(2)
+	for range 20 {
+		s.reclaim()
+	}
+	if after := s.Stats().Bytes; after > before*93/100 {
+		t.Errorf("%d bytes on disk, of %d before a tenth was released", after, before)
+	}
+	for i, item := range items {
+		requireHas(t, s, i%10 != 0, item)
+	}
 }

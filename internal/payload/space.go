@@ -7,38 +7,47 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lanternway/logitx/internal/diskspace"
 )
 
 const (
 	spaceInterval = 100 * time.Millisecond
-	// A tenth of the disk, up to maxReserveBytes, is left to the ledger. It cannot refuse a write, and
-	// without it nothing would expire to make room.
-	maxReserveBytes = 2 << 30
-	unknownBytes    = math.MaxInt64 / 2
+	unknownBytes  = math.MaxInt64 / 2
 	// A disk at its limit has room for a moment whenever a segment dies, so a refusal is remembered for fullFor.
 	fullFor = 5 * time.Second
 )
 
 // space is an estimate of what the file system has left, corrected every spaceInterval.
 type space struct {
-	freeBytes, reserveBytes atomic.Int64
-	promisedBytes           atomic.Int64 // admitted and not yet written
-	refused                 atomic.Bool  // by the file system, since the last measurement
-	lastRefusal             atomic.Pointer[time.Time]
-	wasFull                 bool
+	freeBytes atomic.Int64
+	// floors is what each purpose must leave free.
+	floors        [purposes]atomic.Int64
+	promisedBytes atomic.Int64 // admitted and not yet written
+	refused       atomic.Bool  // by the file system, since the last measurement
+	lastRefusal   atomic.Pointer[time.Time]
+	wasFull       bool
 }
 
-// admits lets compaction have half of the reserve, since it gives back more than it takes.
-func (sp *space) admits(bytes int64, compacting bool) bool {
-	reserve := sp.reserveBytes.Load()
-	if compacting {
-		reserve /= 2
-	}
-	return !sp.refused.Load() && sp.freeBytes.Load()-sp.promisedBytes.Load()-bytes >= reserve
+// A purpose says how far into the last of the disk a write may go. Package diskspace gives the reasons.
+type purpose int
+
+const (
+	forUpload purpose = iota
+	forRepair
+	forCompaction
+	purposes
+)
+
+func (sp *space) admits(bytes int64, why purpose) bool {
+	return !sp.refused.Load() && sp.freeBytes.Load()-sp.promisedBytes.Load()-bytes >= sp.floors[why].Load()
 }
 
 // full allows for writes having a size: the last of the space is never used.
-func (sp *space) full() bool { return !sp.admits(chunkBytes, false) }
+func (sp *space) full() bool { return !sp.admits(chunkBytes, forUpload) }
+
+// HasRoomForRepair says whether AppendRepair is likely to succeed. It may be when the disk is too full for uploads.
+func (s *Store) HasRoomForRepair() bool { return s.space.admits(chunkBytes, forRepair) }
 
 func (sp *space) latelyFull() bool {
 	last := sp.lastRefusal.Load()
@@ -46,13 +55,16 @@ func (sp *space) latelyFull() bool {
 }
 
 // tight is true when writes are refused, or soon will be.
-func (sp *space) tight() bool { return !sp.admits(sp.reserveBytes.Load(), false) }
+func (sp *space) tight() bool { return !sp.admits(sp.floors[forUpload].Load(), forUpload) }
 
 func (s *Store) measureSpace() {
 	sp := &s.space
 	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
 		sp.freeBytes.Store(int64(min(usage.AvailBytes, unknownBytes)))
-		sp.reserveBytes.Store(int64(min(usage.TotalBytes/10, maxReserveBytes)))
+		budget := diskspace.For(usage.TotalBytes)
+		sp.floors[forUpload].Store(budget.UploadFloor)
+		sp.floors[forRepair].Store(budget.RepairFloor)
+		sp.floors[forCompaction].Store(budget.CompactionFloor)
 	} else {
 		sp.freeBytes.Store(unknownBytes) // the file system will say when it is full
 	}
@@ -61,7 +73,7 @@ func (s *Store) measureSpace() {
 	if !sp.wasFull && sp.full() {
 		sp.wasFull = true
 		s.options.Log.Warn("the disk is nearly full: this node takes no payloads until space returns",
-			"free_bytes", sp.freeBytes.Load(), "reserve_bytes", sp.reserveBytes.Load())
+			"free_bytes", sp.freeBytes.Load(), "reserve_bytes", sp.floors[forUpload].Load())
 	} else if sp.wasFull && !sp.tight() {
 		sp.wasFull = false
 		s.options.Log.Info("the disk has space again")

@@ -103,7 +103,7 @@ func (s *Store) retry(d wire.Digest) error {
 	items := []Item{{Digest: d, Group: e.group, Data: b[headerBytes:]}}
 	// The later stamp makes the next start prefer the new copy.
 	stamp := func(int) uint64 { return e.stamp + 1 }
-	return wait(func(done func(error)) error { return s.enqueue(items, stamp, true, done, s.waitForRoom(s.ctx)) })
+	return wait(func(done func(error)) error { return s.enqueue(items, stamp, forRepair, done, s.waitForRoom(s.ctx)) })
 }
 
 func (s *Store) readFromDisk(g *segment, d wire.Digest, offset uint32, b []byte) error {

@@ -88,6 +88,9 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	if err != nil {
 		return err
 	}
+	env = env.fitToDisk(cfg.DataDir)
+	stopKeeping := keepBallast(ctx, cfg, env) // unwatched, since nothing is lost if somebody deletes it
+	defer stopKeeping()
 	disks, stopWatching := watchDisks(ctx, cfg, env)
 	defer stopWatching()
 	env.FS = disks
