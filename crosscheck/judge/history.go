@@ -60,6 +60,7 @@ type history struct {
 	clock       floor
 	lastSeen    map[int]float64 // the start of the last read that found each generation current
 	withdrawals map[int]*withdrawal
+	faults      []record.Fault
 }
 
 func newHistory(v *Verdict, x record.Exchange) *history {

@@ -55,6 +55,7 @@ func Judge(r *record.Record) *Verdict {
 	sequels := v.sequels(ops)
 	for i, x := range r.Exchanges {
 		h := newHistory(v, x)
+		h.faults = r.Faults
 		h.absorb(byExchange[i])
 		h.check()
 		for _, s := range sequels {

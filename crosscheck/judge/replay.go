@@ -56,6 +56,8 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 		}
 	case g == due:
 		next.earliest = max(next.earliest, h.lastSeen[g-1])
+	case h.emptiedForRoom(last, g, s.sums[n]):
+		next.earliest = max(next.earliest, h.lastSeen[g-1])
 	default:
 		leaving := h.withdrawnFrom(last, g, s.sums[n])
 		if !h.expect(leaving != nil && g < due, "P3 a version with no new receipt is an expiry or a withdrawal", nil,

@@ -42,3 +42,21 @@ func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
 		}
 	}
 }
+
+// crowdedGenerations in a row must have turned a site away before a shard gives up uploads that are all past the bound.
+const crowdedGenerations = 3
+
+// emptiedForRoom says whether full disks explain that a version is followed, in generation g, by one with no receipts.
+func (h *history) emptiedForRoom(last version, g int, sum string) bool {
+	fresh := func(r *receipt) bool { return r.Generation >= g-h.x.Bound }
+	if sum != listSum(nil) || len(last.list) == 0 || slices.ContainsFunc(last.list, fresh) {
+		return false
+	}
+	// A withdrawal empties such a shard too, unless it was asked for only after that generation.
+	if leaving := h.withdrawnFrom(last, g, sum); leaving != nil && h.clock.at(h.withdrawals[leaving.Site].asked) <= g {
+		return false
+	}
+	beganInTime := func(f record.Fault) bool { return len(f.Full) > 0 && h.clock.at(f.Begin) <= g-crowdedGenerations }
+	lasted := func(f record.Fault) bool { return len(f.Full) > 0 && h.lastSeen[g-2] <= f.End+resumeS }
+	return slices.ContainsFunc(h.faults, beganInTime) && slices.ContainsFunc(h.faults, lasted)
+}

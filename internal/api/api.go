@@ -131,6 +131,9 @@ func (a *API) handler(rt route) http.HandlerFunc {
 		if c.Role == wire.RoleSite && err == nil {
 			a.node.Recent.Contact(c.Of, c.Name, nil)
 		}
+		if c.Role == wire.RoleSite && wire.IsRefusal(err, wire.CatchingUp) {
+			a.node.RefusedWhileCatchingUp(c.Principal)
+		}
 		if err != nil {
 			a.refuse(w, r, err)
 			return

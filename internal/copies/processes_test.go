@@ -47,20 +47,33 @@ func startLabInZones(t *testing.T, nodes, zones int) *lab {
 }
 
 func startLabWith(t *testing.T, options cluster.Options) *lab {
+	return startLabFor(t, options, wire.Settings{})
+}
+
+// startLabFor fills in the exchange's name and shape.
+func startLabFor(t *testing.T, options cluster.Options, settings wire.Settings) *lab {
 	t.Parallel()
 	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, options)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	l.ctx, l.admin = ctx, l.newClient(l.Admin())
-	x, err := l.admin.CreateExchange(ctx, wire.NewExchange{Settings: wire.Settings{
-		Name: "xray", Classes: []string{"a", "b"}, Shards: 4000, ItemsPerShard: uint32(shape.Items),
-	}})
+	settings.Name = "xray"
+	settings.Classes = []string{"a", "b"}
+	settings.Shards = 4000
+	settings.ItemsPerShard = uint32(shape.Items)
+	_, err := l.admin.CreateExchange(ctx, wire.NewExchange{Settings: settings})
 	l.must(err)
-	credentials := l.admin.NewCredentials(wire.RoleSite, "clinic", x)
-	_, err = l.admin.EnrolSites(ctx, x.Name, []wire.Enrolment{{Name: "clinic", TokenHash: wire.HashToken(credentials.Token)}})
-	l.must(err)
-	l.site = l.newClient(credentials)
+	l.site = l.enrol("clinic")
 	return l
+}
+
+func (l *lab) enrol(name string) *client.Client {
+	x, err := l.admin.Exchange(l.ctx, "xray")
+	l.must(err)
+	credentials := l.admin.NewCredentials(wire.RoleSite, name, x)
+	_, err = l.admin.EnrolSites(l.ctx, x.Name, []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(credentials.Token)}})
+	l.must(err)
+	return l.newClient(credentials)
 }
 
 func (l *lab) newClient(credentials wire.Credentials) *client.Client {

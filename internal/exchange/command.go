@@ -22,8 +22,9 @@ type Command struct {
 	Act     *Act     `json:",omitempty"`
 	Genesis *Genesis `json:",omitempty"`
 
-	OpenInquiry *OpenInquiry `json:",omitempty"`
-	DeclareLost *DeclareLost `json:",omitempty"`
+	OpenInquiry      *OpenInquiry      `json:",omitempty"`
+	DeclareLost      *DeclareLost      `json:",omitempty"`
+	RecordTurnedAway *RecordTurnedAway `json:",omitempty"`
 }
 
 // Record is a batch of uploads whose payloads are already synced.
@@ -96,6 +97,8 @@ func (s *State) Apply(c Command) (o Outcome) {
 		o.Numbered, o.Refusal = s.NumberModels(c.Made.By, c.Made.Models)
 	case c.Act != nil:
 		o.Refusal = s.Administer(c.Act)
+	case c.RecordTurnedAway != nil:
+		s.RecordTurnedAway(*c.RecordTurnedAway)
 	case c.Genesis != nil:
 		s.Found(*c.Genesis)
 	case c.OpenInquiry != nil:

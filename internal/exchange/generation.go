@@ -71,7 +71,7 @@ func (e *Exchange) enoughTookPart() bool {
 			continue
 		}
 		var did uint32
-		if s.UploadedIn == e.Generation {
+		if s.UploadedIn == e.Generation || s.TurnedAwayIn == e.Generation {
 			did = 1
 		}
 		sites, uploaded = sites+1, uploaded+did
@@ -83,10 +83,11 @@ func (e *Exchange) enoughTookPart() bool {
 }
 
 func (e *Exchange) tick() {
+	e.noteCrowding()
 	e.Generation++
 	e.StartedMs = e.state.ClockMs
 	e.rescore()
-	var expiring []uint32
+	var expiring, allStale []uint32
 	var receipts int
 	for number := range e.Shards {
 		// A shard that expiry would empty keeps its last version: old labels are better than none.
@@ -94,8 +95,11 @@ func (e *Exchange) tick() {
 		fresh, stale := sh.census(e.oldestAccepted())
 		if sh.mayHoldStale = stale > 0; stale > 0 && fresh > 0 {
 			expiring, receipts = append(expiring, number), receipts+stale
+		} else if stale > 0 {
+			allStale = append(allStale, number)
 		}
 	}
+	expiring = append(expiring, e.toEmpty(allStale)...)
 	// Every node pauses for a tick at the same time, and growing these by steps would double the pause.
 	if receipts > 0 {
 		w := e.window(e.keptUntilMs(&Receipt{EndedAtS: e.state.clockS()}))

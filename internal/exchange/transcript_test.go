@@ -97,6 +97,13 @@ func (s *script) run() string {
 		return fmt.Sprintf("%d of %d bytes, %d of them in the archive", d.UsedBytes, d.QuotaBytes, d.ArchiveBytes)
 	case "payloads":
 		return fmt.Sprintf("%d in use", len(s.uses))
+	case "turn-away":
+		var record exchange.RecordTurnedAway
+		for _, n := range arg(s, "sites", []string{}) {
+			p, _ := s.state.Principal(wire.HashToken(name + n))
+			record.Sites = append(record.Sites, exchange.TurnedAway{By: p, Generation: s.number("generation", int(e.Generation))})
+		}
+		return outcome(s.apply(exchange.Command{RecordTurnedAway: &record}).Refusal)
 	case "repeat-act":
 		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)
 	case "audit-log":

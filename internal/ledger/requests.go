@@ -36,7 +36,8 @@ func (p *Proposal) Wait(ctx context.Context) (result any, err error) {
 func (l *Ledger) Propose(command []byte) *Proposal { return l.propose(command, false) }
 
 // ProposeFollowing is Propose for a command that the cluster may need before any node can be in sync again.
-// It is enough that this node Follows. No answer to a client may rest on the result.
+// It is enough that this node Follows. The result is the one that every node gets, but nothing else may be
+// read from this node on the strength of it.
 func (l *Ledger) ProposeFollowing(command []byte) *Proposal { return l.propose(command, true) }
 
 func (l *Ledger) propose(command []byte, followingIsEnough bool) *Proposal {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
 
 	"github.com/lanternway/logitx/internal/audit"
@@ -13,6 +14,9 @@ import (
 func (n *Node) Administer(c Caller, a exchange.Act) error {
 	a.ActID = exchange.ActID{StampMs: n.Machine.Clock().Ms, Nonce: rand.Uint64()}
 	a.By, a.Time, a.Exchange = c.Principal, n.WallClock().UTC(), c.Of
+	if a.Amend != nil { // a withdrawal may be what makes room for this node to get in sync
+		return n.commandFollowing(context.Background(), exchange.Command{Act: &a})
+	}
 	return n.command(exchange.Command{Act: &a})
 }
 

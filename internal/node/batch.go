@@ -91,7 +91,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 		}
 	}
 	if noRoom, ok := errors.AsType[*copies.NoRoom](err); ok {
-		open, err = refuseWithoutRoom(open, noRoom), nil
+		open, err = b.refuseWithoutRoom(open, noRoom), nil
 	}
 	if errors.Is(err, errBlocked) {
 		b.detach(open)
@@ -143,14 +143,20 @@ func (b *batch) withinReach(uploads []*Upload) []*Upload {
 }
 
 // refuseWithoutRoom returns the uploads whose holders have room, which with zones some may.
-func refuseWithoutRoom(uploads []*Upload, noRoom *copies.NoRoom) []*Upload {
-	refusal := wire.Refuse(wire.DiskFull, "%v", noRoom)
+func (b *batch) refuseWithoutRoom(uploads []*Upload, noRoom *copies.NoRoom) []*Upload {
+	why := noRoom.Error()
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
-		if noRoom.Slices.Has(u.record.Shard) {
-			u.sink.Answered(0, refusal)
-			return true
+		r := &u.record
+		if !noRoom.Slices.Has(r.Shard) {
+			return false
 		}
-		return false
+		b.n.turnedAway.add(exchange.Principal{Role: wire.RoleSite, Exchange: r.Exchange, ID: r.Site, Serial: r.Serial})
+		refusal := wire.Refuse(wire.DiskFull, "%s", why)
+		if !b.group.alone {
+			refusal = refusal.With("shard", uint64(r.Shard))
+		}
+		u.sink.Answered(0, refusal)
+		return true
 	})
 }
 

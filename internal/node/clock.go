@@ -16,17 +16,18 @@ const (
 )
 
 // keepTime moves the ledger's clock while this node leads. Any node could: Advance ignores all but the first.
+// The node need not be in sync, since it may take the space that only the clock can free to get there.
 func (n *Node) keepTime(ctx context.Context) {
 	step := clockStep
 	for wait := time.Duration(0); pace.Sleep(ctx, wait); {
-		if wait = clockRetry; n.Ledger.Ready() != nil || !n.Ledger.Leads() {
+		if wait = clockRetry; !n.Ledger.Follows() || !n.Ledger.Leads() {
 			continue
 		}
 		clock := n.Machine.Clock()
 		passed := time.Since(clock.Since)
 		if due := n.nextStep(step); passed < due {
 			wait = due - passed
-		} else if n.command(exchange.Command{Step: &exchange.Step{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
+		} else if n.commandFollowing(ctx, exchange.Command{Step: &exchange.Step{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
 			// The time that a step takes to commit is lost to the clock. A slow disk would so keep payloads for longer, and grow slower.
 			took := time.Since(clock.Since) - passed
 			wait, step = 0, min(max(clockStep, 20*took), longestStep)

@@ -61,6 +61,7 @@ type Node struct {
 	delegates  *delegate.Delegates
 	queue      uploadQueue
 	allowances allowances
+	turnedAway turnedAway
 	contact    atomic.Pointer[contact]
 	// lastLoss is why the last contact ended.
 	lastLoss atomic.Pointer[error]
@@ -100,6 +101,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
 	wg.Go(func() { n.inquire(ctx) })
+	wg.Go(func() { n.recordTurnedAway(ctx) })
 	wg.Wait()
 }
 
@@ -170,16 +172,30 @@ func (n *Node) command(c exchange.Command) error {
 	return err
 }
 
+// commandFollowing is command for what must go on while this node still lacks payloads. When disks are full,
+// no node may be able to fetch them until the clock has moved or a site has been withdrawn.
+// It is safe, because a commit takes only a majority of logs, and what a command does depends on no payload.
+func (n *Node) commandFollowing(ctx context.Context, c exchange.Command) error {
+	ctx, cancel := context.WithTimeout(ctx, patience) // the ledger ends the wait sooner if it loses touch
+	defer cancel()
+	_, err := n.propose(ctx, n.Ledger.ProposeFollowing, c)
+	return err
+}
+
 // decide is command, for a caller that needs the outcome.
 func (n *Node) decide(c exchange.Command) (exchange.Outcome, error) {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	return n.propose(ctx, n.Ledger.Propose, c)
+}
+
+func (n *Node) propose(ctx context.Context, propose func([]byte) *ledger.Proposal, c exchange.Command) (exchange.Outcome, error) {
 	encoded := c.Encode()
 	if len(encoded) > maxCommandBytes {
 		return exchange.Outcome{}, wire.Refuse(wire.TooLarge, "the request makes a command of %d bytes", len(encoded)).With("limit", maxCommandBytes)
 	}
-	ctx, cancel := n.inContact()
-	defer cancel()
 	for {
-		o, err := outcome(ctx, n.Ledger.Propose(encoded))
+		o, err := outcome(ctx, propose(encoded))
 		if errors.Is(err, ledger.ErrUnknown) && ctx.Err() == nil {
 			continue
 		}
