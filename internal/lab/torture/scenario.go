@@ -41,6 +41,7 @@ func scenarios() (all []scenario) {
 	return append(all,
 		scenario{"grow/3", 3, (*stage).grow, true},
 		scenario{"swap/3", 3, (*stage).swap, false},
+		scenario{fullDisks + "/3", 3, (*stage).fillDisks, false},
 		scenario{"rot/3", 3, (*stage).rot, false},
 		scenario{"relay/3", 3, (*stage).relay, true},
 	)

@@ -81,6 +81,9 @@ func NewSchedule(seed uint64) Schedule {
 		s.Workload.Cluster.Link.Kbit = 60_000
 		s.Workload.Exchange = workload.Exchange{Shards: 400, Classes: 14, ItemsPerShard: 500, Prefill: 8, Generation: 10 * time.Second, StalenessBound: 16}
 	}
+	if strings.Contains(s.Name, fullDisks) {
+		outliveUploads(s.Workload)
+	}
 	s.WithdrawAt = oneOf(d, 0, 0, d.between(time.Second, faultTime))
 	s.Workload.Name, s.Workload.Seed = fmt.Sprint("torture-", seed), int64(seed)
 	return s

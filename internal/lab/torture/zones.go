@@ -27,6 +27,7 @@ func zoneScenarios() []scenario {
 		{"zones/shrink/6", 6, (*stage).shrinkZones, true},
 		{"zones/blackout/6", 6, (*stage).blackout, false},
 		{"zones/restart-beside-dead/6", 6, (*stage).restartBesideDead, false},
+		{"zones/" + fullDisks + "/6", 6, (*stage).fillDisks, false},
 		{"zones/fence/6", 6, (*stage).fenceZones, false},
 		{"zones/" + onDevice + "power-cut-beside-dead/6", 6, (*stage).powerCutBesideDead, false},
 	}
