@@ -21,9 +21,10 @@ import (
 func tortureCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "torture", Short: "Play seeded schedules of faults on local clusters, and check the promises",
-		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, or of zones, under load. Each takes about 20 s.
+		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, or of zones, under load. Each takes about 25 s.
 The clients' record is checked against the four promises, and once the faults are lifted the cluster must
-become whole and make progress, unaided. docs/torture.md has the faults and the scenarios.
+become whole and make progress, unaided. What status says that the cluster can survive is inflicted on it.
+docs/torture.md has the faults and the scenarios.
 
 A failure's schedule, record and logs are kept. The exit status is 1 if there is one.`,
 		Example: "  logitx torture --runs 200\n  logitx torture --seed 1234 --runs 8 --repeat\n  logitx torture --only fence --runs 16",
@@ -62,6 +63,7 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 
 		var mu sync.Mutex
 		var failed []uint64
+		var challenges, amidFaults, withSnapshots int
 		playing, ctx := errgroup.WithContext(cmd.Context())
 		playing.SetLimit(*parallel)
 		for i := 0; i < len(schedules) && ctx.Err() == nil; i++ {
@@ -78,6 +80,9 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 				if len(outcome.Violations) > 0 {
 					failed = append(failed, outcome.Seed)
 				}
+				challenges += outcome.Challenges
+				amidFaults += outcome.ChallengesAmidFaults
+				withSnapshots += min(outcome.Snapshots, 1)
 				if *asJSON {
 					return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
 				}
@@ -88,6 +93,8 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 		if err := playing.Wait(); err != nil {
 			return err
 		}
+		cmd.PrintErrf("%d claims of status were tested, %d of them beside other faults; %d schedules passed through a snapshot\n",
+			challenges, amidFaults, withSnapshots)
 		if failed != nil {
 			return fmt.Errorf("%d of %d schedules failed: seeds %v\nNext: read report.txt in %s", len(failed), *runs, failed, options.KeepDir)
 		}
@@ -102,8 +109,8 @@ func printOutcome(w io.Writer, o torture.Outcome) {
 	if len(o.Violations) > 0 {
 		verdict = "FAIL"
 	}
-	fmt.Fprintf(w, "%s seed %d: %s on %d nodes, %d faults, %d receipts, %d versions recomputed, longest gap %.1fs, took %.0fs\n",
-		verdict, o.Seed, o.Name, o.Nodes, o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS, o.ElapsedS)
+	fmt.Fprintf(w, "%s seed %d: %s on %d nodes, %d faults, %d claims tested, %d snapshots, %d receipts, %d versions recomputed, longest gap %.1fs, took %.0fs\n",
+		verdict, o.Seed, o.Name, o.Nodes, o.Faults, o.Challenges, o.Snapshots, o.Counted, o.VersionsChecked, o.LongestGapS, o.ElapsedS)
 	shown := map[string]bool{}
 	for _, v := range o.Violations {
 		if !shown[v.Rule] {

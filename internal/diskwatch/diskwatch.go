@@ -2,7 +2,7 @@
 // that are deleted or replaced while the node still has them open.
 //
 // A Watcher is a file system that passes everything on to the real one. It times each write and sync, and remembers
-// each file that the node has opened. So that an idle node is tested too, it writes and syncs a small file every second.
+// each file that the node has opened. So that an idle node is tested too, it writes, syncs and reads a small file every second.
 package diskwatch
 
 import (
@@ -83,9 +83,13 @@ func (w *Watcher) writeProbe() error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), 0)
+	content := binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+	_, err = f.WriteAt(content, 0)
 	if err == nil {
 		err = f.SyncData()
+	}
+	if err == nil {
+		_, err = f.ReadAt(content, 0)
 	}
 	return errors.Join(err, f.Close())
 }

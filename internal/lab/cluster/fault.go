@@ -80,7 +80,7 @@ type Fault struct {
 	// Reboot makes a Kill, Wipe or Rollback lose a rollback marker that is in memory, as a machine does that is restarted.
 	Reboot    bool  `json:"reboot,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
-	// In is a subdirectory of the node's data. The default is that of the payloads.
+	// In is a subdirectory of the node's data. The default is that of the payloads for a FlipBit, and all for a Wipe.
 	In string `json:"in,omitempty"`
 }
 

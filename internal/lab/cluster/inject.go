@@ -86,6 +86,10 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 		err = cutPower(recorder, f, random)
 	case f.Do == Rollback:
 		err = recorder.Rollback(began.Add(-f.Age))
+	case f.Do == Wipe && f.In != "" && c.hooks.Record:
+		err = recorder.RemoveAll(filepath.Join(n.dataDir(), f.In))
+	case f.Do == Wipe && f.In != "":
+		err = os.RemoveAll(filepath.Join(n.dataDir(), f.In))
 	case f.Do == Wipe && c.hooks.Record:
 		err = recorder.Wipe()
 	case f.Do == Wipe:

@@ -34,6 +34,16 @@ func (n *node) logEnd() string {
 	return local.Tail(n.logFile(), logEndLines)
 }
 
+// SnapshotsRestored counts, by the nodes' logs, the times that one has caught up by a snapshot.
+func (c *Cluster) SnapshotsRestored() int {
+	count := 0
+	for _, n := range c.all() {
+		log, _ := os.ReadFile(n.logFile())
+		count += strings.Count(string(log), "restored a snapshot")
+	}
+	return count
+}
+
 // SaveLogs copies each node's log to dir. Those of live nodes end with what each goroutine is doing now.
 func (c *Cluster) SaveLogs(dir string) error {
 	err := os.MkdirAll(dir, 0o755)

@@ -38,6 +38,7 @@ func scenarios() (all []scenario) {
 		add(onDevice+"power-cut-beside-dead", (*stage).powerCutBesideDead)
 		add(onDevice+"fence", func(s *stage) { s.fence(cluster.Fault{Do: cluster.Rollback, Reboot: true}, cluster.PowerCut) })
 	}
+	all = slices.Concat(all, claimScenarios(), catchUpScenarios())
 	return append(all,
 		scenario{"grow/3", 3, (*stage).grow, true},
 		scenario{"swap/3", 3, (*stage).swap, false},

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/workload"
 	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -51,13 +52,16 @@ type Schedule struct {
 	MarkerOnDevice bool
 	// Faults is the plan of a random schedule; a scenario has a script.
 	Faults []cluster.Fault
-	script func(*stage)
+	// ChallengeAt, unless 0, is when a random schedule stops to test what status says.
+	ChallengeAt time.Duration
+	script      func(*stage)
+	misreport   func(*wire.Status)
 }
 
 // NewSchedule returns the schedule of a seed. Consecutive seeds go through all the scenarios, with random schedules between.
 func NewSchedule(seed uint64) Schedule {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, 16<<10, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
+	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, shortLogBytes, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
 	s.SyncDelay = oneOf(d, 0, 2*time.Millisecond, 10*time.Millisecond)
 	nodes, narrow := oneOf(d, 3, 3, 5), false
 	every := uint64(scenarioEvery)
@@ -85,13 +89,22 @@ func NewSchedule(seed uint64) Schedule {
 		outliveUploads(s.Workload)
 	}
 	s.WithdrawAt = oneOf(d, 0, 0, d.between(time.Second, faultTime))
+	if s.script == nil && d.IntN(3) > 0 {
+		s.ChallengeAt = d.momentToChallenge(s.Faults)
+		s.Workload.Duration += challengeTime
+	}
+	if strings.Contains(s.Name, byLog) {
+		s.KeepLogBytes = 0
+	} else if strings.Contains(s.Name, bySnapshot) {
+		s.KeepLogBytes = shortLogBytes
+	}
 	s.Workload.Name, s.Workload.Seed = fmt.Sprint("torture-", seed), int64(seed)
 	return s
 }
 
 func scenariosOf(seed uint64) []scenario {
 	if seed >= FirstZoned {
-		return zoneScenarios()
+		return append(zoneScenarios(), zoneClaimScenarios()...)
 	}
 	return scenarios()
 }
@@ -146,7 +159,7 @@ func (d dice) workload(nodes int) *workload.Workload {
 var kinds = []cluster.Kind{
 	cluster.Kill, cluster.Kill, cluster.PowerCut, cluster.PowerCut, cluster.PowerCut, cluster.Wipe, cluster.Wipe, cluster.Rollback, cluster.Rollback,
 	cluster.Pause, cluster.Pause, cluster.Isolate, cluster.Isolate, cluster.Cut, cluster.Cut,
-	cluster.Slow, cluster.Skew, cluster.FailSync, cluster.FullDisk, cluster.FlipBit,
+	cluster.Slow, cluster.Hang, cluster.Skew, cluster.FailSync, cluster.FullDisk, cluster.FlipBit,
 }
 
 var dataDirs = []string{server.PayloadDir, server.LedgerDir, server.StateDir}
@@ -174,6 +187,13 @@ func (d dice) faults(nodes int, narrow bool) (plan []cluster.Fault) {
 	}
 	slices.SortStableFunc(plan, func(a, b cluster.Fault) int { return cmp.Compare(a.At, b.At) })
 	return plan
+}
+
+// momentToChallenge is soon after a fault has begun, which status may overlook, or ended, when it may be too hopeful.
+func (d dice) momentToChallenge(plan []cluster.Fault) time.Duration {
+	const justAfter = 20 * time.Millisecond
+	f := oneOf(d, plan...)
+	return min(f.At+oneOf(d, f.For/2, f.For/2, f.For+justAfter), faultTime-justAfter)
 }
 
 func (d dice) fault(kind cluster.Kind, nodes int) cluster.Fault {

@@ -23,9 +23,15 @@ type stage struct {
 	zones   int // or 0
 	random  *rand.Rand
 	start   time.Time
+	clock   planClock
+	canary  canary
+	// misreport, if set, falsifies each status that a challenge sees, to show that a challenge can fail.
+	misreport func(*wire.Status)
 
-	mu    sync.Mutex
-	spans []cluster.Span
+	mu sync.Mutex
+	// spans are the faults that have ended.
+	spans   []cluster.Span
+	inForce map[*cluster.Active]bool
 	// damaged counts, by node, the faults that took data from it and that it has not yet made good.
 	damaged map[int]int
 	// members holds the nodes that must be whole in the end.
@@ -33,7 +39,10 @@ type stage struct {
 	// skipped lists the faults that were left out, and broken what a script expected in vain.
 	skipped []cluster.Fault
 	broken  []string
-	err     error
+	// disproved has the claims of status that proved false.
+	disproved                        []string
+	challenges, challengesAmidFaults int
+	err                              error
 }
 
 func (s *stage) locked(do func()) {
@@ -57,9 +66,13 @@ func (s *stage) begin(f cluster.Fault, nodes ...int) (end func()) {
 	if s.fail(err); a == nil {
 		return func() {}
 	}
+	s.locked(func() { s.inForce[a] = true })
 	return func() {
 		s.fail(a.End())
-		s.locked(func() { s.spans = append(s.spans, a.Span) })
+		s.locked(func() {
+			delete(s.inForce, a)
+			s.spans = append(s.spans, a.Span)
+		})
 	}
 }
 
@@ -73,38 +86,65 @@ func spanSince(what cluster.Kind, from time.Time, nodes []int) cluster.Span {
 	return cluster.Span{Fault: cluster.Fault{Do: what}, Nodes: nodes, Began: from, InForce: from, Lifting: now, Ended: now}
 }
 
-// play plays a plan, and returns once all of it is lifted.
-func (s *stage) play(plan []cluster.Fault) {
-	window, cancel := context.WithDeadline(s.ctx, s.start.Add(faultTime))
-	defer cancel()
+// play plays a plan, with a challenge at challengeAt unless that is 0, and returns once all of it is lifted.
+func (s *stage) play(plan []cluster.Fault, challengeAt time.Duration) {
+	window, closeWindow := context.WithCancel(s.ctx)
+	defer closeWindow()
+	go func() {
+		s.clock.sleepUntil(window, faultTime)
+		closeWindow()
+	}()
 	var playing sync.WaitGroup
 	defer playing.Wait()
+	awaitRepair := func(nodes []int) {
+		for _, node := range nodes {
+			playing.Go(func() {
+				if s.cluster.WaitNode(window, node, sound) == nil {
+					s.locked(func() { s.damaged[node]-- })
+				}
+			})
+		}
+	}
 	for _, f := range plan {
 		order := s.random.Perm(s.nodes)
 		playing.Go(func() {
-			if !pace.Sleep(window, time.Until(s.start.Add(f.At))) {
+			if !s.clock.sleepUntil(window, f.At) {
 				return
 			}
 			nodes := s.pick(window, f.Target, order)
-			destroys := f.Do == cluster.Wipe || f.Do == cluster.Rollback || f.Do == cluster.FlipBit
-			if destroys && !s.awaitRoomForDamage(window, nodes) {
+			end := s.beginOnceCovered(window, f, nodes)
+			if end == nil {
 				s.locked(func() { s.skipped = append(s.skipped, f) })
 				return
 			}
-			end := s.begin(f, nodes...)
-			pace.Sleep(window, f.For)
-			end()
+			s.clock.sleepUntil(window, s.clock.now()+f.For)
+			s.clock.whileRunning(end)
 			// Nobody can tell when a flipped bit has been found, so that node stays damaged.
-			if destroys && f.Do != cluster.FlipBit {
-				for _, node := range nodes {
-					playing.Go(func() {
-						if s.cluster.WaitNode(window, node, sound) == nil {
-							s.locked(func() { s.damaged[node]-- })
-						}
-					})
-				}
+			if destroys(f) && f.Do != cluster.FlipBit {
+				awaitRepair(nodes)
 			}
 		})
+	}
+	if challengeAt != 0 && s.clock.sleepUntil(window, challengeAt) {
+		awaitRepair(s.challengeAmidFaults(dice{s.random}))
+	}
+}
+
+func destroys(f cluster.Fault) bool {
+	return f.Do == cluster.Wipe || f.Do == cluster.Rollback || f.Do == cluster.FlipBit
+}
+
+// beginOnceCovered begins a fault as soon as the promises cover it. It returns nil if ctx ends first.
+func (s *stage) beginOnceCovered(ctx context.Context, f cluster.Fault, nodes []int) (end func()) {
+	for {
+		s.clock.whileRunning(func() {
+			if !destroys(f) || ctx.Err() == nil && s.takeRoomForDamage(nodes) {
+				end = s.begin(f, nodes...)
+			}
+		})
+		if end != nil || !pace.Sleep(ctx, 10*time.Millisecond) {
+			return end
+		}
 	}
 }
 
@@ -139,29 +179,24 @@ func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []i
 	return nodes
 }
 
-// awaitRoomForDamage waits until the nodes can lose data and leave the damaged ones, or their zones, a minority, and counts them in.
+// takeRoomForDamage counts the nodes as damaged, if that leaves the damaged ones, or their zones, a minority.
 // A node is damaged until it says that it is sound, so one that says so too early is soon found out.
-func (s *stage) awaitRoomForDamage(ctx context.Context, nodes []int) (room bool) {
-	for ctx.Err() == nil {
-		s.locked(func() {
-			damaged := map[int]bool{}
-			for node := 1; node <= s.nodes; node++ {
-				if s.damaged[node] > 0 || slices.Contains(nodes, node) {
-					damaged[s.unitOf(node)] = true
-				}
-			}
-			if room = 2*len(damaged) < s.units(); room {
-				for _, node := range nodes {
-					s.damaged[node]++
-				}
-			}
-		})
-		if room {
-			return true
+func (s *stage) takeRoomForDamage(nodes []int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	damaged := map[int]bool{}
+	for node := 1; node <= s.nodes; node++ {
+		if s.damaged[node] > 0 || slices.Contains(nodes, node) {
+			damaged[s.unitOf(node)] = true
 		}
-		pace.Sleep(ctx, 10*time.Millisecond)
 	}
-	return false
+	if 2*len(damaged) >= s.units() {
+		return false
+	}
+	for _, node := range nodes {
+		s.damaged[node]++
+	}
+	return true
 }
 
 // expect waits for something that must come about with no operator.

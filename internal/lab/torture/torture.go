@@ -40,6 +40,11 @@ type Outcome struct {
 	Counted         int          `json:"counted"`
 	VersionsChecked int          `json:"versions_checked"`
 	LongestGapS     bench.Figure `json:"longest_gap_s"`
+	// Challenges counts the claims of status that were put to the test, and those of them made beside other faults.
+	Challenges           int `json:"challenges"`
+	ChallengesAmidFaults int `json:"challenges_amid_faults"`
+	// Snapshots counts the times that a node caught up by a snapshot.
+	Snapshots int `json:"snapshots"`
 	// HeldUpS is the longest that this process was kept from running. It excuses nothing, but explains a long wait.
 	HeldUpS    bench.Figure      `json:"held_up_s"`
 	ElapsedS   bench.Figure      `json:"elapsed_s"`
@@ -62,7 +67,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
-		Load: load.Options{WithdrawAt: schedule.WithdrawAt}, Configure: p.configure, Faults: p.faults,
+		Load: load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt}, Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
 			if result != nil {
 				p.judge(ctx, c, result)
@@ -122,11 +127,18 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 	for node := range s.nodes {
 		s.members = append(s.members, node+1)
 	}
+	s.inForce = map[*cluster.Active]bool{}
+	s.clock.start = start
+	s.misreport = p.misreport
+	s.canary.loadShards = p.Workload.Exchange.Shards
+	if err := s.canary.enrol(ctx, c.Admin()); err != nil {
+		return nil, err
+	}
 	quicken := s.begin(cluster.Fault{Do: cluster.Slow, Target: cluster.All, By: p.SyncDelay})
 	if p.script != nil {
 		p.script(s)
 	} else {
-		s.play(p.Faults)
+		s.play(p.Faults, p.ChallengeAt)
 	}
 	quicken()
 	p.healed = time.Now()
@@ -145,6 +157,15 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	// The first span is the SyncDelay.
 	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans)-1, result.Counted, result.VersionsChecked, result.LongestGapS
 	o.Violations = result.Violations
+	o.Challenges = p.stage.challenges
+	o.ChallengesAmidFaults = p.stage.challengesAmidFaults
+	for _, evidence := range p.stage.disproved {
+		o.violate("status", "survives", "%s", evidence)
+	}
+	o.Snapshots = c.SnapshotsRestored()
+	if strings.Contains(p.Name, bySnapshot) && o.Snapshots == 0 || strings.Contains(p.Name, byLog) && o.Snapshots > 0 {
+		o.violate("record", "incomplete", "with %d snapshots, the scenario did not test what it is for", o.Snapshots)
+	}
 	p.stage.ctx = ctx
 	for _, node := range p.stage.members {
 		if len(o.Violations)+len(p.stage.broken) > 0 {
