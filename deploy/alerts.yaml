@@ -17,6 +17,21 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down, cut off, catching up or out of disk space, so the cluster survives one failure less."}
+      - alert: LogitxDiskIsHung
+        expr: avg_over_time(logitx_disk_trouble[2m]) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "A disk of {{ $labels.instance }} is hung, failing or very slow, so the cluster survives one failure less."}
+      # A healthy cluster of one or two nodes tolerates nothing either, and needs no alert to say so.
+      - alert: LogitxCannotSurviveAFailure
+        expr: max by (failure) (logitx_cluster_tolerates{failure!="reboot"}) == 0 and on () max(logitx_cluster_serving) > max(logitx_cluster_healthy)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster is serving, but may not survive one more failure ({{ $labels.failure }}). Restart nothing."}
+      - alert: LogitxRebootWouldStopTheCluster
+        expr: max(logitx_cluster_tolerates{failure="reboot"}) == 0 and max(logitx_cluster_serving) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "If another node crashes or loses power now, the cluster may stay down until the node that is out is back."}
       # Not increase(): a node that catches up counts all the old losses again.
       - alert: LogitxUploadsLost
         expr: max(logitx_uploads_lost_total) - (max(max_over_time(logitx_uploads_lost_total[1d] offset 1d)) or vector(0)) > 0

@@ -22,6 +22,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: arguments(0),
 		Long: `Say whether the cluster is serving, and what it can survive. One node that answers is enough, even if it is waiting.
+What it says the cluster can survive takes account of hung and full disks, missing uploads and broken links between nodes.
+A failure that raises no error, such as a hung disk, shows within about 3 s.
 The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
 docs/operations.md says what to do about each thing that it can report.`,
 	}
@@ -77,9 +79,9 @@ func printStatus(w io.Writer, s wire.Status) error {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintln(w)
-	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,FREE", s.Nodes, func(n wire.NodeStatus) []any {
+	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
 		if n.State == wire.NodeUnreachable {
-			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-"}
+			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-"}
 		}
 		role := "learner"
 		if n.Leads {
@@ -90,7 +92,7 @@ func printStatus(w io.Writer, s wire.Status) error {
 		if n.Zone != "" {
 			role = fmt.Sprintf("%s, %.0f%% of zone %s", role, 100*n.Share, n.Zone)
 		}
-		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, formatBytes(n.FreeBytes)}
+		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, formatBytes(n.FreeBytes)}
 	})
 	if err != nil || len(s.Exchanges) == 0 {
 		return err

@@ -28,6 +28,8 @@ type API struct {
 	mux     *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
+
+	recentStatus recentStatus
 }
 
 // A handler returns a refusal only before it has written anything.
@@ -101,6 +103,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)
 	a.gate = admit.New(admit.Limits{Bytes: room, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	a.Metrics.Watch(a.report)
+	a.Metrics.Watch(a.reportSurvival)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}

@@ -13,8 +13,10 @@ function showHealth(status) {
   byId("summary").replaceChildren(...status.summary.map((line) => element("p", {}, line)));
   byId("nodes").replaceChildren(...status.nodes.map((n) => element("div", { title: n.why ?? n.address },
     element("b", {}, n.name), " ",
-    element("span", { className: { sound: "good", unreachable: "bad" }[n.state] ?? "warn" }, n.leads ? "leads" : n.state.replace("_", " ")),
+    element("span", { className: { sound: "good", stalled: "bad", unreachable: "bad" }[n.state] ?? "warn" }, n.leads && n.state === "sound" ? "leads" : n.state.replace("_", " ")),
     n.disk_full ? element("span", { className: "bad" }, " disk full") : "",
+    n.disk_trouble ? element("span", { className: "bad" }, " disk trouble") : "",
+    n.overdue_payloads ? element("span", { className: "warn" }, ` lacks ${counted(n.overdue_payloads, "upload")}`) : "",
     element("div", { className: "muted" },
       n.state === "unreachable" ? "no answer" : `${number(n.payload_bytes / 1e9)} GB, ${number(n.free_bytes / 1e9)} GB free`))));
 }

@@ -4,11 +4,14 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/lanternway/logitx/internal/lab/check"
 	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestMain(m *testing.M) {
@@ -53,6 +56,25 @@ func TestLosingAZone(t *testing.T) {
 	t.Parallel()
 	s := Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0]
 	if o := playHere(t, s, nil); len(o.Violations) > 0 || o.Faults == 0 || o.VersionsChecked == 0 {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestStatusIsRightBesideAHungDisk(t *testing.T) {
+	t.Parallel()
+	s := Schedules(1, 1, regexp.MustCompile("claims/hung-disk/3"))[0]
+	if o := playHere(t, s, nil); len(o.Violations) > 0 || o.Challenges == 0 {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestAStatusThatOverlooksAHungDiskIsCaught(t *testing.T) {
+	t.Parallel()
+	s := Schedules(1, 1, regexp.MustCompile("claims/hung-disk/3"))[0]
+	s.misreport = func(status *wire.Status) { status.Tolerates.Stops = 1 }
+	o := playHere(t, s, nil)
+	defer os.RemoveAll(o.Kept)
+	if !slices.ContainsFunc(o.Violations, func(v check.Violation) bool { return v.Rule == "survives" }) {
 		t.Errorf("%+v", o)
 	}
 }
