@@ -26,7 +26,9 @@ const (
 	goOnWithin = 20 * time.Second
 	// claimWait is how long a random schedule waits for a claim, and challengeTime how much longer its load lasts.
 	claimWait     = 1500 * time.Millisecond
-	challengeTime = 7 * time.Second
+	challengeTime = 9 * time.Second
+	// maxStops is how often a random schedule may stop to find that status claims nothing.
+	maxStops = 2
 )
 
 // A claim is one of the numbers in wire.Tolerance, and the faults that put it to the test.
@@ -69,7 +71,9 @@ func (s *stage) challenge(d dice, claims []claim, order []int, wait time.Duratio
 	made := func(status wire.Status) int {
 		return slices.IndexFunc(claims, func(c claim) bool { return c.tolerated(status.Tolerates) > 0 })
 	}
-	status, found := s.firstStatus(wait, func(status wire.Status) bool { return made(status) >= 0 })
+	waiting, stopWaiting := context.WithTimeout(s.ctx, wait)
+	defer stopWaiting()
+	status, found := s.firstStatus(waiting, func(status wire.Status) bool { return made(status) >= 0 })
 	if !found {
 		return nil
 	}
@@ -137,7 +141,7 @@ func (s *stage) untroubledFirst(order []int) []int {
 }
 
 // firstStatus asks every node over and over, since any of them may be the one that lies, until one satisfies want.
-func (s *stage) firstStatus(wait time.Duration, want func(wire.Status) bool) (wire.Status, bool) {
+func (s *stage) firstStatus(ctx context.Context, want func(wire.Status) bool) (wire.Status, bool) {
 	admin, err := client.New(s.cluster.Admin(), client.Options{})
 	if err != nil {
 		s.fail(err)
@@ -146,7 +150,7 @@ func (s *stage) firstStatus(wait time.Duration, want func(wire.Status) bool) (wi
 	defer admin.Close()
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(s.ctx, wait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	found := make(chan wire.Status, admin.Nodes())
 	for node := range admin.Nodes() {
@@ -172,26 +176,42 @@ func (s *stage) firstStatus(wait time.Duration, want func(wire.Status) bool) (wi
 }
 
 // challengeAmidFaults stops the clock of a random schedule, with whatever faults are in force, for one challenge.
-// It returns the nodes that it wiped, which count as damaged.
-func (s *stage) challengeAmidFaults(d dice) (wiped []int) {
-	s.clock.stopFor(func() {
-		// Status cannot know of a flipped bit that nothing has read yet, so its claims do not cover one.
-		if s.hasLatentDamage() {
-			return
+// If status claims nothing, the schedule goes on until it does, and is then stopped again. The result is the nodes
+// that were wiped, which count as damaged.
+func (s *stage) challengeAmidFaults(window context.Context, d dice) (wiped []int) {
+	claims := slices.Clone(allClaims)
+	d.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+	claimsAnything := func(status wire.Status) bool { return status.Tolerates != wire.Tolerance{} }
+	for range maxStops {
+		over := true
+		s.clock.stopFor(func() {
+			// Status cannot know of a flipped bit that nothing has read yet, so its claims do not cover one.
+			if s.hasLatentDamage() {
+				return
+			}
+			struck := s.challenge(d, claims, d.Perm(s.units()), claimWait)
+			over = struck != nil
+			if over && struck.Fault.Do == cluster.Wipe {
+				wiped = struck.Nodes
+				s.countDamaged(wiped)
+			}
+		})
+		if over {
+			break
 		}
-		claims := slices.Clone(allClaims)
-		d.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
-		struck := s.challenge(d, claims, d.Perm(s.units()), claimWait)
-		if struck != nil && struck.Fault.Do == cluster.Wipe {
-			wiped = struck.Nodes
-			s.locked(func() {
-				for _, node := range wiped {
-					s.damaged[node]++
-				}
-			})
+		if _, found := s.firstStatus(window, claimsAnything); !found {
+			break
 		}
-	})
+	}
 	return wiped
+}
+
+func (s *stage) countDamaged(nodes []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, node := range nodes {
+		s.damaged[node]++
+	}
 }
 
 func (s *stage) hasLatentDamage() (has bool) {

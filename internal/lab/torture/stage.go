@@ -126,7 +126,7 @@ func (s *stage) play(plan []cluster.Fault, challengeAt time.Duration) {
 		})
 	}
 	if challengeAt != 0 && s.clock.sleepUntil(window, challengeAt) {
-		awaitRepair(s.challengeAmidFaults(dice{s.random}))
+		awaitRepair(s.challengeAmidFaults(window, dice{s.random}))
 	}
 }
 

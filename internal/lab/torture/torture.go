@@ -173,6 +173,10 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 		}
 		p.stage.expect(fmt.Sprintf("node %d gets all its payloads", node), func(ctx context.Context) error { return c.WaitNode(ctx, node, whole) })
 	}
+	// A challenge can make a schedule outlast its load, so the healed cluster is asked for receipts in any case.
+	if len(o.Violations)+len(p.stage.broken) == 0 {
+		p.stage.expect("the healed cluster goes on", func(ctx context.Context) error { return p.stage.canary.goesOn(ctx, c.Admin()) })
+	}
 	for _, what := range p.stage.broken {
 		o.violate("P4", "resumes", "%s", what)
 	}
