@@ -61,7 +61,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))
 	r.Gauge("payloads_overdue", "Those of the missing that are not merely on their way to this node.", float64(own.OverduePayloads))
 	r.Counter("uploads_lost_total", "Receipts that the cluster has ever declared lost, because no node had their content.", float64(own.LostPayloads))
-	r.Counter("payloads_damaged_total", "Payloads that did not match their digests.", float64(payloads.Damaged))
+	r.Gauge("payloads_unreadable", "Payloads for which the disk returns an error, and that have no new copy yet.", float64(payloads.Unreadable))
 	r.Gauge("repair_lag_seconds", "How long the oldest missing payload has been missing.", own.RepairLagS)
 
 	streams, waiting := a.gate.Load()

@@ -38,12 +38,12 @@ func BlamesDisk(err error) bool { return !IsShortage(err) && !errors.Is(err, fs.
 func Advice(err error) string {
 	switch {
 	case errors.Is(err, syscall.ENOMEM):
-		return "The disk is not at fault: the machine is short of memory"
+		return "the disk is not at fault; the machine is short of memory"
 	case IsShortage(err):
-		return "The disk is not at fault: raise the limit on open files (LimitNOFILE in the service's unit, or ulimit -n)"
+		return "the disk is not at fault; raise the limit on open files (LimitNOFILE in the service's unit, or ulimit -n)"
 	case errors.Is(err, fs.ErrPermission):
-		return "The disk is not at fault: give the node's user its files back (chown -R on the data directory)"
+		return "the disk is not at fault; give the node's user its files back (chown -R on the data directory)"
 	}
-	return "Look for disk errors in the kernel's log. If they last and the other nodes are serving, keep this disk, " +
+	return "look for disk errors in the kernel's log. If they last and the other nodes are serving, keep this disk, " +
 		"and start the node with an empty data directory on a new one"
 }

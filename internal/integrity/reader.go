@@ -13,9 +13,6 @@ import (
 	"github.com/lanternway/logitx/internal/pace"
 )
 
-// DefaultScrubEvery is how often each of a node's files is checked on the disk.
-const DefaultScrubEvery = 6 * time.Hour
-
 const (
 	// alignment suits direct reads on every disk in use: it is their largest sector.
 	alignment = 4096
@@ -28,9 +25,10 @@ const (
 // DiskReader reads a file from the disk itself, at the pace of a scrub. It neither uses the page cache nor changes
 // what is in it. It is for one goroutine, and for bytes that do not change while it is open.
 type DiskReader struct {
-	ctx  context.Context
-	file vfs.File
-	info vfs.FileInfo
+	ctx      context.Context
+	file     vfs.File
+	info     vfs.FileInfo
+	counters *Counters
 	// direct is false on a file system without direct reads. There, each range is evicted before it is read.
 	direct bool
 
@@ -43,7 +41,7 @@ type DiskReader struct {
 }
 
 // OpenDiskReader opens a file. Once ctx has ended, reads fail with its error.
-func OpenDiskReader(ctx context.Context, fs vfs.FS, path string) (*DiskReader, error) {
+func OpenDiskReader(ctx context.Context, fs vfs.FS, path string, counters *Counters) (*DiskReader, error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, Unreadable(err)
@@ -52,7 +50,7 @@ func OpenDiskReader(ctx context.Context, fs vfs.FS, path string) (*DiskReader, e
 	if err != nil {
 		return nil, errors.Join(Unreadable(err), file.Close())
 	}
-	return &DiskReader{ctx: ctx, file: file, info: info, direct: setDirect(file, true)}, nil
+	return &DiskReader{ctx: ctx, file: file, info: info, counters: counters, direct: setDirect(file, true)}, nil
 }
 
 // ReadAt implements io.ReaderAt. An error from the system is marked with ErrUnreadable.
@@ -79,6 +77,21 @@ func (r *DiskReader) ReadAt(b []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+// ReadAll returns the whole file.
+func (r *DiskReader) ReadAll() ([]byte, error) {
+	data := make([]byte, r.Size())
+	for at := 0; at < len(data); at += windowBytes {
+		n, err := r.ReadAt(data[at:min(at+windowBytes, len(data))], int64(at))
+		if errors.Is(err, io.EOF) {
+			return data[:at+n], nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
 // fill makes the window cover a range, or as much of it as the file has.
 func (r *DiskReader) fill(from, to int64) error {
 	if !pace.Sleep(r.ctx, time.Until(r.nextAt)) {
@@ -102,6 +115,7 @@ func (r *DiskReader) fill(from, to int64) error {
 	if n < wanted && !errors.Is(err, io.EOF) {
 		return Unreadable(err)
 	}
+	r.counters.ScrubbedBytes.Add(int64(n))
 	r.windowAt = from
 	r.window = r.buffer[:min(n, wanted)]
 	r.nextAt = time.Now().Add(time.Duration(n) * time.Second / scrubBytesPerS)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,7 +39,7 @@ func create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member,
 	if !ok {
 		return fmt.Errorf("%s is not among the founders", self)
 	}
-	store, found, err := logstore.Open(fs, dir, cluster, 0)
+	store, found, err := logstore.Open(fs, dir, cluster, 0, slog.Default())
 	if err != nil {
 		return err
 	}

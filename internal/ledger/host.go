@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/logstore"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
@@ -96,10 +96,10 @@ func (l *Ledger) write() {
 	for writes := l.writes.take(l.ctx); writes != nil; writes = l.writes.take(l.ctx) {
 		stamps := l.witness.Next()
 		err := l.store.Save(writes, stamps)
-		if errors.Is(err, logstore.ErrFull) {
+		if logstore.MayRetry(err) {
 			// To the cluster this is a stalled disk, which it can do without.
-			l.cfg.Log.Error("waiting for space", "error", err)
-			for errors.Is(err, logstore.ErrFull) && pace.Sleep(l.ctx, 200*time.Millisecond) {
+			l.cfg.Log.Error("cannot write the log just now; trying again", "error", err)
+			for logstore.MayRetry(err) && pace.Sleep(l.ctx, 200*time.Millisecond) {
 				err = l.store.Save(writes, stamps)
 			}
 		}
@@ -128,10 +128,15 @@ func (l *Ledger) fail(err error) {
 	closing := l.ctx.Err() != nil
 	l.stop()
 	l.mu.Unlock()
-	if !closing {
-		l.cfg.Log.Error("the ledger's disk has failed; stopping", "error", err)
-		l.cfg.Fail(err)
+	if closing {
+		return
 	}
+	if integrity.IsShortage(err) {
+		l.cfg.Log.Error("the ledger cannot go on; stopping", "error", err, "next", integrity.Advice(err))
+	} else {
+		l.cfg.Log.Error("the ledger's disk has failed; stopping", "error", err)
+	}
+	l.cfg.Fail(err)
 }
 
 // stop needs the lock.

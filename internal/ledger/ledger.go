@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/logstore"
 	"github.com/lanternway/logitx/internal/ledger/replica"
@@ -52,6 +53,11 @@ type Config struct {
 	// KeepBytes of applied log are kept, in memory too, so that a node that falls
 	// behind by less needs no snapshot. The default is 64 MiB.
 	KeepBytes int
+	// ScrubEvery is how often the log's files are checked on the disk. The default is integrity.DefaultScrubEvery.
+	ScrubEvery time.Duration
+	// StateDamage returns an error while the machine's files are bad. The ledger then restores the machine from a
+	// peer, after which it must return nil. It may be nil, and must not wait for the disk.
+	StateDamage func() error
 	// Fail is called when the disk has failed, after which the ledger promises nothing more.
 	// The default ends the process.
 	Fail func(error)
@@ -95,6 +101,10 @@ type Ledger struct {
 // whose store was damaged may simply be replaced by a new one before.
 func Open(cfg Config) (_ *Ledger, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	cfg.ScrubEvery = cmp.Or(cfg.ScrubEvery, integrity.DefaultScrubEvery)
+	if cfg.StateDamage == nil {
+		cfg.StateDamage = func() error { return nil }
+	}
 	if cfg.Fail == nil {
 		cfg.Fail = func(error) { os.Exit(1) }
 	}
@@ -106,7 +116,7 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	if err != nil {
 		return nil, err
 	}
-	store, found, err := logstore.Open(cfg.FS, cfg.Dir, cfg.Cluster, mark.At.Index)
+	store, found, err := logstore.Open(cfg.FS, cfg.Dir, cfg.Cluster, mark.At.Index, cfg.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -144,11 +154,12 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	l.applied.Store(mark.At.Index)
 	applier := &applier{l: l, mark: mark, process: l.replica.Process()}
 	l.step(func(*replica.Replica) {})
-	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, applier.run} {
+	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, l.scrubLog, l.repairState, applier.run} {
 		l.running.Go(loop)
 	}
 	l.transport.Listen(receiver{l})
 	l.transport.AcceptStreams(l.takeSnapshot)
+	l.transport.AcceptFetches(l.giveState)
 	return l, nil
 }
 

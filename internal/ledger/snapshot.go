@@ -71,18 +71,29 @@ func (a *applier) restore(offer replica.Offer, mark replica.Mark, body io.Reader
 	if !wanted {
 		return errUnwanted
 	}
-	if machine := a.l.cfg.Machine; mark.At.Index <= a.mark.At.Index { // a machine never goes back
-		if _, err := machine.Checkpoint(); err != nil {
+	if mark.At.Index <= a.mark.At.Index { // a machine never goes back
+		if _, err := a.l.cfg.Machine.Checkpoint(); err != nil {
 			return err
 		}
-	} else if restored, err := machine.Restore(body); err != nil {
-		return err
-	} else if restored.Index != mark.At.Index {
-		panic(fmt.Sprintf("a snapshot of entry %d left the machine at %d", mark.At.Index, restored.Index))
 	} else {
-		a.mark = mark
+		if err := a.restoreMachine(mark, body); err != nil {
+			return err
+		}
 		a.l.cfg.Log.Info("restored a snapshot", "from", offer.Address.Name, "index", mark.At.Index)
 	}
 	a.announce(func(r *replica.Replica) { r.Restored(offer, mark) })
+	return nil
+}
+
+// restoreMachine replaces the machine by the snapshot in body, which was taken at mark.
+func (a *applier) restoreMachine(mark replica.Mark, body io.Reader) error {
+	restored, err := a.l.cfg.Machine.Restore(body)
+	if err != nil {
+		return err
+	}
+	if restored.Index != mark.At.Index {
+		panic(fmt.Sprintf("a snapshot of entry %d left the machine at %d", mark.At.Index, restored.Index))
+	}
+	a.mark = mark
 	return nil
 }

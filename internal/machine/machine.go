@@ -64,6 +64,11 @@ func (m *Machine) load() error {
 	if err != nil {
 		return err
 	}
+	return m.adopt(st, at)
+}
+
+// adopt takes the state that the store now holds.
+func (m *Machine) adopt(st *exchange.State, at state.Position) error {
 	members, err := m.marks.Membership(ledger.Mark(at))
 	if err != nil {
 		return err
@@ -256,11 +261,12 @@ func (m *Machine) Snapshot() (mark ledger.Mark, rows io.ReadCloser, err error) {
 func (m *Machine) Restore(r io.Reader) (ledger.Mark, error) {
 	m.storeMu.Lock()
 	defer m.storeMu.Unlock()
-	if err := m.store.Restore(r); err != nil {
+	st, at, err := m.store.Restore(r)
+	if err != nil {
 		return ledger.Mark{}, err
 	}
-	if err := m.load(); err != nil {
-		panic(fmt.Errorf("loading a restored state: %w", err)) // memory and disk now disagree
+	if err := m.adopt(st, at); err != nil {
+		panic(fmt.Errorf("adopting a restored state: %w", err)) // the ledger has decoded the same mark
 	}
 	return m.Mark(), nil
 }

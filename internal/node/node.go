@@ -47,6 +47,8 @@ type Parts struct {
 	MarkerPlace string
 	// DiskHealth must not wait for the disk. If it is nil, the disks are taken to be well.
 	DiskHealth func() diskwatch.Health
+	// Damage says what is known of damage to the disk, without waiting for it. It may be nil.
+	Damage func() Damage
 	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
 	AdminTokenHash wire.Digest
 	// WallClock only dates the audit log.

@@ -54,6 +54,12 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.DiskTrouble != "" && n.State != wire.NodeStalled { // a stalled node's Why has said it already
 		add(gradeStores, "%s cannot be relied on: %s.", n.Name, n.DiskTrouble)
 	}
+	if n.StateDamage != "" { // it cannot give a snapshot, and may not be able to start again
+		add(gradeStores, "%s has a bad file in its saved state, and replaces the state as soon as a healthy node can give it one (%s).", n.Name, n.StateDamage)
+	}
+	if n.UnreadablePayloads > 0 {
+		add(gradeReliable, "%s cannot read %d uploads from its disk. It keeps trying, and fetches other copies.", n.Name, n.UnreadablePayloads)
+	}
 	if n.OverduePayloads > 0 {
 		add(gradeReliable, "%d uploads are under-replicated: %s lacks them and is fetching them.", n.OverduePayloads, n.Name)
 	}

@@ -47,6 +47,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	if n.DiskHealth != nil {
 		noteDiskHealth(&own, n.DiskHealth())
 	}
+	n.describeDamage(&own, p)
 	return own
 }
 

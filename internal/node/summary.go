@@ -33,7 +33,7 @@ func summarise(s *wire.Status, membership *ledger.Membership) {
 		s.Tolerates = a.tolerance()
 		s.Survives = min(s.Tolerates.Stops, s.Tolerates.DiskLosses)
 	}
-	s.Summary = slices.Concat([]string{a.headline(s)}, a.troubles, a.rebootWarning(s))
+	s.Summary = slices.Concat([]string{a.headline(s)}, a.troubles, a.rebootWarning(s), setAsideNotes(s.Nodes))
 }
 
 // leaderOf names the node that leads in the highest term, if any does.

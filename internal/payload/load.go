@@ -88,7 +88,7 @@ func (s *Store) loadSegment(mark uint64) error {
 		records = slices.DeleteFunc(records, func(r record) bool { return int64(r.offset)+int64(r.bytes()) > info.Size() })
 		if len(records) < indexed {
 			g.damaged.Store(true)
-			s.damaged.Add(int64(indexed - len(records)))
+			s.Counters.Damaged.Add(int64(indexed - len(records)))
 			s.reportDamage(g, uint32(info.Size()))
 		}
 	} else {

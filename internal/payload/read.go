@@ -100,7 +100,7 @@ func (s *Store) reportDamage(g *segment, offset uint32) {
 
 // reportReadError counts every error, and logs the first in a file.
 func (s *Store) reportReadError(g *segment, offset uint32, err error) {
-	s.readErrors.Add(1)
+	s.Counters.ReadErrors.Add(1)
 	if !g.readFailed.Swap(true) {
 		s.options.Log.Warn("a payload cannot be read; its file is kept, and it will be read again or fetched from a peer",
 			"file", s.path(g.mark, segmentKind), "offset", offset, "error", err)

@@ -13,8 +13,7 @@ import (
 // The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound. It starts with
 // what was on the disk at Open. It reads the disk itself: the page cache would hide damage for as long as it lasts.
 const (
-	scrubInterval   = time.Second
-	firstScrubAfter = 10 * time.Minute
+	scrubInterval = time.Second
 	// retryScrubAfter is the wait for a segment that could not be checked.
 	retryScrubAfter = time.Minute
 )
@@ -35,7 +34,7 @@ func (s *Store) scrub() {
 // scrubSegment makes a suspect of each copy that the disk does not return intact. It is false if the segment could
 // not be checked.
 func (s *Store) scrubSegment(g *segment) bool {
-	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind))
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind), &s.Counters)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.saveRemoved(g, err)
 	}
@@ -43,7 +42,7 @@ func (s *Store) scrubSegment(g *segment) bool {
 		s.options.Log.Warn("a file of payloads cannot be checked just now", "error", err)
 		if integrity.BlamesDisk(err) {
 			// The open descriptor may still work, but the next start would stop at this file.
-			s.readErrors.Add(1)
+			s.Counters.ReadErrors.Add(1)
 			g.readFailed.Store(true)
 			g.outdated.Store(true)
 		}
@@ -77,14 +76,14 @@ func (s *Store) scrubbedDamage(g *segment, r record, buffer []byte) {
 	g.damaged.Store(true)
 	s.reportDamage(g, r.offset)
 	if s.read(g, r.digest, r.offset, buffer) == nil {
-		s.damaged.Add(1)
+		s.Counters.Damaged.Add(1)
 	}
 }
 
 // scrubIndex returns the segment's records in the order of the file, and checks its index on the way.
 func (s *Store) scrubIndex(g *segment) []record {
 	var records []record
-	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, indexKind))
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, indexKind), &s.Counters)
 	if err == nil {
 		defer disk.Close()
 		records, err = g.indexFrom(disk, disk.Size())

@@ -67,6 +67,9 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Counters counts damage by the payload.
+	Counters integrity.Counters
+
 	fs      vfs.FS
 	dir     string
 	options Options
@@ -85,7 +88,7 @@ type Store struct {
 	witness   witness
 	failure   atomic.Pointer[error]
 
-	writtenBytes, compactedBytes, damaged, readErrors atomic.Int64
+	writtenBytes, compactedBytes atomic.Int64
 
 	reclaiming    sync.Mutex      // held while sealed segments are examined, changed or dropped
 	uncachedBytes int64           // trails writtenBytes; under reclaiming
@@ -177,8 +180,8 @@ type Stats struct {
 // Stats is cheap, whatever the store's size.
 func (s *Store) Stats() Stats {
 	stats := Stats{
-		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.damaged.Load(),
-		Full: s.space.full(), LatelyFull: s.space.latelyFull(), ReadErrors: s.readErrors.Load(),
+		WrittenBytes: s.writtenBytes.Load(), CompactedBytes: s.compactedBytes.Load(), Damaged: s.Counters.Damaged.Load(),
+		Full: s.space.full(), LatelyFull: s.space.latelyFull(), ReadErrors: s.Counters.ReadErrors.Load(),
 	}
 	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
 		stats.FreeBytes = max(free, 0)

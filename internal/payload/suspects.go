@@ -107,7 +107,7 @@ func (s *Store) retry(d wire.Digest) error {
 }
 
 func (s *Store) readFromDisk(g *segment, d wire.Digest, offset uint32, b []byte) error {
-	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind))
+	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind), &s.Counters)
 	if err != nil {
 		return err
 	}

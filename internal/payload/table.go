@@ -129,7 +129,7 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	g.damaged.Store(true)
 	p.clearSuspect(d, g)
 	g.count(e, -1)
-	s.damaged.Add(1)
+	s.Counters.Damaged.Add(1)
 	if e.references == 0 {
 		p.entries.remove(&d)
 		return true

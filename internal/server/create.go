@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,7 +42,12 @@ func checkUnused(cfg *config.Node, fs vfs.FS) error {
 		return err
 	}
 	for _, part := range []string{StateDir, PayloadDir} {
-		if names, _ := fs.List(fs.PathJoin(cfg.DataDir, part)); len(names) > 0 {
+		// A restore goes on to replace these directories, so one that cannot be listed must not pass for empty.
+		names, err := fs.List(fs.PathJoin(cfg.DataDir, part))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("checking that %s is unused: %w", cfg.DataDir, err)
+		}
+		if len(names) > 0 {
 			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
 		}
 	}

@@ -62,7 +62,8 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	if err := store.Restore(parts.Reader(wire.PartState)); err != nil {
+	s, _, err := store.Restore(parts.Reader(wire.PartState))
+	if err != nil {
 		return err
 	}
 	founders, err := new(ledger.MarkReader).Membership(at)
@@ -74,10 +75,6 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 	}
 	if parts.Checksum != cfg.Restore.Backup {
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
-	}
-	s, _, err := store.Load()
-	if err != nil {
-		return err
 	}
 	s.Found(exchange.Genesis{
 		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time,

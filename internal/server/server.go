@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/diskwatch"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -45,12 +46,15 @@ type Env struct {
 	KeepLogBytes int
 	// SegmentBytes is the size of a file of payloads.
 	SegmentBytes int64
+	// ScrubEvery is how often each file is checked on the disk.
+	ScrubEvery time.Duration
 	// MarkerPlace, is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
 	MarkerPlace string
 }
 
 func (env Env) withDefaults() Env {
 	env.FS, env.Log = cmp.Or(env.FS, vfs.Default), cmp.Or(env.Log, slog.Default())
+	env.ScrubEvery = cmp.Or(env.ScrubEvery, integrity.DefaultScrubEvery)
 	if env.WallClock == nil {
 		env.WallClock = time.Now
 	}
@@ -94,17 +98,12 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	disks, stopWatching := watchDisks(ctx, cfg, env)
 	defer stopWatching()
 	env.FS = disks
-	for {
-		if err := runOnce(ctx, cfg, env, disks); !errors.Is(err, state.ErrDamaged) || ctx.Err() != nil {
-			return err
-		}
-		env.Log.Error("the saved state is damaged; starting again to fetch it from the other nodes")
-	}
+	return retryUnreadable(ctx, env, func() error { return runOnce(ctx, cfg, env, disks) })
 }
 
 func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Watcher) error {
 	fs, log := env.FS, env.Log
-	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log, SegmentBytes: env.SegmentBytes})
+	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log, SegmentBytes: env.SegmentBytes, ScrubEvery: env.ScrubEvery})
 	if err != nil {
 		return fmt.Errorf("opening the payloads: %w", err)
 	}
@@ -114,6 +113,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 		return fmt.Errorf("opening the state: %w", err)
 	}
 	defer store.Close()
+	store.StartScrub(env.ScrubEvery)
 
 	peerTLS, err := cfg.PeerTLS()
 	if err != nil {
@@ -128,6 +128,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	l, err := ledger.Open(ledger.Config{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, LedgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,
 		Self: member(cfg.Self()), Seeds: members(cfg), Network: network, Machine: m, Log: log, KeepBytes: env.KeepLogBytes,
+		ScrubEvery: env.ScrubEvery, StateDamage: store.Damage,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
@@ -135,31 +136,29 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	defer l.Close()
 	c := copies.New(cfg.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
 	defer c.Close()
+	damage := &damageReport{fs: fs, dataDir: cfg.DataDir, state: store, counters: map[string]*integrity.Counters{
+		PayloadDir: &payloads.Counters, LedgerDir: l.DiskCounters(), StateDir: &store.Counters,
+	}}
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 		DiskHealth: disks.Health,
+		Damage:     damage.status,
 	})
 	face := api.New(n, log)
 	face.Metrics.Watch(func(r metrics.Report) { reportExpiry(r, "peer", peerTLS) })
+	face.Metrics.Watch(damage.metrics)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.Run(ctx); return nil })
 	group.Go(func() error { n.Run(ctx); return nil })
 	group.Go(func() error { return servePublic(ctx, cfg, env, face, face.Metrics) })
 	group.Go(func() error { return serveMonitor(ctx, cfg, face.Monitor()) })
-	group.Go(func() error {
-		select {
-		case err := <-store.Damage():
-			return err
-		case <-ctx.Done():
-			return nil
-		}
-	})
+	group.Go(func() error { damage.run(ctx); return nil })
 	return group.Wait()
 }
 
-// openMachine gives a new machine in place of a damaged one. The ledger notices, and catches it up.
+// openMachine gives a new machine in place of one that is too damaged to load. The ledger notices, and catches it up.
 func openMachine(cfg *config.Node, env Env, payloads *payload.Store) (*state.Store, *machine.Machine, error) {
 	var m *machine.Machine
 	store, err := state.Open(env.FS, env.FS.PathJoin(cfg.DataDir, StateDir), env.Log)

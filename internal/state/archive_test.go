@@ -63,9 +63,7 @@ func TestSearchAgreesWithAList(t *testing.T) {
 		} else if save%19 == 0 {
 			_, r, err := s.Snapshot()
 			check(err)
-			check(s.Restore(bytes.NewReader(must(io.ReadAll(r)))))
-			_, _, err = s.Load()
-			check(err)
+			check(restore(s, bytes.NewReader(must(io.ReadAll(r)))))
 		}
 	}
 	for range 500 {
@@ -95,7 +93,7 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 	s := open(t, newFS())
 	check(s.db.Set([]byte{kindHead}, []byte(`{"Format": 1}`), pebble.NoSync))
 	_, _, loading := s.Load()
-	for _, err := range []error{loading, s.Restore(strings.NewReader("\x01"))} {
+	for _, err := range []error{loading, restore(s, strings.NewReader("\x01"))} {
 		if err == nil || !strings.Contains(err.Error(), "format 1") || strings.Contains(err.Error(), ErrDamaged.Error()) {
 			t.Errorf("got %v", err)
 		}

@@ -64,7 +64,7 @@ type rowReader struct {
 func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error) {
 	r := exchange.Row{Exchange: ex, Shard: shard}
 	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Lost) {
-		return r, ErrDamaged
+		return r, errMalformed
 	}
 	r.Site, r.Digest, r.Fate = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)])
 	*p = rowReader{rest: b[len(r.Digest)+1:], weights: p.weights[:0]}
@@ -84,7 +84,7 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	p.readWeights()
 	p.readWeights()
 	if r.Weights = p.weights; p.damaged || len(p.rest) > 0 {
-		return r, ErrDamaged
+		return r, errMalformed
 	}
 	return r, nil
 }

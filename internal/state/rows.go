@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -34,6 +35,8 @@ const (
 var knownKinds = []byte{kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived}
 
 var be = binary.BigEndian
+
+var errMalformed = errors.New("a row is not in the format that this release reads")
 
 // Position is where in the ledger the rows stand.
 type Position struct {
@@ -150,7 +153,7 @@ func readHead(db pebble.Reader) (head, error) {
 		return nil
 	})
 	if err != nil {
-		return head{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return head{}, err
 	}
 	if encoded == nil {
 		return head{}, nil
@@ -161,17 +164,9 @@ func readHead(db pebble.Reader) (head, error) {
 		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", h.Format, format)
 	}
 	if err := strictjson.Unmarshal(encoded, &h); err != nil {
-		return head{}, damagedUnlessLater(err)
+		return head{}, fmt.Errorf("the head of the saved state: %w", err)
 	}
 	return h, nil
-}
-
-// damagedUnlessLater keeps rows that a later release wrote from being set aside as damaged. Their checksums are right.
-func damagedUnlessLater(err error) error {
-	if errors.Is(err, strictjson.ErrNotUnderstood) {
-		return fmt.Errorf("a row of the saved state: %w", err)
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 // checkKinds refuses rows that Load would pass over. It looks at one row of each kind.
@@ -188,22 +183,29 @@ func checkKinds(db pebble.Reader) error {
 	return it.Close()
 }
 
-// Load reads the state, and where it stands.
+// Load reads the state, and where it stands. It fails with ErrDamaged only if a file does not match its checksums.
+// A row that cannot be decoded has passed those, so it is as some release wrote it.
 func (s *Store) Load() (*exchange.State, Position, error) {
-	h, err := readHead(s.db)
+	began := time.Now()
+	st, at, err := s.db.load()
+	return st, at, s.db.classify(err, began)
+}
+
+func (d *database) load() (*exchange.State, Position, error) {
+	h, err := readHead(d)
 	if err != nil {
 		return nil, Position{}, err
 	}
-	s.db.archived = h.Archived
+	d.archived = h.Archived
 	c := exchange.Changes{Meta: h.Meta}
-	err = errors.Join(checkKinds(s.db), scanJSON(s.db, kindCharter, &c.Charters), scanJSON(s.db, kindProgress, &c.Progress),
-		scanJSON(s.db, kindSite, &c.Sites), scanJSON(s.db, kindReader, &c.Readers), scanWindows(s.db, &c.Windows))
+	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
+		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows))
 	if err != nil {
-		return nil, Position{}, damagedUnlessLater(err)
+		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}
 	st := exchange.Load(&c)
-	if err := scanSlots(s.db, st.LoadSlot); err != nil {
-		return nil, Position{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	if err := scanSlots(d, st.LoadSlot); err != nil {
+		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
 	}
 	return st, h.Position, nil
 }

@@ -10,8 +10,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/lanternway/logitx/internal/exchange"
 )
@@ -19,18 +21,24 @@ import (
 // A snapshot is a format byte, each row as two lengths, a key and a value, two zero lengths, and a CRC-32.
 const maxRowBytes = 64 << 20
 
-// database is a Pebble that can be closed while snapshots of it are being read.
+// database is a Pebble that can be closed while snapshots of it are being read, and while it is being scrubbed.
 type database struct {
 	*pebble.DB
-	archived  uint64 // as in the head
-	closing   context.Context
-	stop      context.CancelFunc
-	snapshots sync.WaitGroup
+	dir          string
+	reads        *readWatch
+	tableOptions sstable.ReaderOptions
+	// damage is why the database should be replaced, or nil.
+	damage atomic.Pointer[error]
+
+	archived uint64 // as in the head
+	closing  context.Context
+	stop     context.CancelFunc
+	readers  sync.WaitGroup
 }
 
 func (d *database) close() error {
 	d.stop()
-	d.snapshots.Wait()
+	d.readers.Wait()
 	return d.Close()
 }
 
@@ -61,7 +69,7 @@ func (s *Store) SnapshotWithUses(use func(exchange.Use)) (io.ReadCloser, error) 
 
 func (d *database) stream(snap *pebble.Snapshot) io.ReadCloser {
 	r, w := io.Pipe()
-	d.snapshots.Go(func() {
+	d.readers.Go(func() {
 		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
 		w.CloseWithError(errors.Join(writeRows(w, snap), snap.Close()))
 	})
@@ -92,12 +100,20 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	return binary.Write(to, be, sum.Sum32())
 }
 
-// Restore replaces every row with a snapshot's, durably. If the stream fails, nothing has changed.
-func (s *Store) Restore(from io.Reader) error {
-	if err := s.replace(func(db *pebble.DB) error { return readRows(db, from) }); err != nil {
-		return fmt.Errorf("restoring the state from a snapshot: %w", err)
+// Restore replaces every row with a snapshot's, durably, and returns what Load would. After an error nothing has
+// changed, so the new rows are loaded before they take the place of the old.
+func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err error) {
+	err = s.replace(func(db *database) error {
+		err := readRows(db.DB, from)
+		if err == nil {
+			st, at, err = db.load()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, Position{}, fmt.Errorf("restoring the state from a snapshot: %w", err)
 	}
-	return nil
+	return st, at, nil
 }
 
 func readRows(db *pebble.DB, from io.Reader) error {

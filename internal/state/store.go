@@ -7,54 +7,50 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"log/slog"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/integrity"
 )
 
-// ErrDamaged means that the saved state cannot be trusted. Peers have it too: SetAside, and catch up.
-var ErrDamaged = errors.New("the saved state is damaged")
-
 const (
-	dbPrefix = "db-"
-	// damagedFile records damage that was found in use, which the next start might not come across.
-	damagedFile = "DAMAGED"
+	dbPrefix    = "db-"
+	tableSuffix = ".sst"
+	// backgroundErrorGap is the least time between two lines in the log about Pebble's work in the background.
+	backgroundErrorGap = 10 * time.Second
 )
 
 // Store is a directory with one current database, which can be swapped for another in one step.
 // Restore, Reset and Close must not overlap with any other call, except that snapshots may be read on.
 type Store struct {
+	// Counters counts damage by the database.
+	Counters integrity.Counters
+
 	fs      vfs.FS
 	dir     string
 	log     *slog.Logger
 	current *atomicfs.Marker
 	name    string // of the current database
 	db      *database
-	damage  chan error
+	// inUse is db, for callers that hold no lock.
+	inUse atomic.Pointer[database]
+	// scrubEvery is 0 until StartScrub.
+	scrubEvery time.Duration
 }
 
-// Damage reports damage found in use. The node should then start again, when Open gives ErrDamaged.
-func (s *Store) Damage() <-chan error { return s.damage }
-
-func (s *Store) noteDamage(name string, cause error) {
-	if f, err := s.fs.Create(s.fs.PathJoin(s.dir, name, damagedFile), vfs.WriteCategoryUnspecified); err == nil {
-		_ = f.Close() // if the note is lost, the damage will be found again
-	}
-	select {
-	case s.damage <- fmt.Errorf("%w: %w", ErrDamaged, cause):
-	default:
-	}
-}
-
-// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside.
+// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside or
+// closed. After any other error, the database is as it was.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -62,44 +58,97 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err := dirs.Sync(fs, fs.PathDir(dir)); err != nil {
 		return nil, err
 	}
-	marker, name, err := atomicfs.LocateMarker(fs, dir, "state")
+	marker, name, err := atomicfs.LocateMarker(markerFS{fs}, dir, "state")
 	if err != nil {
-		return nil, fmt.Errorf("finding the current state: %w", err)
+		return nil, fmt.Errorf("finding the current state: %w", integrity.Unreadable(err))
 	}
-	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name, damage: make(chan error, 1)}
+	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name}
 	if name == "" {
-		return s, s.Reset()
+		err = s.startEmpty()
+	} else {
+		err = s.openCurrent()
 	}
-	if err := s.removeAllBut(name); err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, errors.Join(err, s.Close())
 	}
-	if _, err := fs.Stat(fs.PathJoin(dir, name, damagedFile)); err == nil {
-		return s, ErrDamaged
-	}
-	if s.db, err = s.openDB(name, true); err != nil {
-		return s, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return s, nil
+	return s, err
 }
 
-// Reset empties the store.
-func (s *Store) Reset() error { return s.replace(func(*pebble.DB) error { return nil }) }
-
-// SetAside empties a damaged store, but keeps its files: on a lone node they are all that there is.
-func (s *Store) SetAside() error {
-	aside := s.fs.PathJoin(s.dir, "damaged-"+s.name)
-	if err := s.fs.MkdirAll(aside, 0o700); err != nil {
+func (s *Store) openCurrent() error {
+	db, err := s.openDB(s.name, true)
+	if err != nil {
 		return err
 	}
-	names, _ := s.fs.List(s.fs.PathJoin(s.dir, s.name)) // what cannot be listed cannot be kept
+	s.use(db)
+	s.removeOthers()
+	return nil
+}
+
+// startEmpty is for a directory in which no database is marked as current. If one is there and has tables, it is the
+// marker that has been lost, so the database is kept.
+func (s *Store) startEmpty() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return integrity.Unreadable(err)
+	}
 	for _, name := range names {
-		_ = s.fs.Link(s.fs.PathJoin(s.dir, s.name, name), s.fs.PathJoin(aside, name))
+		if !strings.HasPrefix(name, dbPrefix) {
+			continue
+		}
+		files, err := s.fs.List(s.fs.PathJoin(s.dir, name))
+		if err != nil {
+			return integrity.Unreadable(err)
+		}
+		if !slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, tableSuffix) }) {
+			continue
+		}
+		s.Counters.Damaged.Add(1)
+		if err := s.setAside(name); err != nil {
+			return err
+		}
 	}
 	return s.Reset()
 }
 
-// replace fills a new database and then makes it current. A crash before that leaves the old one.
-func (s *Store) replace(fill func(*pebble.DB) error) error {
+func (s *Store) use(db *database) {
+	s.db = db
+	s.inUse.Store(db)
+	s.startScrub(db)
+}
+
+// Reset empties the store.
+func (s *Store) Reset() error { return s.replace(func(*database) error { return nil }) }
+
+// SetAside empties a store that gave ErrDamaged, but keeps its files: on a lone node they are all that there is.
+func (s *Store) SetAside() error {
+	if s.db == nil || s.db.damaged() == nil {
+		s.Counters.Damaged.Add(1) // otherwise it has been counted
+	}
+	if s.db != nil {
+		s.closeOld(s.db)
+		s.db = nil
+	}
+	// A crash after this leaves a marker with no database, which is damage again, with nothing more to keep.
+	if err := s.setAside(s.name); err != nil {
+		return err
+	}
+	return s.Reset()
+}
+
+func (s *Store) setAside(name string) error {
+	path, err := integrity.SetAside(s.fs, s.dir, name)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		s.log.Warn("the saved state has been set aside", "path", path)
+	}
+	return err
+}
+
+// replace fills a new database and then makes it current. A crash or an error before that leaves the old one.
+// After that nothing is an error, since the caller would go on as if the old one were current.
+func (s *Store) replace(fill func(*database) error) error {
 	name := dbPrefix + strconv.FormatUint(s.current.NextIter(), 10)
 	if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
 		return err
@@ -108,53 +157,118 @@ func (s *Store) replace(fill func(*pebble.DB) error) error {
 	if err != nil {
 		return err
 	}
-	if err = fill(db.DB); err == nil {
+	if err = fill(db); err == nil {
 		err = errors.Join(db.Flush(), dirs.Sync(s.fs, s.dir))
 	}
 	if err == nil {
 		err = s.current.Move(name)
 	}
 	if err != nil {
-		return errors.Join(err, db.close())
+		return errors.Join(err, db.close(), s.fs.RemoveAll(db.dir))
 	}
-	old := s.db
-	if s.db, s.name = db, name; old != nil {
-		err = old.close()
+	old, oldName := s.db, s.name
+	s.name = name
+	s.use(db)
+	if old != nil {
+		s.closeOld(old)
 	}
-	return errors.Join(err, s.removeAllBut(name))
+	if old != nil && old.damaged() != nil {
+		if err := s.setAside(oldName); err != nil {
+			s.log.Warn("the damaged state has been replaced, but could not be set aside", "error", err)
+			return nil
+		}
+	}
+	s.removeOthers()
+	return nil
 }
 
-func (s *Store) removeAllBut(keep string) error {
+func (s *Store) closeOld(old *database) {
+	if err := old.close(); err != nil {
+		s.log.Warn("a state that is no longer in use did not close cleanly", "error", err)
+	}
+}
+
+// removeOthers removes the databases that the current one has replaced, and any that was never finished.
+func (s *Store) removeOthers() {
 	names, err := s.fs.List(s.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, dbPrefix) && name != keep {
+		if strings.HasPrefix(name, dbPrefix) && name != s.name {
 			err = errors.Join(err, s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)))
 		}
 	}
-	return err
+	if err != nil {
+		s.log.Warn("a state that is no longer in use stays until the next start", "error", err)
+	}
+}
+
+// markerFS makes the move of a marker fail only if it has not happened. A marker is an empty file, which counts from
+// the moment that it is created, so an error in closing it means nothing.
+type markerFS struct{ vfs.FS }
+
+type markerFile struct{ vfs.File }
+
+func (fs markerFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return markerFile{f}, nil
+}
+
+func (f markerFile) Close() error {
+	_ = f.File.Close()
+	return nil
 }
 
 func (s *Store) openDB(name string, mustExist bool) (*database, error) {
+	began := time.Now()
+	d := &database{
+		dir:   s.fs.PathJoin(s.dir, name),
+		reads: &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
+	}
+	if mustExist {
+		if err := inspect(d.reads, d.dir); err != nil {
+			return nil, d.classify(err, began)
+		}
+	}
 	opts := &pebble.Options{
-		FS: s.fs, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebble.FormatNewest,
+		FS: d.reads, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
 		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
 		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		// Each compaction writes every slot again, and slots are read only at a start, so flushes may pile up: 16 deep.
 		L0CompactionThreshold: 32, L0StopWritesThreshold: 1000, FlushSplitBytes: 64 << 20,
 		// Room for the slots at full size, which then need not move further down.
 		LBaseMaxBytes: 1 << 30,
-		EventListener: &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { s.noteDamage(name, i.Details) }},
+		EventListener: s.listener(d),
 	}
 	opts.TargetFileSizes[0], opts.Levels[0].BlockSize, opts.Experimental.SpanPolicyFunc = 8<<20, 8<<10, endOfFile
 	// Rows are mostly digests, which do not compress.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(s.fs.PathJoin(s.dir, name), opts)
+	opts.EnsureDefaults()
+	d.tableOptions = opts.MakeReaderOptions()
+	db, err := pebble.Open(d.dir, opts)
 	if err != nil {
-		return nil, err
+		return nil, d.classify(err, began)
 	}
-	d := &database{DB: db}
+	d.DB = db
 	d.closing, d.stop = context.WithCancel(context.Background())
 	return d, nil
+}
+
+// listener hears of what Pebble finds in its own work.
+func (s *Store) listener(d *database) *pebble.EventListener {
+	var loggedAt atomic.Pointer[time.Time]
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.condemn(d, fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+		},
+		BackgroundError: func(err error) {
+			if last := loggedAt.Load(); last == nil || time.Since(*last) > backgroundErrorGap {
+				loggedAt.Store(new(time.Now()))
+				s.log.Warn("work on the saved state has failed, and will be tried again", "error", err)
+			}
+		},
+	}
 }
 
 // endOfFile keeps the small rows, the slots and each volume of the archive in files of their own.

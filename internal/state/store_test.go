@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -32,6 +33,11 @@ func open(t *testing.T, fs vfs.FS) *Store {
 	s := must(Open(fs, "data/state", slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { check(s.Close()) })
 	return s
+}
+
+func restore(s *Store, from io.Reader) error {
+	_, _, err := s.Restore(from)
+	return err
 }
 
 func newFS() *vfs.MemFS {
@@ -99,13 +105,13 @@ func TestRestoreIsAllOrNothing(t *testing.T) {
 	flipped := slices.Clone(snapshot)
 	flipped[len(flipped)/2] ^= 1
 	for _, bad := range [][]byte{nil, snapshot[:len(snapshot)-1], snapshot[:len(snapshot)/2], flipped} {
-		if to.Restore(bytes.NewReader(bad)) == nil {
+		if restore(to, bytes.NewReader(bad)) == nil {
 			t.Fatal("a damaged snapshot was taken")
 		}
 		wantAt(t, to, 2)
 		wantAt(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), 2)
 	}
-	check(to.Restore(bytes.NewReader(snapshot)))
+	check(restore(to, bytes.NewReader(snapshot)))
 	wantAt(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), 9)
 
 	// A reader that has stalled must not hold up a reset.
@@ -137,7 +143,7 @@ func TestDamageIsFoundAndSetAside(t *testing.T) {
 	}
 	check(s.SetAside())
 	wantAt(t, s, 0)
-	if len(must(fs.List("data/state/damaged-db-1"))) == 0 {
+	if must(integrity.SetAsideBytes(fs, "data")) == 0 {
 		t.Error("the damaged files were not kept")
 	}
 }

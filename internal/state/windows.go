@@ -43,7 +43,7 @@ func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
 func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
 	return scan(db, kindWindow, func(k, v []byte) error {
 		if len(v)%payloadBytes != 0 {
-			return ErrDamaged
+			return errMalformed
 		}
 		w := exchange.Window{Exchange: be.Uint32(k[1:]), UntilMs: be.Uint64(k[5:]), First: be.Uint32(k[13:])}
 		for p := range slices.Chunk(v, payloadBytes) {

@@ -89,6 +89,13 @@ type NodeStatus struct {
 	OverduePayloads int `json:"overdue_payloads"`
 	// LostPayloads counts the receipts that the ledger has ever declared lost, as far as this node has applied it.
 	LostPayloads int `json:"lost_payloads"`
+	// UnreadablePayloads are those for which the node's disk returns an error, and that have no new copy there yet.
+	UnreadablePayloads int `json:"unreadable_payloads,omitempty"`
+	// StateDamage says why the node's saved state has to be replaced by a peer's, if it has.
+	StateDamage string `json:"state_damage,omitempty"`
+	// SetAsideBytes is the size of the damaged files that the node keeps for the operator, in the directory SetAsideIn.
+	SetAsideBytes int64  `json:"set_aside_bytes,omitempty"`
+	SetAsideIn    string `json:"set_aside_in,omitempty"`
 	// RepairLagS is how long the oldest missing payload has been missing, counting only time spent sound, running and in touch.
 	RepairLagS float64 `json:"repair_lag_s"`
 	// MaxRepairLagS is the largest RepairLagS since the process started.

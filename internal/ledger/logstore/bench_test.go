@@ -16,7 +16,7 @@ import (
 )
 
 func BenchmarkSave(b *testing.B) {
-	s, _, err := Open(vfs.Default, b.TempDir(), "test", 0)
+	s, _, err := Open(vfs.Default, b.TempDir(), "test", 0, quiet)
 	if err != nil {
 		b.Fatal(err)
 	}

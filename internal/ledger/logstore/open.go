@@ -1,16 +1,22 @@
 package logstore
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc64"
 	"io"
+	"log/slog"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/witness"
@@ -28,8 +34,9 @@ type Found struct {
 }
 
 // Open reads the log in dir, which it makes if need be. Entries up to applied are durable
-// in the machine, so damage to them does no harm.
-func Open(fs vfs.FS, dir, cluster string, applied uint64) (*Store, Found, error) {
+// in the machine, so damage to them does no harm. If any file cannot be read, or is of another format,
+// Open fails and has changed nothing.
+func Open(fs vfs.FS, dir, cluster string, applied uint64, log *slog.Logger) (*Store, Found, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, Found{}, fmt.Errorf("making the log's directory: %w", err)
 	}
@@ -37,33 +44,61 @@ func Open(fs vfs.FS, dir, cluster string, applied uint64) (*Store, Found, error)
 	if err != nil {
 		return nil, Found{}, fmt.Errorf("locking %s (is this node running already?): %w", dir, err)
 	}
-	s := &Store{fs: fs, dir: dir, lock: lock, segmentBytes: 8 << 20, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
+	directory, err := fs.OpenDir(dir)
+	if err != nil {
+		return nil, Found{}, errors.Join(fmt.Errorf("opening the log's directory: %w", integrity.Unreadable(err)), lock.Close())
+	}
+	s := &Store{log: log, fs: fs, dir: dir, lock: lock, directory: directory, segmentBytes: 8 << 20, cluster: crc64.Checksum([]byte(cluster), crc64.MakeTable(crc64.ECMA))}
 	found, err := s.replay(applied)
 	// What a killed process left may be in memory only, and this one is about to vouch for it.
-	if err = errors.Join(err, dirs.Sync(fs, dir), dirs.Sync(fs, fs.PathDir(dir))); err != nil {
-		return nil, Found{}, errors.Join(err, lock.Close())
+	if err == nil {
+		err = errors.Join(directory.Sync(), dirs.Sync(fs, fs.PathDir(dir)))
+	}
+	if err != nil {
+		return nil, Found{}, errors.Join(err, s.Close())
 	}
 	return s, found, nil
 }
 
-func (s *Store) replay(applied uint64) (Found, error) {
+var segmentName = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{16})\.log([0-9]+)$`)
+
+// list returns the segments on the disk, the oldest first.
+func (s *Store) list() ([]segment, error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
-		return Found{}, fmt.Errorf("listing the log: %w", err)
+		return nil, fmt.Errorf("listing the log: %w", integrity.Unreadable(err))
 	}
 	slices.Sort(names)
 	var segments []segment
 	for _, name := range names {
-		var seg segment
-		if _, err := fmt.Sscanf(name, nameFormat, &seg.number, &seg.salt); err == nil {
-			segments = append(segments, seg)
+		parts := segmentName.FindStringSubmatch(name)
+		if parts == nil {
+			continue
 		}
+		if parts[3] != format {
+			return nil, fmt.Errorf("%s has format %s, and this release reads format %s: run the release that wrote it", s.fs.PathJoin(s.dir, name), parts[3], format)
+		}
+		var seg segment
+		seg.number, _ = strconv.ParseUint(parts[1], 16, 64) // the pattern admits nothing else
+		seg.salt, _ = strconv.ParseUint(parts[2], 16, 64)
+		segments = append(segments, seg)
+	}
+	return segments, nil
+}
+
+func (s *Store) replay(applied uint64) (Found, error) {
+	segments, err := s.list()
+	if err != nil {
+		return Found{}, err
 	}
 	found := Found{Disk: replica.Blank(), Empty: true}
 	// run has the entries since the last gap. A gap among those already trimmed does no harm.
 	var run []*pb.Entry
+	// unused has the segments without a whole record.
+	var unused []segment
 	for i, seg := range segments {
-		data, err := s.read(seg, i == len(segments)-1)
+		newest := i == len(segments)-1
+		data, err := s.read(seg, newest)
 		if err != nil {
 			return Found{}, fmt.Errorf("reading the log: %w", err)
 		}
@@ -77,6 +112,7 @@ func (s *Store) replay(applied uint64) (Found, error) {
 				run = nil
 			}
 			run, used = splice(run, r.Entries), true
+			s.markGapBefore(r)
 			s.note(r)
 			found.Stamps, found.Empty = r.stamps, false
 			if len(run) > 0 && run[0].GetIndex() > r.State.Base.Index+1 && run[0].GetIndex() <= applied {
@@ -89,35 +125,72 @@ func (s *Store) replay(applied uint64) (Found, error) {
 		}
 		if !used { // or it would pass for the segment with the state
 			s.segments = s.segments[:len(s.segments)-1]
-			if err := s.fs.Remove(s.path(seg)); err != nil {
-				return Found{}, fmt.Errorf("removing an unused segment of the log: %w", err)
-			}
+			// A crash leaves at most one torn record, and only in the newest segment.
+			seg.bad = !newest || bytes.Count(data, binary.LittleEndian.AppendUint64(nil, seg.salt)) > 1
+			unused = append(unused, seg)
 		}
 	}
 	if found.Damaged || found.Empty {
 		found.Lost = true
 		s.salvage = []replica.Write{{State: found.State, Replace: true, Entries: found.Entries}}
 	}
-	return found, nil
+	return found, s.sortOut(unused, found.Damaged)
 }
 
-// read returns as much of a segment as can be read: a bad sector is damage like any other.
-// Only the newest can have a record that is not synced yet.
+// markGapBefore marks the segment in which something is missing before a record of the last one. Records lie one
+// after another from the start of a file, and their numbers go on from one segment to the next.
+func (s *Store) markGapBefore(r record) {
+	n := len(s.segments)
+	current := &s.segments[n-1]
+	if r.start != current.end {
+		current.bad = true
+	} else if r.start == 0 && r.number > s.number+1 && n > 1 && s.segments[n-2].number+1 == current.number {
+		s.segments[n-2].bad = true
+	}
+}
+
+// sortOut deals with the files, once all of them have been read.
+func (s *Store) sortOut(unused []segment, entriesLost bool) error {
+	for _, seg := range slices.Concat(s.segments, unused) {
+		if seg.bad {
+			s.Counters.Damaged.Add(1)
+			s.log.Error("a file of the log is damaged", "file", s.path(seg))
+		}
+	}
+	if entriesLost {
+		// The entries after the gap are of no use to this node, but they may be to an operator.
+		for i := range s.segments {
+			s.segments[i].bad = true
+		}
+	}
+	for _, seg := range unused {
+		if seg.bad {
+			s.setAside(seg)
+		} else if err := s.fs.Remove(s.path(seg)); err != nil {
+			return fmt.Errorf("removing an unused segment of the log: %w", err)
+		}
+	}
+	return nil
+}
+
+// read returns a whole segment. Only the newest can have a record that is not synced yet.
 func (s *Store) read(seg segment, sync bool) ([]byte, error) {
 	f, err := s.fs.OpenReadWrite(s.path(seg), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return nil, integrity.Unreadable(err)
 	}
 	info, err := f.Stat()
 	if err != nil {
-		return nil, errors.Join(err, f.Close())
+		return nil, errors.Join(integrity.Unreadable(err), f.Close())
 	}
 	data := make([]byte, info.Size())
-	n, _ := io.ReadFull(f, data)
+	if _, err := io.ReadFull(f, data); err != nil {
+		return nil, errors.Join(integrity.Unreadable(err), f.Close())
+	}
 	if sync {
 		err = f.SyncData()
 	}
-	return data[:n], errors.Join(err, f.Close())
+	return data, errors.Join(err, f.Close())
 }
 
 // splice returns the entries with more in place of those from its first index on.

@@ -30,6 +30,8 @@ type record struct {
 	// last is the index of the log's last entry after this record.
 	last uint64
 	replica.Write
+	// start and end are where a record that was read lies in its segment.
+	start, end int64
 }
 
 func (r *record) numbers(lost, replace, first *uint64) []*uint64 {
@@ -91,7 +93,7 @@ func decode(body []byte) record {
 func records(data []byte, salt uint64) iter.Seq[record] {
 	mark := binary.LittleEndian.AppendUint64(nil, salt)
 	return func(yield func(record) bool) {
-		for {
+		for segmentBytes := len(data); ; {
 			i := bytes.Index(data, mark)
 			if i < 0 || len(data)-i < headerBytes {
 				return
@@ -102,7 +104,10 @@ func records(data []byte, salt uint64) iter.Seq[record] {
 				data = data[i+1:]
 				continue
 			}
-			if !yield(decode(rest[:size])) {
+			r := decode(rest[:size])
+			r.start = int64(segmentBytes - len(data) + i)
+			r.end = r.start + int64(headerBytes+size)
+			if !yield(r) {
 				return
 			}
 			data = rest[size:]

@@ -1,17 +1,20 @@
 // Package logstore keeps the Raft log on disk: a row of segment files, appended to, and
-// read only when a node starts. Each byte is written once.
+// read only when a node starts, and by the scrub. Each byte is written once.
 package logstore
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/witness"
 )
@@ -20,29 +23,58 @@ const (
 	// spareSegments that hold nothing needed are kept to be overwritten. That spares the
 	// file system a commit of its own at each sync, and works on a full disk.
 	spareSegments = 6
-	nameFormat    = "%016x-%016x.log1"
+	// format is in the name of each segment.
+	format = "1"
+	// maxKeptBufferBytes keeps a rewrite of the whole log from holding on to its memory.
+	maxKeptBufferBytes = 16 << 20
 )
 
 // ErrFull means that nothing was saved for want of space. The same may be tried again.
 var ErrFull = errors.New("the ledger's disk is full")
 
+// errShortage means that nothing was saved for want of a file descriptor or of memory.
+var errShortage = errors.New("the process is short of resources, which is no fault of the disk")
+
+// MayRetry says whether Save saved nothing, and may be called again with the same writes.
+func MayRetry(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, errShortage) }
+
 type segment struct {
 	number, salt uint64
 	// highest is the highest index of any entry in it, or 0 if all have been replaced.
 	highest uint64
+	// end is where its last record ends.
+	end int64
+	// bad is set if its file is damaged or never reads. Such a file is not written to again, but set aside.
+	bad bool
+	// failingSince is when the scrub's present run of failures to read it began, or zero.
+	failingSince time.Time
 }
 
-// Store is for one goroutine.
+func (seg segment) name() string {
+	return fmt.Sprintf("%016x-%016x.log%s", seg.number, seg.salt, format)
+}
+
+// Store is for one goroutine that saves, and another that scrubs.
 type Store struct {
-	fs           vfs.FS
-	dir          string
-	lock         io.Closer
+	// Counters counts damage by the segment.
+	Counters integrity.Counters
+
+	log  *slog.Logger
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+	// directory stays open, so that a new segment can always be made durable once it has been created.
+	directory    vfs.File
 	cluster      uint64
 	segmentBytes int64
 
+	// mu guards what follows.
+	mu       sync.Mutex
 	segments []segment // oldest first
 	file     vfs.File  // the last segment; nil until the first Save
 	offset   int64
+	// next is the segment that a rotation which failed had begun, and perhaps given a spare's file.
+	next *segment
 
 	number, base, last uint64
 	// salvage is what is left of a damaged log. It goes before the first write.
@@ -50,12 +82,14 @@ type Store struct {
 	buffer  []byte
 }
 
-// Save makes the writes durable, all or none. After any error but ErrFull, nobody knows
-// what the disk holds, and the process must stop.
+// Save makes the writes durable, all or none. After an error of which MayRetry is false, nobody
+// knows what the disk holds, and the process must stop.
 func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	r := s.merge(append(s.salvage, writes...))
 	r.cluster, r.number, r.stamps = s.cluster, s.number+1, stamps
-	if s.file == nil || s.offset >= s.segmentBytes {
+	if s.file == nil || s.offset >= s.segmentBytes || s.segments[len(s.segments)-1].bad {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -69,8 +103,13 @@ func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
 		return fmt.Errorf("syncing the log: %w", err)
 	}
 	s.offset += int64(len(s.buffer))
+	r.end = s.offset
 	s.salvage = nil
+	if cap(s.buffer) > maxKeptBufferBytes {
+		s.buffer = nil
+	}
 	s.note(r)
+	s.setAsideBadSpares()
 	return nil
 }
 
@@ -97,7 +136,9 @@ func (s *Store) note(r record) {
 			s.segments[i].highest = 0
 		}
 	}
-	if current := &s.segments[len(s.segments)-1]; len(r.Entries) > 0 {
+	current := &s.segments[len(s.segments)-1]
+	current.end = r.end
+	if len(r.Entries) > 0 {
 		current.highest = max(current.highest, r.last)
 	}
 	s.number, s.base, s.last = r.number, r.State.Base.Index, r.last
@@ -112,48 +153,65 @@ func (s *Store) spares() int {
 	return n
 }
 
-func (s *Store) rotate() (err error) {
-	next := segment{salt: rand.Uint64()}
-	if n := len(s.segments); n > 0 {
-		next.number = s.segments[n-1].number + 1
-	}
-	for s.spares() > spareSegments {
-		if err := s.fs.Remove(s.path(s.segments[0])); err != nil {
-			return fmt.Errorf("removing a segment of the log: %w", err)
+// rotate begins a new segment. If it fails, it can be called again.
+func (s *Store) rotate() error {
+	if s.next == nil {
+		if err := s.prepareNext(); err != nil {
+			return err
 		}
-		s.segments = s.segments[1:]
 	}
-	var file vfs.File
-	if s.spares() == 0 {
-		file, err = s.fs.Create(s.path(next), vfs.WriteCategoryUnspecified)
-	} else if file, err = s.fs.ReuseForWrite(s.path(s.segments[0]), s.path(next), vfs.WriteCategoryUnspecified); err == nil {
-		s.segments = s.segments[1:]
-	}
+	file, err := s.fs.OpenReadWrite(s.path(*s.next), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return failure("starting a segment of the log", err)
 	}
 	if s.file != nil {
 		err = s.file.Close()
 	}
-	s.segments, s.file, s.offset = append(s.segments, next), file, 0
-	return errors.Join(err, dirs.Sync(s.fs, s.dir))
+	s.segments = append(s.segments, *s.next)
+	s.file = file
+	s.offset = 0
+	s.next = nil
+	return errors.Join(err, s.directory.Sync())
 }
 
-func (s *Store) path(seg segment) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf(nameFormat, seg.number, seg.salt))
+// prepareNext names the next segment, and gives that name to the file of a spare if there is one.
+func (s *Store) prepareNext() error {
+	next := segment{salt: rand.Uint64()}
+	if n := len(s.segments); n > 0 {
+		next.number = s.segments[n-1].number + 1
+	}
+	s.setAsideBadSpares()
+	for s.spares() > spareSegments {
+		if err := s.fs.Remove(s.path(s.segments[0])); err != nil {
+			return failure("removing a segment of the log", err)
+		}
+		s.segments = s.segments[1:]
+	}
+	if s.spares() > 0 {
+		if err := s.fs.Rename(s.path(s.segments[0]), s.path(next)); err != nil {
+			return failure("reusing a segment of the log", err)
+		}
+		s.segments = s.segments[1:]
+	}
+	s.next = &next
+	return nil
 }
+
+func (s *Store) path(seg segment) string { return s.fs.PathJoin(s.dir, seg.name()) }
 
 // Close writes nothing: a start cannot tell it from a crash, and need not.
 func (s *Store) Close() (err error) {
 	if s.file != nil {
 		err = s.file.Close()
 	}
-	return errors.Join(err, s.lock.Close())
+	return errors.Join(err, s.directory.Close(), s.lock.Close())
 }
 
 func failure(doing string, err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		err = ErrFull
+	} else if integrity.IsShortage(err) {
+		err = fmt.Errorf("%w: %w", errShortage, err)
 	}
 	return fmt.Errorf("%s: %w", doing, err)
 }

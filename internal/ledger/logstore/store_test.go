@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -16,9 +17,11 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
+var quiet = slog.New(slog.DiscardHandler)
+
 func open(t testing.TB, fs vfs.FS, dir string) (*Store, Found) {
 	t.Helper()
-	s, found, err := Open(fs, dir, "test", 0)
+	s, found, err := Open(fs, dir, "test", 0, quiet)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +119,7 @@ func TestAFlippedBitBeforeTheLastRecordIsDamage(t *testing.T) {
 		f, _ := damaged.OpenReadWrite(s.path(s.segments[0]), vfs.WriteCategoryUnspecified)
 		data, _ := io.ReadAll(f)
 		_, _ = f.WriteAt([]byte{data[offset] ^ 4}, offset)
-		if _, found, _ := Open(damaged.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.rand}), "/log", "test", 4); found.Lost {
+		if _, found, _ := Open(damaged.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.rand}), "/log", "test", 4, quiet); found.Lost {
 			t.Fatalf("byte %d: an entry that the machine has was missed", offset)
 		}
 		mended, found := open(t, damaged, "/log")
@@ -138,7 +141,7 @@ func TestAnotherClustersLogIsRefused(t *testing.T) {
 	if s.Save([]replica.Write{{}}, witness.Stamps{}) != nil || s.Close() != nil {
 		t.Fatal("could not save")
 	}
-	if _, _, err := Open(disk, "/log", "another", 0); err == nil || !strings.Contains(err.Error(), "another cluster") {
+	if _, _, err := Open(disk, "/log", "another", 0, quiet); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Fatal(err)
 	}
 }

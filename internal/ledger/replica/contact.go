@@ -94,5 +94,5 @@ func (r *Replica) inContact() bool { return r.now-r.contact.at < patienceTicks }
 
 func (r *Replica) behind() bool {
 	c := &r.contact
-	return !c.caughtUp || c.target != 0 && r.now-c.targetAt >= lagTicks
+	return r.machine.replacing || !c.caughtUp || c.target != 0 && r.now-c.targetAt >= lagTicks
 }

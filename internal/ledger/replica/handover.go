@@ -26,7 +26,7 @@ func (r *Replica) Stalled(ticks int) {
 }
 
 // considerHandover passes the lead on if this node's disk is much slower than another's,
-// if it keeps being stopped, or if it is still fenced.
+// if it keeps being stopped, if it is still fenced, or if its state is damaged.
 func (r *Replica) considerHandover() {
 	if l := &r.leading; l.stalled >= unfitTicks {
 		if to := r.successor(0); to != raft.None {
@@ -40,6 +40,8 @@ func (r *Replica) considerHandover() {
 	why := "this node has not caught up"
 	if r.fence.Trust() != fence.Sound || r.behind() {
 		to = r.successor(0)
+	} else if r.machine.damaged {
+		to, why = r.successor(0), "this node's state is damaged"
 	} else if w := r.writes.pending; len(w) > 0 && r.now-w[0].since >= slowWriteTicks {
 		to, why = r.successor(w[len(w)/2].last), "this node's disk is slow"
 	}
@@ -58,7 +60,7 @@ func (r *Replica) successor(index uint64) uint64 {
 		if id == r.id || p.IsLearner || p.Match < index || p.State != tracker.StateReplicate {
 			return
 		}
-		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready {
+		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready && !report.StateDamaged {
 			best, index = id, p.Match
 		}
 	})

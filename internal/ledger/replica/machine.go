@@ -20,6 +20,8 @@ type machineProgress struct {
 	whole uint64
 	// checkpointAfter is the tick before which no further checkpoint is asked for.
 	checkpointAfter int64
+	// damaged is set while the machine's files are bad, and replacing while a peer's machine is being fetched.
+	damaged, replacing bool
 }
 
 // commit takes committed entries. Memberships take effect here and now, so that neither

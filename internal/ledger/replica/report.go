@@ -22,6 +22,8 @@ type Report struct {
 	Membership *roster.Membership `json:",omitempty"`
 	// Ready says that the sender answers clients.
 	Ready bool `json:",omitzero"`
+	// StateDamaged says that the sender cannot give a snapshot.
+	StateDamaged bool `json:",omitzero"`
 	// Whole is an index up to which the sender misses no payload.
 	Whole uint64
 
@@ -92,6 +94,8 @@ func (r *Replica) report() Report {
 		Leads:    r.leads(),
 		Serves:   r.serves(),
 		Request:  r.request.open,
+
+		StateDamaged: r.machine.damaged,
 	}
 }
 

@@ -96,6 +96,8 @@ func (r *Replica) why() string {
 		return "this node is not a member of the cluster; `logitx node add` makes it one"
 	case !r.member():
 		return fmt.Sprintf("the cluster knows %s at %s, not at %s; `logitx node replace` moves it", self.Name, self.Peer, r.Self.Peer)
+	case r.inContact() && r.machine.replacing:
+		return "this node is replacing its damaged state by that of another node"
 	case r.inContact() && r.fence.Silent():
 		return "this node cannot show that its disk is current, and is asking the leader to readmit it"
 	case r.inContact() && trust == fence.Voting && r.fence.Admitted() && r.machine.applied >= r.membership.At.Index:

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc64"
+	"io"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
@@ -49,10 +51,19 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	if w.tally, err = open(fs, diskDir, "tally"); err != nil {
 		return nil, 0, errors.Join(fmt.Errorf("opening the tally: %w", err), w.file.Close())
 	}
-	if words := w.read(w.file, 3); words != nil {
+	// The marker is about to be written over, and may be all that shows this disk to be current, or to be old.
+	words, err := w.read(w.file, 3)
+	if err != nil {
+		return nil, 0, errors.Join(fmt.Errorf("reading the rollback marker: %w", err), w.Close())
+	}
+	if words != nil {
 		w.log, w.payloads, w.trust = words[0], words[1], fence.Trust(words[2])
 	}
-	if tally := w.read(w.tally, 2); tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
+	tally, err := w.read(w.tally, 2)
+	if err != nil {
+		return nil, 0, errors.Join(fmt.Errorf("reading the tally: %w", err), w.Close())
+	}
+	if tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
 		w.trust = min(w.trust, fence.Voting)
 	}
 	switch {
@@ -139,14 +150,18 @@ func (w *Witness) write(f vfs.File, words ...uint64) error {
 	return err
 }
 
-// read returns nil unless the file holds n words of this cluster's.
-func (w *Witness) read(f vfs.File, n int) []uint64 {
+// read returns no words unless the file holds n of this cluster's. A file that cannot be read is an error.
+func (w *Witness) read(f vfs.File, n int) ([]uint64, error) {
 	data, words := make([]byte, 8*n+8), make([]uint64, n)
-	if got, _ := f.ReadAt(data, 0); got < len(data) || binary.LittleEndian.Uint64(data[8*n:]) != w.checksum(data[:8*n]) {
-		return nil
+	got, err := f.ReadAt(data, 0)
+	if got < len(data) && !errors.Is(err, io.EOF) {
+		return nil, integrity.Unreadable(err)
+	}
+	if got < len(data) || binary.LittleEndian.Uint64(data[8*n:]) != w.checksum(data[:8*n]) {
+		return nil, nil
 	}
 	for i := range words {
 		words[i] = binary.LittleEndian.Uint64(data[8*i:])
 	}
-	return words
+	return words, nil
 }

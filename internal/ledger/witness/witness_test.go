@@ -1,10 +1,15 @@
 package witness
 
 import (
+	"errors"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
@@ -80,4 +85,16 @@ func TestAMarkerOnADeviceIsCurrentAfterAPowerCut(t *testing.T) {
 
 	must(w.Stored())
 	expectAfterPowerCut("a disk that may lack the last payloads", current, fence.Voting)
+}
+
+func TestAMarkerThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "/marker") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if _, trust, err := Open(fs, "/marker", "/disk", "x", Stamps{}); !errors.Is(err, integrity.ErrUnreadable) {
+		t.Fatalf("trust %d, error %v", trust, err)
+	}
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Damage is what a node knows of bad files, other than those of its payloads.
+type Damage struct {
+	// State says why the saved state has to be replaced. It is empty if it does not.
+	State string
+	// SetAsideIn is the directory that holds the SetAsideBytes of damaged files, if there are any.
+	SetAsideIn    string
+	SetAsideBytes int64
+}
+
+func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
+	own.UnreadablePayloads = payloads.Unreadable
+	if n.Damage == nil {
+		return
+	}
+	damage := n.Damage()
+	own.StateDamage = damage.State
+	own.SetAsideIn = damage.SetAsideIn
+	own.SetAsideBytes = damage.SetAsideBytes
+}
+
+// setAsideNotes says where damaged files are. They are no trouble to the cluster, which has replaced what they held.
+func setAsideNotes(nodes []wire.NodeStatus) (notes []string) {
+	const megabyte = 1 << 20
+	for _, n := range nodes {
+		if n.SetAsideBytes > 0 {
+			notes = append(notes, fmt.Sprintf("%s has set aside %d MB of damaged files in %s. Check its disk, and delete them once the cluster is healthy.",
+				n.Name, (n.SetAsideBytes+megabyte-1)/megabyte, n.SetAsideIn))
+		}
+	}
+	return notes
+}
