@@ -54,6 +54,8 @@ type Options struct {
 	KeepLogBytes int
 	// SegmentBytes, if small, makes nodes seal and reclaim files of payloads within seconds.
 	SegmentBytes int64
+	// ScrubEvery, if short, makes nodes find damage, and give up on a file that never reads, within seconds.
+	ScrubEvery time.Duration
 	// MarkerOnDevice gives each node a second device for its rollback marker, in place of memory. Reboots, wipes and
 	// rollbacks leave that device alone, and a power cut takes from it only what was not synced.
 	MarkerOnDevice bool

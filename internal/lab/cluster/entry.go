@@ -41,6 +41,7 @@ type launch struct {
 	SegmentBytes                      int64
 	Seed                              uint64
 	MarkerPlace                       string
+	ScrubEvery                        time.Duration
 }
 
 // RunIfNode never returns in a process that a Cluster started. Call it first in main, or in TestMain.
@@ -82,6 +83,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	self := numberOf(cfg.Name)
 	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
 	env.MarkerPlace = l.MarkerPlace
+	env.ScrubEvery = l.ScrubEvery
 	if l.Record {
 		data := disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
 		if l.MarkerPlace == wire.MarkerOnDevice {
@@ -94,7 +96,8 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 		if l.SkipSyncsIn != "" {
 			troubled.SkipSyncsIn = filepath.Join(cfg.DataDir, l.SkipSyncsIn)
 		}
-		env.FS = disk.Hanging{FS: troubled, Root: cfg.DataDir, Trouble: troubled.Trouble}
+		unreadable := disk.Unreadable{FS: troubled, Root: cfg.DataDir, Trouble: troubled.Trouble}
+		env.FS = disk.Hanging{FS: unreadable, Root: cfg.DataDir, Trouble: troubled.Trouble}
 	}
 	if l.Clock {
 		env.WallClock = func() time.Time {

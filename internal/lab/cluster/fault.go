@@ -40,6 +40,12 @@ const (
 	FullDisk Kind = "fulldisk"
 	// FlipBit damages one bit of a file below In, for good.
 	FlipBit Kind = "flipbit"
+	// FailRead fails Percent of the reads of the files below In, or of all files. BadSector fails every read of one
+	// sector of a file below In. Neither changes the data, and a node that starts meanwhile meets them too.
+	FailRead  Kind = "failread"
+	BadSector Kind = "badsector"
+	// NoDescriptors fails every opening of a file in the node's data, as when the process has reached its limit.
+	NoDescriptors Kind = "nodescriptors"
 )
 
 // The targets that are not a node's number.
@@ -80,8 +86,10 @@ type Fault struct {
 	// Reboot makes a Kill, Wipe or Rollback lose a rollback marker that is in memory, as a machine does that is restarted.
 	Reboot    bool  `json:"reboot,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
-	// In is a subdirectory of the node's data. The default is that of the payloads for a FlipBit, and all for a Wipe.
+	// In is a subdirectory of the node's data. The default is that of the payloads, except for FailRead.
 	In string `json:"in,omitempty"`
+	// Percent is 100 by default.
+	Percent int `json:"percent,omitempty"`
 }
 
 // hooksFor returns the hooks that a cluster's plan needs.
@@ -101,7 +109,7 @@ func (h *hooks) of(kind Kind) *bool {
 	switch kind {
 	case PowerCut, Rollback:
 		return &h.Record
-	case Slow, Hang, FailSync, SkipSync, FullDisk:
+	case Slow, Hang, FailSync, SkipSync, FullDisk, FailRead, BadSector, NoDescriptors:
 		return &h.Trouble
 	case Isolate, Cut:
 		return &h.Silence

@@ -48,11 +48,38 @@ func (a *Active) apply(n *node, step int) error {
 			trouble.FreeBytes.Store(cmp.Or(f.FreeBytes, 256<<20))
 		}
 		trouble.Filled.Add(int32(step))
+	case FailRead, BadSector:
+		return a.failReads(n, step)
+	case NoDescriptors:
+		trouble.NoDescriptors.Add(int32(step))
 	case FlipBit:
 	default:
 		return fmt.Errorf("%q is not a kind of fault", f.Do)
 	}
 	return nil
+}
+
+// failReads is apply for the faults that make reads fail.
+func (a *Active) failReads(n *node, step int) (err error) {
+	i := slices.Index(a.nodes, n)
+	if step < 0 {
+		if end := a.endReadFaults[i]; end != nil {
+			end()
+		}
+		return nil
+	}
+	fault := disk.ReadFault{In: a.Fault.In, Percent: cmp.Or(a.Fault.Percent, 100)}
+	if a.Fault.Do == BadSector {
+		random := rand.New(rand.NewPCG(n.cluster.options.Seed, a.serial<<8+uint64(n.number)))
+		var path string
+		fault, path, err = disk.BadSector(filepath.Join(n.dataDir(), cmp.Or(a.Fault.In, server.PayloadDir)), random)
+		n.note("bad sector in %s at %d, error %v", path, fault.Offset, err)
+		if err != nil {
+			return nil // a node that has no data yet has no sector to lose, which is no failure of the plan
+		}
+	}
+	a.endReadFaults[i], err = n.cluster.switches.trouble[n.number].Reads.Begin(fault)
+	return err
 }
 
 // findPeers settles whose packets an Isolate or a Cut drops. That includes nodes which are added while it lasts.

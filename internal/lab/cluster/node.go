@@ -77,6 +77,7 @@ func (n *node) start() error {
 	argument, err := json.Marshal(launch{
 		hooks: c.hooks, ConfigFile: n.configFile(), SwitchesFile: c.switchesFile(), UndoDir: n.undoDir(),
 		ProfileDir: c.options.ProfileDir, SkipSyncsIn: c.options.SkipSyncsIn, KeepLogBytes: c.options.KeepLogBytes,
+		ScrubEvery:   c.options.ScrubEvery,
 		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
 		Link: c.options.Link, Seed: c.options.Seed,
 	})

@@ -29,6 +29,9 @@ type Active struct {
 	nodes  []*node
 	peers  []int
 	ending sync.Once
+	serial uint64
+	// endReadFaults has what lifts the fault from each of nodes, if it is one that fails reads.
+	endReadFaults []func()
 }
 
 // Begin puts a fault in force now, whatever its At, and until End, whatever its For.
@@ -45,7 +48,7 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 	if hook := c.hooks.of(f.Do); hook != nil && !*hook {
 		return nil, errors.New("the cluster's plan has no such fault, so its nodes lack the hook")
 	}
-	a := &Active{Span: Span{Fault: f}}
+	a := &Active{Span: Span{Fault: f}, serial: serial}
 	if a.nodes, err = c.pick(ctx, f.Target, rand.New(rand.NewPCG(c.options.Seed, serial<<8))); err != nil {
 		return nil, err
 	}
@@ -53,6 +56,7 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 		a.Nodes = append(a.Nodes, n.number)
 	}
 	slices.Sort(a.Nodes)
+	a.endReadFaults = make([]func(), len(a.nodes))
 	if err := a.findPeers(len(c.all())); err != nil {
 		return nil, err
 	}

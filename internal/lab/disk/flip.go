@@ -12,6 +12,11 @@ import (
 // FlipBit damages one bit of the data below dir, in place, and says where. Every byte is as likely as another,
 // except in runs of zeros, which are seldom in use.
 func FlipBit(dir string, random *rand.Rand) (path string, offset int64, err error) {
+	return chooseByte(dir, random, func(path string, offset int64) bool { return flip(path, offset, random.IntN(8)) })
+}
+
+// chooseByte draws bytes of the files below dir until take accepts one.
+func chooseByte(dir string, random *rand.Rand, take func(path string, offset int64) bool) (path string, offset int64, err error) {
 	for range 1000 {
 		var total int64
 		// Files come and go while the node runs, so errors are only a reason to draw again.
@@ -27,7 +32,7 @@ func FlipBit(dir string, random *rand.Rand) (path string, offset int64, err erro
 			}
 			return nil
 		})
-		if total > 0 && flip(path, offset, random.IntN(8)) {
+		if total > 0 && take(path, offset) {
 			return path, offset, nil
 		}
 	}

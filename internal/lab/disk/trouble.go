@@ -26,6 +26,9 @@ type Trouble struct {
 	FreeBytes atomic.Int64
 	// While Hanging is above zero, the file system of that name blocks.
 	Hanging atomic.Int32
+	// Reads and NoDescriptors are for the file system Unreadable.
+	Reads         ReadFaults
+	NoDescriptors atomic.Int32
 }
 
 // Troubled is a file system that has Trouble under Root.

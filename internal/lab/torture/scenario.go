@@ -45,6 +45,7 @@ func scenarios() (all []scenario) {
 		scenario{fullDisks + "/3", 3, (*stage).fillDisks, false},
 		scenario{"rot/3", 3, (*stage).rot, false},
 		scenario{"relay/3", 3, (*stage).relay, true},
+		scenario{"unreadable/3", 3, (*stage).unreadable, false},
 	)
 }
 

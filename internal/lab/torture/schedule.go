@@ -44,6 +44,8 @@ type Schedule struct {
 	// KeepLogBytes and SegmentBytes are mostly small, so that seconds of load reach snapshots and the reclaiming of space.
 	KeepLogBytes int
 	SegmentBytes int64
+	// ScrubEvery is 0 for the default, with which the scrub runs only as a node starts.
+	ScrubEvery time.Duration
 	// SyncDelay gives a power cut something to lose, even on a very fast disk.
 	SyncDelay time.Duration
 	// WithdrawAt, unless 0, is when an operator withdraws a site.
@@ -76,6 +78,7 @@ func NewSchedule(seed uint64) Schedule {
 	} else {
 		narrow = d.IntN(4) == 0
 		s.Faults = d.faults(nodes, narrow)
+		s.addReadErrors(nodes)
 		s.MarkerOnDevice = seed%deviceEvery == deviceEvery-1
 	}
 	if s.Workload = d.workload(nodes); seed >= FirstZoned {

@@ -113,6 +113,7 @@ type play struct {
 func (p *play) configure(o *cluster.Options) {
 	o.AllFaults, o.Plan = true, []cluster.Fault{{Do: cluster.Rollback, Age: maxAge}}
 	o.KeepLogBytes, o.SegmentBytes = p.KeepLogBytes, p.SegmentBytes
+	o.ScrubEvery = p.ScrubEvery
 	o.MarkerOnDevice = p.MarkerOnDevice
 	if p.Configure != nil {
 		p.Configure(o)
@@ -216,6 +217,9 @@ func (p *play) keep(c *cluster.Cluster, result *bench.Result) error {
 	var report strings.Builder
 	fmt.Fprintf(&report, "seed %d, %s; log kept %d B, segments %d B (0: the default)\n%+v\n%+v\n",
 		p.Seed, p.Name, p.KeepLogBytes, p.SegmentBytes, p.Workload.Cluster, p.Workload.Exchange)
+	if p.ScrubEvery != 0 {
+		fmt.Fprintln(&report, "the scrub runs every", p.ScrubEvery)
+	}
 	if p.MarkerOnDevice {
 		fmt.Fprintln(&report, "the rollback markers are on devices")
 	}
@@ -240,7 +244,7 @@ func (p *play) describeFaults(w *strings.Builder, origin time.Time) {
 		for _, detail := range []struct {
 			has  bool
 			text string
-		}{{f.Peer != "", "from " + f.Peer}, {f.In != "", "in " + f.In}, {f.By != 0, "by " + f.By.String()}, {f.Age != 0, "age " + f.Age.String()}, {f.Reboot, "with a reboot"}} {
+		}{{f.Peer != "", "from " + f.Peer}, {f.In != "", "in " + f.In}, {f.Percent != 0, fmt.Sprintf("of %d%%", f.Percent)}, {f.By != 0, "by " + f.By.String()}, {f.Age != 0, "age " + f.Age.String()}, {f.Reboot, "with a reboot"}} {
 			if detail.has {
 				fmt.Fprint(w, " ", detail.text)
 			}

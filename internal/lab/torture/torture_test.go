@@ -97,7 +97,7 @@ func TestASeedDecidesItsSchedule(t *testing.T) {
 	if len(names) != len(scenarios())+1 {
 		t.Errorf("200 seeds in a row play only %v", names)
 	}
-	for _, kind := range kinds {
+	for _, kind := range slices.Concat(kinds, readKinds) {
 		if !played[kind] {
 			t.Errorf("200 seeds in a row have no %s", kind)
 		}
