@@ -43,9 +43,24 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has long lacked uploads that it should hold."}
       - alert: LogitxDiskIsDamagingData
-        expr: increase(logitx_payloads_damaged_total[1h]) > 0
+        # A counter starts again with its process, so the second half catches damage that was found during a start.
+        expr: increase(logitx_disk_damage_total[1h]) > 0 or (logitx_disk_damage_total > 0 unless logitx_disk_damage_total offset 1h)
         labels: {severity: warning}
-        annotations: {summary: "The disk of {{ $labels.instance }} returned other bytes than were written."}
+        annotations: {summary: "The disk of {{ $labels.instance }} returned other bytes than were written, in {{ $labels.store }}/."}
+      - alert: LogitxDiskIsFailingReads
+        expr: increase(logitx_disk_read_errors_total[1h]) > 0 or logitx_payloads_unreadable > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not read some of its files. Its log has the errors."}
+      - alert: LogitxStateIsDamaged
+        expr: logitx_state_damaged == 1
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has a bad file in its saved state, and no other node has replaced it. Do not restart it."}
+      - alert: LogitxDamagedFilesTakeSpace
+        expr: logitx_set_aside_bytes > 0.1 * logitx_disk_free_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps damaged files, which it never deletes. `logitx status` says where."}
       - alert: LogitxDiskIsFilling
         expr: logitx_disk_full == 1 or predict_linear(logitx_disk_free_bytes[6h], 86400) < 0
         for: 15m

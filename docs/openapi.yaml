@@ -1244,6 +1244,10 @@ components:
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         missing_payloads: {$ref: "#/components/schemas/Count"}
         overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}
+        unreadable_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: "Payloads for which its disk returns an error, and that have no new copy there yet."}
+        state_damage: {type: string, description: "Why its saved state has to be replaced by a peer's. Absent if it does not."}
+        set_aside_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The size of the damaged files that it keeps for the operator.}
+        set_aside_in: {type: string, description: The directory on its host that holds those files.}
         lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: The receipts that the cluster has ever declared lost.}
         repair_lag_s: {type: number, description: How long the oldest missing payload has been missing while the node was sound.}
         max_repair_lag_s: {type: number, description: The largest `repair_lag_s` since the process started.}
