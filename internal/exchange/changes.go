@@ -94,6 +94,7 @@ func (s *State) TakeChanges() *Changes {
 		clear(spent.lastArchived)
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
+	c.Meta.Hashes = s.Hashes.clone()
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)
 	}

@@ -89,6 +89,7 @@ func (s *State) Apply(c Command) (o Outcome) {
 		o.Verdicts = s.Submit(c.Record.StampMs, c.Record.Uploads)
 	case c.Step != nil:
 		s.Advance(c.Step.FromMs, c.Step.StepMs)
+		s.check()
 	case c.Scored != nil:
 		o.Refusal = s.AddScore(c.Scored.By, c.Scored.Score)
 	case c.Planned != nil:

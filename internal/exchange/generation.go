@@ -122,6 +122,7 @@ func (e *Exchange) forget() {
 	if first > e.FirstEra {
 		e.FirstEra = first
 		e.refundForgotten()
+		e.state.Hashes.forgot(e.ID, first)
 		e.state.changes.Forgotten = append(e.state.changes.Forgotten, Forgotten{e.ID, first})
 	}
 }

@@ -18,6 +18,8 @@ type harness struct {
 	t     *testing.T
 	state *exchange.State
 	nonce uint64
+	// replica applies the same commands, but never saves or restarts. Its hashes must be the same all along.
+	replica *exchange.State
 
 	applied  int
 	saving   *exchange.Changes
@@ -29,7 +31,7 @@ type harness struct {
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, state: exchange.New(), slots: map[[3]uint32]exchange.Row{}, uses: map[wire.Digest]int{}}
+	h := &harness{t: t, state: exchange.New(), replica: exchange.New(), slots: map[[3]uint32]exchange.Row{}, uses: map[wire.Digest]int{}}
 	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
 	return h
 }
@@ -41,6 +43,11 @@ func (h *harness) apply(c exchange.Command) exchange.Outcome {
 		h.t.Fatal(err)
 	}
 	o := h.state.Apply(decoded)
+	again, _ := exchange.Decode(c.Encode()) // a copy of its own, since a state keeps parts of a command
+	h.replica.Apply(again)
+	if ours, theirs := h.state.Hashes, h.replica.Hashes; ours.State != theirs.State {
+		h.t.Fatalf("saving or restarting has changed the state's hash:\n%+v\n%+v", ours, theirs)
+	}
 	for _, u := range h.state.TakeUses() {
 		if u.UntilMs == 0 {
 			h.uses[u.Digest]++

@@ -12,6 +12,7 @@ func Load(saved *Changes) *State {
 	if s.Meta = saved.Meta; s.Admin.Name != "" {
 		s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
 	}
+	s.Hashes = saved.Meta.Hashes.clone()
 	for _, c := range saved.Charters {
 		s.addExchange(c)
 	}

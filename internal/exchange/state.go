@@ -22,6 +22,8 @@ type State struct {
 	// changes is being gathered; taken may be on its way to the disk.
 	changes, taken *Changes
 	ended          []endedSlot
+	// encoded is the buffer of check.
+	encoded []byte
 	// warmed means nothing. It keeps the compiler from leaving out the reads of warm.
 	warmed uint32
 }
@@ -37,6 +39,7 @@ type Meta struct {
 	// RecentActs lets a command that the ledger repeats take effect only once.
 	RecentActs []ActID
 	Losses
+	Hashes Hashes
 }
 
 // Account is a name with a token.

@@ -128,8 +128,10 @@ func (e *Exchange) accept(u *Upload) uint64 {
 		}
 		old := e.row(u.Shard, i)
 		r.FirstRevision, r.FirstVersion, r.Ordinal = old.FirstRevision, old.FirstVersion, old.Ordinal+1
-		c.archive(e.era(), old)
 		site.Archived++
+		era := e.era()
+		c.archive(era, old)
+		e.state.Hashes.archived(era, &old)
 	} else {
 		e.addSeat(sh, i, u.Site)
 	}

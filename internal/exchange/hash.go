@@ -1,0 +1,182 @@
+package exchange
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/lanternway/logitx/internal/canonical"
+)
+
+// Everything in this file is part of the definition of the state hash, which nodes of different releases compare.
+// docs/agreement.md has that definition, and TestTheStateHashIsTheSameInEveryRelease pins it.
+
+const (
+	// portionBytes is how much of the state one check encodes before it stops. At four checks a second, a pass over
+	// 2.5 million slots takes about fifteen minutes, and no check holds up the commands behind it for long.
+	portionBytes = 128 << 10
+	// windowsChecked is how many of an exchange's latest windows a pass looks at.
+	windowsChecked = 256
+)
+
+// Hashes is what lets nodes find out that their states differ. It is part of the state, so it survives restarts and
+// travels in snapshots and backups.
+//
+// Hashing all of a large state at one entry would stop the ledger for a second. Instead, every Step hashes the next
+// portion of the state into State. All nodes apply the same Steps, so they hash the same portions at the same entries.
+type Hashes struct {
+	// Checks counts the Steps that have been applied, and so names the entry at which State was last changed.
+	Checks uint64
+	// State covers its own previous value. Once it differs between two nodes, it differs for good.
+	State uint64
+	// Next is where the next portion begins.
+	Next Cursor
+	// Archive stands in for the archive, which is on disk and too large for a Step to read.
+	// Each node compares it with its disk in the background.
+	Archive []BucketHash
+}
+
+// BucketHash is the sum of the hashes of the receipts that one exchange archived in one era.
+type BucketHash struct {
+	Exchange, Era uint32
+	Sum           uint64
+}
+
+// Cursor is a place in the state.
+type Cursor struct {
+	Exchange uint32
+	Part     part
+	// ID is that of a site, reader or shard. Within a shard, Site is the first whose slot is still to come.
+	ID, Site uint32
+}
+
+// part is one of the parts of an exchange, in the order in which they are hashed.
+type part uint8
+
+const (
+	partSettings part = iota
+	partSites
+	partReaders
+	partShards
+)
+
+// check hashes Meta, which has the previous hash, and then the next portion of the state.
+// A portion ends early at the end of the last exchange.
+func (s *State) check() {
+	h := &s.Hashes
+	h.Checks++
+	b := canonical.Append(s.encoded[:0], &s.Meta)
+	limit := len(b) + portionBytes
+	for int(h.Next.Exchange) < len(s.Exchanges) && len(b) < limit {
+		b = s.Exchanges[h.Next.Exchange].appendNext(b, &h.Next, limit)
+	}
+	if int(h.Next.Exchange) == len(s.Exchanges) {
+		h.Next = Cursor{}
+	}
+	h.State = xxhash.Sum64(b)
+	s.encoded = b
+}
+
+// appendNext appends what the cursor points at, and moves the cursor on.
+func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
+	switch {
+	case at.Part == partSettings:
+		b = canonical.Append(b, &e.Charter)
+		b = canonical.Append(b, &e.Progress)
+		b = e.appendWindows(b)
+		at.Part = partSites
+	case at.Part == partSites && int(at.ID) < len(e.Sites):
+		b = canonical.Append(b, &e.Sites[at.ID].Profile)
+		at.ID++
+	case at.Part == partReaders && int(at.ID) < len(e.Readers):
+		b = canonical.Append(b, &e.Readers[at.ID])
+		at.ID++
+	case at.Part == partShards && at.ID < e.Shards:
+		b = e.appendShard(b, at, limit)
+	case at.Part == partShards:
+		*at = Cursor{Exchange: at.Exchange + 1}
+	default:
+		*at = Cursor{Exchange: at.Exchange, Part: at.Part + 1}
+	}
+	return b
+}
+
+// appendWindows appends the end, the size and the last payload of each of the latest windows. Under load the windows
+// grow faster than a pass could follow, and each of their payloads is also named by a slot or an archived receipt.
+func (e *Exchange) appendWindows(b []byte) []byte {
+	appended := 0
+	for i := len(e.windows) - 1; i >= 0 && appended < windowsChecked; i-- {
+		w := &e.windows[i]
+		if n := len(w.Payloads); n > 0 { // an empty window is not saved
+			b = binary.AppendUvarint(b, w.UntilMs)
+			b = binary.AppendUvarint(b, uint64(n))
+			b = canonical.Append(b, &w.Payloads[n-1])
+			appended++
+		}
+	}
+	return b
+}
+
+// appendShard appends a shard's newest version and its slots, or as many slots as come before the limit.
+func (e *Exchange) appendShard(b []byte, at *Cursor, limit int) []byte {
+	sh := &e.shards[at.ID]
+	b = binary.AppendUvarint(b, sh.version)
+	b = binary.AppendUvarint(b, uint64(sh.generation))
+	first, _ := sh.find(at.Site)
+	for i := first; i < len(sh.seats); i++ {
+		if len(b) >= limit {
+			at.Site = sh.seats[i].site
+			return b
+		}
+		row := e.row(at.ID, i)
+		b = row.appendCanonical(b)
+		b = binary.AppendUvarint(b, uint64(sh.seats[i].liveGeneration)) // this decides whether the version lists it
+	}
+	at.ID++
+	at.Site = 0
+	return b
+}
+
+// appendCanonical is written out by hand, because reflection would be too slow for every upload. A field that is added
+// to Row or Receipt must be appended here, and only when it is not zero, so that existing rows keep their hashes.
+// TestTheHashOfARowCoversEveryField fails until it is.
+func (r *Row) appendCanonical(b []byte) []byte {
+	for _, n := range [...]uint64{
+		uint64(r.Exchange), uint64(r.Shard), uint64(r.Site), r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion,
+		uint64(r.Ordinal), uint64(r.Generation), uint64(r.AcceptedIn), uint64(r.EndedIn),
+		uint64(r.AcceptedAtS), uint64(r.EndedAtS), uint64(r.Fate),
+	} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	b = append(b, r.Digest[:]...)
+	return canonical.AppendBytes(b, r.Weights)
+}
+
+// Hash is the row's term in the sum of its bucket of the archive.
+func (r *Row) Hash() uint64 {
+	var room [256]byte // on the stack, and enough for 50 classes
+	return xxhash.Sum64(r.appendCanonical(room[:0]))
+}
+
+// archived adds a row to the sum of its bucket.
+func (h *Hashes) archived(era uint32, r *Row) {
+	for i := len(h.Archive) - 1; i >= 0; i-- {
+		if bucket := &h.Archive[i]; bucket.Exchange == r.Exchange && bucket.Era == era {
+			bucket.Sum += r.Hash()
+			return
+		}
+	}
+	h.Archive = append(h.Archive, BucketHash{Exchange: r.Exchange, Era: era, Sum: r.Hash()})
+}
+
+// forgot drops the sums of an exchange's buckets from before an era.
+func (h *Hashes) forgot(exchange, firstEra uint32) {
+	h.Archive = slices.DeleteFunc(h.Archive, func(b BucketHash) bool { return b.Exchange == exchange && b.Era < firstEra })
+}
+
+// clone is for a copy of Meta that must not change with the state.
+func (h Hashes) clone() Hashes {
+	h.Archive = slices.Clone(h.Archive)
+	return h
+}

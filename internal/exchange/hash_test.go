@@ -1,0 +1,177 @@
+package exchange
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/canonical"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// hashedState has been through most kinds of command. Every setting is given, since a later release may have other defaults.
+func hashedState(sites, shards uint32) *State {
+	s := New()
+	s.Found(Genesis{AdminTokenHash: wire.HashToken("admin")})
+	settings := wire.Settings{
+		Name: "x", Classes: []string{"a", "b"}, Shards: shards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
+		StalenessBound: new(uint32(2)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(0)), EvidenceCap: 1024,
+		Horizon: wire.Duration(time.Hour), Window: wire.Duration(time.Minute), SiteQuotaBytes: 1 << 30,
+	}
+	enrol := &Enrol{Role: wire.RoleSite}
+	for site := range sites {
+		name := fmt.Sprint("site-", site)
+		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name), Kind: wire.Clinic})
+	}
+	reader := &Enrol{Role: wire.RoleReader, List: []wire.Enrolment{{Name: "reader", TokenHash: wire.HashToken("reader")}}}
+	for i, a := range []Act{{Create: &wire.NewExchange{Settings: settings}}, {Enrol: enrol}, {Enrol: reader}} {
+		a.By, _ = s.Principal(wire.HashToken("admin"))
+		a.Exchange = "x"
+		a.Nonce = uint64(i)
+		s.Apply(Command{Act: &a})
+	}
+	for revision := uint64(1); revision <= 2; revision++ {
+		record := new(Record)
+		for i := range sites * shards {
+			record.Uploads = append(record.Uploads, Upload{
+				Site: i % sites, Shard: i / sites, Revision: revision, Generation: 1,
+				Digest: wire.HashToken(fmt.Sprint(i, revision)), Evidence: []byte{1, 2},
+			})
+		}
+		s.Apply(Command{Record: record})
+		s.Apply(Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1000}})
+	}
+	return s
+}
+
+// passOver makes checks until one whole pass over the state has been made, and returns how many that took.
+func passOver(s *State) (checks int) {
+	for s.Hashes.Next != (Cursor{}) {
+		s.check()
+	}
+	for checks = 1; ; checks++ {
+		s.check()
+		if s.Hashes.Next == (Cursor{}) {
+			return checks
+		}
+	}
+}
+
+// Nodes of different releases compare these numbers. If this test fails, a rolling upgrade would stop the nodes as
+// diverged: do not update the numbers, but keep the old encoding. docs/agreement.md says how.
+func TestTheStateHashIsTheSameInEveryRelease(t *testing.T) {
+	small := hashedState(2, 3)
+	large := hashedState(700, 3) // a portion ends in the middle of a shard
+	checks := passOver(large)
+	got := fmt.Sprintf("%016x %016x %016x %d", small.Hashes.State, small.Hashes.Archive[0].Sum, large.Hashes.State, checks)
+	if want := "2122a8edca47d3a4 333cdc8b3eab2cbf 8fc0e8d181cfeee6 3"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// eachChange alters, one at a time, every saved value within v, calls visit, and puts the value back.
+func eachChange(path string, v reflect.Value, visit func(path string)) {
+	if v.Kind() == reflect.Struct {
+		for field, value := range v.Fields() {
+			if field.IsExported() {
+				eachChange(path+"."+field.Name, value, visit)
+			}
+		}
+		return
+	}
+	before := reflect.New(v.Type()).Elem()
+	before.Set(v)
+	defer v.Set(before)
+	switch {
+	case v.CanUint():
+		v.SetUint(v.Uint() ^ 1)
+	case v.CanInt():
+		v.SetInt(v.Int() ^ 1)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(!v.Bool())
+	case v.Kind() == reflect.String:
+		v.SetString(v.String() + "x")
+	case v.Kind() == reflect.Array:
+		eachChange(path, v.Index(v.Len()-1), visit)
+		return
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		if !before.IsNil() {
+			v.SetZero()
+		}
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
+		visit(path)
+		eachChange(path+"[]", v.Index(v.Len()-1), func(path string) { visit(path) })
+		return
+	default:
+		panic(fmt.Sprintf("%s is a %v, which this test cannot change", path, v.Type()))
+	}
+	visit(path)
+}
+
+// wantAllDifferent fails unless each change to a row gives a hash that the row has not had before.
+func wantAllDifferent[T any, H comparable](t *testing.T, row *T, hash func() H) {
+	seen := map[H]bool{hash(): true}
+	eachChange(reflect.TypeFor[T]().Name(), reflect.ValueOf(row).Elem(), func(path string) {
+		if h := hash(); seen[h] {
+			t.Errorf("a change to %s does not change the hash", path)
+		} else {
+			seen[h] = true
+		}
+	})
+}
+
+func TestTheHashOfARowCoversEveryField(t *testing.T) {
+	row := new(Row)
+	wantAllDifferent(t, row, row.Hash)
+}
+
+func TestTheStateHashCoversEverySavedField(t *testing.T) {
+	s := hashedState(2, 3)
+	e := s.Exchanges[0]
+	hash := func() uint64 {
+		before := s.Hashes
+		defer func() { s.Hashes = before }()
+		s.check()
+		return s.Hashes.State
+	}
+	wantAllDifferent(t, &e.Progress, hash)
+	wantAllDifferent(t, &e.Sites[1].Profile, hash)
+	wantAllDifferent(t, &e.Readers[0], hash)
+	wantAllDifferent(t, e.shards[2].receipt(1), hash)
+	latest := e.windows[len(e.windows)-1].Payloads
+	wantAllDifferent(t, &latest[len(latest)-1], hash)
+	wantAllDifferent(t, &e.AuditLabels, hash)
+	// A change to these two could lead a check out of bounds, so only their encodings are looked at.
+	wantAllDifferent(t, &e.Charter, func() string { return string(canonical.Append(nil, &e.Charter)) })
+	wantAllDifferent(t, &s.Meta, func() string { return string(canonical.Append(nil, &s.Meta)) })
+}
+
+func TestOnePassFindsAnyChangedSlot(t *testing.T) {
+	const sites, shards = 700, 3
+	sound := hashedState(sites, shards)
+	passOver(sound)
+	for _, slot := range []int{0, sites - 1, sites, 3 * sites / 2, sites*shards - 1} {
+		s := hashedState(sites, shards)
+		s.Exchanges[0].shards[slot/sites].weights(slot%sites, 4)[3]++
+		passOver(s)
+		if s.Hashes.Checks != sound.Hashes.Checks || s.Hashes.State == sound.Hashes.State {
+			t.Errorf("a change to slot %d goes unnoticed", slot)
+		}
+	}
+}
+
+// A new field of a row is hashed without being listed, but a new kind of row is not.
+func TestEveryKindOfRowIsHashed(t *testing.T) {
+	hashed := []string{"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed"}
+	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
+	leftOut := []string{"Acts", "Uses"}
+	for field := range reflect.TypeFor[Changes]().Fields() {
+		if field.IsExported() && !slices.Contains(hashed, field.Name) && !slices.Contains(leftOut, field.Name) {
+			t.Errorf("Changes.%s is new: hash its rows in check, only where there are any, and then list it here", field.Name)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package state
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
+	s, n := open(t, newFS()), newNetwork()
+	n.Exchanges[0].Horizon = wire.Duration(4 * time.Second) // so that eras are forgotten
+	for second := range uint64(10) {
+		n.playSecond(2000)
+		check(s.Save(n.TakeChanges(), Position{Index: second + 1}))
+		if err := <-s.VerifyArchive(t.Context()); err != nil {
+			t.Fatalf("after %d seconds: %v", second+1, err)
+		}
+	}
+	if n.Exchanges[0].FirstEra == 0 {
+		t.Fatal("no era was forgotten")
+	}
+	it := must(s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{kindArchived}}))
+	it.First()
+	check(errors.Join(s.db.Delete(it.Key(), pebble.NoSync), it.Close()))
+	if err := <-s.VerifyArchive(t.Context()); !errors.Is(err, ErrArchiveDiffers) {
+		t.Errorf("without one of its rows: %v", err)
+	}
+}
+
+// BenchmarkHashing reports, for a state with 2.5 million live uploads, how long a Step holds up the commands behind it,
+// and how long a pass over the state takes at four Steps a second. Run it with -benchtime 20000x.
+func BenchmarkHashing(b *testing.B) {
+	n := newNetwork()
+	var record []exchange.Upload
+	for shard := range uint32(4000) {
+		record = record[:0]
+		for site := range n.evidence {
+			record = append(record, n.upload(site, shard))
+		}
+		n.Submit(n.ClockMs, record)
+		n.TakeUses()
+		n.TakeChanges()
+	}
+	var steps, passes int
+	var slowest time.Duration
+	for b.Loop() {
+		slowest = max(slowest, timed(func() { n.Apply(exchange.Command{Step: &exchange.Step{}}) }))
+		steps++
+		if n.Hashes.Next == (exchange.Cursor{}) {
+			passes++
+		}
+	}
+	b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
+	b.ReportMetric(float64(steps)/float64(passes)/4/60, "minutes/pass")
+}
