@@ -12,6 +12,15 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Too few nodes have room, so uploads are refused. Sites keep them until there is."}
+      - alert: LogitxNodeHasDiverged
+        expr: logitx_diverged == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} differs from other nodes and has stopped answering. Keep its disk: it may hold receipts that they lack."}
+      - alert: LogitxReplicasDiffer
+        expr: increase(logitx_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has found a node whose ledger or state differs from its own. Its log names that node."}
       - alert: LogitxNodeOut
         expr: up{job="logitx"} unless on (instance) (logitx_ready{job="logitx"} == 1 unless on (instance) logitx_disk_full == 1)
         for: 5m

@@ -1225,7 +1225,7 @@ components:
         name: {type: string}
         peer: {type: string, description: Where other nodes reach it.}
         address: {type: string}
-        state: {type: string, enum: [sound, waiting, catching_up, stalled, unreachable]}
+        state: {type: string, enum: [sound, waiting, catching_up, stalled, diverged, unreachable]}
         why: {type: string, description: Explains any state but sound.}
         needs_operator: {type: boolean, description: "It will not become sound by itself, even when every other node is running."}
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for two seconds.}

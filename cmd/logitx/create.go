@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ func createCommand() *cobra.Command {
 
 Never run it again, nor from a service or start-up script: it declares that this node has never promised
 anything. A node that has lost its disk needs only "logitx serve". To prevent that mistake it marks the
-node's file as used, and refuses while another node of the cluster is serving.`,
+node's file as used, and refuses if any other node that answers has a ledger, even one that is not serving.`,
 	}
 	path := configFlag(cmd)
 	backup := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from")
@@ -39,6 +40,9 @@ node's file as used, and refuses while another node of the cluster is serving.`,
 			return fmt.Errorf("%s has been used to create a disk already, or is for a node that joins later\n%s", *path, justServe)
 		}
 		if err := refuseIfServing(cmd.Context(), cfg); err != nil {
+			return err
+		}
+		if err := refuseIfFounded(cmd.Context(), cfg); err != nil {
 			return err
 		}
 		if err := createDisk(cfg, *backup); err != nil {
@@ -67,7 +71,18 @@ func createDisk(cfg *config.Node, backup string) error {
 	return server.Restore(cfg, env, f)
 }
 
-// refuseIfServing catches an unused copy of the node's file. It is a guard, not a proof: silence shows nothing.
+// refuseIfFounded catches an unused copy of the node's file. A cluster that is waiting for a lost disk is when an
+// operator is most tempted to use one, and when a disk that claims to have promised nothing does most harm.
+func refuseIfFounded(ctx context.Context, cfg *config.Node) error {
+	names, err := server.PeersWithALog(ctx, cfg)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("the cluster exists already: there is a ledger on %s\n%s. "+
+		"Only if this cluster has never served: stop those nodes, create this one, and start them all", strings.Join(names, " and "), justServe)
+}
+
+// refuseIfServing also notices the cluster from before a restore, whose nodes do not answer the new one's as peers.
 func refuseIfServing(ctx context.Context, cfg *config.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

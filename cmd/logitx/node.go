@@ -31,7 +31,7 @@ The old machine is out at once, dead or alive, so until the new one has caught u
 A new machine at the same address needs no command: start it with the old file and an empty disk.`,
 		Example: "  logitx node replace node2 lx7.example.org --dir setup",
 	}
-	return parent("node", "Add, remove and replace nodes", placeCommand(add, false), placeCommand(replace, true), removeCommand(), overrideCommand())
+	return parent("node", "Add, remove and replace nodes", placeCommand(add, false), placeCommand(replace, true), removeCommand(), overrideCommand(), salvageCommand())
 }
 
 func placeCommand(cmd *cobra.Command, replace bool) *cobra.Command {

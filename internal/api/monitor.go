@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/metrics"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const metricsRoute = "GET /metrics"
@@ -46,7 +47,8 @@ func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) erro
 // report gives what this node knows without asking another.
 func (a *API) report(r metrics.Report) {
 	own, payloads := a.node.OwnStatus(), a.node.Payloads.Stats()
-	r.Flag("ready", "1 while this node is sound and in touch with a majority.", a.node.Ready() == nil)
+	r.Readiness(a.node.Ready() == nil, own.State == wire.NodeDiverged)
+	r.Counter("mismatches_total", "The times that this node has found a peer's ledger or state to differ from its own.", float64(a.node.Ledger.Status().Mismatches))
 	r.Flag("leader", "1 while this node leads the ledger.", own.Leads)
 	r.Gauge("peers_unheard", "Members from which this node has heard nothing for 2 s.", float64(len(own.Unheard)))
 	r.Gauge("ledger_term", "Rises with every election.", float64(own.Term))

@@ -88,7 +88,9 @@ func (a *applier) apply(batch []*pb.Entry) {
 func (a *applier) announce(also func(*replica.Replica)) {
 	a.l.membership.Store(a.mark.Membership)
 	a.l.applied.Store(a.mark.At.Index)
+	checks := a.l.cfg.Machine.TakeChecks()
 	a.l.step(func(r *replica.Replica) {
+		r.Checked(checks)
 		r.Applied(a.mark.At.Index)
 		also(r)
 		a.l.releaseBarriers()

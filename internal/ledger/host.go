@@ -64,6 +64,9 @@ func (l *Ledger) carryOut(out replica.Output) {
 	for _, read := range out.Reads {
 		l.confirm(read)
 	}
+	if out.Divergence != nil {
+		l.divergences.push(*out.Divergence)
+	}
 }
 
 type receiver struct{ l *Ledger }

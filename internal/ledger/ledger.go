@@ -36,6 +36,8 @@ type (
 	Membership = roster.Membership
 	// Slices is a part of the payloads.
 	Slices = roster.Slices
+	// Check is a hash of the machine's state.
+	Check = replica.Check
 )
 
 // Config is what Open needs.
@@ -77,6 +79,8 @@ type Ledger struct {
 	jobs          queue[job]
 	checkpoints   queue[struct{}]
 	checkpointing sync.Mutex
+	divergences   queue[replica.Divergence]
+	outvoted      chan error
 	// admin lets one change of membership be asked for at a time.
 	admin chan struct{}
 
@@ -107,6 +111,10 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	}
 	if cfg.Fail == nil {
 		cfg.Fail = func(error) { os.Exit(1) }
+	}
+	divergence, err := readDivergence(cfg.FS, cfg.Dir)
+	if err != nil {
+		return nil, err
 	}
 	// The log may be about to lean on the machine, whose state may be in memory only.
 	if _, err := cfg.Machine.Checkpoint(); err != nil {
@@ -140,11 +148,12 @@ func Open(cfg Config) (_ *Ledger, err error) {
 		writes:    newQueue[replica.Write](), jobs: newQueue[job](), checkpoints: newQueue[struct{}](),
 		admin:     make(chan struct{}, 1),
 		proposals: map[uint64]*Proposal{}, offers: map[uint64]bool{},
+		divergences: newQueue[replica.Divergence](), outvoted: make(chan error, 1),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	config := replica.Config{
 		Self: cfg.Self.Address(), KeepBytes: cmp.Or(cfg.KeepBytes, 64<<20), Log: cfg.Log,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Divergence: divergence,
 	}
 	for _, seed := range cfg.Seeds {
 		config.Seeds = append(config.Seeds, seed.Address())
@@ -153,8 +162,9 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	l.membership.Store(mark.Membership)
 	l.applied.Store(mark.At.Index)
 	applier := &applier{l: l, mark: mark, process: l.replica.Process()}
-	l.step(func(*replica.Replica) {})
-	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, l.scrubLog, l.repairState, applier.run} {
+	checks := cfg.Machine.TakeChecks()
+	l.step(func(r *replica.Replica) { r.Checked(checks) })
+	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, l.scrubLog, l.repairState, l.recordDivergences, applier.run} {
 		l.running.Go(loop)
 	}
 	l.transport.Listen(receiver{l})

@@ -54,6 +54,9 @@ type Machine interface {
 	// Apply is called by one goroutine, in order. Entries is empty when only the mark
 	// moves. The bytes of commands and marks are never modified later.
 	Apply(entries []Entry, mark Mark)
+	// TakeChecks returns the hashes of its state that the machine has made since the last call. A machine that has just
+	// been loaded, restored or reset returns the last that its state records. It is not concurrent with Apply.
+	TakeChecks() []Check
 	// Checkpoint makes what has been applied durable, without blocking Apply, and
 	// returns that index. The log is trimmed only up to it.
 	Checkpoint() (uint64, error)

@@ -128,3 +128,5 @@ func (m *machine) Reset() error {
 }
 
 func (m *machine) Whole(uint64) bool { return !m.lacking.Load() }
+
+func (m *machine) TakeChecks() []ledger.Check { return nil }

@@ -21,6 +21,8 @@ func (l *Ledger) publish() {
 		now.err = ErrFenced
 	case replica.NoQuorum:
 		now.err = ErrNoQuorum
+	case replica.Diverged:
+		now.err = ErrDiverged
 	}
 	if before := l.summary.Load(); before == nil || *before != now {
 		l.summary.Store(new(now))
@@ -61,6 +63,7 @@ const (
 	Sound      State = "sound"
 	Waiting    State = "waiting"
 	CatchingUp State = "catching_up"
+	Diverged   State = "diverged"
 )
 
 // Status is a node's account of itself.
@@ -76,6 +79,8 @@ type Status struct {
 	Leader        string
 	Leads, Voter  bool
 	Term, Applied uint64
+	// Mismatches counts the times that this process has found a peer's log or state to differ from its own.
+	Mismatches int
 	// Members are the newest that the node has heard of, applied or not; failing that, its seeds.
 	Members []Member
 }
@@ -88,6 +93,7 @@ func (l *Ledger) Status() Status {
 		s.Why, s.Leader, s.Voter, s.Term = status.Why, status.Leader, status.Voter, status.Term
 		s.NeedsOperator = status.NeedsOperator
 		s.Unheard = status.Unheard
+		s.Mismatches = r.Mismatches()
 		s.Leads = status.Leader == l.cfg.Self.Name
 		if len(status.Members) > 0 {
 			s.Members = status.Members
@@ -97,6 +103,8 @@ func (l *Ledger) Status() Status {
 			s.State = Sound
 		case replica.CatchingUp:
 			s.State = CatchingUp
+		case replica.Diverged:
+			s.State = Diverged
 		}
 	})
 	return s

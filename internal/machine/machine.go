@@ -37,6 +37,8 @@ type Machine struct {
 	// These belong to the goroutine that applies.
 	uses  uses
 	marks ledger.MarkReader
+	// checks wait here for TakeChecks.
+	checks []ledger.Check
 
 	storeMu sync.RWMutex // written only to swap the store's contents
 	store   *state.Store
@@ -74,6 +76,7 @@ func (m *Machine) adopt(st *exchange.State, at state.Position) error {
 		return err
 	}
 	m.uses.recount(st, at.Index, members)
+	m.checks = []ledger.Check{latestCheck(st)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state, m.mark, m.saved = st, ledger.Mark(at), at.Index
@@ -191,6 +194,9 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	st := m.state
 	for i, c := range commands {
 		entries[i].Result = st.Apply(c)
+		if c.Step != nil {
+			m.checks = append(m.checks, latestCheck(st))
+		}
 	}
 	m.mark = mark
 	uses, unsaved := st.TakeUses(), st.Unsaved()
@@ -230,6 +236,17 @@ func Counts(c exchange.Command, m *ledger.Membership) bool {
 		return c.DeclareLost.Epoch == m.Epoch
 	}
 	return true
+}
+
+func latestCheck(st *exchange.State) ledger.Check {
+	return ledger.Check{Number: st.Hashes.Checks, Hash: st.Hashes.State}
+}
+
+// TakeChecks implements ledger.Machine.
+func (m *Machine) TakeChecks() []ledger.Check {
+	checks := m.checks
+	m.checks = nil
+	return checks
 }
 
 func slicesOf(r *exchange.Record) (s ledger.Slices) {

@@ -109,6 +109,12 @@ func (r Report) Flag(name, help string, value bool) {
 	r.Gauge(name, help, map[bool]float64{true: 1}[value])
 }
 
+// Readiness reports what a node says even when it has stopped doing everything else.
+func (r Report) Readiness(ready, diverged bool) {
+	r.Flag("ready", "1 while this node is sound and in touch with a majority.", ready)
+	r.Flag("diverged", "1 while this node's ledger or state differs from another's, and no majority is on its side.", diverged)
+}
+
 // Counter reports a value that only rises while the process lives.
 func (r Report) Counter(name, help string, value float64) {
 	r.report(name, help, prometheus.CounterValue, value)

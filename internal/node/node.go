@@ -91,7 +91,7 @@ func New(p Parts) *Node {
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
 	n.delegates = delegate.New(p.Network, n.blendHere)
-	n.statuses = newPoll(n, "status", func(struct{}) wire.NodeStatus { return n.OwnStatus() })
+	n.statuses = newPoll(n, statusService, func(struct{}) wire.NodeStatus { return n.OwnStatus() })
 	n.activities = newPoll(n, "activity", n.ownActivity)
 	return n
 }
@@ -151,6 +151,8 @@ func (n *Node) refusal(err error) error {
 		why = errors.Join(why, *n.lastLoss.Load())
 	}
 	switch {
+	case errors.Is(why, ledger.ErrDiverged):
+		return wire.Refuse(wire.Unavailable, "node %s differs from another node, and no majority has confirmed it", n.Self.Name)
 	case errors.Is(why, ledger.ErrFenced):
 		return wire.Refuse(wire.CatchingUp, "node %s has not shown that its disk is current", n.Self.Name)
 	case errors.Is(why, ledger.ErrNoQuorum):

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/activity"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,13 +29,17 @@ type polled[A any] struct {
 }
 
 func newPoll[Q, A any](n *Node, service string, own func(Q) A) poll[Q, A] {
-	n.Network.Handle(service, func(_ string, c net.Conn) {
+	answerPolls(n.Network, service, own)
+	return poll[Q, A]{n, service, own}
+}
+
+func answerPolls[Q, A any](network *peer.Network, service string, own func(Q) A) {
+	network.Handle(service, func(_ string, c net.Conn) {
 		var q Q
 		if c.SetDeadline(time.Now().Add(pollTimeout)) == nil && json.NewDecoder(c).Decode(&q) == nil {
 			_ = json.NewEncoder(c).Encode(own(q)) // the asker reports a failure
 		}
 	})
-	return poll[Q, A]{n, service, own}
 }
 
 func (p poll[Q, A]) askAll(ctx context.Context, members []ledger.Member, q Q) []polled[A] {
@@ -53,7 +58,12 @@ func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, er
 	if m.Name == p.n.Self.Name {
 		return p.own(q), nil
 	}
-	c, err := p.n.Network.Dial(ctx, m.Name, m.Peer, p.service)
+	return askPeer[A](ctx, p.n.Network, m, p.service, q)
+}
+
+// askPeer needs a context with a deadline.
+func askPeer[A any](ctx context.Context, network *peer.Network, m ledger.Member, service string, q any) (answer A, err error) {
+	c, err := network.Dial(ctx, m.Name, m.Peer, service)
 	if err != nil {
 		return answer, err
 	}
@@ -64,6 +74,18 @@ func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, er
 		err = json.NewDecoder(c).Decode(&answer)
 	}
 	return answer, err
+}
+
+const statusService = "status"
+
+// ServeStatus answers the other nodes' polls for a node that has no more than this to say.
+func ServeStatus(network *peer.Network, own wire.NodeStatus) {
+	answerPolls(network, statusService, func(struct{}) wire.NodeStatus { return own })
+}
+
+// AskStatus asks a node how it is, by its port for other nodes. The context must have a deadline.
+func AskStatus(ctx context.Context, network *peer.Network, m ledger.Member) (wire.NodeStatus, error) {
+	return askPeer[wire.NodeStatus](ctx, network, m, statusService, struct{}{})
 }
 
 type activityQuery struct {

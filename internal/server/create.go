@@ -1,9 +1,13 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,6 +15,9 @@ import (
 	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Create makes a founding node's disk. Nothing else ever starts a cluster: an empty disk alone might be
@@ -30,6 +37,38 @@ func Create(cfg *config.Node, env Env) error {
 	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
 	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
 }
+
+// PeersWithALog names the other nodes that answer, and have entries in their ledgers. Any of them may have counted on
+// promises of this node's, whether or not it is serving now. The list is no proof: a node that is silent shows nothing.
+func PeersWithALog(ctx context.Context, cfg *config.Node) ([]string, error) {
+	peerTLS, err := cfg.PeerTLS()
+	if err != nil {
+		return nil, err
+	}
+	network, err := peer.Listen(cfg.Name, "127.0.0.1:0", peerTLS, nil) // only to dial
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(members(cfg), func(m ledger.Member) bool { return m.Name == cfg.Name })
+	names := make([]string, len(others))
+	var asking sync.WaitGroup
+	for i, other := range others {
+		asking.Go(func() {
+			status, err := node.AskStatus(ctx, network, other)
+			if err == nil && (status.Term > 0 || status.Applied > 0 || status.State == wire.NodeDiverged) {
+				names[i] = other.Name
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), nil
+}
+
+// peerTimeout is generous, since a peer that is taken for absent only because it is slow would defeat the check.
+const peerTimeout = 5 * time.Second
 
 func checkUnused(cfg *config.Node, fs vfs.FS) error {
 	if !cfg.MayCreate {

@@ -33,6 +33,7 @@ const (
 	LedgerDir  = "ledger"
 	StateDir   = "state"
 	PayloadDir = "payloads"
+	lockFile   = "LOCK"
 )
 
 // Env is the world around a node. What is left out is the real thing.
@@ -83,11 +84,18 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	if err := dirs.Make(env.FS, cfg.DataDir); err != nil {
 		return err
 	}
-	lock, err := env.FS.Lock(env.FS.PathJoin(cfg.DataDir, "LOCK"))
+	lock, err := env.FS.Lock(env.FS.PathJoin(cfg.DataDir, lockFile))
 	if err != nil {
 		return fmt.Errorf("locking %s (is the node running already?): %w", cfg.DataDir, err)
 	}
 	defer lock.Close()
+	err = retryUnreadable(ctx, env, func() error { return ledger.CheckNotOutvoted(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir)) })
+	if outvoted, ok := errors.AsType[*ledger.Outvoted](err); ok {
+		return runOutvoted(ctx, cfg, env, outvoted)
+	}
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
 	env.MarkerPlace, err = locateMarker(cfg, env)
 	if err != nil {
 		return err
@@ -98,7 +106,12 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	disks, stopWatching := watchDisks(ctx, cfg, env)
 	defer stopWatching()
 	env.FS = disks
-	return retryUnreadable(ctx, env, func() error { return runOnce(ctx, cfg, env, disks) })
+	err = retryUnreadable(ctx, env, func() error { return runOnce(ctx, cfg, env, disks) })
+	if outvoted, ok := errors.AsType[*ledger.Outvoted](err); ok {
+		stopWatching() // it writes to the disk, and an operator is about to move the files
+		return runOutvoted(ctx, cfg, env, outvoted)
+	}
+	return err
 }
 
 func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Watcher) error {
@@ -155,6 +168,20 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	group.Go(func() error { return servePublic(ctx, cfg, env, face, face.Metrics) })
 	group.Go(func() error { return serveMonitor(ctx, cfg, face.Monitor()) })
 	group.Go(func() error { damage.run(ctx); return nil })
+	group.Go(func() error {
+		select {
+		case err := <-l.Outvoted():
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	group.Go(func() error {
+		if err := m.WatchArchive(ctx, log); err != nil {
+			l.Disown(err.Error())
+		}
+		return nil
+	})
 	return group.Wait()
 }
 

@@ -28,7 +28,7 @@ const (
 func (s *Store) VerifyArchive(ctx context.Context) <-chan error {
 	db, snap := s.db, s.db.NewSnapshot()
 	result := make(chan error, 1)
-	db.snapshots.Go(func() {
+	db.readers.Go(func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(db.closing, cancel)()

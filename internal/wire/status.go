@@ -41,6 +41,8 @@ const (
 	NodeUnreachable = "unreachable"
 	// NodeStalled is a node whose disk has stopped answering.
 	NodeStalled = "stalled"
+	// NodeDiverged is a node whose ledger or state differs from another's, and that has no majority on its side.
+	NodeDiverged = "diverged"
 )
 
 // Where a node keeps its rollback marker. One in memory does not outlive a reboot.

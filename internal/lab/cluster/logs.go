@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/local"
 )
 
@@ -42,6 +43,19 @@ func (c *Cluster) SnapshotsRestored() int {
 		count += strings.Count(string(log), "restored a snapshot")
 	}
 	return count
+}
+
+// Mismatches returns every line in which a node has ever logged that replicas differ.
+func (c *Cluster) Mismatches() (lines []string) {
+	for _, n := range c.all() {
+		log, _ := os.ReadFile(n.logFile()) // a node that was never started has none
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, replica.MismatchMessage) {
+				lines = append(lines, strings.TrimSpace(line))
+			}
+		}
+	}
+	return lines
 }
 
 // SaveLogs copies each node's log to dir. Those of live nodes end with what each goroutine is doing now.

@@ -72,6 +72,10 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 			if result != nil {
 				p.judge(ctx, c, result)
 			}
+			// No fault of a schedule may make replicas differ, and no fault may make them seem to.
+			for _, line := range c.Mismatches() {
+				p.outcome.violate("P2", "replicas-agree", "%s", line)
+			}
 			if ctx.Err() == nil && (result == nil || len(p.outcome.Violations) > 0) {
 				keepErr = p.keep(c, result)
 			}

@@ -58,9 +58,8 @@ func (r *Replica) serves() bool {
 }
 
 func (r *Replica) noteContact(report *Report) {
-	// An echo of another process's beat is, as good as certainly, out of range.
-	if at := report.Echo - r.process; report.Serves && at <= uint64(r.now) {
-		r.touch(int64(at), report.Commit.Index)
+	if report.Serves && r.echoesThisProcess(report) {
+		r.touch(int64(report.Echo-r.process), report.Commit.Index)
 	}
 }
 

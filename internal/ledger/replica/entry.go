@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -62,6 +63,9 @@ func MembershipOf(e *pb.Entry) *roster.Membership {
 type Mark struct {
 	At         roster.Position
 	Membership *roster.Membership
+	// LogHash and Ancestry are those of the entries up to At.
+	LogHash  uint64
+	Ancestry Ancestry
 }
 
 // Origin is the mark of a new machine.
@@ -73,7 +77,13 @@ func (m *Mark) Advance(e *pb.Entry) {
 	if membership := MembershipOf(e); membership != nil {
 		m.Membership = membership
 	}
+	m.LogHash ^= entryHash(e)
+	m.Ancestry.advance(e, m.LogHash)
 }
+
+// An encoded mark has the term, the log hash and the number of earlier spans. Then come the latest span, the earlier
+// spans, and the membership in JSON.
+const markHeaderBytes = 3*8 + spanBytes
 
 // Encode returns all of the mark but its index.
 func (m Mark) Encode() []byte { return new(MarkEncoder).Encode(m) }
@@ -89,11 +99,27 @@ func (e *MarkEncoder) Encode(m Mark) []byte {
 	if e.membership != m.Membership {
 		e.membership, e.encoded = m.Membership, must(json.Marshal(m.Membership))
 	}
-	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, 8+len(e.encoded)), m.At.Term), e.encoded...)
+	earlier := m.Ancestry.Earlier
+	b := make([]byte, 0, markHeaderBytes+len(earlier)*spanBytes+len(e.encoded))
+	b = appendWords(b, m.At.Term, m.LogHash, uint64(len(earlier)))
+	b = appendSpan(b, m.Ancestry.Latest)
+	for _, span := range earlier {
+		b = appendSpan(b, span)
+	}
+	return append(b, e.encoded...)
 }
 
-// EncodedMembership is the part of an encoded mark that changes only with the membership.
-func EncodedMembership(mark []byte) []byte { return mark[min(8, len(mark)):] }
+// EncodedMembership is the part of an encoded mark that changes only with the membership. It is nil if the mark is cut short.
+func EncodedMembership(mark []byte) []byte {
+	if len(mark) < markHeaderBytes {
+		return nil
+	}
+	rest, earlier := mark[markHeaderBytes:], word(mark, 2)
+	if earlier > uint64(len(rest)/spanBytes) {
+		return nil
+	}
+	return rest[earlier*spanBytes:]
+}
 
 // DecodeMark reverses Encode.
 func DecodeMark(index uint64, data []byte) (Mark, error) {
@@ -101,11 +127,17 @@ func DecodeMark(index uint64, data []byte) (Mark, error) {
 	if index == 0 {
 		return mark, nil
 	}
-	if len(data) < 8 {
+	membership := EncodedMembership(data)
+	if len(membership) == 0 {
 		return mark, errors.New("the mark is cut short")
 	}
-	mark.At = roster.Position{Term: binary.LittleEndian.Uint64(data), Index: index}
-	return mark, strictjson.Unmarshal(data[8:], mark.Membership)
+	mark.At = roster.Position{Term: word(data, 0), Index: index}
+	mark.LogHash = word(data, 1)
+	mark.Ancestry.Latest = readSpan(data[markHeaderBytes-spanBytes:])
+	for span := range slices.Chunk(data[markHeaderBytes:len(data)-len(membership)], spanBytes) {
+		mark.Ancestry.Earlier = append(mark.Ancestry.Earlier, readSpan(span))
+	}
+	return mark, strictjson.Unmarshal(membership, mark.Membership)
 }
 
 // must is for encoding values that always can be.

@@ -18,6 +18,8 @@ type memoryLog struct {
 	base    roster.Position // the entry before the first
 	entries []*pb.Entry
 	bytes   int
+	// hashes has the log hash at the base, and then at each entry.
+	hashes []uint64
 
 	term, vote, commit uint64
 	// processed is how far committed entries have been looked at and handed on.
@@ -26,10 +28,21 @@ type memoryLog struct {
 }
 
 func newMemoryLog(d Disk) memoryLog {
-	l := memoryLog{base: d.Base, term: d.Term, vote: d.Vote, commit: d.Commit}
+	l := memoryLog{base: d.Base, term: d.Term, vote: d.Vote, commit: d.Commit, hashes: []uint64{0}}
 	l.append(d.Entries)
 	return l
 }
+
+// anchor gives the log hash at one index, from which all the others follow. The disk does not keep them.
+func (l *memoryLog) anchor(index, logHash uint64) {
+	offset := l.hashAt(index) ^ logHash
+	for i := range l.hashes {
+		l.hashes[i] ^= offset
+	}
+}
+
+// hashAt takes an index from the base to the last.
+func (l *memoryLog) hashAt(index uint64) uint64 { return l.hashes[index-l.base.Index] }
 
 func entryBytes(entries ...*pb.Entry) (n int) {
 	for _, e := range entries {
@@ -45,6 +58,10 @@ func (l *memoryLog) append(entries []*pb.Entry) {
 	if keep := int(entries[0].GetIndex() - l.base.Index - 1); keep != len(l.entries) {
 		l.bytes -= entryBytes(l.entries[keep:]...)
 		l.entries = l.entries[:keep:keep] // messages on their way may still share the rest
+		l.hashes = l.hashes[:keep+1]
+	}
+	for _, e := range entries {
+		l.hashes = append(l.hashes, l.hashes[len(l.hashes)-1]^entryHash(e))
 	}
 	l.entries = append(l.entries, entries...)
 	l.bytes += entryBytes(entries...)
@@ -54,6 +71,7 @@ func (l *memoryLog) trim(index uint64) {
 	n, base := index-l.base.Index, l.at(index)
 	l.bytes -= entryBytes(l.entries[:n]...)
 	l.base, l.entries = base, slices.Clone(l.entries[n:])
+	l.hashes = slices.Clone(l.hashes[n:])
 }
 
 func (l *memoryLog) lastIndex() uint64     { return l.base.Index + uint64(len(l.entries)) }

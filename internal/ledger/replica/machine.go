@@ -28,6 +28,7 @@ type machineProgress struct {
 // elections nor the fence wait for a slow machine.
 func (r *Replica) commit(entries []*pb.Entry) {
 	for _, e := range entries {
+		r.agreement.ancestry.advance(e, r.log.hashAt(e.GetIndex()))
 		if m := MembershipOf(e); m != nil {
 			r.reconfigure(m)
 			r.enforce(m)
@@ -139,7 +140,7 @@ type Offer struct {
 }
 
 func (o Offer) message(mark Mark) Message {
-	return Message{Lineage: o.Lineage, Raft: &pb.Message{
+	return Message{Lineage: o.Lineage, Claim: mark.claim(), Raft: &pb.Message{
 		Type: pb.MsgSnap.Enum(), From: new(o.From), To: new(o.To), Term: new(o.Term),
 		Snapshot: &pb.Snapshot{Data: mark.Encode(), Metadata: &pb.SnapshotMetadata{
 			Index: new(mark.At.Index), Term: new(mark.At.Term), ConfState: confState(mark.Membership),
@@ -159,7 +160,7 @@ func (r *Replica) SnapshotSent(o Offer, ok bool) {
 // WantsSnapshot says whether an offered snapshot is worth restoring.
 func (r *Replica) WantsSnapshot(o Offer, mark Mark) bool {
 	_, listed := mark.Membership.Replica(r.id)
-	return listed && o.Term >= r.term() && r.admits(o.Address, o.message(mark))
+	return listed && o.Term >= r.term() && r.admits(o.Address, o.message(mark)) && r.mayRestore(o.Address.Name, mark)
 }
 
 // Restored reports that the machine is durable at the mark of an offer, or beyond it.
@@ -177,6 +178,8 @@ func (r *Replica) adoptSnapshot(s *pb.Snapshot) {
 		panic(err) // Offer.message encoded it
 	}
 	r.log.base, r.log.entries, r.log.bytes, r.log.processed = mark.At, nil, 0, mark.At.Index
+	r.log.hashes = []uint64{mark.LogHash}
+	r.agreement.ancestry = mark.Ancestry
 	r.membership = mark.Membership
 	r.noteMembership()
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +17,12 @@ import (
 // too: the fence relies on hearing nothing from a process once it has heard the next.
 type Message struct {
 	Lineage uint64
-	Report  *Report
-	Raft    *pb.Message
+	Claim   Claim
+	// PreviousHash is the sender's log hash at the entry that an append follows, or 0 if it is not known.
+	PreviousHash uint64
+
+	Report *Report
+	Raft   *pb.Message
 }
 
 // Envelope is a message to be sent.
@@ -34,34 +39,49 @@ func (m Message) Bulk() bool {
 // reappendTicks lie between two sendings of a large append.
 const reappendTicks = 4
 
+// Kinds 1 and 2 were those of a format that had no claims.
 const (
-	kindReport = iota + 1
+	kindReport = iota + 3
 	kindRaft
 )
+
+// hashesBytes is the size of a message's Claim and PreviousHash.
+const hashesBytes = 3*8 + spanBytes
 
 // AppendBinary encodes the message.
 func (m Message) AppendBinary(b []byte) ([]byte, error) {
 	b = binary.AppendUvarint(b, m.Lineage)
 	if m.Raft != nil {
-		return proto.MarshalOptions{}.MarshalAppend(append(b, kindRaft), m.Raft)
+		return proto.MarshalOptions{}.MarshalAppend(m.appendHashes(append(b, kindRaft)), m.Raft)
 	}
 	report, err := json.Marshal(m.Report)
-	return append(append(b, kindReport), report...), err
+	return append(m.appendHashes(append(b, kindReport)), report...), err
+}
+
+func (m Message) appendHashes(b []byte) []byte {
+	b = appendWords(b, m.PreviousHash, m.Claim.Index, m.Claim.LogHash)
+	return appendSpan(b, m.Claim.Span)
 }
 
 // UnmarshalBinary decodes a message, and keeps none of data.
 func (m *Message) UnmarshalBinary(data []byte) error {
 	lineage, n := binary.Uvarint(data)
-	if n <= 0 || n == len(data) {
+	if n <= 0 || len(data) < n+1+hashesBytes {
 		return errors.New("the message is cut short")
 	}
-	switch data[n] {
+	kind, hashes, body := data[n], data[n+1:], data[n+1+hashesBytes:]
+	*m = Message{
+		Lineage:      lineage,
+		PreviousHash: word(hashes, 0),
+		Claim:        Claim{Index: word(hashes, 1), LogHash: word(hashes, 2), Span: readSpan(hashes[hashesBytes-spanBytes:])},
+	}
+	switch kind {
 	case kindRaft:
-		*m = Message{Lineage: lineage, Raft: new(pb.Message)}
-		return proto.Unmarshal(data[n+1:], m.Raft)
+		m.Raft = new(pb.Message)
+		return proto.Unmarshal(body, m.Raft)
 	case kindReport:
-		*m = Message{Lineage: lineage, Report: new(Report)}
-		return json.Unmarshal(data[n+1:], m.Report)
+		m.Report = new(Report)
+		return json.Unmarshal(body, m.Report)
 	}
 	return errors.New("the message is of an unknown kind")
 }
@@ -69,6 +89,9 @@ func (m *Message) UnmarshalBinary(data []byte) error {
 // Receive takes a message from a peer.
 func (r *Replica) Receive(from roster.Address, m Message) {
 	r.drain() // Raft must not campaign or count with a membership that it is about to leave
+	if !r.compare(from, m) {
+		return
+	}
 	if m.Report != nil {
 		r.hear(from, m.Lineage, m.Report)
 		return
@@ -122,7 +145,9 @@ func (r *Replica) dispatch(m *pb.Message) {
 	case pb.MsgVote:
 		r.election.requests = append(r.election.requests, m)
 	case pb.MsgSnap:
-		if to, ok := r.known.Replica(m.GetTo()); ok {
+		if r.contested() { // a copy of this node's state would seem to confirm it
+			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		} else if to, ok := r.known.Replica(m.GetTo()); ok {
 			r.out.Snapshots = append(r.out.Snapshots, Offer{to.Address(), r.id, to.Replica, m.GetTerm(), r.known.Lineage})
 		}
 	case pb.MsgApp:
@@ -159,7 +184,7 @@ func (r *Replica) repeatsTooSoon(m *pb.Message) bool {
 }
 
 func (r *Replica) send(m *pb.Message) {
-	if to, ok := r.known.Replica(m.GetTo()); ok {
-		r.out.Messages = append(r.out.Messages, Envelope{to.Address(), Message{Lineage: r.known.Lineage, Raft: m}})
+	if to, ok := r.known.Replica(m.GetTo()); ok && !r.logDiffers(to.Name) {
+		r.out.Messages = append(r.out.Messages, r.envelope(to.Address(), Message{Raft: m}))
 	}
 }

@@ -14,6 +14,8 @@ func (r *Replica) PlanOverride() (string, error) {
 	r.drain()
 	last := r.log.last()
 	switch {
+	case r.agreement.Outvoted:
+		return "", errors.New(r.why())
 	case r.frozen > 0:
 		return "", errors.New("this node is busy with an override")
 	case r.now < patienceTicks:
@@ -28,7 +30,7 @@ func (r *Replica) PlanOverride() (string, error) {
 	for _, member := range r.known.Members {
 		report, ok := r.recent(member.Name)
 		switch {
-		case !ok:
+		case !ok: // which includes a node whose log differs, since its reports are not taken
 			absent = append(absent, member.Name)
 		case report.Ready:
 			sound = append(sound, member.Replica)
@@ -102,6 +104,8 @@ func (r *Replica) meetLineage(report *Report) {
 	case r.log.lastIndex() == 0:
 		r.known = m
 	case !report.Leads:
+	case r.diverged():
+		r.stopForGood("it differed from another node, and an operator's override has since gone on without it")
 	case m.Fork.Before(r.log.at(r.log.commit)):
 		if !r.stranded {
 			r.stranded = true
@@ -113,6 +117,7 @@ func (r *Replica) meetLineage(report *Report) {
 		r.frozen += 2
 		r.out.Committed, r.out.ResetMachine = nil, true
 		r.log, r.known, r.membership = newMemoryLog(Blank()), m, Origin().Membership
+		r.agreement.ancestry = Ancestry{}
 		r.id, r.fence = nobody, fence.New(fence.Lost, r.nonce())
 		r.enqueue(Write{State: r.state(), Replace: true}, r.thaw)
 	}
@@ -127,6 +132,7 @@ func (r *Replica) MachineReset() {
 func (r *Replica) thaw() {
 	if r.frozen--; r.frozen == 0 {
 		r.peers, r.contact = map[string]*peer{}, contact{at: never}
+		r.agreement.disputedAt = never
 		r.Abandon()
 		r.stepDown()
 	}

@@ -45,5 +45,7 @@ func (r *Replica) StateSource() (roster.Address, bool) {
 // that this node would have come to by itself.
 func (r *Replica) HasCommitted(mark Mark) bool {
 	sameLineage := mark.Membership.Lineage == r.membership.Lineage
-	return r.frozen == 0 && sameLineage && mark.At.Index <= r.log.processed && r.log.has(mark.At)
+	sameLog := mark.At.Index <= r.log.processed && r.log.has(mark.At) && r.log.hashAt(mark.At.Index) == mark.LogHash
+	// A contested node that took a peer's state would seem to confirm that state.
+	return r.frozen == 0 && sameLineage && sameLog && !r.contested()
 }

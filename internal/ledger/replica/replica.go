@@ -32,6 +32,8 @@ type Config struct {
 	Seeds []roster.Address
 	// KeepBytes of applied log are kept for peers that fall behind.
 	KeepBytes int
+	// Divergence is the last that an earlier process put out. A node that was outvoted must not be started.
+	Divergence Divergence
 	// Rand must never repeat itself from one start to the next.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -68,6 +70,7 @@ type Replica struct {
 	proposals proposals
 	reads     reads
 	request   request
+	agreement agreement
 
 	reportSoon bool
 	out        Output
@@ -88,6 +91,8 @@ type Output struct {
 	// Snapshots are to be streamed, and reported by SnapshotSent.
 	Snapshots []Offer
 	Reads     []ReadIndex
+	// Divergence, unless it is nil, is to be made durable in place of the one before.
+	Divergence *Divergence
 }
 
 // New starts a replica from what the disk holds and where the machine durably stands.
@@ -112,6 +117,8 @@ func New(cfg Config, disk Disk, machine Mark, trust fence.Trust) *Replica {
 	r.process = r.nonce()
 	r.fence = fence.New(trust, r.nonce())
 	r.log.processed = machine.At.Index
+	r.log.anchor(machine.At.Index, machine.LogHash)
+	r.agreement = agreement{Divergence: cfg.Divergence, ancestry: machine.Ancestry, disputedAt: never}
 	r.startRaft()
 	if r.writes.replace = replaced; machineLost {
 		// The log is left alone until there is a better one: the machine's files may yet be put back.
@@ -166,6 +173,7 @@ func (r *Replica) Tick() {
 	}
 	r.tickContact()
 	r.tickRequests()
+	r.settleContest()
 	r.trim()
 	if r.now%beatTicks == 0 {
 		r.callRoll()

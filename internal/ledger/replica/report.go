@@ -42,6 +42,16 @@ type Report struct {
 	// Readmits is the receiver's ticket in the membership that this leader works by.
 	Readmits uint64 `json:",omitzero"`
 
+	// Process tells the sender's processes apart.
+	Process uint64 `json:",omitzero"`
+	// Check is the sender's latest. CheckEcho is the sender's with the number of the receiver's that it heard last.
+	Check     Check `json:",omitzero"`
+	CheckEcho Check `json:",omitzero"`
+	// LogDiffers says that the two nodes' logs differ. Outvotes says that their logs or states differ,
+	// and that a majority is with the sender.
+	LogDiffers bool `json:",omitzero"`
+	Outvotes   bool `json:",omitzero"`
+
 	// Request is a change that an operator has asked the sender for, and Refusal the leader's answer to the receiver's.
 	Request *Request `json:",omitempty"`
 	Refusal *Refusal `json:",omitempty"`
@@ -61,6 +71,8 @@ type peer struct {
 	// appendedAfter has the term and previous index of the last large append that it was sent, at appendedAt.
 	appendedAfter roster.Position
 	appendedAt    int64
+
+	compared comparison
 }
 
 func (r *Replica) peer(name string) *peer {
@@ -94,6 +106,8 @@ func (r *Replica) report() Report {
 		Leads:    r.leads(),
 		Serves:   r.serves(),
 		Request:  r.request.open,
+		Process:  r.process,
+		Check:    r.latestCheck(),
 
 		StateDamaged: r.machine.damaged,
 	}
@@ -129,7 +143,8 @@ func (r *Replica) sendReports() {
 		if member, _ := r.membership.Named(address.Name); report.Leads && r.membership.Epoch == r.known.Epoch {
 			report.Readmits = member.Ticket
 		}
-		r.out.Messages = append(r.out.Messages, Envelope{address, Message{Lineage: r.known.Lineage, Report: &report}})
+		r.addComparison(&report, address.Name)
+		r.out.Messages = append(r.out.Messages, r.envelope(address, Message{Report: &report}))
 	}
 	for _, member := range r.known.Members {
 		to(member.Address())
@@ -150,7 +165,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 		r.meetLineage(report)
 		return
 	}
-	if lineage == r.known.Lineage && report.Membership != nil {
+	if lineage == r.known.Lineage && report.Membership != nil && r.mayTeach(report) {
 		r.learn(report.Membership)
 	}
 	if sender, listed := r.known.Named(from.Name); sender.Address() != from || lineage < r.known.Lineage {
@@ -181,6 +196,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 func (r *Replica) correct(to roster.Address, lineage uint64, theirs *Report) {
 	if lineage < r.known.Lineage || theirs.Epoch < r.known.Epoch {
 		report := &Report{Epoch: r.known.Epoch, Membership: r.known, Leads: r.leads() && lineage < r.known.Lineage}
-		r.out.Messages = append(r.out.Messages, Envelope{to, Message{Lineage: r.known.Lineage, Report: report}})
+		report.Echo = theirs.Beat
+		r.out.Messages = append(r.out.Messages, r.envelope(to, Message{Report: report}))
 	}
 }

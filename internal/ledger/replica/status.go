@@ -19,12 +19,16 @@ const (
 	CatchingUp
 	// NoQuorum is a sound node that is out of touch with a working majority.
 	NoQuorum
+	// Diverged is a node that differs from a peer, and has no majority on its side.
+	Diverged
 	Ready
 )
 
 // Condition is cheap.
 func (r *Replica) Condition() Condition {
 	switch sound := r.fence.Trust() == fence.Sound; {
+	case r.diverged():
+		return Diverged
 	case r.frozen > 0 || !r.member() || !sound && !r.inContact():
 		return Waiting
 	case !r.inContact():
@@ -43,7 +47,7 @@ func (r *Replica) Follows() bool {
 
 // Sound returns the node's replica id, and whether its claims on payloads may be counted.
 func (r *Replica) Sound() (uint64, bool) {
-	return r.id, r.fence.Trust() == fence.Sound && r.frozen == 0
+	return r.id, r.fence.Trust() == fence.Sound && r.frozen == 0 && !r.diverged()
 }
 
 // Leads says whether this node believes that it is the leader.
@@ -86,6 +90,8 @@ func (r *Replica) Status() Status {
 func (r *Replica) why() string {
 	self, listed := r.known.Named(r.Self.Name)
 	switch trust := r.fence.Trust(); {
+	case r.diverged():
+		return r.whyDiverged()
 	case r.stranded:
 		return "this node holds entries that an operator's override gave up; keep a copy of its data if they matter, then empty it and it will rejoin"
 	case r.frozen > 0:

@@ -35,6 +35,9 @@ type disk struct {
 	machine  replica.Mark
 	payloads map[uint64]bool
 	tally    uint64
+	// flaw, unless it is 0, makes the machine's state differ from what its entries call for.
+	flaw       uint64
+	divergence replica.Divergence
 }
 
 type testimony struct {
@@ -105,12 +108,14 @@ func (n *node) start() {
 	}
 	n.tally()
 	config := replica.Config{Self: n.Address(), KeepBytes: w.keepBytes, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger()}
+	config.Divergence = n.disk.divergence
 	for _, other := range w.nodes {
 		config.Seeds = append(config.Seeds, other.Address())
 	}
 	p := &process{node: n, mark: n.disk.machine, offers: map[uint64]bool{}}
 	p.replica = replica.New(config, n.disk.clone().log, p.mark, trust)
 	n.process = p
+	p.check()
 	p.do(p.tick)
 }
 

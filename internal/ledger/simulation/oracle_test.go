@@ -18,6 +18,8 @@ type oracle struct {
 	// leaders has the process that led each term.
 	leaders map[uint64]uint64
 	uploads []upload
+	// divergent is set by a script that makes replicas differ on purpose. There is then more than one history.
+	divergent bool
 }
 
 // upload is a payload with a receipt.
@@ -26,7 +28,7 @@ type upload struct{ payload, index uint64 }
 func (w *world) checkCommitted(p *process, entries []*pb.Entry) {
 	for _, e := range entries {
 		if i := int(e.GetIndex()); i <= len(w.history) {
-			if first := w.history[i-1]; first.GetTerm() != e.GetTerm() || !bytes.Equal(first.GetData(), e.GetData()) {
+			if first := w.history[i-1]; !w.divergent && (first.GetTerm() != e.GetTerm() || !bytes.Equal(first.GetData(), e.GetData())) {
 				w.fail("lost entry", "%s committed entry %d of term %d in place of one of term %d", p.Name, i, e.GetTerm(), first.GetTerm())
 			}
 			continue
@@ -44,6 +46,12 @@ func (w *world) checkCommitted(p *process, entries []*pb.Entry) {
 func (w *world) checkProcess(p *process) {
 	if _, sound := p.replica.Sound(); sound {
 		p.unrecovered = false
+	}
+	if w.divergent {
+		return
+	}
+	if w.sabotage == "" && p.replica.Mismatches() > 0 {
+		w.fail("false alarm", "%s takes a peer's log or state to differ from its own", p.Name)
 	}
 	if !p.replica.Leads() {
 		return

@@ -85,6 +85,9 @@ func (p *process) carryOut(out replica.Output) {
 	for _, confirmed := range out.Reads {
 		p.confirm(confirmed)
 	}
+	if out.Divergence != nil {
+		p.disk.divergence = *out.Divergence
+	}
 	if !p.flushing && p.replica.Queued() {
 		p.flushing = true
 		p.after(w.upTo(3*ms), func() {
@@ -141,6 +144,7 @@ func (p *process) apply(entries []*pb.Entry) {
 			p.w.fail("gap", "%s was to apply entry %d after %d", p.Name, e.GetIndex(), p.mark.At.Index)
 		}
 		p.mark.Advance(e)
+		p.check()
 		if process, _, command := replica.CommandOf(e); process == p.replica.Process() {
 			p.receiptFor = max(p.receiptFor, binary.LittleEndian.Uint64(command))
 		}
@@ -165,6 +169,7 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 					to.mark = mark
 				}
 				to.disk.machine, taken = to.mark, true
+				to.check()
 				to.replica.Applied(to.mark.At.Index)
 				to.replica.Restored(received, mark)
 			})
@@ -188,7 +193,7 @@ func (p *process) confirm(confirmed replica.ReadIndex) {
 		if r.round > confirmed.Round {
 			return false
 		}
-		if confirmed.Index < r.floor {
+		if confirmed.Index < r.floor && !p.w.divergent {
 			p.w.fail("stale read", "%s read at entry %d, though %d was committed", p.Name, confirmed.Index, r.floor)
 		}
 		p.answers++

@@ -1,0 +1,268 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/salvage"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A fork is three nodes of which two have been made to forget what the third remembers. Node a led, and was away while
+// b and c went on. Then c died, and b got a disk that wrongly claims to have kept all of its promises.
+type fork struct {
+	desk
+	nodes   map[int]*local.Process
+	a, b, c int
+	site    *client.Client
+	// forgotten are the receipts that only c remembers.
+	forgotten []string
+}
+
+func newFork(t *testing.T) *fork {
+	f := &fork{desk: newDesk(t), nodes: map[int]*local.Process{}}
+	for i, p := range f.foundThree() {
+		f.nodes[i+1] = p
+	}
+	f.run("site add other --exchange xray --out other.json")
+	f.site = f.client("site.json")
+	for node := range 3 {
+		f.upload(f.site, node, 0, 1)
+	}
+	f.a = f.leader()
+	f.b = f.a%3 + 1
+	f.c = f.b%3 + 1
+	return f
+}
+
+func (d desk) leader() (node int) {
+	must(fmt.Sscanf(parse[wire.Status](d.run("status --wait --json --timeout 2m")).Leader, "node%d", &node))
+	return node
+}
+
+// goOnWithoutA leaves all three nodes stopped.
+func (f *fork) goOnWithoutA(uploads uint32) {
+	end(f.nodes[f.a], syscall.SIGKILL)
+	for shard := range uploads {
+		f.forgotten = append(f.forgotten, f.upload(f.site, f.c-1, shard, 2).ID)
+	}
+	f.run("site revoke other --exchange xray")
+	f.upload(f.site, f.c-1, 0, 2) // so that c has the revocation too
+	end(f.nodes[f.c], syscall.SIGKILL)
+	end(f.nodes[f.b], syscall.SIGKILL)
+}
+
+// goOnWithoutC has a and b issue other receipts under the numbers that c remembers.
+func (f *fork) goOnWithoutC(uploads uint32) {
+	f.nodes[f.a] = f.serve(f.a)
+	f.nodes[f.b] = f.serve(f.b)
+	other := f.client("other.json")
+	for shard := range uploads {
+		f.upload(other, f.a-1, shard, 7)
+	}
+}
+
+func (d desk) nodeStatus(node int) wire.NodeStatus {
+	nodes := parse[wire.Status](d.run("status --json")).Nodes
+	i := slices.IndexFunc(nodes, func(n wire.NodeStatus) bool { return n.Name == fmt.Sprint("node", node) })
+	if i < 0 {
+		return wire.NodeStatus{}
+	}
+	return nodes[i]
+}
+
+// stoppedForGood is true once a node has been outvoted, and has closed its stores.
+func (d desk) stoppedForGood(node int) bool {
+	own := d.nodeStatus(node)
+	return own.State == wire.NodeDiverged && own.NeedsOperator
+}
+
+// returnC starts c, and asks it for a version over and over until it has been outvoted.
+func (f *fork) returnC() {
+	f.nodes[f.c] = f.serve(f.c)
+	await(f.T, "the third node to be outvoted", func() bool {
+		for range 20 {
+			if v, err := f.site.VersionAt(f.Context(), f.c-1, "xray", client.Query{List: true}, new(bytes.Buffer)); err == nil {
+				f.Fatalf("the node that differs answered with version %d: %+v", v.Number, v.List)
+			}
+		}
+		return f.stoppedForGood(f.c)
+	})
+	f.run("status", fmt.Sprintf("node%d is diverged: its ledger differs", f.c), "Serving: 2 of 3", "logitx node salvage")
+}
+
+// recoverC follows "When replicas differ" in docs/operations.md.
+func (f *fork) recoverC() {
+	before := f.filesOf(f.c)
+	end(f.nodes[f.c], syscall.SIGKILL)
+	monitor := f.monitor(f.c)
+	f.nodes[f.c] = f.serve(f.c)
+	await(f.T, "the node to remember", func() bool {
+		return f.stoppedForGood(f.c) && strings.Contains(monitor("/metrics"), "logitx_diverged 1")
+	})
+	f.contains("/readyz", monitor("/readyz"), "has diverged")
+
+	f.run(fmt.Sprintf("node salvage --config node%d.json", f.c), f.forgotten[0], "send this shard again", "site other: revoked the token")
+	findings := parse[salvage.Findings](f.run(fmt.Sprintf("node salvage --json --config node%d.json", f.c)))
+	var listed []string
+	for _, r := range findings.Receipts {
+		listed = append(listed, r.ID)
+	}
+	if !slices.Equal(listed, f.forgotten) || len(findings.Acts) != 1 {
+		f.Errorf("salvage lists %v and the acts %v, want %v and the revocation", listed, findings.Acts, f.forgotten)
+	}
+	if !maps.Equal(before, f.filesOf(f.c)) {
+		f.Error("the disk of the node that was outvoted has changed")
+	}
+
+	end(f.nodes[f.c], syscall.SIGTERM)
+	ensure(os.Rename(f.file("node%d", f.c), f.file("diverged")))
+	f.serve(f.c)
+	f.survives(1)
+	f.run("site revoke other --exchange xray")
+	for _, r := range findings.Receipts {
+		f.upload(f.site, f.c-1, r.Shard, r.Revision)
+	}
+	if again := f.run(fmt.Sprintf("node salvage --config node%d.json --data-dir diverged", f.c)); strings.Contains(again, "send this shard again") {
+		f.Errorf("after the site has sent its shards again:\n%s", again)
+	}
+}
+
+// monitor gives a stopped node a port for monitoring, and returns what reads from it.
+func (d desk) monitor(node int) func(path string) string {
+	cfg := must(config.Load(d.file("node%d.json", node)))
+	cfg.MonitorListen = must(local.Addresses(1))[0].Peer
+	ensure(cfg.Save(d.file("node%d.json", node)))
+	return func(path string) string {
+		resp, err := http.Get("http://" + cfg.MonitorListen + path)
+		if err != nil {
+			return ""
+		}
+		defer resp.Body.Close()
+		return string(must(io.ReadAll(resp.Body)))
+	}
+}
+
+// filesOf hashes every file in a node's data directory.
+func (d desk) filesOf(node int) map[string][sha256.Size]byte {
+	files := map[string][sha256.Size]byte{}
+	ensure(filepath.WalkDir(d.file("node%d", node), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = sha256.Sum256(must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return files
+}
+
+func TestANodeIsOutvotedAfterAnotherIsCreatedASecondTime(t *testing.T) {
+	f := newFork(t)
+	f.goOnWithoutA(3)
+	ensure(os.RemoveAll(f.file("node%d", f.b)))
+	f.loseMemory(f.b)
+	spare := must(config.Load(f.file("node%d.json", f.b)))
+	spare.MayCreate = true
+	ensure(spare.Save(f.file("spare.json")))
+
+	waiting := f.serve(f.a)
+	await(t, "the first node to wait", func() bool {
+		_, err := f.client("admin.json").StatusAt(t.Context(), f.a-1)
+		return err == nil
+	})
+	f.fails("create --config spare.json", fmt.Sprintf("there is a ledger on node%d", f.a))
+	end(waiting, syscall.SIGKILL)
+	f.run("create --config spare.json") // nothing can stop this while no other node answers
+
+	f.goOnWithoutC(40) // the majority's log is now the longer one
+	f.returnC()
+	f.recoverC()
+}
+
+func TestANodeIsOutvotedAfterAnotherIsRestoredWithItsMarker(t *testing.T) {
+	f := newFork(t)
+	end(f.nodes[f.b], syscall.SIGKILL)
+	cfg := must(config.Load(f.file("node%d.json", f.b)))
+	images := map[string]string{cfg.DataDir: f.file("data-image"), cfg.WitnessDir: f.file("marker-image")}
+	for dir, image := range images {
+		ensure(os.CopyFS(image, os.DirFS(dir)))
+	}
+	f.nodes[f.b] = f.serve(f.b)
+	f.survives(1)
+
+	f.goOnWithoutA(40)
+	for dir, image := range images {
+		ensure(os.RemoveAll(dir))
+		ensure(os.CopyFS(dir, os.DirFS(image)))
+	}
+	f.goOnWithoutC(1) // the majority's log is now the shorter one
+	f.returnC()
+	f.recoverC()
+}
+
+// corrupt changes a stopped node's saved rows as a bug might: with every checksum right, and the log as it was.
+func (d desk) corrupt(node int, change func(*exchange.State, *exchange.Changes)) {
+	cfg, log := must(config.Load(d.file("node%d.json", node))), slog.New(slog.DiscardHandler)
+	payloads := must(payload.Open(vfs.Default, d.TempDir(), payload.Options{Log: log}))
+	defer payloads.Close()
+	store := must(state.Open(vfs.Default, filepath.Join(cfg.DataDir, "state"), log))
+	defer store.Close()
+	m := must(machine.New(cfg.Name, store, payloads))
+	ensure(ledger.Replay(vfs.Default, filepath.Join(cfg.DataDir, "ledger"), cfg.Cluster, m, log))
+	must(m.Checkpoint())
+	m.View(func(s *exchange.State) {
+		changes := s.TakeChanges()
+		change(s, changes)
+		ensure(store.Save(changes, state.Position(m.Mark())))
+	})
+	ensure(store.Flush())
+}
+
+func TestANodeWhoseRowsAreWrongStops(t *testing.T) {
+	for why, change := range map[string]func(*exchange.State, *exchange.Changes){
+		"its state differs": func(s *exchange.State, c *exchange.Changes) {
+			slot, _ := s.Exchanges[0].Trail(0, 0)
+			slot.Weights[0]++
+			c.Slots.Add(slot.Row)
+		},
+		"the archive on its disk": func(s *exchange.State, c *exchange.Changes) {
+			slot, _ := s.Exchanges[0].Trail(0, 0)
+			c.Archived.Add(exchange.Archived{Row: slot.Row})
+		},
+	} {
+		t.Run(why, func(t *testing.T) {
+			d := newDesk(t)
+			nodes, site := d.foundThree(), d.client("site.json")
+			follower := d.leader()%3 + 1
+			d.upload(site, follower-1, 0, 1)
+			end(nodes[follower-1], syscall.SIGKILL)
+			d.corrupt(follower, change)
+			d.serve(follower)
+			await(t, "the node to stop", func() bool { return d.stoppedForGood(follower) })
+			d.upload(site, follower%3, 0, 2)
+			d.run("status", fmt.Sprintf("node%d is diverged: %s", follower, why), "2 of 3")
+			d.run(fmt.Sprintf("node salvage --config node%d.json", follower), "0 receipts and 0 acts")
+		})
+	}
+}

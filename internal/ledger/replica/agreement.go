@@ -1,0 +1,347 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// Replicas check each other in two ways, and docs/agreement.md explains both.
+//
+// Their logs are compared on every message. Two nodes whose logs differ take nothing more from each other, so neither
+// can get a vote, an entry or the confirmation of a read out of the other. A node that is left without a majority so
+// stops answering before it has given one wrong answer. It stops for good once a leader that it differs from has shown
+// that it has a majority all the same.
+//
+// Their machines' states are compared by a hash in the reports. A node that sees a mismatch is contested: it answers
+// no client until a majority of the voters has shown the same hash as its own. Raft goes on meanwhile, because the logs
+// agree, and a node that lags must catch up before it can break a tie. A contested node stops for good once a peer
+// that it differs from has that majority.
+
+// MismatchMessage is logged by every node that finds a peer to differ from it.
+const MismatchMessage = "replicas differ"
+
+// keptChecks is the least number of its latest checks that a node can compare with a peer that lags.
+const keptChecks = 4096
+
+// Claim says what the sender of a message has committed.
+type Claim struct {
+	Index, LogHash uint64
+	// Span is the latest of its ancestry.
+	Span Span
+}
+
+// Check is a hash of the machine's state. The machine makes its checks at the same entries on every node, and numbers
+// them from 1. Each hash covers the one before it, so two machines that agree at a check agreed at all earlier ones.
+type Check struct{ Number, Hash uint64 }
+
+// Divergence is what a node must remember of a mismatch across a restart. The zero value means that there is none.
+type Divergence struct {
+	// ContestedAt, unless it is 0, is a check that a majority has yet to confirm.
+	ContestedAt uint64 `json:",omitempty"`
+	// Outvoted means that the node has stopped for good. The host must leave its disk as it is.
+	Outvoted bool `json:",omitempty"`
+	// Why is for the operator.
+	Why string
+}
+
+// agreement is this node's side of all comparisons.
+type agreement struct {
+	Divergence
+	// ancestry is that of the entries up to log.processed.
+	ancestry Ancestry
+	// checks are the machine's latest. Their numbers are consecutive.
+	checks []Check
+	// disputedAt is when a peer whose log differs was last heard from.
+	disputedAt int64
+	mismatches int
+}
+
+// comparison is what is known of one process of a peer. The next process may have another disk, and starts afresh.
+type comparison struct {
+	process uint64
+	claim   Claim
+	// logDiffers is never cleared. It was set at the tick logDiffersAt.
+	logDiffers   bool
+	logDiffersAt int64
+	// stateAgreesAt is the latest check that was the same. stateDiffersAt, unless it is 0, is a later one that was not.
+	stateAgreesAt, stateDiffersAt uint64
+}
+
+// envelope addresses a message, and adds what its receiver needs to compare logs.
+func (r *Replica) envelope(to roster.Address, m Message) Envelope {
+	m.Lineage = r.known.Lineage
+	m.Claim = r.claim()
+	if m.Raft.GetType() == pb.MsgApp && r.log.has(previousOf(m.Raft)) {
+		m.PreviousHash = r.log.hashAt(m.Raft.GetIndex())
+	}
+	return Envelope{To: to, Message: m}
+}
+
+func (r *Replica) claim() Claim {
+	return Claim{Index: r.log.processed, LogHash: r.log.hashAt(r.log.processed), Span: r.agreement.ancestry.Latest}
+}
+
+func (m Mark) claim() Claim {
+	return Claim{Index: m.At.Index, LogHash: m.LogHash, Span: m.Ancestry.Latest}
+}
+
+func previousOf(app *pb.Message) roster.Position {
+	return roster.Position{Term: app.GetLogTerm(), Index: app.GetIndex()}
+}
+
+// compare checks a message against this node's log and state, and says whether the message may be acted on.
+func (r *Replica) compare(from roster.Address, m Message) bool {
+	sender, _ := r.known.Named(from.Name)
+	if r.frozen > 0 || m.Lineage != r.known.Lineage || sender.Address() != from {
+		return true // such a message reaches neither Raft nor the fence as a member's word
+	}
+	p, report := r.peer(from.Name), m.Report
+	if report != nil && report.Process != 0 && report.Process != p.compared.process {
+		p.compared = comparison{process: report.Process}
+	}
+	p.compared.claim = m.Claim
+	// What a peer says of this node counts only if the peer has heard from this very process.
+	addressed := report != nil && r.echoesThisProcess(report)
+	if addressed && report.LogDiffers || r.contradicts(m) {
+		r.noteLogDiffers(from.Name)
+	}
+	if r.logDiffers(from.Name) {
+		r.agreement.disputedAt = r.now
+		if report != nil {
+			p.Beat = report.Beat // the rest of the report describes another log
+		}
+		if addressed && report.Outvotes {
+			r.stopForGood(fmt.Sprintf("its ledger differs from that of %s, which has a majority of the nodes", from.Name))
+		}
+		return false
+	}
+	if report != nil {
+		r.compareState(from.Name, report.Check)
+		r.compareState(from.Name, report.CheckEcho)
+		if addressed && report.Outvotes && p.compared.stateDiffersAt != 0 {
+			r.stopForGood(fmt.Sprintf("its state differs from that of %s, which a majority of the nodes shares", from.Name))
+		}
+	}
+	return true
+}
+
+// echoesThisProcess relies on an echo of another process's beat being, as good as certainly, out of range.
+func (r *Replica) echoesThisProcess(report *Report) bool {
+	return report.Echo-r.process <= uint64(r.now)
+}
+
+// logDiffers is also asked before anything is sent to a peer. A claim that was beyond this node's commit index when it
+// arrived may not be so any longer, and the peer cannot judge the claim that it would be sent now.
+func (r *Replica) logDiffers(name string) bool {
+	c := &r.peer(name).compared
+	if !c.logDiffers && r.excludes(c.claim) {
+		r.noteLogDiffers(name)
+	}
+	return c.logDiffers
+}
+
+// excludes says whether this node has committed something else than a peer claims to have. Of two nodes, only the one
+// that has committed more can tell, and it tells the other in its reports.
+func (r *Replica) excludes(theirs Claim) bool {
+	switch {
+	case theirs.Index == 0 || theirs.Index > r.log.processed:
+		return false
+	case theirs.Index >= r.log.base.Index:
+		return theirs.LogHash != r.log.hashAt(theirs.Index)
+	}
+	return r.agreement.ancestry.excludes(theirs.Span)
+}
+
+// contradicts says whether an append has, or follows, an entry that Raft would mistake for one of this node's:
+// one with the same index and term, but with another log hash. The entries need not be committed.
+func (r *Replica) contradicts(m Message) bool {
+	if m.Raft.GetType() != pb.MsgApp || m.PreviousHash == 0 {
+		return false
+	}
+	mistaken := func(at roster.Position, logHash uint64) bool {
+		return r.log.has(at) && r.log.hashAt(at.Index) != logHash
+	}
+	logHash := m.PreviousHash
+	if mistaken(previousOf(m.Raft), logHash) {
+		return true
+	}
+	for _, e := range m.Raft.GetEntries() {
+		if e.GetIndex() > r.log.lastIndex() {
+			break
+		}
+		logHash ^= entryHash(e)
+		if mistaken(roster.Position{Term: e.GetTerm(), Index: e.GetIndex()}, logHash) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRestore keeps a snapshot from overwriting what only this node has committed, and from settling a contest
+// by making this node a copy of one side.
+func (r *Replica) mayRestore(from string, mark Mark) bool {
+	lacksOurs := mark.At.Index >= r.log.processed && mark.Ancestry.excludes(r.agreement.ancestry.Latest)
+	mistaken := r.log.has(mark.At) && r.log.hashAt(mark.At.Index) != mark.LogHash
+	if lacksOurs || mistaken || r.excludes(mark.claim()) || mark.Ancestry.hasRivalOf(r.latestSpanInLog()) {
+		r.noteLogDiffers(from)
+	}
+	return !r.logDiffers(from) && !r.contested()
+}
+
+// latestSpanInLog includes the entries that are not known to be committed. The commit index reaches the disk only with
+// the next write, so after a restart these may be entries for which this node has given receipts.
+func (r *Replica) latestSpanInLog() Span {
+	ancestry := r.agreement.ancestry
+	for _, e := range r.log.entries[r.log.processed-r.log.base.Index:] {
+		ancestry.advance(e, r.log.hashAt(e.GetIndex()))
+	}
+	return ancestry.Latest
+}
+
+// mayTeach says whether to believe the membership in a report. A peer that has just started has not compared its log
+// with this node's yet, and if it is ahead, this node cannot compare them either. A membership from another log would
+// never be unlearnt, so a node that has a working leader to learn from waits for the peer's next report.
+func (r *Replica) mayTeach(report *Report) bool {
+	return r.echoesThisProcess(report) || !r.inContact()
+}
+
+func (r *Replica) noteLogDiffers(name string) {
+	if c := &r.peer(name).compared; !c.logDiffers {
+		c.logDiffers = true
+		c.logDiffersAt = r.now
+		r.noteMismatch(name, "the ledger")
+	}
+}
+
+func (r *Replica) noteMismatch(name, what string) {
+	r.agreement.mismatches++
+	r.reportSoon = true
+	r.Log.Error(MismatchMessage, "peer", name, "in", what, "committed", r.log.processed, "applied", r.machine.applied)
+}
+
+// Mismatches counts the times that this process has found a peer to differ from it.
+func (r *Replica) Mismatches() int { return r.agreement.mismatches }
+
+// Checked reports the checks that the machine has made, in order. After a start, a snapshot or a reset, the first is
+// the one at which the machine stands.
+func (r *Replica) Checked(checks []Check) {
+	a := &r.agreement
+	for _, check := range checks {
+		if check.Number != r.latestCheck().Number+1 {
+			a.checks = nil
+		} else if len(a.checks) == 2*keptChecks {
+			a.checks = slices.Delete(a.checks, 0, keptChecks)
+		}
+		a.checks = append(a.checks, check)
+	}
+}
+
+func (r *Replica) latestCheck() Check {
+	if n := len(r.agreement.checks); n > 0 {
+		return r.agreement.checks[n-1]
+	}
+	return Check{}
+}
+
+// checkNumbered is the zero Check if this node has not made that check yet, or has forgotten it.
+func (r *Replica) checkNumbered(number uint64) Check {
+	checks := r.agreement.checks
+	if back := r.latestCheck().Number - number; back < uint64(len(checks)) {
+		return checks[len(checks)-1-int(back)]
+	}
+	return Check{}
+}
+
+func (r *Replica) compareState(name string, theirs Check) {
+	ours, c := r.checkNumbered(theirs.Number), &r.peer(name).compared
+	switch {
+	case ours.Number == 0:
+		return
+	case ours == theirs:
+		c.stateAgreesAt = max(c.stateAgreesAt, ours.Number)
+		if ours.Number >= c.stateDiffersAt { // the peer's state has been replaced by a snapshot
+			c.stateDiffersAt = 0
+		}
+	case c.stateDiffersAt == 0:
+		c.stateDiffersAt = ours.Number
+		r.noteMismatch(name, "the state")
+		if ours.Number > r.agreement.ContestedAt && !r.confirmed(ours.Number) {
+			r.remember(Divergence{
+				ContestedAt: ours.Number,
+				Why:         fmt.Sprintf("its state differs from that of %s, and no majority of the nodes has shown which is right", name),
+			})
+		}
+	}
+	r.settleContest()
+}
+
+// confirmed says whether a majority of the voters, which may include this node, has the same state at a check.
+func (r *Replica) confirmed(number uint64) bool {
+	agreeing := []uint64{r.id}
+	for _, member := range r.known.Members {
+		if member.Name != r.Self.Name && r.peer(member.Name).compared.stateAgreesAt >= number {
+			agreeing = append(agreeing, member.Replica)
+		}
+	}
+	return r.known.IsMajority(agreeing)
+}
+
+func (r *Replica) contested() bool { return r.agreement.ContestedAt != 0 }
+
+// settleContest lets a contested node answer again once it has a majority, as an override gives it too.
+func (r *Replica) settleContest() {
+	if r.contested() && r.confirmed(r.agreement.ContestedAt) {
+		r.Log.Warn("a majority of the voters has the same state as this node")
+		r.remember(Divergence{})
+	}
+}
+
+// addComparison fills in what a report says about its receiver.
+func (r *Replica) addComparison(report *Report, to string) {
+	p := r.peer(to)
+	if report.LogDiffers = r.logDiffers(to); report.LogDiffers {
+		// The majority must have answered well after the mismatch, by when its nodes have compared logs with this one.
+		report.Outvotes = r.serves() && r.quorumAt() >= p.compared.logDiffersAt+quorumTicks
+		return
+	}
+	report.CheckEcho = r.checkNumbered(p.Check.Number)
+	report.Outvotes = p.compared.stateDiffersAt != 0 && r.confirmed(p.compared.stateDiffersAt)
+}
+
+// Disown reports that the machine's state does not match its own hashes.
+func (r *Replica) Disown(why string) {
+	r.noteMismatch(r.Self.Name, "the state")
+	r.stopForGood(why)
+}
+
+// stopForGood freezes the replica, and nothing thaws it.
+func (r *Replica) stopForGood(why string) {
+	r.Log.Error("this node has diverged, and stops", "why", why)
+	r.frozen++
+	r.remember(Divergence{Outvoted: true, Why: why})
+}
+
+func (r *Replica) remember(d Divergence) {
+	r.agreement.Divergence = d
+	r.out.Divergence = &d
+}
+
+// diverged says whether the node may be the one that is wrong. It then neither answers nor counts as holding payloads.
+func (r *Replica) diverged() bool {
+	disputed := r.now-r.agreement.disputedAt < patienceTicks && !r.inContact()
+	return r.agreement.Outvoted || r.contested() || disputed
+}
+
+func (r *Replica) whyDiverged() string {
+	if r.agreement.Why != "" {
+		return r.agreement.Why
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(r.peers)), func(name string) bool { return !r.peers[name].compared.logDiffers })
+	return fmt.Sprintf("its ledger differs from that of %s, and no majority of the nodes has shown which is right", strings.Join(names, " and "))
+}

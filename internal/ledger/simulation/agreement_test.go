@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+)
+
+// check stands in for the hash of the machine's state. It is made at every entry, and a flaw makes it differ for good.
+func (p *process) check() {
+	p.replica.Checked([]replica.Check{{Number: p.mark.At.Index, Hash: p.mark.LogHash ^ p.disk.flaw}})
+}
+
+func (n *node) outvoted() bool { return n.disk.divergence.Outvoted }
+
+func (n *node) diverged() bool { return n.process.replica.Condition() == replica.Diverged }
+
+// fork has b and c commit for a while without their leader a. Then c dies, and b returns with a disk and a witness from
+// before, which the fence cannot see. It returns once a and b are serving, in the term that b and c had.
+func (w *world) fork(a, b, c *node, apart time.Duration) {
+	w.divergent = true
+	disk, witness := b.disk.clone(), b.witness
+	a.kill()
+	w.awaitAnswers(5*time.Second, b, c)
+	w.run(apart)
+	b.kill()
+	c.kill()
+	// Restoring a disk takes time. A heartbeat still on its way from c would tell b of entries that it no longer has,
+	// Raft would stop b at once, and there would be no fork to find.
+	w.run(100 * ms)
+	b.disk, b.witness = disk, witness
+	a.start()
+	b.start()
+	w.awaitAnswers(10*time.Second, a, b)
+}
+
+// wantOutvoted demands that a node stops for good, and that until then it neither answers nor loses an entry.
+func (w *world) wantOutvoted(n *node) {
+	before := n.disk.clone()
+	n.start()
+	if !w.runUntil(10*time.Second, func() bool { return n.outvoted() || n.ready() }) || n.ready() {
+		w.fail("diverged", "%s was not outvoted, or answered first", n.Name)
+	}
+	last := before.log.Entries[len(before.log.Entries)-1]
+	if entries := n.disk.log.Entries; !slices.Contains(entries, last) || n.disk.machine.At.Index > last.GetIndex() {
+		w.fail("diverged", "the disk of %s was overwritten", n.Name)
+	}
+}
+
+func (w *world) wantServing(nodes ...*node) {
+	w.run(3 * time.Second)
+	w.awaitAnswers(5*time.Second, nodes...)
+}
+
+func TestANodeFromAnotherForkIsOutvotedBeforeItAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		// apart is how long the forgotten fork lasted, and later how long the other has when the node returns.
+		apart, later time.Duration
+		keepBytes    int
+	}{
+		"its log is longer":          {apart: 5 * time.Second, keepBytes: 1 << 20},
+		"its log is shorter":         {later: 5 * time.Second, keepBytes: 1 << 20},
+		"the logs are about as long": {apart: time.Second, later: time.Second, keepBytes: 1 << 20},
+		"it would need a snapshot":   {later: 10 * time.Second, keepBytes: 2 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+				w.keepBytes = c.keepBytes
+				w.fork(a, others[0], others[1], c.apart)
+				w.run(c.later)
+				w.wantOutvoted(others[1])
+				w.wantServing(a, others[0])
+			})
+		})
+	}
+}
+
+// Only the entries themselves can show the fork here, and Raft would take them for the leader's.
+func TestEntriesOfAnotherForkAreFoundEvenIfUncommitted(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+		b, c := others[0], others[1]
+		old := c.disk.clone()
+		w.fork(a, b, c, time.Second)
+		c.disk.log.Commit, c.disk.machine = old.log.Commit, old.machine
+		last := c.disk.log.Entries[len(c.disk.log.Entries)-1]
+		if a.process.replica.Status().Term != last.GetTerm() {
+			return // Raft can tell these logs apart, and rightly drops what was never known to be committed
+		}
+		w.run(3 * time.Second)
+		w.wantOutvoted(c)
+	})
+}
+
+func TestTwoForksWaitForTheThirdNode(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+		b, c := others[0], others[1]
+		w.fork(a, b, c, time.Second)
+		b.kill()
+		c.start()
+		w.silent(a, c)
+		if !a.diverged() || !c.diverged() || a.outvoted() || c.outvoted() {
+			w.fail("diverged", "two nodes that differ must both say so, and neither is outvoted")
+		}
+		b.start()
+		w.wantOutvoted(c)
+		w.wantServing(a, b)
+	})
+}
+
+func (w *world) awaitOutvoted(n *node) {
+	if !w.runUntil(5*time.Second, n.outvoted) {
+		w.fail("diverged", "%s was not outvoted", n.Name)
+	}
+}
+
+func TestAStateThatDiffersIsOutvoted(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, ofLeader := range []bool{false, true} {
+			eachSeed(t, size, ms, func(w *world, leader *node, others []*node) {
+				w.divergent = true
+				flawed := others[0]
+				if ofLeader {
+					flawed = leader
+				}
+				flawed.disk.flaw = 1
+				w.awaitOutvoted(flawed)
+				w.wantServing(slices.DeleteFunc(w.members(), func(n *node) bool { return n == flawed })...)
+				flawed.replaceDisk(blankDisk())
+				flawed.start()
+				w.settle(20 * time.Second)
+			})
+		}
+	}
+}
+
+func TestANodeWithoutAVoteIsCheckedToo(t *testing.T) {
+	w := newZonedWorld(*first, 6, 3, "")
+	if err := w.play(func(w *world) {
+		w.load(50)
+		w.settle(10 * time.Second)
+		w.divergent = true
+		voters := w.voters()
+		flawed := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return !slices.Contains(voters, n) })]
+		flawed.disk.flaw = 1
+		w.awaitOutvoted(flawed)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTwoStatesThatDifferWaitEvenAcrossRestartsUntilALaggingNodeDecides(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		w.divergent = true
+		sound, lagging := others[0], others[1]
+		lagging.kill()
+		w.run(time.Second)
+		leader.disk.flaw = 1
+		w.silent(leader, sound)
+		for _, n := range []*node{leader, sound} {
+			n.kill()
+			n.start()
+		}
+		if w.runUntil(5*time.Second, func() bool { return leader.ready() || sound.ready() || leader.outvoted() || sound.outvoted() }) {
+			w.fail("diverged", "a restart has settled the contest")
+		}
+		lagging.start()
+		w.awaitOutvoted(leader)
+		w.wantServing(sound, lagging)
+	})
+}
+
+func TestAllStopIfNoTwoStatesAgree(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		w.divergent = true
+		others[0].disk.flaw = 1
+		others[1].disk.flaw = 2
+		w.silent(w.nodes...)
+		if _, err := leader.process.replica.PlanOverride(); err != nil {
+			w.fail("diverged", "the operator cannot choose a node: %v", err)
+		}
+		leader.process.do(func() { _ = leader.process.replica.Override(make([]byte, 8), nil) })
+		w.awaitOutvoted(others[0])
+		w.awaitOutvoted(others[1])
+		w.wantServing(leader)
+	})
+}
