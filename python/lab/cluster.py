@@ -78,6 +78,17 @@ class Cluster:
     def signal(self, node: str, number: int) -> None:
         os.kill(self._pids[node], number)
 
+    def kill(self, node: str) -> None:
+        """Returns once the node has let go of its port, and so of its files."""
+        self.signal(node, signal.SIGKILL)
+        host, _, port = self.credentials["addresses"][int(node.removeprefix("node")) - 1].rpartition(":")
+
+        def refuses() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((host.removeprefix("https://"), int(port))) != 0
+
+        wait_for("the node to end", refuses)
+
     def restart(self, node: str) -> None:
         self._processes.append(self._start("serve", "--config", self.directory / f"{node}.json"))
         self._pids[node] = self._processes[-1].pid

@@ -17,7 +17,7 @@ class Receipt:
     revision: int
     digest: str
     replaces: str | None = None
-    """The id of an earlier receipt for this upload, which the cluster lost when it was restored from a backup."""
+    """The id of an earlier receipt for this upload, which the cluster lost with its disks or by a restore."""
 
 
 @dataclass(frozen=True)
@@ -47,7 +47,7 @@ class Fate:
     version: int
     revision: int
     generation: int
-    fate: Literal["live", "replaced", "expired", "withdrawn"]
+    fate: Literal["live", "replaced", "expired", "withdrawn", "lost"]
     end_version: int | None = None
 
 
@@ -75,6 +75,8 @@ class Standing:
     generation: int
     oldest_accepted: int
     weights: tuple[Weight, ...]
+    lost_receipts: int = 0
+    """How many of its receipts the cluster has ever declared lost, because no node had the content."""
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from . import _notes as notes
 from ._database import Database
 from ._errors import SpoolError
 from ._frames import is_intact
@@ -21,7 +22,11 @@ KEEP_UNRETURNED = 500_000
 """The same for a program that never calls flush."""
 KEEP_MODELS = 100
 
-_UPLOADS = """SELECT u.id, u.model, u.shard, m.revision, m.generation, u.digest, u.receipt, b.upload IS NULL, {body}
+_MOST_RAISED = 100
+"""How often one upload is sent again after the cluster has lost it."""
+
+_UPLOADS = """SELECT u.id, u.model, u.shard, m.revision + u.raised, m.generation, u.digest, u.receipt,
+                     b.upload IS NULL, {body}
               FROM uploads u INDEXED BY pending JOIN models m ON m.id = u.model LEFT JOIN bodies b ON b.upload = u.id
               WHERE u.answer IS NULL AND u.model = :model"""
 
@@ -47,7 +52,7 @@ class Backlog:
         """Those with pending uploads, oldest first."""
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, audit IS NOT NULL AND NOT scored AS unscored
+                """SELECT id, revision, fixed, generation, scored, audit IS NOT NULL AND scored <= raised AS unscored
                    FROM models m
                    WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
                    ORDER BY id"""
@@ -77,7 +82,7 @@ class Backlog:
 
     def scored(self, model: int) -> None:
         with self._database.write() as db:
-            db.execute("UPDATE models SET scored = 1 WHERE id = ?", (model,))
+            db.execute("UPDATE models SET scored = scored + 1 WHERE id = ?", (model,))
 
     def take(self, model: int, limit: int) -> list[Upload]:
         """The next uploads to send. From here until their answers are saved they are in doubt, crash or not."""
@@ -108,6 +113,19 @@ class Backlog:
             for upload, answer in answers:
                 _save(db, upload, dict(answer))
 
+    def unhandled_losses(self) -> int:
+        """The cluster's count of this site's lost receipts if it has risen since `send_again`, and otherwise 0."""
+        with self._database.read() as db:
+            losses = int(notes.get(db, "losses", 0))
+            return losses if losses > notes.get(db, "losses_handled", 0) else 0
+
+    def send_again(self, lost: Iterable[Mapping[str, Any]], losses: int) -> None:
+        """Makes lost uploads pending again. `losses` is what `unhandled_losses` gave before they were listed."""
+        with self._database.write() as db:
+            for receipt in lost:
+                _send_again(db, receipt)
+            notes.put(db, "losses_handled", losses)
+
     def trim(self) -> None:
         """Forgets old answers, but never a pending upload, a shard's newest receipt or a model not yet numbered."""
         with self._database.write() as db:
@@ -122,6 +140,32 @@ class Backlog:
             db.execute(f"DELETE FROM models WHERE fixed AND {idle.format('WHERE')}", (KEEP_MODELS,))
             with_bodies = idle.format("JOIN bodies ON upload = u.id WHERE")
             db.execute(f"UPDATE models SET audit = NULL WHERE audit IS NOT NULL AND {with_bodies}", (KEEP_MODELS,))
+
+
+def _send_again(db: sqlite3.Connection, lost: Mapping[str, Any]) -> None:
+    """The upload gets the revision just above the lost one, which is still below that of the site's next model.
+
+    A revision above all of the site's would put these old values ahead of what a newer model has to say of the shard.
+    """
+    revision = lost["revision"] + 1
+    upload = db.execute(
+        """SELECT u.id, u.model, u.raised, m.revision FROM uploads u INDEXED BY by_shard JOIN models m ON m.id = u.model
+           WHERE u.shard = :shard AND u.digest = :digest AND m.revision BETWEEN :new - :most AND :new - 1
+           AND NOT EXISTS (SELECT 1 FROM models WHERE revision > m.revision AND revision <= :new)""",
+        {"shard": lost["shard"], "digest": bytes.fromhex(lost["digest"]), "new": revision, "most": _MOST_RAISED},
+    ).fetchone()
+    if upload is None:
+        log.warning("the cluster has lost receipt %s, and the spool cannot send it again; submit the shard", lost["id"])
+        return
+    raised = revision - upload["revision"]
+    if raised <= upload["raised"]:
+        return  # it is on its way already, or has been refused
+    log.warning("the cluster has lost receipt %s; sending shard %d again", lost["id"], lost["shard"])
+    db.execute(
+        "UPDATE uploads SET raised = ?, receipt = ?, answer = NULL, sent = 1, doubt = 0 WHERE id = ?",
+        (raised, lost["id"], upload["id"]),
+    )
+    db.execute("UPDATE models SET raised = max(raised, ?) WHERE id = ?", (raised, upload["model"]))
 
 
 def _save(db: sqlite3.Connection, upload: Upload, answer: dict[str, Any]) -> None:

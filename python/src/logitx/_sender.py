@@ -95,6 +95,12 @@ class Sender:
         if age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S) or not all(m["fixed"] for m in models):
             self._learn_standing()
             return True
+        if losses := self._backlog.unhandled_losses():
+            if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
+                return False
+            self._backlog.send_again(self._link.ask("GET", "/lost").json()["receipts"], losses)
+            self._standing_at = -math.inf  # it may be minutes old, and decides whether they are stale
+            return True
         # While a lane is open, an upload in doubt may simply be on its way.
         if not self._lanes.open and any(self._look_up(model) for model in models):
             return True
@@ -184,12 +190,13 @@ class Sender:
         return bool(uploads)
 
     def _send_audit(self, model: sqlite3.Row) -> None:
-        content = frame(self._classes, 0, model["revision"], model["generation"], self._backlog.audit(model["id"]))
+        revision = model["revision"] + model["scored"]  # the cluster scores each revision that an upload may have
+        content = frame(self._classes, 0, revision, model["generation"], self._backlog.audit(model["id"]))
         try:
-            path = f"/revisions/{model['revision']}/audit"
+            path = f"/revisions/{revision}/audit"
             self._link.ask("PUT", path, content=content, headers={"Content-Type": MEDIA_UPLOADS})
         except RefusedError as error:
-            log.warning("revision %d was not scored on the audit set: %s", model["revision"], error)
+            log.warning("revision %d was not scored on the audit set: %s", revision, error)
         self._backlog.scored(model["id"])
 
     def _recover(self, error: Exception) -> None:

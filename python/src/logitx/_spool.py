@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS models (
     generation INTEGER NOT NULL,
     evidence BLOB NOT NULL,
     stride INTEGER NOT NULL,
-    scored INTEGER NOT NULL DEFAULT 0,
+    scored INTEGER NOT NULL DEFAULT 0,   -- how many revisions, from its own upwards, have had the audit sent
     audit BLOB
 );
 CREATE TABLE IF NOT EXISTS uploads (
@@ -38,7 +38,7 @@ CREATE TABLE IF NOT EXISTS uploads (
     run INTEGER NOT NULL,                -- only the run that made it knows that no other life of the box sent it
     sent INTEGER NOT NULL DEFAULT 0,     -- set before the first byte leaves
     doubt INTEGER NOT NULL DEFAULT 0,    -- it may have counted: look it up before sending it
-    receipt TEXT,                        -- the id of its receipt; in a pending row, one from before a restore
+    receipt TEXT,                        -- the id of its receipt; in a pending row, one that the cluster has lost
     answer TEXT,                         -- NULL while pending
     returned INTEGER NOT NULL DEFAULT 0  -- by flush
 );
@@ -49,7 +49,10 @@ CREATE INDEX IF NOT EXISTS by_shard ON uploads (shard, model);
 CREATE INDEX IF NOT EXISTS pending ON uploads (model, doubt, id) WHERE answer IS NULL;
 CREATE INDEX IF NOT EXISTS unreturned ON uploads (id) WHERE answer IS NOT NULL AND NOT returned;
 """
-_ANSWERS = "SELECT u.shard, u.answer, m.revision FROM uploads u JOIN models m ON m.id = u.model"
+_ADD_RAISED = "ALTER TABLE {} ADD COLUMN raised INTEGER NOT NULL DEFAULT 0"
+"""How far an upload's revision is above its model's, because the cluster lost it; of a model, the most among its
+uploads. Earlier spools lack the columns, so they are added at the opening."""
+_ANSWERS = "SELECT u.shard, u.answer, m.revision + u.raised AS revision FROM uploads u JOIN models m ON m.id = u.model"
 
 _SUPERSEDED = {
     "reason": "superseded",
@@ -74,6 +77,9 @@ class Spool:
             if (found := notes.get(db, "owner", owner)) != owner:
                 raise SpoolError(f"{directory} belongs to {found}, not to {owner}; move it away or pass spool=")
             notes.put(db, "owner", owner)
+            if not any(column["name"] == "raised" for column in db.execute("PRAGMA table_info(uploads)").fetchall()):
+                db.execute(_ADD_RAISED.format("uploads"))
+                db.execute(_ADD_RAISED.format("models"))
             self.identity: int = notes.get(db, "identity", self.run)
             notes.put(db, "identity", self.identity)
             # Always a write, so a sync: a killed run may have left a commit that can be read but is not on disk.
@@ -106,6 +112,7 @@ class Spool:
                 _begin_history(db, clock)
             if clock["history"] == notes.get(db, "history"):
                 notes.put(db, "generation", max(clock["generation"], notes.get(db, "generation")))
+                notes.put(db, "losses", max(clock.get("lost_receipts", 0), notes.get(db, "losses", 0)))
             notes.put(
                 db, "highest_revision", max(clock.get("highest_revision", 0), notes.get(db, "highest_revision", 0))
             )
@@ -196,6 +203,8 @@ def _begin_history(db: sqlite3.Connection, clock: Mapping[str, Any]) -> None:
     """The cluster was restored, or is another: whatever it had confirmed has to be asked about again."""
     notes.put(db, "history", clock["history"])
     notes.put(db, "generation", clock["generation"])
+    notes.put(db, "losses", 0)
+    notes.put(db, "losses_handled", 0)
     db.execute("UPDATE uploads SET answer = NULL, sent = 1, doubt = 1 WHERE receipt IS NOT NULL")
     db.execute("UPDATE models SET scored = 0")
 
