@@ -50,6 +50,7 @@ var plants = []struct {
 	{"P2 no version lists an upload past the bound of its own generation", labelled, func(o *op) { o.Oldest, o.Clock = 1, 1e5 }},
 	{"P2 labels follow from the list, bit for bit", labelled, func(o *op) { o.Labels = "other" }},
 	{"P3 a version with no new receipt is an expiry or a withdrawal", labelled, nil},
+	{"P1 no receipt is lost while a disk has its content", ended, func(o *op) { o.Fate = "lost" }},
 	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.Fate, o.EndVersion = "live", 0 }},
 	{"P3 a refusal's reason is true, and the first that applies", is(record.Send, "stale"), refuse("future_generation", 409, false)},
 	{"P3 only a site at its quota is refused as over_quota", is(record.Send, "stale"), refuse("over_quota", 429, false)},

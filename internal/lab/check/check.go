@@ -82,6 +82,8 @@ type run struct {
 	outages         *outages
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
+	// majorityLostAt is when more than a minority of the disks was first lost, or never.
+	majorityLostAt time.Duration
 	// metQuota is true if any upload was refused as over_quota.
 	metQuota bool
 }
@@ -95,7 +97,7 @@ func newRun(r *history.Record) (*run, error) {
 		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
 		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
 		evidenceCap: wire.MaxEvidenceCode, clock: newGenerations(r), outages: newOutages(r),
-		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r),
+		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLostAt: majorityLostAt(r),
 	}
 	for x.EvidenceCap != 0 && wire.Evidence(c.evidenceCap) > x.EvidenceCap {
 		c.evidenceCap--
@@ -136,6 +138,8 @@ type shard struct {
 	current staircase[uint64, time.Duration]
 	// unresolved counts the uploads that may have counted without anybody seeing it.
 	unresolved int
+	// lostIn has, for each receipt that was rightly declared lost, the first version without it.
+	lostIn map[*upload]uint64
 
 	// Scratch space.
 	content []byte
@@ -148,6 +152,7 @@ func (c *run) checkShard(number uint32) findings {
 	s.gatherUploads()
 	s.gatherReceipts()
 	s.gatherVersions()
+	s.gatherLosses()
 	s.checkLists()
 	s.checkNumbering()
 	s.checkRealTime()

@@ -76,6 +76,8 @@ func (s *shard) checkEnd(u *upload, f *history.Fate) {
 		possible = s.pastBound(u.Generation, atMost) && (maker == nil || maker.Site != u.Site)
 	case history.Withdrawn:
 		possible = maker == nil && s.mayBeWithdrawn(u.Site, f.Done)
+	case history.Lost: // gatherLosses has judged whether it may have been
+		possible = maker == nil
 	case history.Live:
 	}
 	if !possible {

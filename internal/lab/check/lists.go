@@ -55,7 +55,7 @@ func (s *shard) checkLists() {
 			listed, known = s.checkListed(v, read, listed[:0])
 			live = s.checkUnlisted(v, read, live, listed)
 		} else {
-			live = slices.DeleteFunc(live, func(u *upload) bool { return s.pastBound(u.Generation, v.generation) })
+			live = slices.DeleteFunc(live, func(u *upload) bool { return s.pastBound(u.Generation, v.generation) || s.lostBy(u, v.number) })
 			listed, known = append(listed[:0], live...), s.listFollows(v)
 			if first := &v.reads[0]; known && int(first.Receipts) != len(listed) {
 				s.violate(ruleExactList, "version %d has %d receipts %v, but must have %d", v.number, first.Receipts, when(first.Call), len(listed))
@@ -144,7 +144,7 @@ func (s *shard) checkUnlisted(v *version, read *history.Read, live, listed []*up
 				p.first.Sent <= read.Done+s.Slack && s.pastBound(p.Generation, v.generation)
 		}
 		if u.version == v.number ||
-			!s.pastBound(u.Generation, v.generation) && !s.mayBeWithdrawn(u.Site, read.Done) && !u.anyPeer(replacedUnseen) {
+			!s.pastBound(u.Generation, v.generation) && !s.mayBeWithdrawn(u.Site, read.Done) && !s.lostBy(u, v.number) && !u.anyPeer(replacedUnseen) {
 			s.violate(ruleNeverDropped, "version %d of generation %d, with %d receipts, lacks %v %v", v.number, v.generation, len(listed), u, when(read.Call))
 		}
 		return true
@@ -179,10 +179,10 @@ func (s *shard) checkCurrent(v *version, listed []*upload) {
 	}
 }
 
-// checkNumbering checks that every version has a cause: an upload, a tick or a withdrawal.
+// checkNumbering checks that every version has a cause: an upload, a tick, a withdrawal or a loss.
 // An upload that counted twice shows here even if no reader saw it.
 func (s *shard) checkNumbering() {
-	spare := uint64(s.unresolved + len(s.withdrawals))
+	spare := uint64(s.unresolved + len(s.withdrawals) + s.versionsOfLosses())
 	previous, coming := version{generation: 1}, s.receipts
 	for _, v := range s.versions {
 		var receipts uint64

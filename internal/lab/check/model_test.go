@@ -228,7 +228,7 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	members := versions[number-1].list
-	if form != wire.NoLabels && slices.ContainsFunc(members, func(r *modelReceipt) bool { return m.withdrawn[r.Site] && r.endVersion != 0 }) {
+	if form != wire.NoLabels && slices.ContainsFunc(members, func(r *modelReceipt) bool { return m.withdrawn[r.Site] && r.endVersion != 0 || r.fate == "lost" }) {
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	if number > 3 && m.buggy("lists an old version's receipts") {

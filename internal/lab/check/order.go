@@ -63,7 +63,7 @@ func (s *shard) checkRead(r *history.Read) {
 		if r.HasList {
 			kept = s.horizon
 		}
-		released := !r.HasList && s.mayBeSucceeded(r.Asked, r.Done) && s.mayListWithdrawn(r.Asked, r.Done)
+		released := !r.HasList && s.mayBeSucceeded(r.Asked, r.Done) && (s.mayListWithdrawn(r.Asked, r.Done) || s.listsLost(r.Asked))
 		if !released && !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {
 			s.violate(ruleEarlier, "version %d was too old %v, less than %v after it was the newest", r.Asked, when(r.Call), kept)
 		}

@@ -24,6 +24,7 @@ var (
 	ruleUniqueReceipt = rule{"P1", "unique-receipt"}
 	ruleCountedOnce   = rule{"P1", "counted-once"}
 	ruleReceiptKept   = rule{"P1", "receipt-kept"}
+	ruleSurvives      = rule{"P1", "survives-a-minority"}
 	ruleDigest        = rule{"P1", "digest"}
 	ruleOneContent    = rule{"P1", "one-content"}
 	ruleOnlySent      = rule{"P1", "only-what-was-sent"}

@@ -48,8 +48,9 @@ const (
 	Replaced
 	Expired
 	Withdrawn
+	Lost
 )
 
-var ends = []string{"live", "replaced", "expired", "withdrawn"}
+var ends = []string{"live", "replaced", "expired", "withdrawn", "lost"}
 
 func (e End) String() string { return ends[e] }
