@@ -302,7 +302,4 @@ func (m *Machine) Reset() error {
 }
 
 // Whole implements ledger.Machine.
-func (m *Machine) Whole(index uint64) bool { return m.Counted(index) && m.uses.payloads.Whole(index) }
-
-// Counted says whether the payload store knows what the entries up to index have begun and ceased to use.
-func (m *Machine) Counted(index uint64) bool { return m.uses.counted.Load() >= index }
+func (m *Machine) Whole(index uint64) bool { return m.uses.whole(index) }

@@ -50,8 +50,8 @@ type usesAt struct {
 	shifted []exchange.Use
 }
 
-// add and recount are for the goroutine that applies. st and members are as the entries left them.
-func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
+// withShare fills in which slices this node held before some entries, and what they have shifted.
+func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membership) usesAt {
 	u.held = q.members.HeldBy(q.self)
 	q.members = members
 	if held := members.HeldBy(q.self); held != u.held {
@@ -65,6 +65,12 @@ func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
 			u.shifted = append(u.shifted, use)
 		})
 	}
+	return u
+}
+
+// add and recount are for the goroutine that applies. st and members are as the entries left them.
+func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
+	u = q.withShare(u, st, members)
 	q.mu.Lock()
 	q.queue, q.uncounted = append(q.queue, u), q.uncounted+len(u.uses)
 	start, wait := !q.running, q.uncounted > maxUncounted
@@ -88,22 +94,29 @@ func (q *uses) count() {
 			return
 		}
 		for _, at := range queue {
-			for _, u := range at.uses {
-				if at.held.Has(u.Shard) {
-					q.tell(u, at.first)
-				}
-			}
-			for _, u := range at.shifted {
-				q.tell(u, 0) // as in recount
-			}
-			// Only now, with every use up to this entry counted, is an unused payload known to be unused.
-			if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {
-				q.payloads.Collect(at.cutoffMs)
-			}
-			q.counted.Store(at.last)
+			q.countAt(at)
 		}
 	}
 }
+
+func (q *uses) countAt(at usesAt) {
+	for _, u := range at.uses {
+		if at.held.Has(u.Shard) {
+			q.tell(u, at.first)
+		}
+	}
+	for _, u := range at.shifted {
+		q.tell(u, 0) // as in recount
+	}
+	// Only now, with every use up to this entry counted, is an unused payload known to be unused.
+	if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {
+		q.payloads.Collect(at.cutoffMs)
+	}
+	q.counted.Store(at.last)
+}
+
+// whole says whether the entries up to index have been counted, and every payload that they need is here.
+func (q *uses) whole(index uint64) bool { return q.counted.Load() >= index && q.payloads.Whole(index) }
 
 func (q *uses) tell(u exchange.Use, index uint64) {
 	if u.UntilMs == 0 {

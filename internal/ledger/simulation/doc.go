@@ -1,5 +1,6 @@
 // Package simulation runs the ledger's real replica, with its fence and with Raft, on
-// a simulated clock, network, disk and machine. A seed decides everything, so a failure
+// a simulated clock, network and disk. The rules, the accounting of payloads and the
+// rounds that declare them lost are the real ones too. A seed decides everything, so a failure
 // can be replayed. It has only tests:
 //
 //	go test ./internal/ledger/simulation                              # what make test runs

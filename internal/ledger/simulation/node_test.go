@@ -22,6 +22,8 @@ type node struct {
 	backups []disk
 	// syncTime is the least that a sync takes.
 	syncTime time.Duration
+	// replayTime is what its machine takes for each entry of a backlog.
+	replayTime time.Duration
 	// unrecovered is set from the loss of any synced write until the node says that it is sound.
 	unrecovered bool
 }
@@ -116,17 +118,16 @@ func (n *node) start() {
 	p.replica = replica.New(config, n.disk.clone().log, p.mark, trust)
 	n.process = p
 	p.check()
+	p.openPayloads()
+	if _, sound := p.replica.Sound(); !sound {
+		p.mustHold = uint64(len(w.history))
+	}
 	p.do(p.tick)
 }
 
 func (n *node) tally() {
 	n.disk.tally = n.w.unique()
 	n.witness.tally = n.disk.tally
-}
-
-func (n *node) store(payload uint64) {
-	n.disk.payloads[payload] = true
-	n.tally()
 }
 
 // kill may leave the write under way on the disk, unwitnessed, and the machine ahead of its checkpoint.
@@ -160,6 +161,11 @@ func (n *node) powerCut() {
 
 func (n *node) replaceDisk(d disk) {
 	n.kill()
+	for number := range n.w.rotten {
+		if d.payloads[number] && !n.disk.payloads[number] {
+			n.w.broughtBack[number] = true
+		}
+	}
 	n.disk, n.unrecovered = d.clone(), true
 }
 

@@ -2,11 +2,11 @@ package simulation
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -17,9 +17,17 @@ type oracle struct {
 	membership *roster.Membership
 	// leaders has the process that led each term.
 	leaders map[uint64]uint64
+	// uploads has the payloads that have receipts, less those that have been declared lost.
 	uploads []upload
 	// divergent is set by a script that makes replicas differ on purpose. There is then more than one history.
 	divergent bool
+	state     *exchange.State
+	// rotten has the payloads of which a run has damaged more copies than a cluster need survive, and
+	// resent those that a site has sent again without an answer so far.
+	rotten, resent map[uint64]bool
+	// broughtBack has the payloads of which a backup that was put back had a copy after they had rotted.
+	broughtBack  map[uint64]bool
+	declaredLost int
 }
 
 // upload is a payload with a receipt.
@@ -37,15 +45,62 @@ func (w *world) checkCommitted(p *process, entries []*pb.Entry) {
 		if m := replica.MembershipOf(e); m != nil {
 			w.membership = m
 			w.logf("    entry %d of term %d: %+v", e.GetIndex(), e.GetTerm(), m.Members)
-		} else if _, _, command := replica.CommandOf(e); len(command) == 16 && binary.LittleEndian.Uint64(command[8:]) == w.membership.Epoch {
-			w.uploads = append(w.uploads, upload{binary.LittleEndian.Uint64(command), e.GetIndex()})
+		} else {
+			w.noteCommand(e)
 		}
 	}
+}
+
+func (w *world) noteCommand(e *pb.Entry) {
+	c, outcome := w.applyEntry(w.state, e, w.membership)
+	if c.Record != nil && outcome.Verdicts != nil {
+		delete(w.resent, c.Record.Uploads[0].Revision)
+	}
+	for _, use := range w.state.TakeUses() {
+		number := numberOf(use.Digest)
+		if use.UntilMs == 0 {
+			w.uploads = append(w.uploads, upload{number, e.GetIndex()})
+			continue
+		}
+		// The clock stands still, so only a declaration of loss ends a use.
+		w.logf("    entry %d declares payload %d lost", e.GetIndex(), number)
+		w.declaredLost++
+		w.uploads = slices.DeleteFunc(w.uploads, func(u upload) bool { return u.payload == number })
+		w.checkLoss(number)
+	}
+}
+
+// checkLoss demands that a payload which is declared lost is on no member's disk. Copies from a site whose
+// record has not been committed do not count: the site has had no answer, and will be told of the loss.
+// Nor do those that a backup has brought back, which can happen at any moment after the last answer.
+func (w *world) checkLoss(number uint64) {
+	if !w.rotten[number] {
+		w.fail("false loss", "payload %d is declared lost, though no more than a minority of disks was", number)
+	}
+	for _, n := range w.members() {
+		if n.disk.payloads[number] && !w.resent[number] && !w.broughtBack[number] {
+			w.fail("false loss", "payload %d is declared lost, and %s has it", number, n.Name)
+		}
+	}
+}
+
+// checkInSync demands that a node which comes to be in sync holds all that was recorded before it started.
+// With zones its share may have changed since, which checkZones follows.
+func (w *world) checkInSync(p *process) {
+	for _, u := range w.uploads {
+		if u.index <= p.mustHold && !p.disk.payloads[u.payload] && !w.rotten[u.payload] && !w.membership.Zoned() {
+			w.fail("lost payload", "%s is in sync without the payload of entry %d", p.Name, u.index)
+		}
+	}
+	p.mustHold = 0
 }
 
 func (w *world) checkProcess(p *process) {
 	if _, sound := p.replica.Sound(); sound {
 		p.unrecovered = false
+		if p.mustHold > 0 {
+			w.checkInSync(p)
+		}
 	}
 	if w.divergent {
 		return
@@ -81,7 +136,7 @@ func (w *world) checkPayloads() {
 				lacking++
 			}
 		}
-		if 2*lacking > len(voters) {
+		if 2*lacking > len(voters) && !w.rotten[u.payload] {
 			w.fail("lost payload", "%d of %d sound voters lack the payload of entry %d", lacking, len(voters), u.index)
 		}
 	}
@@ -99,62 +154,6 @@ func (w *world) voters() []*node {
 		member, _ := w.membership.Named(n.Name)
 		return !member.Voter
 	})
-}
-
-// upload does what a node does for a site: copies to a majority, then a record with the epoch.
-func (p *process) upload() {
-	w, m, payload := p.w, p.mark.Membership, p.w.unique()
-	var holders []uint64
-	var slice roster.Slices
-	slice.Add(uint32(payload))
-	for _, member := range m.Members {
-		if !member.Held().Has(uint32(payload)) {
-			continue
-		}
-		w.send(p.node, w.at(member.Address()), false, func(holder *process) {
-			holder.after(holder.syncTime+w.upTo(5*ms), func() {
-				holder.store(payload)
-				id, sound := holder.replica.Sound()
-				w.send(holder.node, p.node, false, func(caller *process) {
-					if caller != p || !sound || m.Covers(holders, slice) {
-						return
-					}
-					if holders = append(holders, id); m.Covers(holders, slice) && p.ready() {
-						p.replica.Propose(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, payload), m.Epoch))
-					}
-				})
-			})
-		})
-	}
-}
-
-func (p *process) missing(index uint64) (payloads []uint64) {
-	held := p.mark.Membership.HeldBy(p.Name)
-	for _, u := range p.w.uploads {
-		if u.index <= index && held.Has(uint32(u.payload)) && !p.disk.payloads[u.payload] {
-			payloads = append(payloads, u.payload)
-		}
-	}
-	return payloads
-}
-
-// repair asks one peer, fenced or not, about twice a second.
-func (p *process) repair() {
-	w := p.w
-	if !w.chance(10) {
-		return
-	}
-	p.letGo()
-	if missing := p.missing(p.mark.At.Index); len(missing) > 0 {
-		w.send(p.node, pick(w, w.members()...), false, func(peer *process) {
-			found := slices.DeleteFunc(missing, func(payload uint64) bool { return !peer.disk.payloads[payload] })
-			w.send(peer.node, p.node, false, func(caller *process) {
-				for _, payload := range found {
-					caller.store(payload)
-				}
-			})
-		})
-	}
 }
 
 // load has each node that answers take an upload and a read at about this interval, in ms.

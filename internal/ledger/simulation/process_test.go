@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -16,6 +15,10 @@ type process struct {
 	replica *replica.Replica
 	paused  bool
 	backlog []func()
+
+	keeper
+	// mustHold is the last entry whose payload it must hold before it is in sync; 0 once it is.
+	mustHold uint64
 
 	writes, syncing []replica.Write
 	// mark is where the machine stands, in memory.
@@ -55,7 +58,7 @@ func (p *process) resume() {
 
 func (p *process) tick() {
 	p.replica.Tick()
-	if index := p.replica.WholeWanted(); index != 0 && (p.w.sabotage == noWhole || len(p.missing(index)) == 0) {
+	if index := p.replica.WholeWanted(); index != 0 && p.whole(index) {
 		p.replica.Whole(index)
 	}
 	p.repair()
@@ -71,7 +74,7 @@ func (p *process) carryOut(out replica.Output) {
 	p.sync()
 	if len(out.Committed) > 0 {
 		w.checkCommitted(p, out.Committed)
-		p.toMachine(func() { p.apply(out.Committed) })
+		p.handToMachine(out.Committed)
 	}
 	if out.Checkpoint {
 		p.after(p.syncTime+w.upTo(100*ms), func() {
@@ -135,7 +138,21 @@ func (p *process) toMachine(job func()) {
 	p.after(p.appliesAt-p.w.now, job)
 }
 
+// handToMachine has entries applied together or, if they are a backlog on a slow machine, one by one.
+func (p *process) handToMachine(entries []*pb.Entry) {
+	const backlog = 20
+	if p.replayTime == 0 || len(entries) < backlog {
+		p.toMachine(func() { p.apply(entries) })
+		return
+	}
+	for entry := range slices.Chunk(entries, 1) {
+		p.appliesAt = max(p.appliesAt, p.w.now) + p.replayTime
+		p.toMachine(func() { p.apply(entry) })
+	}
+}
+
 func (p *process) apply(entries []*pb.Entry) {
+	first := p.mark.At.Index + 1
 	for _, e := range entries {
 		if e.GetIndex() <= p.mark.At.Index {
 			continue
@@ -145,10 +162,20 @@ func (p *process) apply(entries []*pb.Entry) {
 		}
 		p.mark.Advance(e)
 		p.check()
-		if process, _, command := replica.CommandOf(e); process == p.replica.Process() {
-			p.receiptFor = max(p.receiptFor, binary.LittleEndian.Uint64(command))
+		command, outcome := p.w.applyEntry(p.state, e, p.mark.Membership)
+		process, number, _ := replica.CommandOf(e)
+		if process != p.replica.Process() {
+			continue
+		}
+		if command.Record != nil {
+			p.receiptFor = max(p.receiptFor, command.Record.Uploads[0].Revision)
+		}
+		if then := p.awaited[number]; then != nil {
+			delete(p.awaited, number)
+			then(outcome)
 		}
 	}
+	p.accounts.Count(p.state, first, p.mark.At.Index, p.mark.Membership)
 	p.replica.Applied(p.mark.At.Index)
 }
 
@@ -167,6 +194,7 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 			to.after(w.upTo(200*ms), func() {
 				if mark.At.Index > to.mark.At.Index {
 					to.mark = mark
+					to.loadState()
 				}
 				to.disk.machine, taken = to.mark, true
 				to.check()

@@ -33,13 +33,17 @@ func playRandom(seed uint64, s sabotage) (*world, error) {
 
 // search plays seeds on every core until found says to stop.
 func search(from, count uint64, s sabotage, found func(seed uint64, w *world, err error) bool) {
+	searchWith(playRandom, from, count, s, found)
+}
+
+func searchWith(play func(uint64, sabotage) (*world, error), from, count uint64, s sabotage, found func(seed uint64, w *world, err error) bool) {
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				w, err := playRandom(from+i, s)
+				w, err := play(from+i, s)
 				mu.Lock()
 				if found(from+i, w, err) {
 					next.Store(count)

@@ -24,6 +24,9 @@ const (
 	noTally      sabotage = "the witness ignores payloads"
 	noWhole      sabotage = "a node is sound without its payloads"
 	noSync       sabotage = "writes are acknowledged before they are synced"
+	giveUp       sabotage = "a node that knows of no other member does without its payloads"
+	staleRound   sabotage = "a round counts whichever membership was asked"
+	askOnce      sabotage = "a member's first answer stands for its second"
 )
 
 type world struct {
@@ -67,7 +70,8 @@ func newZonedWorld(seed uint64, size, zones int, s sabotage) *world {
 		founders = append(founders, n.Member)
 	}
 	membership := roster.Found(founders)
-	w.oracle = oracle{membership: membership, leaders: map[uint64]uint64{}}
+	w.oracle = oracle{membership: membership, leaders: map[uint64]uint64{}, state: newState()}
+	w.rotten, w.resent, w.broughtBack = map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for i, n := range w.nodes {
 		n.create(replica.Genesis(membership, membership.Members[i].Replica, []byte("genesis")))
 		w.after(w.upTo(100*ms), n.start)

@@ -19,29 +19,17 @@ func (w *world) settled() bool {
 		!slices.ContainsFunc(m.Members, func(member roster.Member) bool { return !member.Settled() || member.Leaving })
 }
 
-// letGo deletes at once what the node no longer holds, where a real one would keep it for a while.
-func (p *process) letGo() {
-	if m := p.mark.Membership; m.Zoned() && m.Epoch == p.w.membership.Epoch {
-		held := m.HeldBy(p.Name)
-		for payload := range p.disk.payloads {
-			if !held.Has(uint32(payload)) {
-				delete(p.disk.payloads, payload)
-			}
-		}
-	}
-}
-
 // checkZones demands each payload of a majority of the zones. It is forgiven only to a holder that is recovering.
 func (w *world) checkZones() {
 	zones, nodes := len(w.membership.Zones()), w.members()
 	for _, u := range w.uploads {
 		having := map[string]bool{}
 		for i, member := range w.membership.Members {
-			if n := nodes[i]; member.Holds.Has(uint32(u.payload)) && (n.unrecovered || n.disk.payloads[u.payload]) {
+			if n := nodes[i]; member.Holds.Has(shardOf(u.payload)) && (n.unrecovered || n.disk.payloads[u.payload]) {
 				having[member.Zone] = true
 			}
 		}
-		if 2*len(having) <= zones {
+		if 2*len(having) <= zones && !w.rotten[u.payload] {
 			w.fail("lost payload", "the payload of entry %d is only in %v", u.index, having)
 		}
 	}
