@@ -82,8 +82,9 @@ that nobody waits for after half a second; a full local backlog is skipped in th
 its ledger has named the payload for a second. Heartbeats in both directions find a silent connection in 1.5 s, and dials overlap, so
 a healed network is used again within half a second.
 
-A payload that *every* member says it lacks is given up, and `status` counts it. Without that, one upload damaged on all disks would
-keep every returning node fenced until the upload expired.
+A payload that *every* member says it lacks must cease to be needed, or one upload damaged on all disks would keep every returning
+node fenced until the upload expired. At first each node gave such a payload up by itself. That lost data, and
+[the ledger now decides it](lost-uploads.md).
 
 ## Measurements
 All our own, on a 32-core VM with one ext4 disk, which other work kept busy (load average 2 to 200). Compare within a row only.

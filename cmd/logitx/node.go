@@ -104,7 +104,8 @@ func overrideCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "override NAME", Short: "Go on from one node's disk when a majority is lost for good", Args: arguments(1),
 		Long: `The last resort when the disks of a majority are lost for good: node NAME goes on as the only voter, in a new history.
-Receipts that it does not have are given up. Without --confirm, this only says what may be lost.
+Receipts that it does not have are given up. So are uploads whose content is on no node that answers: first start
+every node whose disk may be good. Without --confirm, this only says what may be lost, and counts those uploads.
 The other nodes rejoin by themselves; remove or replace those that will not come back. The audit log records it.
 
 A cluster that is merely waiting for nodes needs none of this, and resumes when they are back.`,
