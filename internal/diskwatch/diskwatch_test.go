@@ -179,3 +179,12 @@ func TestAHungLogHoldsNobodyUpAndCatchesUpLater(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkTiming is what the watcher adds to each write and each sync.
+func BenchmarkTiming(b *testing.B) {
+	w := New(vfs.NewMem(), "/data")
+	for b.Loop() {
+		end := w.timer.begin("sync", "/data/file")
+		end()
+	}
+}

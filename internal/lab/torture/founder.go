@@ -17,12 +17,19 @@ const (
 	bySnapshot = "by-snapshot/"
 )
 
+// quiet is part of the name of a scenario whose load ends after quietAfter, before its faults begin.
+const (
+	quiet      = "quiet-"
+	quietAfter = 2 * time.Second
+)
+
 // shortLogBytes is the shortest log that a schedule keeps. A second of load is longer.
 const shortLogBytes = 16 << 10
 
 func catchUpScenarios() []scenario {
 	return []scenario{
 		{name: byLog + "founder/1", nodes: 1, script: (*stage).growFromOne, narrow: true},
+		{name: byLog + quiet + "founder/1", nodes: 1, script: (*stage).growFromOneWhenQuiet, narrow: true},
 		{name: bySnapshot + "founder/1", nodes: 1, script: (*stage).growFromOne, narrow: true},
 		{name: bySnapshot + "interrupted/3", nodes: 3, script: (*stage).interruptSnapshots},
 	}
@@ -42,6 +49,13 @@ func (s *stage) growFromOne() {
 		restart()
 		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, node, sound) })
 	}
+}
+
+// growFromOneWhenQuiet leaves every upload in the part of the log in which the founder is alone. Payloads are fetched
+// oldest first, so under load a node that waits only for the later ones has the earlier ones too, and is not found out.
+func (s *stage) growFromOneWhenQuiet() {
+	pace.Sleep(s.ctx, time.Until(s.start.Add(quietAfter+time.Second)))
+	s.growFromOne()
 }
 
 // interruptSnapshots leaves a minority further behind than the log reaches, and strikes it or the leader while

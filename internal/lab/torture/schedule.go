@@ -96,6 +96,10 @@ func NewSchedule(seed uint64) Schedule {
 		s.ChallengeAt = d.momentToChallenge(s.Faults)
 		s.Workload.Duration += challengeTime
 	}
+	if strings.Contains(s.Name, quiet) {
+		s.Workload.Duration = quietAfter
+		s.Workload.Events = nil
+	}
 	if strings.Contains(s.Name, byLog) {
 		s.KeepLogBytes = 0
 	} else if strings.Contains(s.Name, bySnapshot) {
