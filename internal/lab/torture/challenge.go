@@ -185,7 +185,6 @@ func (s *stage) challengeAmidFaults(window context.Context, d dice) (wiped []int
 	for range maxStops {
 		over := true
 		s.clock.stopFor(func() {
-			// Status cannot know of a flipped bit that nothing has read yet, so its claims do not cover one.
 			if s.hasLatentDamage() {
 				return
 			}
@@ -214,14 +213,19 @@ func (s *stage) countDamaged(nodes []int) {
 	}
 }
 
-func (s *stage) hasLatentDamage() (has bool) {
-	s.locked(func() {
-		has = slices.ContainsFunc(s.spans, func(span cluster.Span) bool { return span.Fault.Do == cluster.FlipBit })
-		for a := range s.inForce {
-			has = has || a.Fault.Do == cluster.FlipBit
+// hasLatentDamage says whether a disk has a defect that shows only when the right place is read. Status cannot know
+// of one before then, so its claims do not cover it. A disk on which every read fails is found by the node's own test.
+func (s *stage) hasLatentDamage() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for a := range s.inForce {
+		f := a.Fault
+		someReadsFail := f.Do == cluster.FailRead && (f.In != "" || f.Percent < 100)
+		if f.Do == cluster.FlipBit || f.Do == cluster.BadSector || someReadsFail {
+			return true
 		}
-	})
-	return has
+	}
+	return slices.ContainsFunc(s.spans, func(span cluster.Span) bool { return span.Fault.Do == cluster.FlipBit })
 }
 
 // A planClock is the time of a random schedule's plan. It stands still during a challenge.
