@@ -24,6 +24,7 @@ It never creates a cluster. With an empty or old disk it catches up from the oth
 	}
 	path := configFlag(cmd)
 	format := cmd.Flags().String("log-format", "json", "json or text")
+	profiles := cmd.Flags().Bool("pprof", false, "serve Go's profiles under /debug/pprof to anyone who can reach the monitoring port")
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -41,8 +42,11 @@ It never creates a cluster. With an empty or old disk it catches up from the oth
 		if err != nil {
 			return err
 		}
+		if *profiles && cfg.MonitorListen == "" {
+			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
+		}
 		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
-		return server.Run(cmd.Context(), cfg, server.Env{})
+		return server.Run(cmd.Context(), cfg, server.Env{Profiles: *profiles})
 	}
 	return cmd
 }

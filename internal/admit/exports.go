@@ -3,6 +3,7 @@ package admit
 import (
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,7 +24,11 @@ const (
 var errSlow = errors.New("the reader is slow, and the places for slow readers are taken")
 
 // Exports bounds the exports that a node serves at once.
-type Exports struct{ all, slow *semaphore.Weighted }
+type Exports struct {
+	all, slow *semaphore.Weighted
+	// readers has the Holder of each reader that has an export. A reader gets only one, so that it cannot take every place.
+	readers sync.Map
+}
 
 // NewExports starts with none.
 func NewExports() *Exports {
@@ -32,20 +37,27 @@ func NewExports() *Exports {
 
 // Export is one of them, and the way to its reader.
 type Export struct {
-	of  *Exports
-	to  io.Writer
-	cut func()
+	of     *Exports
+	holder Holder
+	to     io.Writer
+	cut    func()
 	// credit is how long the reader may keep a write waiting, beyond the time for its bytes.
 	credit time.Duration
 	slow   bool
 }
 
 // Open admits an export, or refuses it. cut must make a write to the reader fail, and is called only during one.
-func (e *Exports) Open(reader io.Writer, cut func()) (*Export, *wire.Refusal) {
+func (e *Exports) Open(holder Holder, reader io.Writer, cut func()) (*Export, *wire.Refusal) {
+	if holder.Role == wire.RoleReader {
+		if _, hasOne := e.readers.LoadOrStore(holder, nil); hasOne {
+			return nil, wire.Refuse(wire.Overloaded, "this node is serving an export to this reader already")
+		}
+	}
 	if !e.all.TryAcquire(1) {
+		e.readers.Delete(holder)
 		return nil, wire.Refuse(wire.Overloaded, "this node is serving %d exports already", maxExports)
 	}
-	return &Export{of: e, to: reader, cut: cut, credit: slowAfter}, nil
+	return &Export{of: e, holder: holder, to: reader, cut: cut, credit: slowAfter}, nil
 }
 
 // Write fails if the reader turns out to be one slow reader too many. Those that were slow before it go on.
@@ -78,4 +90,5 @@ func (x *Export) Close() {
 		x.of.slow.Release(1)
 	}
 	x.of.all.Release(1)
+	x.of.readers.Delete(x.holder)
 }

@@ -19,7 +19,11 @@ import (
 // API serves one node.
 type API struct {
 	Metrics *metrics.Metrics
+	// MemoryHits counts the requests that were refused for lack of memory, and StreamHits those that
+	// were dropped because their connection had too many without a token.
+	MemoryHits, StreamHits guard.Hits
 
+	memory  *admit.Memory
 	node    *node.Node
 	gate    *admit.Gate
 	exports *admit.Exports
@@ -98,6 +102,7 @@ func (a *API) routes() []route {
 // New makes the handler of a node's public port.
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
+	a.memory = admit.NewMemory(bufferBytes)
 	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak, which grows with its cores.
 	// More would only be a longer queue for a site that sends little.
 	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)
@@ -115,10 +120,25 @@ func New(n *node.Node, log *slog.Logger) *API {
 	return a
 }
 
+// ServeHTTP expects a server with ReadTimeout and WriteTimeout, which bound every request whose route sets no deadlines of its own.
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// A cache between us and a reader would make versions go back.
 	w.Header()["Cache-Control"] = noCache
+	if r.ProtoMajor == 1 || a.hasKnownToken(r) {
+		a.mux.ServeHTTP(w, r)
+		return
+	}
+	if !guard.BeginAnonymous(r.Context()) {
+		// A refusal with a body would wait for the caller to read it, and be one more open stream.
+		a.StreamHits.Add(r.RemoteAddr)
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusTooManyRequests)
+		return
+	}
+	defer guard.EndAnonymous(r.Context())
 	a.mux.ServeHTTP(w, r)
+	// A short answer would otherwise be sent after the request has stopped counting.
+	_ = http.NewResponseController(w).Flush()
 }
 
 var noCache = []string{"private, no-cache"}
@@ -129,7 +149,7 @@ func (a *API) handler(rt route) http.HandlerFunc {
 		began := time.Now()
 		c, err := a.caller(rt, r)
 		if err == nil {
-			err = rt.handle(w, r, c)
+			err = a.handle(rt, w, r, c)
 		}
 		if c.Role == wire.RoleSite && err == nil {
 			a.node.Recent.Contact(c.Of, c.Name, nil)
@@ -143,4 +163,10 @@ func (a *API) handler(rt route) http.HandlerFunc {
 		}
 		served(began)
 	}
+}
+
+func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	answer := &response{ResponseWriter: w, api: a, caller: c, memory: a.memory.Reserve(holderOf(c))}
+	defer answer.memory.Release()
+	return rt.handle(answer, r, c)
 }

@@ -16,8 +16,8 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if rt.roles == nil {
 		return node.Caller{}, nil
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+	token := bearerToken(r)
+	if token == "" {
 		return node.Caller{}, wire.Refuse(wire.BadToken, "the request has no bearer token")
 	}
 	if (rt.pattern == statusRoute || rt.pattern == metricsRoute) && a.node.IsFoundingAdmin(token) {
@@ -38,6 +38,25 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		}
 	}
 	return c, nil
+}
+
+// bearerToken returns "" if the request has none.
+func bearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
+// hasKnownToken asks only this node's own state. It decides how a request is counted, and never what it may do.
+func (a *API) hasKnownToken(r *http.Request) bool {
+	token := bearerToken(r)
+	if token == "" {
+		return false
+	}
+	_, known := a.node.Known(wire.HashToken(token))
+	return known
 }
 
 // authenticate looks at the address only once a token is unknown here, so failures never count against a valid one.

@@ -19,27 +19,61 @@ const (
 	timeToHangUp = 250 * time.Millisecond
 )
 
-// patientBody reads a request's body. It gives up on a sender that is silent, however slow it may be otherwise.
+// patientBody reads a request's body. It gives up on a sender that is silent for longer than its patience,
+// or that has fallen that far behind slowestBytesPerS.
 type patientBody struct {
 	w        http.ResponseWriter
 	r        *http.Request
 	rc       *http.ResponseController
 	patience time.Duration
-	renewed  time.Time
-	over     bool // no more can come
+	// The sender's pace is that of the bytes received since began.
+	began    time.Time
+	received int
+	// renewed is when the deadlines were last moved, and behind is how far behind the sender was then.
+	renewed time.Time
+	behind  time.Duration
+	over    bool // no more can come
 }
 
 func patiently(w http.ResponseWriter, r *http.Request) *patientBody {
+	if routed, ok := w.(*response); ok {
+		w = routed.ResponseWriter // abandon needs net/http's own
+	}
 	return &patientBody{w: w, r: r, rc: http.NewResponseController(w), patience: silence}
 }
 
-func (b *patientBody) Read(p []byte) (int, error) {
-	// Moving a deadline costs more than reading the clock.
-	if time.Since(b.renewed) > b.patience/16 {
-		b.renewed = time.Now()
-		_ = b.rc.SetReadDeadline(b.renewed.Add(b.patience + b.patience/16))
+// restart judges the sender's pace afresh from the next read. A stream of uploads may last for days, so each of its frames is timed by itself.
+func (b *patientBody) restart() {
+	b.began = time.Time{}
+	b.received = 0
+	if b.behind > b.slack() {
+		b.renewed = time.Time{} // the deadline in force was shortened for the frame before
 	}
+}
+
+// slack is how long the deadlines are left where they are.
+func (b *patientBody) slack() time.Duration { return b.patience / 16 }
+
+// renewDeadlines gives the sender time for more. It does so only now and then, as moving a deadline costs more than reading the clock.
+func (b *patientBody) renewDeadlines() {
+	now := time.Now()
+	if b.began.IsZero() {
+		b.began = now
+	}
+	if now.Sub(b.renewed) <= b.slack() {
+		return
+	}
+	b.renewed = now
+	b.behind = max(now.Sub(b.began)-timeFor(b.received), 0)
+	_ = b.rc.SetReadDeadline(now.Add(b.patience + b.slack() - b.behind))
+	// HTTP/2 resets a stream at its write deadline even if nothing is being written.
+	_ = b.rc.SetWriteDeadline(now.Add(WriteTimeout))
+}
+
+func (b *patientBody) Read(p []byte) (int, error) {
+	b.renewDeadlines()
 	n, err := b.r.Body.Read(p)
+	b.received += n
 	b.over = err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF)
 	if err == io.EOF {
 		// net/http now watches the connection, and would take a passed deadline for a client that has gone.
@@ -56,7 +90,9 @@ func (b *patientBody) drain() {
 		_ = b.rc.SetReadDeadline(time.Now().Add(time.Second)) // net/http reads on, and no body may come
 		return
 	}
-	b.patience, b.renewed = time.Second, time.Time{}
+	b.patience = time.Second
+	b.renewed = time.Time{}
+	b.restart()
 	_, _ = io.CopyN(io.Discard, b, 8<<20)
 }
 

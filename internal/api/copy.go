@@ -23,7 +23,7 @@ func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if params.Has("shard") {
 		q.Shard = new(uint32(shard))
 	}
-	admitted, refusal := a.exports.Open(w, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	admitted, refusal := a.exports.Open(holderOf(c), w, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
 	if refusal != nil {
 		return refusal
 	}
@@ -44,6 +44,5 @@ type longAnswer struct {
 
 func (l longAnswer) Write(b []byte) (int, error) {
 	l.w.Header().Set("Content-Type", l.media)
-	allowTimeToSend(l.w, len(b))
-	return l.body.Write(b)
+	return writeInPieces(l.w, l.body, b)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,6 +16,17 @@ import (
 const (
 	// silence is how long a client may neither send nor take a byte. Satellite links stall for many seconds.
 	silence = 60 * time.Second
+	// slowestBytesPerS is the pace that a body or an answer must keep, once it has used up that allowance.
+	// It is a twentieth of the slowest link that sites have, since several requests share a link that loses packets.
+	slowestBytesPerS = 1600
+	// pieceBytes is how much of an answer is written under one deadline. A caller that stops reading is dropped
+	// after the time for one piece, however long the whole answer may take.
+	pieceBytes = 32 << 10
+
+	// ReadTimeout and WriteTimeout are the deadlines that every request starts with. They bound what net/http does by
+	// itself, such as discarding a body that no route reads. A route moves them for as long as its caller makes progress.
+	ReadTimeout  = silence
+	WriteTimeout = 2 * silence
 
 	maxSiteBody  = 1 << 20
 	maxAdminBody = 16 << 20
@@ -40,23 +52,50 @@ func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		h.Set("Connection", "close")
 	}
 	body, _ := json.Marshal(refusal) // plain data
-	send(w, refusal.Status, wire.MediaProblem, append(body, '\n'))
+	write(w, refusal.Status, wire.MediaProblem, append(body, '\n'))
 	if r.ContentLength != 0 {
 		patiently(w, r).dismiss()
 	}
 }
 
-// allowTimeToSend gives a slow link time for all the bytes, at a tenth of the slowest speed that sites have.
-func allowTimeToSend(w http.ResponseWriter, bytes int) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence + time.Duration(bytes/3200)*time.Second))
+// timeFor is how long the slowest caller takes for so many bytes.
+func timeFor(bytes int) time.Duration {
+	return time.Duration(bytes) * (time.Second / slowestBytesPerS)
 }
 
-func send(w http.ResponseWriter, status int, media string, body []byte) {
-	allowTimeToSend(w, len(body))
+// allowTimeToSend gives the caller time to take so many bytes, starting now.
+func allowTimeToSend(w http.ResponseWriter, bytes int) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence + timeFor(bytes)))
+}
+
+// writeInPieces writes b to body, which leads to w, and fails once the caller stops making progress.
+func writeInPieces(w http.ResponseWriter, body io.Writer, b []byte) (written int, err error) {
+	for piece := range slices.Chunk(b, pieceBytes) {
+		allowTimeToSend(w, len(piece))
+		n, err := body.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// write sends a whole answer whose memory is accounted for, or too small to matter.
+func write(w http.ResponseWriter, status int, media string, body []byte) {
 	w.Header()["Content-Type"] = []string{media}
 	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // a client that has gone will ask again
+	_, _ = writeInPieces(w, w, body) // a client that has gone will ask again
+}
+
+// send answers with 200. It keeps the body's memory reserved until the caller has taken it, and refuses if it cannot.
+func send(w http.ResponseWriter, media string, body []byte) error {
+	if err := reserve(w, cap(body)); err != nil {
+		return err
+	}
+	write(w, http.StatusOK, media, body)
+	return nil
 }
 
 // reply sends v as JSON, unless there is an error to return.
@@ -65,26 +104,53 @@ func reply(w http.ResponseWriter, v any, err error) error {
 		return err
 	}
 	body, err := json.Marshal(v)
-	if err == nil {
-		send(w, http.StatusOK, "application/json", append(body, '\n'))
+	if err != nil {
+		return err
 	}
-	return err
+	return send(w, "application/json", append(body, '\n'))
 }
 
 func noContent(w http.ResponseWriter, err error) error {
 	if err == nil {
+		allowTimeToSend(w, 0)
 		w.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }
 
-func readJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
-	body, err := io.ReadAll(io.LimitReader(patiently(w, r), limit+1))
-	if err != nil {
-		return wire.Refuse(wire.CutStream, "the body ended early: %v", err)
+// readBody reads a whole body into memory, which it reserves as the bytes arrive. Announcing a length reserves nothing.
+func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+	const firstBytes = 1 << 10
+	from := patiently(w, r)
+	body := make([]byte, 0, firstBytes)
+	for {
+		if len(body) == cap(body) {
+			size := min(2*len(body), int(limit)+1)
+			if err := reserve(w, size); err != nil {
+				return nil, err
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+		n, err := from.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		switch {
+		case int64(len(body)) > limit:
+			return nil, wire.Refuse(wire.TooLarge, "the body is over %d bytes", limit).With("limit", uint64(limit))
+		case err == io.EOF:
+			return body, nil
+		case err != nil:
+			return nil, wire.Refuse(wire.CutStream, "the body ended early: %v", err)
+		}
 	}
-	if int64(len(body)) > limit {
-		return wire.Refuse(wire.TooLarge, "the body is over %d bytes", limit).With("limit", uint64(limit))
+}
+
+func readJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
+	body, err := readBody(w, r, limit)
+	if err != nil {
+		return err
+	}
+	if err := reserve(w, decodedBytes(body)); err != nil {
+		return err
 	}
 	// A misspelt setting must not quietly become a default that can never be changed.
 	d := json.NewDecoder(bytes.NewReader(body))

@@ -44,6 +44,16 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return wire.Refuse(wire.TooLarge, "%d shards; the limit is %d", len(queries), limit).With("limit", uint64(limit))
 	}
 
+	// The answer is in memory twice while its parts are joined.
+	const headerBytes = 64
+	shape := charter.Shape()
+	partBytes := headerBytes + 2*shape.Classes + shape.Values()
+	if form == wire.ExactLabels {
+		partBytes += shape.Values()
+	}
+	if err := reserve(w, 2*len(queries)*partBytes); err != nil {
+		return err
+	}
 	parts := make([][]byte, len(queries))
 	reads, failed := errgroup.WithContext(r.Context())
 	reads.SetLimit(labelsAtOnce)
@@ -52,9 +62,14 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 			if failed.Err() != nil {
 				return wire.Refuse(wire.Unavailable, "the request has ended")
 			}
+			working := a.memory.Reserve(holderOf(c))
+			defer working.Release()
+			q.Reserve = func(shape wire.Shape, receipts int) error {
+				return a.resize(&working, c, versionBytes(q, shape, receipts))
+			}
 			err := a.node.Version(c, q, func(v *wire.Version) {
 				a.node.Recent.Read()
-				parts[i] = wire.AppendVersion(make([]byte, 4, 64+len(v.Present)+len(v.Labels)), v)
+				parts[i] = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 				binary.LittleEndian.PutUint32(parts[i], uint32(len(parts[i])-4))
 			})
 			if wire.IsRefusal(err, wire.NoVersion) {
@@ -66,6 +81,5 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	send(w, http.StatusOK, wire.MediaVersions, slices.Concat(parts...))
-	return nil
+	return send(w, wire.MediaVersions, slices.Concat(parts...))
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -13,11 +12,15 @@ import (
 
 const metricsRoute = "GET /metrics"
 
-// Monitor serves health, metrics and profiles with no token, for a port that only monitoring can reach.
-func (a *API) Monitor() http.Handler {
+// Monitor serves health and metrics with no token, for a port that only monitoring should reach. Profiles cost the
+// node time and show its insides, so they are served only if asked for.
+func (a *API) Monitor(profiles bool) http.Handler {
 	mux := http.NewServeMux()
 	for _, rt := range []route{{"GET /healthz", nil, a.alive}, {"GET /readyz", nil, a.ready}, {metricsRoute, nil, a.scrape}} {
 		mux.Handle(rt.pattern, a.handler(rt))
+	}
+	if !profiles {
+		return mux
 	}
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.Handle("GET /debug/pprof/heap", pprof.Handler("heap"))
@@ -27,8 +30,7 @@ func (a *API) Monitor() http.Handler {
 
 // alive asks nothing of the cluster: restarting a node that is waiting for the others would not help.
 func (a *API) alive(w http.ResponseWriter, _ *http.Request, _ node.Caller) error {
-	send(w, http.StatusOK, "text/plain", []byte("ok\n"))
-	return nil
+	return send(w, "text/plain", []byte("ok\n"))
 }
 
 func (a *API) ready(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -39,7 +41,6 @@ func (a *API) ready(w http.ResponseWriter, r *http.Request, c node.Caller) error
 }
 
 func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence))
 	a.Metrics.ServeHTTP(w, r)
 	return nil
 }
@@ -66,6 +67,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("payloads_unreadable", "Payloads for which the disk returns an error, and that have no new copy yet.", float64(payloads.Unreadable))
 	r.Gauge("repair_lag_seconds", "How long the oldest missing payload has been missing.", own.RepairLagS)
 
+	r.Gauge("buffered_bytes", "Memory that is reserved for answers and request bodies.", float64(a.memory.Used()))
 	streams, waiting := a.gate.Load()
 	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
 	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 only under overload.", float64(waiting))

@@ -1,11 +1,9 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
@@ -28,6 +26,9 @@ func (a *API) generation(w http.ResponseWriter, _ *http.Request, c node.Caller) 
 }
 
 func (a *API) shards(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	if err := a.reserveForShards(w, c, bytesPerShardNumber); err != nil {
+		return err
+	}
 	shards, err := a.node.Shards(c)
 	return reply(w, shards, err)
 }
@@ -60,8 +61,6 @@ func parseQuery(r *http.Request) (q node.Query, err error) {
 	return q, nil
 }
 
-var versionBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	q, err := parseQuery(r)
 	if err != nil {
@@ -73,24 +72,42 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if had := r.Header.Get("If-None-Match"); had != "" {
 		q.Has = func(number uint64) bool { return strings.Contains(had, etag(number)) }
 	}
-	var sendErr error
+	binary := strings.Contains(r.Header.Get("Accept"), wire.MediaVersion)
+	q.Reserve = func(shape wire.Shape, receipts int) error {
+		if binary {
+			return reserve(w, versionBytes(q, shape, receipts))
+		}
+		return reserve(w, versionBytes(q, shape, receipts)+versionJSONBytes(q, shape, receipts))
+	}
+	// The answer is sent only after the read has ended, so that a slow reader keeps nothing but its bytes in memory.
+	var number uint64
+	var encoded []byte
+	var described wire.VersionJSON
+	var describeErr error
 	err = a.node.Version(c, q, func(v *wire.Version) {
 		a.node.Recent.Read()
-		w.Header()["Etag"], w.Header()["Vary"] = []string{etag(v.Number)}, []string{"Accept"}
+		number = v.Number
 		switch {
-		case q.Has != nil && q.Has(v.Number):
-			w.WriteHeader(http.StatusNotModified)
-		case strings.Contains(r.Header.Get("Accept"), wire.MediaVersion):
-			buf := versionBuffers.Get().(*[]byte)
-			*buf = wire.AppendVersion((*buf)[:0], v)
-			send(w, http.StatusOK, wire.MediaVersion, *buf)
-			versionBuffers.Put(buf)
+		case q.Has != nil && q.Has(number):
+		case binary:
+			encoded = wire.AppendVersion(make([]byte, 0, v.EncodedBytes()), v)
 		default:
-			j, err := v.JSON(c.Of)
-			sendErr = reply(w, j, err)
+			described, describeErr = v.JSON(c.Of)
 		}
 	})
-	return cmp.Or(err, sendErr)
+	if err != nil {
+		return err
+	}
+	w.Header()["Etag"] = []string{etag(number)}
+	w.Header()["Vary"] = []string{"Accept"}
+	switch {
+	case q.Has != nil && q.Has(number):
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	case binary:
+		return send(w, wire.MediaVersion, encoded)
+	}
+	return reply(w, described, describeErr)
 }
 
 func (a *API) fate(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -107,9 +124,16 @@ func (a *API) content(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
-	content, err := a.node.Content(c, id)
-	if err == nil {
-		send(w, http.StatusOK, "application/octet-stream", content)
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := reserve(w, charter.Shape().ContentBytes()); err != nil {
+		return err
+	}
+	content, err := a.node.Content(c, id)
+	if err != nil {
+		return err
+	}
+	return send(w, "application/octet-stream", content)
 }

@@ -33,6 +33,9 @@ func (a *API) assignments(w http.ResponseWriter, r *http.Request, c node.Caller)
 			return err
 		}
 	}
+	if err := a.reserveForShards(w, c, bytesPerShardNumber); err != nil {
+		return err
+	}
 	assignments, err := a.node.Assign(c, stated)
 	return reply(w, assignments, err)
 }
@@ -52,6 +55,9 @@ func (a *API) lookups(w http.ResponseWriter, r *http.Request, c node.Caller) err
 func (a *API) revisionReceipts(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	revision, err := pathNumber(r, "revision", 53)
 	if err != nil {
+		return err
+	}
+	if err := a.reserveForShards(w, c, bytesPerAnswer); err != nil {
 		return err
 	}
 	answers, err := a.node.RevisionReceipts(c, revision)
@@ -74,6 +80,10 @@ func (a *API) audit(w http.ResponseWriter, r *http.Request, c node.Caller) error
 	frames := wire.NewFrameReader(patiently(w, r), shape)
 	if !frames.Next() {
 		return wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
+	}
+	_, frameBytes := frames.Announced()
+	if err := reserve(w, frameBytes); err != nil {
+		return err
 	}
 	f, refusal := frames.Read(make([]byte, shape.ContentBytes()))
 	if refusal != nil {

@@ -38,7 +38,12 @@ func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
 }
 
 func (p *pending) settle(version uint64, refusal *wire.Refusal) {
-	p.stream.buffers.Put(p.content)
+	// A client that does not read its answers keeps hundreds of these alive, and must not keep their contents too.
+	if p.content != nil {
+		p.stream.buffers.Put(p.content)
+		p.content = nil
+		p.upload.DropContent()
+	}
 	p.version, p.refusal = version, refusal
 	p.answered.Store(true)
 	p.stream.wakeWriter()
@@ -87,7 +92,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
 	body := patiently(w, r)
-	last := s.readFrames(wire.NewFrameReader(body, s.shape), admitted)
+	last := s.readFrames(body, admitted)
 	s.order <- nil
 	s.wakeWriter()
 	writing.Wait()
@@ -107,8 +112,21 @@ func (a *API) buffers(size int) *sync.Pool {
 }
 
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
-func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stream) (refusal *wire.Refusal) {
+func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
+	frames := wire.NewFrameReader(body, s.shape)
+	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
+	arriving := s.api.memory.Reserve(holderOf(s.caller))
+	defer arriving.Release()
 	for frames.Next() {
+		body.restart()
+		announced, bytes := frames.Announced()
+		if err := s.api.resize(&arriving, s.caller, bytes); err != nil {
+			refusal = wire.AsRefusal(err)
+			p := &pending{stream: s, shard: announced.Shard, revision: announced.Revision}
+			s.order <- p
+			p.settle(0, refusal)
+			break
+		}
 		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
 		var f wire.Frame
 		f, refusal = frames.Read(*p.content)
@@ -116,6 +134,8 @@ func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stre
 		s.order <- p
 		if refusal != nil {
 			p.settle(0, refusal)
+			arriving.Release()
+			body.restart()
 			continue
 		}
 		// To refuse the rest one by one would take as long as the link needs to bring them.
@@ -127,6 +147,8 @@ func (s *uploadStream) readFrames(frames *wire.FrameReader, admitted *admit.Stre
 		// What arrived whole counts even if the client has gone, and room always comes: every upload
 		// that holds some is answered within the node's patience.
 		admitted.Take(len(f.Content))
+		arriving.Release()
+		body.restart()
 		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
 		s.api.node.Submit(&p.upload)
 	}
@@ -143,7 +165,7 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 		}
 		if time.Since(renewed) > silence/16 {
 			renewed = time.Now()
-			_ = rc.SetWriteDeadline(renewed.Add(2 * silence)) // it must outlast a silent request, to end it cleanly
+			_ = rc.SetWriteDeadline(renewed.Add(WriteTimeout)) // it must outlast a silent request, to end it cleanly
 		}
 		if _, err := w.Write(lines); err != nil || rc.Flush() != nil {
 			_ = rc.SetReadDeadline(time.Now()) // nobody is listening, so stop reading too

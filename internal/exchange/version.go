@@ -33,6 +33,16 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 // NewestNumber is 0 for a shard that has had no upload.
 func (e *Exchange) NewestNumber(shard uint32) uint64 { return e.shards[shard].version }
 
+// MostReceipts bounds the length of the list of a shard's newest version or, with past, of any of its versions.
+func (e *Exchange) MostReceipts(shard uint32, past bool) int {
+	sh := &e.shards[shard]
+	if past {
+		return len(sh.seats)
+	}
+	live, _ := sh.census(1)
+	return live
+}
+
 // Newest sets v to a shard's newest version, reusing v's memory.
 func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	if refusal := e.CheckShard(shard); refusal != nil {

@@ -42,10 +42,12 @@ func TestFailuresArePacedAndThenTurnedAway(t *testing.T) {
 func TestStrangersCannotShutASiteOut(t *testing.T) {
 	s := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/valid" {
-			Vouch(r.Context(), wire.Digest{})
+			Vouch(r.Context(), wire.Digest{1})
 		}
 	}))
-	connections := LimitConnections(s.Config, 3)
+	port := Limit(s.Listener, Limits{Connections: 3, Bytes: 1 << 30})
+	s.Listener = port
+	Attach(s.Config, time.Hour)
 	s.Start()
 	defer s.Close()
 	dial := func() net.Conn {
@@ -75,7 +77,9 @@ func TestStrangersCannotShutASiteOut(t *testing.T) {
 	if !answers(dial(), "/valid") || answers(dial(), "/valid") {
 		t.Error("the limit is not 3")
 	}
-	if open, evicted := connections.Count(); open != 3 || evicted != 22 {
+	open, _ := port.Load()
+	evicted, _ := port.Evictions.Read()
+	if open != 3 || evicted != 22 {
 		t.Errorf("%d are open and %d were evicted", open, evicted)
 	}
 	site.Close()
@@ -83,31 +87,5 @@ func TestStrangersCannotShutASiteOut(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("a closed connection still counts")
 		}
-	}
-}
-
-func TestOneTokenCannotShutAnotherOut(t *testing.T) {
-	var server http.Server
-	connections := LimitConnections(&server, perToken+2)
-	connect := func(token byte) net.Conn {
-		c, _ := net.Pipe()
-		Vouch(server.ConnContext(t.Context(), c), wire.Digest{token})
-		return c
-	}
-	for range 100 {
-		connect(1)
-	}
-	other := connect(2)
-	for range 100 {
-		connect(1)
-	}
-	if connections.open[other] == nil {
-		t.Error("the other site's connection was closed")
-	}
-	for c := range connections.open {
-		server.ConnState(c, http.StateClosed)
-	}
-	if len(connections.vouchedBy) > 0 || connections.strangers.Len() > 0 {
-		t.Error("closed connections are remembered")
 	}
 }

@@ -4,24 +4,26 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"runtime"
-	"sync/atomic"
 )
 
 var errHungUp = errors.New("the caller has hung up")
 
-// Listener is tls.NewListener for a port that thousands may call at once, as they do when a node starts or
-// wakes from a pause. Their handshakes take turns on half of the cores, since the ledger's heartbeats would
-// otherwise queue behind them all; and none is worked out for a caller that has given up waiting.
-func Listener(inner net.Listener, config *tls.Config) net.Listener {
-	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+// PaceHandshakes returns a copy of config under which only so many handshakes are worked out at once. It serves
+// connections that a Port has accepted.
+//
+// Thousands may call together, as they do when a node starts or wakes from a pause, and the ledger's heartbeats would
+// otherwise queue behind them all. No handshake is worked out for a caller that has given up waiting.
+func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
+	turns := make(chan struct{}, max(1, atOnce))
 	config = config.Clone()
 	// A turn lasts from having the caller's hello until the reply is ready, so no caller can draw it out.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		c := hello.Conn.(*caller)
+		c := Of(hello.Conn)
 		select {
 		case turns <- struct{}{}:
-			c.hasTurn.Store(true)
+			c.turns.Store(&turns)
+		case <-c.closed:
+			return nil, net.ErrClosed
 		case <-hello.Context().Done():
 			return nil, hello.Context().Err()
 		}
@@ -29,42 +31,18 @@ func Listener(inner net.Listener, config *tls.Config) net.Listener {
 			c.endTurn()
 			return nil, errHungUp
 		}
+		// Those that still wait must not displace one whose handshake has been paid for.
+		c.port.update(c, func() { c.stage = answered })
 		return nil, nil
 	}
-	return tls.NewListener(listener{inner, turns}, config)
+	return config
 }
 
-type listener struct {
-	net.Listener
-	turns chan struct{}
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func (c *Conn) endTurn() {
+	if c.turns.Load() == nil {
+		return
 	}
-	return &caller{Conn: c, turns: l.turns}, nil
-}
-
-type caller struct {
-	net.Conn
-	turns   chan struct{}
-	hasTurn atomic.Bool
-}
-
-func (c *caller) endTurn() {
-	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
-		<-c.turns
+	if turns := c.turns.Swap(nil); turns != nil {
+		<-*turns
 	}
-}
-
-func (c *caller) Write(b []byte) (int, error) {
-	c.endTurn()
-	return c.Conn.Write(b)
-}
-
-func (c *caller) Close() error {
-	c.endTurn()
-	return c.Conn.Close()
 }

@@ -19,7 +19,9 @@ func serveTLS(t *testing.T) (address string, wake func(), ended <-chan error) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { inner.Close() })
-	l, results := Listener(inner, &tls.Config{Certificates: certified.TLS.Certificates}), make(chan error, 1024)
+	paced := PaceHandshakes(&tls.Config{Certificates: certified.TLS.Certificates}, runtime.GOMAXPROCS(0)/2)
+	l := tls.NewListener(Limit(inner, Limits{Connections: 1 << 16, Bytes: 1 << 30}), paced)
+	results := make(chan error, 1024)
 	accept := func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
 			go func() {

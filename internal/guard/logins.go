@@ -5,7 +5,6 @@ package guard
 import (
 	"context"
 	"hash/maphash"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,13 +36,7 @@ type Logins struct {
 func NewLogins() *Logins { return &Logins{seed: maphash.MakeSeed()} }
 
 func (l *Logins) slot(remote string) uint64 {
-	address, _ := netip.ParseAddrPort(remote) // any that cannot be parsed share a slot
-	ip := address.Addr().Unmap()
-	if ip.Is6() {
-		subnet, _ := ip.Prefix(64) // one machine has the run of a /64
-		ip = subnet.Addr()
-	}
-	return maphash.Comparable(l.seed, ip) % uint64(len(l.accounts))
+	return maphash.Comparable(l.seed, subnetOf(remote)) % uint64(len(l.accounts))
 }
 
 // Flooding is true while an address fails faster than delays can pace it. Ask only about an unknown token.

@@ -3,13 +3,14 @@
 package metrics
 
 import (
+	"bytes"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -19,10 +20,14 @@ const namespace = "logitx"
 // waits has a bound at 1 s, the target, and at 3 s, the longest that a failover may take.
 var waits = []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 3, 10}
 
+// scrapesAtOnce bounds the processor time that callers of the monitoring port can take.
+const scrapesAtOnce = 2
+
 // Metrics counts one node's work, and serves it over HTTP.
 type Metrics struct {
-	http.Handler
 	registry *prometheus.Registry
+	// scrapes has a place for each scrape that is being worked out.
+	scrapes chan struct{}
 
 	receipts       prometheus.Histogram
 	uploadRefusals *prometheus.CounterVec
@@ -36,7 +41,8 @@ func New() *Metrics {
 	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	auto := promauto.With(r)
 	m := &Metrics{
-		Handler: promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: 8}), registry: r,
+		registry: r,
+		scrapes:  make(chan struct{}, scrapesAtOnce),
 		receipts: auto.NewHistogram(prometheus.HistogramOpts{
 			Namespace: namespace, Name: "receipt_wait_seconds", Buckets: waits,
 			Help: "From an upload's arrival to its receipt, retries included.",
@@ -58,6 +64,40 @@ func New() *Metrics {
 		m.uploadRefusals.WithLabelValues(string(reason))
 	}
 	return m
+}
+
+// ServeHTTP answers a scrape. The scrape has its place only while it is worked out and not while it is sent,
+// so that callers who do not read cannot take every place.
+func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	select {
+	case m.scrapes <- struct{}{}:
+	case <-r.Context().Done():
+		http.Error(w, "the request has ended", http.StatusServiceUnavailable)
+		return
+	}
+	text, err := m.text()
+	<-m.scrapes
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	_, _ = w.Write(text) // a caller that has gone will ask again
+}
+
+// text gives every metric in Prometheus's text format.
+func (m *Metrics) text() ([]byte, error) {
+	families, err := m.registry.Gather()
+	if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(&text, family); err != nil {
+			return nil, err
+		}
+	}
+	return text.Bytes(), nil
 }
 
 // Upload counts the answer to one upload.

@@ -99,3 +99,13 @@ func (n *Node) Charter(c Caller) (charter *exchange.Charter, err error) {
 	}
 	return charter, err
 }
+
+// EnrolledSites counts the sites of every exchange in this node's own state.
+func (n *Node) EnrolledSites() (sites int) {
+	n.Machine.View(func(s *exchange.State) {
+		for _, e := range s.Exchanges {
+			sites += len(e.Sites)
+		}
+	})
+	return sites
+}

@@ -45,6 +45,12 @@ func (u *Upload) Init(site exchange.Principal, classes int, f wire.Frame, sink S
 	return u.record.Digest
 }
 
+// DropContent lets go of the content of an upload that has been answered, so that keeping the upload does not keep that.
+func (u *Upload) DropContent() {
+	u.content = nil
+	u.record.Evidence = nil
+}
+
 // uploadQueue has no bound of its own: the API admits only so many bytes.
 type uploadQueue struct {
 	mu      sync.Mutex

@@ -19,6 +19,9 @@ type Query struct {
 	List   bool
 	// Has, if set, says whether the caller already has a version, which is then given with its number alone.
 	Has func(number uint64) bool
+	// Reserve, if set, is told how large the version may be before any of it is copied, and can refuse the read.
+	// It is called under the terms of Machine.View.
+	Reserve func(shape wire.Shape, receipts int) error
 }
 
 // reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
@@ -44,12 +47,20 @@ func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
 			return refusal
 		}
 		charter = &e.Charter
-		switch newest := e.NewestNumber(q.Shard); {
-		case q.Number != 0 && q.Number != newest:
-			past, refusal = e.Past(q.Shard)
-		case q.Has != nil && newest != 0 && q.Has(newest):
+		newest := e.NewestNumber(q.Shard)
+		wantsPast := q.Number != 0 && q.Number != newest
+		if !wantsPast && q.Has != nil && newest != 0 && q.Has(newest) {
 			had = newest
-		default:
+			return nil
+		}
+		if q.Reserve != nil {
+			if err := q.Reserve(charter.Shape(), e.MostReceipts(q.Shard, wantsPast)); err != nil {
+				return err
+			}
+		}
+		if wantsPast {
+			past, refusal = e.Past(q.Shard)
+		} else {
 			refusal = e.Newest(q.Shard, v)
 		}
 		return asError(refusal)

@@ -9,21 +9,29 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternway/logitx/internal/guard"
 )
 
 // greetingTimeout bounds the handshake of a caller that has shown no certificate yet.
 const greetingTimeout = 10 * time.Second
 
+// strangerBytes is the memory for callers that have shown no certificate yet. It holds about 680 handshakes,
+// which is more than all the other nodes of a large cluster begin at once.
+const strangerBytes = 32 << 20
+
 // Network is one node's end of every connection between nodes.
 type Network struct {
 	self     string
-	listener net.Listener
-	tls      *tls.Config
-	dial     func(ctx context.Context, node, addr string) (net.Conn, error)
-	handlers sync.WaitGroup
+	listener *guard.Port
+	// tls is for the connections that this node opens, and acceptTLS for those that it accepts.
+	tls, acceptTLS *tls.Config
+	dial           func(ctx context.Context, node, addr string) (net.Conn, error)
+	handlers       sync.WaitGroup
 
 	mu       sync.Mutex
 	services map[string]func(from string, c net.Conn)
@@ -45,7 +53,7 @@ func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx contex
 	}
 	n := &Network{
 		self:     self,
-		listener: listener,
+		listener: guard.Limit(listener, guard.Limits{Connections: guard.PeerConnections(), Bytes: strangerBytes}),
 		tls:      tlsConfig.Clone(),
 		dial:     dial,
 		services: map[string]func(string, net.Conn){},
@@ -53,12 +61,17 @@ func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx contex
 	}
 	n.tls.ClientAuth = tls.RequireAndVerifyClientCert
 	n.tls.DynamicRecordSizingDisabled = true // small first records only cost system calls here
+	// These turns are apart from the public port's, so that a crowd of sites never delays a peer.
+	n.acceptTLS = guard.PaceHandshakes(n.tls, runtime.GOMAXPROCS(0)/4)
 	n.handlers.Go(n.accept)
 	return n, nil
 }
 
 // Addr is the address that the network listens on.
 func (n *Network) Addr() string { return n.listener.Addr().String() }
+
+// Evictions counts the callers that were closed to make room before they had shown a certificate.
+func (n *Network) Evictions() *guard.Hits { return &n.listener.Evictions }
 
 // Handle calls h, on a goroutine of its own, for each connection to the service.
 // The connection is closed when h returns. from is proved by the caller's certificate.
@@ -132,7 +145,7 @@ func (n *Network) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		if c, err := n.track(tls.Server(&socket{Conn: raw}, n.tls)); err == nil {
+		if c, err := n.track(tls.Server(&socket{Conn: raw}, n.acceptTLS)); err == nil {
 			n.handlers.Go(func() { n.serve(c) })
 		}
 	}
@@ -145,6 +158,7 @@ func (n *Network) serve(c *conn) {
 	if err != nil || c.ConnectionState().PeerCertificates[0].VerifyHostname(from) != nil {
 		return
 	}
+	guard.Of(c).Trust()
 	service, err := readName(c)
 	if err != nil {
 		return

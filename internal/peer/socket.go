@@ -20,6 +20,9 @@ type socket struct {
 	burst *[]byte // collects the records of a large write, while there is one
 }
 
+// NetConn returns the connection underneath, as a tls.Conn does.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,21 +8,34 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/metrics"
 )
 
+// monitorBytes is the memory for the connections of the monitoring port.
+const monitorBytes = 16 << 20
+
 // serveMonitor serves plain HTTP until ctx ends, if the node has a port for monitoring.
-func serveMonitor(ctx context.Context, cfg *config.Node, handler http.Handler) error {
+func serveMonitor(ctx context.Context, cfg *config.Node, env Env, handler http.Handler, m *metrics.Metrics) error {
 	if cfg.MonitorListen == "" {
 		return nil
 	}
-	server := &http.Server{Addr: cfg.MonitorListen, Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
-	guard.LimitConnections(server, 64)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+	port, err := listen(cfg.MonitorListen, guard.Limits{Connections: guard.MonitorConnections(), Bytes: monitorBytes}, env.Log)
+	if err != nil {
 		return fmt.Errorf("opening the port for monitoring: %w", err)
+	}
+	watchLimit(ctx, env.Log, m, "monitor_connections", &port.Evictions)
+	server := &http.Server{
+		Handler:      handler,
+		ReadTimeout:  10 * time.Second,
+		WriteTimeout: api.WriteTimeout,
+	}
+	guard.Attach(server, 2*time.Minute)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(port); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serving the port for monitoring: %w", err)
 	}
 	return nil
 }

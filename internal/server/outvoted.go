@@ -46,7 +46,7 @@ func runOutvoted(ctx context.Context, cfg *config.Node, env Env, outvoted *ledge
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this node has diverged: "+why, http.StatusServiceUnavailable)
 	})
-	if err := serveMonitor(ctx, cfg, mux); err != nil {
+	if err := serveMonitor(ctx, cfg, env, mux, m); err != nil {
 		return err
 	}
 	<-ctx.Done()

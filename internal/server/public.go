@@ -2,42 +2,52 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
+	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/metrics"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
-// maxConnections leaves a quarter of the process's files for its disk and its peers.
-func maxConnections() int {
-	const most = 1 << 16
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return most
-	}
-	return int(min(most, files.Cur/4*3))
-}
+const (
+	// unprotectedBytes is the memory for connections that have shown no token, or more of one than it protects.
+	// Room for one more connection is added for each enrolled site, so that all of them can reconnect at once.
+	unprotectedBytes = 48 << 20
+	// unsentBytes is how much of an answer waits in the kernel for a slow caller.
+	unsentBytes = 128 << 10
+	// idleTimeout is long, because a new connection costs a satellite site seconds.
+	idleTimeout = 5 * time.Minute
+	// maxFrameBytes is the least that HTTP/2 allows. A connection keeps a buffer as large as its largest frame.
+	maxFrameBytes = 16 << 10
+)
 
 // servePublic serves clients until ctx ends, and returns once no request is being handled.
-func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Handler, m *metrics.Metrics) error {
+func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.API, enrolledSites func() int) error {
 	tlsConfig, err := cfg.PublicTLS()
 	if err != nil {
 		return err
 	}
 	tlsConfig.Time, tlsConfig.NextProtos = env.WallClock, []string{"h2", "http/1.1"}
-	listener, err := net.Listen("tcp", cfg.PublicListen)
+	port, err := listen(cfg.PublicListen, guard.Limits{Connections: guard.PublicConnections(), Bytes: unprotectedBytes}, env.Log)
 	if err != nil {
 		return fmt.Errorf("opening the port for clients: %w", err)
 	}
+	makeRoomForSites := func() { port.SetBytes(unprotectedBytes + int64(enrolledSites())*guard.ConnectionBytes) }
+	makeRoomForSites()
+	go func() {
+		for pace.Sleep(ctx, time.Second) {
+			makeRoomForSites()
+		}
+	}()
 	var handling sync.RWMutex
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -47,24 +57,29 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler http.Ha
 			defer handling.RUnlock()
 			handler.ServeHTTP(w, r)
 		}),
-		// Bodies have deadlines of their own, which move as long as a slow link delivers.
 		ReadHeaderTimeout: 30 * time.Second,
-		// A new connection costs a satellite site seconds.
-		IdleTimeout:    5 * time.Minute,
-		MaxHeaderBytes: 16 << 10,
-		HTTP2:          &http.HTTP2Config{MaxReceiveBufferPerStream: api.Window},
-		ErrorLog:       slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
+		ReadTimeout:       api.ReadTimeout,
+		WriteTimeout:      api.WriteTimeout,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:      guard.MaxStreams,
+			MaxReadFrameSize:          maxFrameBytes,
+			MaxReceiveBufferPerStream: api.Window,
+			// A stream's deadline is enforced by sending a reset, which a caller that reads nothing would hold up for ever.
+			WriteByteTimeout: api.WriteTimeout,
+		},
+		ErrorLog: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
 	}
-	connections := guard.LimitConnections(server, maxConnections())
-	m.Watch(func(r metrics.Report) {
-		open, evicted := connections.Count()
+	guard.Attach(server, idleTimeout)
+	watchLimit(ctx, env.Log, handler.Metrics, "public_connections", &port.Evictions)
+	handler.Metrics.Watch(func(r metrics.Report) {
+		open, bytes := port.Load()
 		r.Gauge("connections", "Open on the public port.", float64(open))
-		r.Counter("connections_evicted_total", "Closed to stay within the limit.", float64(evicted))
+		r.Gauge("unprotected_connection_bytes", "The estimated memory of those that no token protects.", float64(bytes))
 		reportExpiry(r, "public", tlsConfig)
 	})
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	env.Log.Info("listening", "address", cfg.Self().Public)
-	err = server.Serve(guard.Listener(listener, tlsConfig))
+	err = server.Serve(tls.NewListener(port, guard.PaceHandshakes(tlsConfig, runtime.GOMAXPROCS(0)/2)))
 	_ = server.Close()
 	handling.Lock() // for good: the stores are about to close
 	if errors.Is(err, http.ErrServerClosed) {

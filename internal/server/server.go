@@ -51,6 +51,8 @@ type Env struct {
 	ScrubEvery time.Duration
 	// MarkerPlace, is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
 	MarkerPlace string
+	// Profiles makes the monitoring port serve /debug/pprof.
+	Profiles bool
 }
 
 func (env Env) withDefaults() Env {
@@ -163,10 +165,13 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	face.Metrics.Watch(damage.metrics)
 
 	group, ctx := errgroup.WithContext(ctx)
+	watchLimit(ctx, log, face.Metrics, "peer_connections", network.Evictions())
+	watchLimit(ctx, log, face.Metrics, "anonymous_streams", &face.StreamHits)
+	watchLimit(ctx, log, face.Metrics, "buffers", &face.MemoryHits)
 	group.Go(func() error { m.Run(ctx); return nil })
 	group.Go(func() error { n.Run(ctx); return nil })
-	group.Go(func() error { return servePublic(ctx, cfg, env, face, face.Metrics) })
-	group.Go(func() error { return serveMonitor(ctx, cfg, face.Monitor()) })
+	group.Go(func() error { return servePublic(ctx, cfg, env, face, n.EnrolledSites) })
+	group.Go(func() error { return serveMonitor(ctx, cfg, env, face.Monitor(env.Profiles), face.Metrics) })
 	group.Go(func() error { damage.run(ctx); return nil })
 	group.Go(func() error {
 		select {

@@ -108,6 +108,23 @@ func (fr *FrameReader) Next() bool {
 	return n > 0
 }
 
+// Announced gives the shard and revision of the frame that Next found, and the most memory that reading it takes,
+// with its content. The header has not been checked yet.
+func (fr *FrameReader) Announced() (f Frame, memoryBytes int) {
+	h := fr.header[:]
+	f = Frame{Shard: le.Uint32(h[4:]), Revision: le.Uint64(h[8:])}
+	content := fr.shape.ContentBytes()
+	size := int(le.Uint32(h[20:]))
+	inPlace := Encoding(h[1]) == Plain && size == content-generationBytes
+	if inPlace || size > maxBodyBytes(content) {
+		return f, content
+	}
+	return f, content + size
+}
+
+// maxBodyBytes has slack that lets a frame of a somewhat wrong shape be skipped, so that those after it still count.
+func maxBodyBytes(contentBytes int) int { return 4*contentBytes + 1024 }
+
 // Read decodes the frame that Next found into buf, which must be ContentBytes long.
 // With a refusal, the frame has its shard and revision if the header could be trusted.
 func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
@@ -122,8 +139,7 @@ func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
 		return Frame{}, Refuse(UnknownFormat, "frame format %d; this node reads format %d", h[0], Format)
 	}
 	f := Frame{Shard: le.Uint32(h[4:]), Revision: le.Uint64(h[8:])}
-	// The slack lets a frame of a somewhat wrong shape be skipped, so that those after it still count.
-	size, limit := uint64(le.Uint32(h[20:])), uint64(4*len(buf)+1024)
+	size, limit := uint64(le.Uint32(h[20:])), uint64(maxBodyBytes(len(buf)))
 	if size > limit {
 		return f, Refuse(TooLarge, "a frame of %d bytes; the limit is %d", size, limit).With("bytes", size).With("limit", limit)
 	}

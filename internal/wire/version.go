@@ -61,6 +61,16 @@ const (
 	listedHeaderBytes  = 21
 )
 
+// EncodedBytes is the length of the binary form.
+func (v *Version) EncodedBytes() int {
+	bytes := versionHeaderBytes + len(v.Present) + len(v.Labels)
+	for i := range v.List {
+		r := &v.List[i]
+		bytes += listedHeaderBytes + len(r.Site) + len(r.Evidence) + len(r.Audit)
+	}
+	return bytes
+}
+
 // AppendVersion appends the binary form of v.
 func AppendVersion(dst []byte, v *Version) []byte {
 	dst = append(dst, Format, byte(v.Form), 0, 0)

@@ -1,0 +1,90 @@
+package admit
+
+import (
+	"sync"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// UnchargedBytes is what a request may hold without asking. It is about what the request's goroutine and buffers take
+// anyway, and the limits on connections and streams bound that. So a small request is never refused for lack of memory.
+const UnchargedBytes = 16 << 10
+
+// Holder identifies a token. A replaced token counts as the one before it.
+type Holder struct {
+	Role     wire.Role
+	Exchange uint32
+	ID       uint32
+}
+
+// Memory is a node's budget for the answers and request bodies that it buffers.
+//
+// A token may hold at most half of what is free, counted after it has been given what it asks for. So one token alone
+// gets a third of the budget, each of two gets a quarter, and each of n gets 1/(n+2). However many tokens take all that they
+// can, there is room for another that needs less than they hold.
+type Memory struct {
+	total int64
+
+	mu   sync.Mutex
+	used int64
+	held map[Holder]int64 // only those that hold something
+}
+
+// NewMemory makes a budget of so many bytes.
+func NewMemory(bytes int64) *Memory {
+	return &Memory{total: bytes, held: map[Holder]int64{}}
+}
+
+// Used is how much of the budget is reserved.
+func (m *Memory) Used() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.used
+}
+
+// Reservation is the part of the budget that one request holds. It is not safe for concurrent use.
+type Reservation struct {
+	memory *Memory
+	holder Holder
+	bytes  int64
+}
+
+// Reserve returns an empty reservation.
+func (m *Memory) Reserve(holder Holder) Reservation {
+	return Reservation{memory: m, holder: holder}
+}
+
+// Resize makes the reservation cover so many bytes. Call it before allocating them.
+// It refuses only to grow, and the reservation then stays as it was.
+func (r *Reservation) Resize(bytes int) *wire.Refusal {
+	m := r.memory
+	// The largest valid requests need more than a token's share. Counted as a quarter of the budget, they are served,
+	// but to each token only one at a time.
+	wanted := min(int64(bytes), m.total/4)
+	if bytes <= UnchargedBytes {
+		wanted = 0
+	}
+	growth := wanted - r.bytes
+	if growth == 0 {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	held := m.held[r.holder]
+	free := m.total - m.used
+	if growth > 0 && held+growth > (free-growth)/2 {
+		return wire.Refuse(wire.Overloaded, "the request needs %d more bytes of this node's memory; its token holds %d, and %d are free", growth, held, free).
+			With("needed", uint64(growth)).With("held", uint64(held)).With("free", uint64(free))
+	}
+	r.bytes = wanted
+	m.used += growth
+	if held+growth == 0 {
+		delete(m.held, r.holder)
+	} else {
+		m.held[r.holder] = held + growth
+	}
+	return nil
+}
+
+// Release gives everything back. The reservation can be used again.
+func (r *Reservation) Release() { _ = r.Resize(0) }

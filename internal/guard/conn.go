@@ -1,0 +1,201 @@
+package guard
+
+import (
+	"container/list"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// These estimate the memory of a connection. Most of it is inside crypto/tls and net/http, where it cannot be counted.
+const (
+	// silentBytes is a goroutine that waits for the caller's first byte.
+	silentBytes = 12 << 10
+	// ConnectionBytes adds the state of TLS, the buffers, and a request of ordinary size.
+	ConnectionBytes = 48 << 10
+	// What a caller sends grows by up to parsedGrowth when it is parsed. The worst case is a header of many short fields.
+	parsedGrowth = 20
+	// Received bytes are charged in whole steps, so that a handshake and an ordinary request cost nothing more.
+	receivedStep = 2 << 10
+	// maxParsedBytes is the most that is charged for them. Beyond it, what is read is a body, and is not kept.
+	maxParsedBytes = 1 << 20
+	// With streams open it is more, since each of them keeps its own header.
+	maxParsedStreamsBytes = MaxStreams * MaxHeaderBytes * parsedGrowth
+	// streamBytes is one open request. An ordinary one takes a third of this. One whose header is the whole table of
+	// HTTP/2's compression, for which a few bytes on the wire can stand, takes half as much again.
+	streamBytes = 96 << 10
+	// streamsBytes is charged to an HTTP/2 connection as soon as it has one stream open. We cannot count its streams,
+	// because net/http answers some of them without calling a handler.
+	streamsBytes = MaxStreams * streamBytes
+	// handlerBytes is a request that has a token, beside what it reserves for its answer.
+	handlerBytes = 32 << 10
+	// From heavyBytes on, a connection is no longer grouped with those that behave as an honest newcomer does.
+	heavyBytes = 4 * ConnectionBytes
+)
+
+// stage is how far a connection without a token has come.
+type stage uint8
+
+const (
+	silent   stage = iota // it has sent nothing
+	greeting              // it has sent something, and its handshake has not had a turn
+	answered              // its handshake has had a turn
+	heavy                 // it costs heavyBytes or more, at whichever stage
+)
+
+// Conn is a connection that a Port has accepted. It lies under TLS.
+type Conn struct {
+	net.Conn
+	port    *Port
+	address netip.Addr
+	// closed is closed when the port forgets the connection.
+	closed chan struct{}
+
+	// protected is set, under the port's lock, by Vouch or Trust. It spares such a connection all further accounting.
+	protected atomic.Bool
+	// vouched is set by the first valid token, whether or not that could protect the connection.
+	vouched atomic.Bool
+	// greeted is set once an HTTP/2 connection has sent its preface.
+	greeted atomic.Bool
+	// received is how many bytes have been read since the connection last had nothing in memory.
+	received atomic.Int64
+	// unanswered rises with what is read and falls, to no less than 0, with what is written.
+	// It bounds the replies that HTTP/2 has queued for a caller that sends pings and does not read.
+	unanswered atomic.Int64
+	// users is the number of handlers that run, and one more until Close is called. At 0 the memory is free.
+	users     atomic.Int32
+	closeOnce sync.Once
+	// anonymous is how many requests are being served that have shown no valid token.
+	anonymous atomic.Int32
+	// turns is where to give back the handshake's turn, while it has one.
+	turns atomic.Pointer[chan struct{}]
+
+	idle idleTimer
+
+	// The rest is guarded by the port's lock.
+	stage      stage
+	hasStreams bool
+	token      wire.Digest
+	trusted    bool
+	forgotten  bool
+	group      *group // nil if it is protected or forgotten
+	place      *list.Element
+	charged    int64
+	lingering  int64
+}
+
+// Of returns the Conn under any layers such as TLS, or nil if no Port accepted the connection.
+func Of(c net.Conn) *Conn {
+	for {
+		switch layer := c.(type) {
+		case *Conn:
+			return layer
+		case interface{ NetConn() net.Conn }:
+			c = layer.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+func (c *Conn) cost() int64 {
+	if c.stage == silent {
+		return silentBytes
+	}
+	parsed := c.received.Load() / receivedStep * receivedStep * parsedGrowth
+	if c.hasStreams {
+		return ConnectionBytes + min(max(parsed, streamsBytes), maxParsedStreamsBytes)
+	}
+	return ConnectionBytes + min(parsed, maxParsedBytes)
+}
+
+func (c *Conn) groupKey() groupKey {
+	switch {
+	case c.token != wire.Digest{}:
+		return groupKey{token: c.token}
+	case c.cost() >= heavyBytes:
+		return groupKey{address: c.address, stage: heavy}
+	}
+	return groupKey{address: c.address, stage: c.stage}
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n == 0 || c.protected.Load() {
+		return n, err
+	}
+	c.unanswered.Add(int64(n))
+	after := c.received.Add(int64(n))
+	before := after - int64(n)
+	costRose := before/receivedStep != after/receivedStep && before*parsedGrowth < maxParsedStreamsBytes
+	if before == 0 || costRose {
+		c.port.update(c, func() { c.stage = max(c.stage, greeting) })
+	}
+	return n, err
+}
+
+func (c *Conn) Write(b []byte) (int, error) {
+	c.endTurn()
+	n, err := c.Conn.Write(b)
+	if !c.protected.Load() {
+		// Only one goroutine writes at a time, and a read meanwhile can only raise the count.
+		c.unanswered.Add(-min(int64(n), c.unanswered.Load()))
+	}
+	return n, err
+}
+
+// Close gives the connection's place back to the port.
+func (c *Conn) Close() error {
+	c.endTurn()
+	c.port.mu.Lock()
+	c.port.forget(c)
+	c.port.mu.Unlock()
+	c.idle.end()
+	c.closeOnce.Do(c.leave)
+	return c.Conn.Close()
+}
+
+func (c *Conn) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// leave ends one use of the connection.
+func (c *Conn) leave() {
+	if c.users.Add(-1) == 0 {
+		c.port.mu.Lock()
+		defer c.port.mu.Unlock()
+		c.port.linger(c, 0)
+	}
+}
+
+// Vouch records that the connection has shown a valid token, given by its hash. Only the first one counts.
+func (c *Conn) Vouch(token wire.Digest) {
+	if c.vouched.Load() || c.vouched.Swap(true) {
+		return
+	}
+	p := c.port
+	p.update(c, func() {
+		c.token = token
+		if p.protected[token] < protectedPerToken {
+			p.protected[token]++
+			c.protected.Store(true)
+		}
+	})
+}
+
+// Trust takes the connection of another node out of the port's limits altogether. It is not to be used with Vouch.
+func (c *Conn) Trust() {
+	c.port.update(c, func() {
+		c.trusted = true
+		c.protected.Store(true)
+		c.port.open--
+	})
+}

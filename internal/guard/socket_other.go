@@ -1,0 +1,10 @@
+//go:build !linux
+
+package guard
+
+import "net"
+
+func hungUp(net.Conn) bool { return false }
+
+// LimitUnsent does nothing, except on Linux.
+func LimitUnsent(*net.TCPListener, int) error { return nil }
