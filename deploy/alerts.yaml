@@ -89,3 +89,8 @@ groups:
         for: 15m
         labels: {severity: info}
         annotations: {summary: "Unknown tokens keep arriving. The nodes' logs have the addresses."}
+      - alert: LogitxCallersAreLimited
+        expr: rate(logitx_limit_hits_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Callers of {{ $labels.instance }} keep reaching the limit {{ $labels.limit }}. Its log says who."}

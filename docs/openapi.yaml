@@ -8,6 +8,8 @@ info:
     linearizable. docs/api.md has the binary formats, the order of the rules and what a client must do.
 
     `x-roles` lists who may call a route. A site's or reader's token works only in its own exchange.
+    Any route that needs a token may answer 429 `overloaded`, when the token holds its share of the node's memory; send the request again.
+    Over HTTP/2, a connection with 12 requests open that have no valid token gets 429 with no body for any more.
     Answers may gain properties in a later release; a client should ignore those that it does not know.
 servers:
   - url: https://{node}
@@ -845,7 +847,9 @@ components:
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
     Refused:
-      description: A refusal (400, 401, 403, 404, 409, 410, 413 or 429), which changed nothing. Go by its `reason` and `final`.
+      description: |
+        A refusal (400, 401, 403, 404, 409, 410, 413 or 429). Go by its `reason` and `final`. It changed nothing, unless it is
+        `overloaded` because the answer to a change found no memory; every change is safe to repeat.
       headers:
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content:
