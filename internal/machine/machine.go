@@ -53,6 +53,7 @@ type Machine struct {
 
 	clock  atomic.Pointer[Clock]
 	resets atomic.Uint64
+	size   atomic.Pointer[state.Size]
 }
 
 // New loads the saved state of the node named self.
@@ -93,7 +94,7 @@ func (m *Machine) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		m.Saved(func(*state.Store) {})
+		m.Saved(m.measure)
 	}
 }
 

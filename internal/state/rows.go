@@ -105,12 +105,19 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		note(b.Set(k, v, nil))
 	}
 	for _, f := range c.Forgotten {
-		note(b.DeleteRange(key(nil, kindArchived, f.Exchange, ^(f.FirstEra-1)), key(nil, kindArchived, f.Exchange+1), nil))
+		start, end := forgottenKeys(f)
+		note(b.DeleteRange(start, end, nil))
 	}
 	if len(errs) > 0 {
 		return errors.Join(errs...)
 	}
-	return b.Commit(pebble.NoSync)
+	if err := b.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for _, f := range slices.Backward(c.Forgotten) { // an exchange's last covers its others
+		s.free(f)
+	}
+	return nil
 }
 
 // scan visits every row of one kind.

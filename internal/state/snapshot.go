@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -33,7 +34,9 @@ type database struct {
 	archived uint64 // as in the head
 	closing  context.Context
 	stop     context.CancelFunc
-	readers  sync.WaitGroup
+	// readers also counts the compactions that free has begun.
+	readers sync.WaitGroup
+	freedAt map[uint32]time.Time // by exchange
 }
 
 func (d *database) close() error {

@@ -1,0 +1,19 @@
+package machine
+
+import "github.com/lanternway/logitx/internal/state"
+
+// Size is how much of the disk the saved state took when its rows were last saved.
+// It waits for nothing, so it can be asked while the disk hangs or a snapshot is being installed.
+func (m *Machine) Size() state.Size {
+	if size := m.size.Load(); size != nil {
+		return *size
+	}
+	return state.Size{}
+}
+
+// measure keeps the last figures if it fails. The store reports its own damage.
+func (m *Machine) measure(store *state.Store) {
+	if size, err := store.Size(); err == nil {
+		m.size.Store(&size)
+	}
+}
