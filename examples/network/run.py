@@ -117,6 +117,7 @@ class Run:
             s.name, task.classes, task.audit.labels[0] if s.audit else None,
             shards=s.shards, items_per_shard=ITEMS_PER_SHARD, generation=f"{s.tick_s}s",
             staleness_bound=s.staleness_bound, half_life=s.half_life, window="30m",
+            site_quota="100GB",  # generations last seconds here, so a whole run's uploads are within one window
         )  # fmt: skip
         cluster.enrol(s.name, "reader", STUDENT)
         for m in s.members:

@@ -191,6 +191,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		s.crowded = now.Sub(f.sent) > slowAnswer/2+2*s.Path.RTT && len(s.queue) > 0
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
+		s.warnOfQuota(answer.Refusal)
 	}
 	if leave {
 		s.leaving = true // nothing may overtake the refused upload

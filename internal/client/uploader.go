@@ -3,9 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // UploaderOptions describe a site's place in the network.
@@ -17,6 +20,8 @@ type UploaderOptions struct {
 	Home int
 	// Linger is how long an idle stream stays open. The default is a little less than a node allows.
 	Linger time.Duration
+	// Log is told when uploads wait for the site's quota. The default is slog's.
+	Log *slog.Logger
 }
 
 // An Uploader gets a final answer for each of a site's uploads. It keeps one stream open to one node, reads
@@ -42,6 +47,7 @@ type Uploader struct {
 	again  []*Upload // sent, and not finally answered; by turn
 	window int       // how many may be in flight now
 	resume time.Time // the end of the wait that an overloaded cluster asked for
+	warned time.Time // when the user was last told of the quota
 }
 
 // firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
@@ -52,6 +58,7 @@ func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 	o.Home %= c.Nodes()
 	o.FrameBytes = max(o.FrameBytes, answerBytes)
 	o.Linger = cmp.Or(o.Linger, 50*time.Second)
+	o.Log = cmp.Or(o.Log, slog.Default())
 	u := &Uploader{
 		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes), wake: make(chan struct{}, 1),
 		node: o.Home, notBefore: make([]time.Time, c.Nodes()),
@@ -188,6 +195,18 @@ func (u *Uploader) holdOff(refusal error) {
 	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
 		u.resume, u.window = now.Add(jittered(waitAfter(refusal))), firstWindow
 	}
+}
+
+// quotaWarningEvery keeps a site that stays at its quota from filling its log.
+const quotaWarningEvery = 10 * time.Minute
+
+// warnOfQuota tells the user why uploads are waiting, since they may wait for long. The caller holds u.mu.
+func (u *Uploader) warnOfQuota(refusal *wire.Refusal) {
+	if refusal.Reason != wire.OverQuota || time.Since(u.warned) < quotaWarningEvery {
+		return
+	}
+	u.warned = time.Now()
+	u.Log.Warn("the site is at its quota, so its uploads are kept and sent later", "detail", refusal.Detail, "next", refusal.Next)
 }
 
 // doubtful picks the uploads to ask about before any is sent again, from those put back and those in flight.

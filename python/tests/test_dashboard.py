@@ -128,7 +128,7 @@ def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_
     assert page.locator("main *").count() < 634
 
     page.get_by_role("button", name=HOSTILE).press("Enter")
-    expect(page.locator("tr.site")).to_have_text(["constructorclinicnever0"])
+    expect(page.locator("tr.site")).to_have_text(["constructorclinicnever00 B of 1.1 GB"])
     expect(page.get_by_role("button", name=HOSTILE)).to_be_focused()
     assert HOSTILE in (page.get_attribute("#about", "title") or "")
     look_up(page, f"{exchange}:0:1:{HOSTILE}", "receipt")

@@ -75,6 +75,9 @@ class Standing:
     generation: int
     oldest_accepted: int
     weights: tuple[Weight, ...]
+    used_bytes: int
+    """What the cluster keeps of this site. Once that reaches `quota_bytes`, new uploads wait in the spool."""
+    quota_bytes: int
     lost_receipts: int = 0
     """How many of its receipts the cluster has ever declared lost, because no node had the content."""
 

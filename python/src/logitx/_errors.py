@@ -29,6 +29,10 @@ class UnreachableError(LogitxError):
         """How long the cluster asked to be left alone."""
 
 
+class OverQuotaError(UnreachableError):
+    """The site has used its quota. Only the sender sees this: it keeps the uploads, warns, and tries again."""
+
+
 class SetupError(LogitxError):
     """Waiting will not help: somebody has to change something. The spool keeps its uploads meanwhile."""
 

@@ -8,7 +8,7 @@ import time
 from typing import Any
 
 from ._backlog import Upload
-from ._errors import UnreachableError
+from ._errors import OverQuotaError, UnreachableError
 from ._frames import frame
 from ._link import Link, is_verdict
 
@@ -52,6 +52,7 @@ class Lanes:
         began, node = time.monotonic(), self._link.node
         frames = b"".join(frame(self._classes, u.shard, u.revision, u.generation, u.body) for u in uploads)
         unanswered, wait_s, why = dict(enumerate(uploads)), 0.0, "the response ended early"
+        over_quota = None
         for line in self._link.upload(node, frames):
             answer, upload = line.get("receipt") or line.get("refusal", {}), unanswered.get(line.get("index", -1))
             if upload is None or (line["shard"], line["revision"]) != (upload.shard, upload.revision):
@@ -60,6 +61,10 @@ class Lanes:
                 self._events.put((unanswered.pop(line["index"]), answer))
             else:
                 wait_s, why = max(wait_s, answer.get("retry_after_ms", 0) / 1000), answer["reason"]
+                if why == "over_quota":
+                    over_quota = answer
+        if over_quota is not None:  # every node would say the same
+            raise OverQuotaError(f"{over_quota['detail']}; {over_quota['next']}", wait_s)
         if unanswered:
             self._link.move_on(node)
             raise UnreachableError(f"{len(unanswered)} uploads have no answer yet: {why}", wait_s)

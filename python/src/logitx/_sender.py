@@ -13,7 +13,7 @@ from typing import Any
 from . import _revisions as revisions
 from ._backlog import Backlog, Upload
 from ._database import Turn
-from ._errors import LogitxError, RefusedError, SetupError, UnreachableError
+from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
 from ._frames import MEDIA_UPLOADS, frame
 from ._lanes import Lanes
 from ._link import Link, SilenceError, is_verdict
@@ -28,6 +28,8 @@ _POLL_S = 0.2
 _LINGER_S = 0.05
 """Sending each upload as it is spooled would take the disk and the interpreter from the program that submits."""
 _TRIM_S = 60.0
+_QUOTA_WARNING_S = 600.0
+"""How often a site that stays at its quota is told so."""
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
 _NOT_IN_SPOOL = {
@@ -51,6 +53,7 @@ class Sender:
         self._standing: dict[str, Any] = {}
         self._standing_at = -math.inf
         self._trimmed_at = -math.inf
+        self._warned_at = -math.inf
         self._failures = 0
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
@@ -222,7 +225,10 @@ class Sender:
         self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
         self._standing_at = -math.inf
         self._failures += 1
-        if isinstance(error, UnreachableError):
+        if isinstance(error, OverQuotaError) and time.monotonic() - self._warned_at > _QUOTA_WARNING_S:
+            self._warned_at = time.monotonic()
+            log.warning("this site is at its quota, so its uploads wait in the spool: %s", error)
+        elif isinstance(error, UnreachableError):
             log.log(logging.INFO if self._failures == 1 else logging.DEBUG, "will try again: %s", error)
         elif str(error) != str(self.fault):
             log.error("cannot send: %s", error, exc_info=None if isinstance(error, LogitxError) else error)
