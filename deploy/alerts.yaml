@@ -75,6 +75,22 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within a day."}
+      - alert: LogitxNoRoomForASnapshot
+        expr: logitx_disk_free_bytes < logitx_state_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less room than its state takes, so it could not catch up from a snapshot."}
+      # The archive grows for up to 8.75 days before any of it is forgotten. Each further byte needs another for snapshots.
+      - alert: LogitxArchiveIsOutgrowingTheDisk
+        expr: 2 * delta(logitx_archive_bytes[2d]) + logitx_state_bytes > logitx_disk_free_bytes and delta(logitx_archive_bytes[2d]) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "If the archive of receipts grows as it has, {{ $labels.instance }} will lack room for a snapshot within two days."}
+      - alert: LogitxSiteIsAtItsQuota
+        expr: max by (exchange) (logitx_sites_near_quota) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} sites of {{ $labels.exchange }} are at or near their quota. logitx status names them."}
       - alert: LogitxReceiptsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(logitx_receipt_wait_seconds_bucket[5m]))) > 1
         for: 10m

@@ -1224,7 +1224,7 @@ components:
         exchanges: {type: array, items: {$ref: "#/components/schemas/Exchange"}}
     NodeStatus:
       type: object
-      required: [name, address, state, voter, leads, term, applied, payload_bytes, free_bytes, disk_full, missing_payloads, repair_lag_s, max_repair_lag_s]
+      required: [name, address, state, voter, leads, term, applied, payload_bytes, state_bytes, archive_bytes, free_bytes, disk_full, missing_payloads, repair_lag_s, max_repair_lag_s]
       properties:
         name: {type: string}
         peer: {type: string, description: Where other nodes reach it.}
@@ -1244,6 +1244,8 @@ components:
         share: {type: number, description: "In a zone, the part of the shards that the node answers for."}
         leaving: {type: boolean, description: "It has been removed from its zone, and must run until it is no longer listed."}
         payload_bytes: {$ref: "#/components/schemas/Count"}
+        state_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: "The size of its saved state, and so about that of a snapshot."}
+        archive_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The part of that which is the archive of replaced receipts.}
         free_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         missing_payloads: {$ref: "#/components/schemas/Count"}

@@ -79,9 +79,9 @@ func printStatus(w io.Writer, s wire.Status) error {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintln(w)
-	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
+	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,LEDGER STATE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
 		if n.State == wire.NodeUnreachable {
-			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-"}
+			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-", "-"}
 		}
 		role := "learner"
 		if n.Leads {
@@ -92,7 +92,8 @@ func printStatus(w io.Writer, s wire.Status) error {
 		if n.Zone != "" {
 			role = fmt.Sprintf("%s, %.0f%% of zone %s", role, 100*n.Share, n.Zone)
 		}
-		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, formatBytes(n.FreeBytes)}
+		state := fmt.Sprintf("%s (archive %s)", formatBytes(n.StateBytes), formatBytes(n.ArchiveBytes))
+		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, state, formatBytes(n.FreeBytes)}
 	})
 	if err != nil || len(s.Exchanges) == 0 {
 		return err

@@ -60,7 +60,9 @@ func (a *API) report(r metrics.Report) {
 	r.Flag("disk_trouble", "1 while a disk of this node is hung, fails its test, or has just been very slow.", own.DiskTrouble != "")
 	r.Gauge("disk_wait_seconds", "How long the oldest unfinished write or sync has been outstanding.", own.DiskWaitS)
 	r.Gauge("payload_bytes", "The size of the payload files.", float64(payloads.Bytes))
-	r.Gauge("payload_live_bytes", "The part of that which live receipts need.", float64(payloads.LiveBytes))
+	r.Gauge("state_bytes", "The size of the saved state. A node that catches up from a snapshot needs as much again.", float64(own.StateBytes))
+	r.Gauge("archive_bytes", "The part of the saved state that is the archive of replaced receipts.", float64(own.ArchiveBytes))
+	r.Gauge("payload_live_bytes", "The part of the payload files that live receipts need.", float64(payloads.LiveBytes))
 	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))
 	r.Gauge("payloads_overdue", "Those of the missing that are not merely on their way to this node.", float64(own.OverduePayloads))
 	r.Counter("uploads_lost_total", "Receipts that the cluster has ever declared lost, because no node had their content.", float64(own.LostPayloads))
@@ -75,16 +77,20 @@ func (a *API) report(r metrics.Report) {
 	type summary struct {
 		name              string
 		generation, sites int
+		nearQuota         int
+		archived          uint64
 	}
 	var exchanges []summary
 	a.node.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Exchanges {
-			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites)})
+			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites), len(e.SitesNearQuota()), e.ArchivedReceipts()})
 		}
 	})
 	for _, e := range exchanges {
 		r := r.With("exchange", e.name)
 		r.Gauge("generation", "The exchange's clock.", float64(e.generation))
 		r.Gauge("sites", "Sites ever enrolled.", float64(e.sites))
+		r.Gauge("sites_near_quota", "Sites that have used 90% of their quota or more.", float64(e.nearQuota))
+		r.Gauge("archived_receipts", "Replaced receipts that are still remembered.", float64(e.archived))
 	}
 }

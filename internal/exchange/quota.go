@@ -94,6 +94,28 @@ func (e *Exchange) UsedBytes(site uint32) (used, inArchive uint64) {
 	return (s.Live+s.Retained)*PayloadCharge(e.Shape()) + inArchive, inArchive
 }
 
+// nearQuotaPercent is the use from which an operator is told. A site that is being refused hovers just below 100.
+const nearQuotaPercent = 90
+
+// SitesNearQuota names the sites that can upload and have used most of their quota.
+func (e *Exchange) SitesNearQuota() (names []string) {
+	for id, site := range e.Sites {
+		used, _ := e.UsedBytes(uint32(id))
+		if site.Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(uint32(id)) {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
+// ArchivedReceipts counts the rows of all sites that are still in the archive.
+func (e *Exchange) ArchivedReceipts() (rows uint64) {
+	for _, site := range e.Sites {
+		rows += site.ArchivedReceipts()
+	}
+	return rows
+}
+
 // uploadCharge is the most that accepting one upload adds: its payload, and the row of the receipt before it.
 func (e *Exchange) uploadCharge() uint64 { return PayloadCharge(e.Shape()) + rowCharge(len(e.Classes)) }
 

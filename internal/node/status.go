@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/internal/diskwatch"
@@ -19,6 +20,7 @@ const inFlightFor = 3 * time.Second
 func (n *Node) OwnStatus() wire.NodeStatus {
 	l, p := n.Ledger.Status(), n.Payloads.Stats()
 	lag, maxLag := n.Copies.RepairLag()
+	stateSize := n.Machine.Size()
 	own := wire.NodeStatus{
 		Name:    n.Self.Name,
 		Address: n.Self.Public,
@@ -36,6 +38,8 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		RollbackMarker: n.MarkerPlace,
 
 		PayloadBytes:    p.Bytes,
+		StateBytes:      stateSize.Bytes,
+		ArchiveBytes:    stateSize.ArchiveBytes,
 		FreeBytes:       p.FreeBytes,
 		DiskFull:        p.LatelyFull,
 		MissingPayloads: p.Missing,
@@ -85,12 +89,14 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 		}
 		s.Nodes[i] = a.answer
 	}
+	var notes []string
 	n.Machine.View(func(st *exchange.State) {
+		notes = quotaNotes(st)
 		for _, e := range st.Exchanges {
 			s.Exchanges = append(s.Exchanges, e.Describe())
 		}
 	})
 	summarise(&s, &ledger.Membership{Members: members})
-	s.Summary = append(s.Summary, n.lossNote()...)
+	s.Summary = slices.Concat(s.Summary, n.lossNote(), snapshotNotes(s.Nodes), notes)
 	return s
 }

@@ -84,6 +84,9 @@ type NodeStatus struct {
 	DiskWaitS    float64 `json:"disk_wait_s"`
 	PayloadBytes int64   `json:"payload_bytes"`
 	FreeBytes    int64   `json:"free_bytes"`
+	// StateBytes is the size of the saved state, and so about that of a snapshot. ArchiveBytes is the archive's part of it.
+	StateBytes   int64 `json:"state_bytes"`
+	ArchiveBytes int64 `json:"archive_bytes"`
 	// DiskFull is true while the node refuses to store uploads, and for 5 s after it has refused one.
 	DiskFull        bool `json:"disk_full"`
 	MissingPayloads int  `json:"missing_payloads"`

@@ -1,5 +1,5 @@
 import { showActivity } from "./charts.js";
-import { byId, counted, element, explain, get, number, session } from "./page.js";
+import { byId, bytes, counted, element, explain, get, session } from "./page.js";
 import { search } from "./search.js";
 import { showShards } from "./shards.js";
 import { showSites } from "./sites.js";
@@ -18,7 +18,7 @@ function showHealth(status) {
     n.disk_trouble ? element("span", { className: "bad" }, " disk trouble") : "",
     n.overdue_payloads ? element("span", { className: "warn" }, ` lacks ${counted(n.overdue_payloads, "upload")}`) : "",
     element("div", { className: "muted" },
-      n.state === "unreachable" ? "no answer" : `${number(n.payload_bytes / 1e9)} GB, ${number(n.free_bytes / 1e9)} GB free`))));
+      n.state === "unreachable" ? "no answer" : `${bytes(n.payload_bytes)} uploads, ${bytes(n.state_bytes)} state, ${bytes(n.free_bytes)} free`))));
 }
 
 function chooseExchange(exchanges) {

@@ -34,6 +34,11 @@ export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n <
 
 export const counted = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+export function bytes(n) {
+  const [size, unit] = [[1e12, "TB"], [1e9, "GB"], [1e6, "MB"], [1e3, "kB"]].find(([size]) => n >= size) ?? [1, "B"];
+  return `${number(n / size)} ${unit}`;
+}
+
 export function duration(s) {
   const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => s >= 2 * size) ?? [1, "s"];
   return `${Math.round(s / size)} ${unit}`;

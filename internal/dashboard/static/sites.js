@@ -1,7 +1,8 @@
-import { byId, counted, duration, element, number, row, table } from "./page.js";
+import { byId, bytes, counted, duration, element, number, row, table } from "./page.js";
 
 // Rows are made only for open regions, and only so many, so the table stays quick at any size.
 const MAX_ROWS = 1000;
+const NEAR_QUOTA = 0.9;
 const opened = new Set();
 let latest = [];
 
@@ -15,6 +16,7 @@ export function showSites(exchange, sites, coverage, activity) {
       ...site, age, voice,
       ago: Math.min(contact?.ago_s ?? Infinity, site.idle_s ?? Infinity),
       stale: age > exchange.staleness_bound,
+      nearQuota: !site.withdrawn && !site.revoked && site.used_bytes >= NEAR_QUOTA * site.quota_bytes,
       refusals: contact?.refusals ?? {},
     };
   });
@@ -39,18 +41,22 @@ function siteRow(s) {
   const state = s.withdrawn ? "withdrawn" : s.revoked ? "revoked" : "";
   return row("site", s.name, marked(state, state || s.kind), ago(s.ago), marked(s.stale, s.age ?? ""),
     number(s.voice?.shards ?? 0), s.voice ? number(s.voice.evidence) : "",
-    s.voice ? marked(s.voice.audit < 1, `${number(s.voice.audit / 1.28)}%`) : "", refusals([s]));
+    s.voice ? marked(s.voice.audit < 1, `${number(s.voice.audit / 1.28)}%`) : "",
+    marked(s.nearQuota, `${bytes(s.used_bytes)} of ${bytes(s.quota_bytes)}`), refusals([s]));
 }
 
 function regionRow(name, sites, open) {
   const onclick = () => { opened.delete(name) || opened.add(name); render(); };
   const toggle = element("button", { className: "plain", onclick, ariaExpanded: open, value: name }, `${open ? "▾" : "▸"} ${name}`);
   const heard = sites.filter((s) => s.voice), stale = sites.filter((s) => s.stale).length;
+  const nearQuota = sites.filter((s) => s.nearQuota).length;
   const typical = (of) => (heard.length ? number(median(heard.map(of))) : "");
   return row("region", toggle, counted(sites.length, "site"), ago(median(sites.map((s) => s.ago))),
     element("span", {}, typical((s) => s.age), marked(true, stale ? ` (${counted(stale, "site")} stale)` : "")),
     number(sum(heard, (s) => s.voice.shards)), typical((s) => s.voice.evidence),
-    heard.length ? `${typical((s) => s.voice.audit / 1.28)}%` : "", refusals(sites));
+    heard.length ? `${typical((s) => s.voice.audit / 1.28)}%` : "",
+    element("span", {}, bytes(sum(sites, (s) => s.used_bytes)), marked(true, nearQuota ? ` (${counted(nearQuota, "site")} near the quota)` : "")),
+    refusals(sites));
 }
 
 function render() {
@@ -67,7 +73,7 @@ function render() {
   }
   const regionsBox = byId("regions"), focused = regionsBox.contains(document.activeElement) && document.activeElement.value;
   regionsBox.replaceChildren(rows.length
-    ? table(["", "", "last contact", "model's age", "live shards", "evidence", "audit weight", "refusals"], rows)
+    ? table(["", "", "last contact", "model's age", "live shards", "evidence", "audit weight", "space", "refusals"], rows)
     : element("p", {}, filter ? "No site has that in its name." : "No site yet: run logitx site add."));
   [...regionsBox.querySelectorAll("button")].find((b) => b.value === focused)?.focus({ preventScroll: true });
 }
