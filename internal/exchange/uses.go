@@ -6,8 +6,10 @@ import (
 
 // Use says that a receipt has begun to use a payload or, with UntilMs, that its window closed then.
 type Use struct {
-	Digest  wire.Digest
-	Shard   uint32
+	Digest wire.Digest
+	Shard  uint32
+	// Early means that the use ends before its window would have closed, as at a withdrawal, to free its space.
+	Early   bool
 	UntilMs uint64
 }
 

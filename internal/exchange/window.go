@@ -44,9 +44,9 @@ func (e *Exchange) retain(shard uint32, r *Receipt) {
 }
 
 // release undoes retain, but for taking the payload out of its window.
-func (e *Exchange) release(p Payload, untilMs uint64) {
+func (e *Exchange) release(p Payload, untilMs uint64, early bool) {
 	c := e.state.changes
-	c.Uses = append(c.Uses, Use{Digest: p.Digest, Shard: p.Shard, UntilMs: untilMs})
+	c.Uses = append(c.Uses, Use{Digest: p.Digest, Shard: p.Shard, UntilMs: untilMs, Early: early})
 	e.Sites[p.Site].Retained--
 }
 
@@ -71,7 +71,7 @@ func (e *Exchange) releaseEarly(which func(Payload) bool, untilMs uint64) {
 		var others []Payload // a new list, since rows that are being saved share the old one
 		for _, p := range w.Payloads {
 			if which(p) {
-				e.release(p, min(w.UntilMs, untilMs))
+				e.release(p, min(w.UntilMs, untilMs), true)
 			} else {
 				others = append(others, p)
 			}
@@ -90,7 +90,7 @@ func (e *Exchange) closeWindows(beforeMs uint64) {
 		w := &e.windows[0]
 		c.Uses = slices.Grow(c.Uses, len(w.Payloads))
 		for _, p := range w.Payloads {
-			e.release(p, w.UntilMs)
+			e.release(p, w.UntilMs, false)
 		}
 		c.Closed = append(c.Closed, Window{Exchange: e.ID, UntilMs: w.UntilMs})
 		*w, e.windows = Window{}, e.windows[1:]

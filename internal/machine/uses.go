@@ -119,9 +119,12 @@ func (q *uses) countAt(at usesAt) {
 func (q *uses) whole(index uint64) bool { return q.counted.Load() >= index && q.payloads.Whole(index) }
 
 func (q *uses) tell(u exchange.Use, index uint64) {
-	if u.UntilMs == 0 {
+	switch {
+	case u.UntilMs == 0:
 		q.payloads.Hold(u.Digest, u.Shard, index)
-	} else {
+	case u.Early:
+		q.payloads.Discard(u.Digest, keepUntil(u.UntilMs))
+	default:
 		q.payloads.Release(u.Digest, keepUntil(u.UntilMs))
 	}
 }

@@ -20,6 +20,9 @@ const (
 	// While uploads are being refused, a segment is compacted for as little as this share of it. Withdrawing one of
 	// a dozen sites then makes room, at the price of copying 15 bytes for each that it frees.
 	leastGainWhenFull = 1.0 / 16
+	// On a disk with room, a segment is compacted at once if this share of it has been discarded.
+	// That copies at most 3 bytes for each that it frees.
+	leastGainOfDiscards = 1.0 / 4
 )
 
 // reclaim gives space back. Payloads that arrive together mostly expire together, so it prefers waiting for a
@@ -29,13 +32,14 @@ func (s *Store) reclaim() {
 	defer s.reclaiming.Unlock()
 	tight := s.space.tight()
 	full := tight && s.space.latelyFull()
+	keepSpares := s.fillsSegments() && !tight
 	for _, sp := range s.segments.takeUnwantedSpares(tight) {
 		s.remove(sp.mark, spareKind)
 	}
 	cutoff := s.safeCutoff()
 	// Under a light load a segment would take hours to fill, with most of it dead.
 	spent := func(g *segment) bool {
-		mostlyDead := g.oldest < cutoff && (2*g.heldBytes.Load() <= g.recordBytes || full && g.hasUnheld())
+		mostlyDead := g.oldest < cutoff && (2*g.heldBytes.Load() <= g.recordBytes || full && g.hasUnheld() || g.hasDiscards())
 		// The scrub checks only sealed segments.
 		scrubOverdue := time.Since(g.scrubAt) > s.options.ScrubEvery
 		return mostlyDead || scrubOverdue || g.damaged.Load() || g.readFailed.Load()
@@ -61,7 +65,7 @@ func (s *Store) reclaim() {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {
-			s.drop(g, !tight)
+			s.drop(g, keepSpares)
 			continue
 		}
 		s.writeIndex(g)
@@ -71,8 +75,19 @@ func (s *Store) reclaim() {
 	}
 	// One at a time, so that dead segments and uploads never wait long behind the copying.
 	if sparsest != nil && s.compact(sparsest) {
-		s.drop(sparsest, !tight)
+		s.drop(sparsest, keepSpares)
 	}
+}
+
+// fillsSegments says whether new payloads have filled a segment within spareLife. Only then is a spare worth keeping.
+// On a quiet store the next write would be a compaction's few survivors, which would then hold on to the whole file.
+func (s *Store) fillsSegments() bool {
+	fresh := s.writtenBytes.Load() - s.compactedBytes.Load()
+	if fresh-s.filledBytes >= s.options.SegmentBytes {
+		s.filledBytes = fresh
+		s.filledAt = time.Now()
+	}
+	return time.Since(s.filledAt) < spareLife
 }
 
 // uncache gives up the cached pages of segments that nobody will blend again, at the pace of new writes.
@@ -110,6 +125,10 @@ func (g *segment) hasUnheld() bool {
 	return float64(g.heldBytes.Load()) <= (1-leastGainWhenFull)*float64(g.recordBytes)
 }
 
+func (g *segment) hasDiscards() bool {
+	return float64(g.discardedBytes.Load()) >= leastGainOfDiscards*float64(g.recordBytes)
+}
+
 func (g *segment) worthSweeping(cutoff uint64, tight, full bool) bool {
 	placed := g.placedBytes.Load()
 	unheld := placed - g.heldBytes.Load()
@@ -137,6 +156,8 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool
 	case tight && 4*g.placedBytes.Load() <= 3*max(g.recordBytes, g.inheritedBytes):
 		return true
 	case full && share <= 1-leastGainWhenFull:
+		return true
+	case g.hasDiscards() && share <= 1-leastGainOfDiscards:
 		return true
 	case share > sparse || cutoff == 0:
 		return false

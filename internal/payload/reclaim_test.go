@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -106,5 +107,53 @@ func TestAFullDiskGivesBackASmallShareOfEachSegment(t *testing.T) {
 	}
 	for i, item := range items {
 		requireHas(t, s, i%10 != 0, item)
+	}
+}
+
+func TestDiscardedSpaceComesBackFromSharedSegments(t *testing.T) {
+	s := openStill(t, vfs.NewMem())
+	recount(s, 0)
+	var staying, leaving []Item
+	for range 20 {
+		items := newItems(6, 1000)
+		must(t, s.Put(items, 1))
+		for _, item := range items {
+			s.Hold(item.Digest, 0, 1)
+		}
+		staying, leaving = append(staying, items[:3]...), append(leaving, items[3:]...)
+	}
+	s.settle()
+	before := s.Stats().Bytes
+	for _, item := range leaving {
+		s.Discard(item.Digest, 10)
+	}
+	s.Collect(10)
+	s.settle()
+	requireHas(t, s, true, leaving...)
+
+	s.Collect(11)
+	s.settle()
+	requireHas(t, s, true, staying...)
+	requireHas(t, s, false, leaving...)
+	if after := s.Stats(); after.CompactedBytes == 0 || after.Bytes > before*3/4 {
+		t.Errorf("half of %d bytes were discarded, and %d remain", before, after.Bytes)
+	}
+}
+
+func TestAQuietStoreDoesNotCopySurvivorsIntoALargeDeadFile(t *testing.T) {
+	s := openStill(t, vfs.NewMem())
+	recount(s, 0)
+	survivor := newItem(100)
+	must(t, s.Put(append(newItems(40, 1000), survivor), 1))
+	must(t, s.Put(newItems(40, 1000), 1))
+	s.Hold(survivor.Digest, 0, 1)
+	s.settle()
+	s.filledAt = time.Now().Add(-spareLife)
+
+	s.Collect(2)
+	s.settle()
+	requireHas(t, s, true, survivor)
+	if bytes := s.Stats().Bytes; bytes > pageBytes {
+		t.Errorf("one small payload takes %d bytes", bytes)
 	}
 }

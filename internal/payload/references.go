@@ -30,7 +30,13 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 }
 
 // Release takes a reference away. The payload, if it is here, stays until a cutoff passes keepUntil.
-func (s *Store) Release(d wire.Digest, keepUntil uint64) {
+func (s *Store) Release(d wire.Digest, keepUntil uint64) { s.release(d, keepUntil, false) }
+
+// Discard is Release, for a payload whose space is wanted back. Its neighbours will not die soon after it, as they
+// would after an expiry, so its segment is compacted without the usual wait once enough of it has been discarded.
+func (s *Store) Discard(d wire.Digest, keepUntil uint64) { s.release(d, keepUntil, true) }
+
+func (s *Store) release(d wire.Digest, keepUntil uint64, discard bool) {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e := p.entries.find(&d)
@@ -48,6 +54,9 @@ func (s *Store) Release(d wire.Digest, keepUntil uint64) {
 		g.raiseKeep(e.keep)
 		if e.references == 0 {
 			g.heldBytes.Add(-e.bytes())
+			if discard {
+				g.discardedBytes.Add(e.bytes())
+			}
 			if p.suspects[d] {
 				p.closeGap(d)
 			}

@@ -20,8 +20,10 @@ type segment struct {
 	fileBytes atomic.Int64
 	// placedBytes is the size of the records that the table points at, heldBytes of those that are referenced.
 	placedBytes, heldBytes atomic.Int64
-	keep                   atomic.Uint64 // no entry here has a later one
-	sealed                 atomic.Bool
+	// discardedBytes is the size of the records whose last reference went by Discard.
+	discardedBytes atomic.Int64
+	keep           atomic.Uint64 // no entry here has a later one
+	sealed         atomic.Bool
 	// damaged is set once a record has not matched its checksum, and readFailed once the disk has returned an error.
 	// Neither kind of file is written over. A damaged one is set aside once the table no longer points at it.
 	damaged, damageReported, readFailed atomic.Bool

@@ -90,8 +90,10 @@ type Store struct {
 
 	writtenBytes, compactedBytes atomic.Int64
 
-	reclaiming    sync.Mutex      // held while sealed segments are examined, changed or dropped
-	uncachedBytes int64           // trails writtenBytes; under reclaiming
+	reclaiming    sync.Mutex // held while sealed segments are examined, changed or dropped
+	uncachedBytes int64      // trails writtenBytes; under reclaiming
+	filledBytes   int64      // of new payloads, as of filledAt; under reclaiming
+	filledAt      time.Time
 	ctx           context.Context // ends at Close
 	stop          context.CancelFunc
 	background    sync.WaitGroup
