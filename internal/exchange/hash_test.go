@@ -175,3 +175,13 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkRowHash times all that hashing adds to the rules for one upload, which is paid only if it replaces another.
+func BenchmarkRowHash(b *testing.B) {
+	var hashes Hashes
+	row := Row{Weights: make([]byte, 2*14)}
+	for b.Loop() {
+		row.Revision++
+		hashes.archived(0, &row)
+	}
+}

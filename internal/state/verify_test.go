@@ -2,10 +2,12 @@ package state
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -57,4 +59,19 @@ func BenchmarkHashing(b *testing.B) {
 	}
 	b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
 	b.ReportMetric(float64(steps)/float64(passes)/4/60, "minutes/pass")
+}
+
+// BenchmarkVerifyArchive includes the rests, which are nine tenths of the time.
+func BenchmarkVerifyArchive(b *testing.B) {
+	s, n := must(Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))), newNetwork()
+	defer s.Close()
+	for second := range uint64(20) {
+		n.playSecond(100_000)
+		check(s.Save(n.TakeChanges(), Position{Index: second + 1}))
+	}
+	check(s.Flush())
+	for b.Loop() {
+		check(<-s.VerifyArchive(b.Context()))
+	}
+	b.ReportMetric(float64(s.db.archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }

@@ -60,3 +60,11 @@ func TestAnAncestryTellsForksFromPrefixes(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkEntryHash times a record of 50 uploads. A node hashes each entry twice: to log it, and to apply it.
+func BenchmarkEntryHash(b *testing.B) {
+	e := &pb.Entry{Term: new(uint64(2)), Data: make([]byte, 50*64)}
+	for b.Loop() {
+		entryHash(e)
+	}
+}
