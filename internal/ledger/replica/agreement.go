@@ -204,11 +204,15 @@ func (r *Replica) latestSpanInLog() Span {
 	return ancestry.Latest
 }
 
-// mayTeach says whether to believe the membership in a report. A peer that has just started has not compared its log
-// with this node's yet, and if it is ahead, this node cannot compare them either. A membership from another log would
-// never be unlearnt, so a node that has a working leader to learn from waits for the peer's next report.
-func (r *Replica) mayTeach(report *Report) bool {
-	return r.echoesThisProcess(report) || !r.inContact()
+// mayTeach says whether to believe the membership in a report. A peer that has not heard this process yet has not
+// compared its log with this node's, and if that peer is ahead, this node cannot compare them either. A membership from
+// another log would never be unlearnt, and would keep the leader from readmitting anyone. So this node waits for a
+// report that echoes it, unless it has no log yet. A node without a leader also believes a stranger, from which no echo
+// would ever come, since it may be all that is left of the cluster.
+func (r *Replica) mayTeach(from roster.Address, report *Report) bool {
+	sender, _ := r.known.Named(from.Name)
+	stranger := sender.Address() != from
+	return r.echoesThisProcess(report) || r.log.processed == 0 || stranger && !r.inContact()
 }
 
 func (r *Replica) noteLogDiffers(name string) {

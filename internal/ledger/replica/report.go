@@ -165,7 +165,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 		r.meetLineage(report)
 		return
 	}
-	if lineage == r.known.Lineage && report.Membership != nil && r.mayTeach(report) {
+	if lineage == r.known.Lineage && report.Membership != nil && r.mayTeach(from, report) {
 		r.learn(report.Membership)
 	}
 	if sender, listed := r.known.Named(from.Name); sender.Address() != from || lineage < r.known.Lineage {
