@@ -74,6 +74,15 @@ func (f *fork) goOnWithoutA(uploads uint32) {
 	end(f.nodes[f.b], syscall.SIGKILL)
 }
 
+// loseDiskOfB also leaves spare.json, a copy of the file of b from before it was used to create a disk.
+func (f *fork) loseDiskOfB() {
+	ensure(os.RemoveAll(f.file("node%d", f.b)))
+	f.loseMemory(f.b)
+	spare := must(config.Load(f.file("node%d.json", f.b)))
+	spare.MayCreate = true
+	ensure(spare.Save(f.file("spare.json")))
+}
+
 // goOnWithoutC has a and b issue other receipts under the numbers that c remembers.
 func (f *fork) goOnWithoutC(uploads uint32) {
 	f.nodes[f.a] = f.serve(f.a)
@@ -180,11 +189,7 @@ func (d desk) filesOf(node int) map[string][sha256.Size]byte {
 func TestANodeIsOutvotedAfterAnotherIsCreatedASecondTime(t *testing.T) {
 	f := newFork(t)
 	f.goOnWithoutA(3)
-	ensure(os.RemoveAll(f.file("node%d", f.b)))
-	f.loseMemory(f.b)
-	spare := must(config.Load(f.file("node%d.json", f.b)))
-	spare.MayCreate = true
-	ensure(spare.Save(f.file("spare.json")))
+	f.loseDiskOfB()
 
 	waiting := f.serve(f.a)
 	await(t, "the first node to wait", func() bool {
@@ -264,5 +269,30 @@ func TestANodeWhoseRowsAreWrongStops(t *testing.T) {
 			d.run("status", fmt.Sprintf("node%d is diverged: %s", follower, why), "2 of 3")
 			d.run(fmt.Sprintf("node salvage --config node%d.json", follower), "0 receipts and 0 acts")
 		})
+	}
+}
+
+// This follows "If no majority agrees" in docs/operations.md.
+func TestAnOperatorChoosesBetweenTwoForks(t *testing.T) {
+	f := newFork(t)
+	f.goOnWithoutA(3)
+	f.loseDiskOfB()
+	f.run("create --config spare.json")
+	f.goOnWithoutC(2)
+	end(f.nodes[f.b], syscall.SIGKILL)
+
+	f.serve(f.c)
+	await(t, "both nodes to say that they differ", func() bool {
+		stdout, _, _ := f.try("status")
+		return strings.Count(stdout, "no majority of the nodes has shown which is right") == 2
+	})
+	await(t, "the override", func() bool {
+		_, _, err := f.try(fmt.Sprintf("node override node%d --confirm", f.c))
+		return err == nil
+	})
+	await(t, "the other fork to stop", func() bool { return f.stoppedForGood(f.a) })
+	f.run(fmt.Sprintf("node salvage --config node%d.json", f.a), "2 receipts and 0 acts", "xray:1:1:other")
+	if again := f.upload(f.site, f.c-1, 0, 2); again.ID != f.forgotten[0] {
+		t.Errorf("the chosen fork gave %s, and now gives %s", f.forgotten[0], again.ID)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// portionBytes is how much of the state one check encodes before it stops. At four checks a second, a pass over
-	// 2.5 million slots takes about fifteen minutes, and no check holds up the commands behind it for long.
+	// 2.5 million slots takes about 17 minutes, and no check holds up the commands behind it for long.
 	portionBytes = 128 << 10
 	// windowsChecked is how many of an exchange's latest windows a pass looks at.
 	windowsChecked = 256
