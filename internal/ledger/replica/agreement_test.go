@@ -104,3 +104,18 @@ func TestANodeThatLagsIsContestedAndRemembersIt(t *testing.T) {
 		t.Error("a majority has not settled the contest")
 	}
 }
+
+func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) {
+	ours := startWith("a", 3, Divergence{}, commandAt(2, 3, 7))
+	survivor := startWith("b", 3, Divergence{}, commandAt(2, 3, 8))
+	tell(survivor, ours)
+	for range 2 * patienceTicks {
+		ours.Tick()
+	}
+	next := *trio
+	next.Lineage, next.Fork = 1, survivor.log.last()
+	ours.Receive(survivor.Self, Message{Lineage: next.Lineage, Report: &Report{Leads: true, Membership: &next}})
+	if out := ours.Output(); out.ResetMachine || out.Divergence == nil || !out.Divergence.Outvoted {
+		t.Errorf("it resets its machine: %t, and remembers %+v", out.ResetMachine, out.Divergence)
+	}
+}

@@ -97,14 +97,14 @@ func (r *Replica) Override(command []byte, silent []string) error {
 
 // meetLineage takes a report from a lineage that has overridden this node's. Only its
 // leader's word counts, which shows that the override is durable and in use.
-func (r *Replica) meetLineage(report *Report) {
+func (r *Replica) meetLineage(from string, report *Report) {
 	m := report.Membership
 	switch {
 	case m == nil:
 	case r.log.lastIndex() == 0:
 		r.known = m
 	case !report.Leads:
-	case r.diverged():
+	case r.diverged() || r.peer(from).compared.logDiffers:
 		r.stopForGood("it differed from another node, and an operator's override has since gone on without it")
 	case m.Fork.Before(r.log.at(r.log.commit)):
 		if !r.stranded {

@@ -162,7 +162,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 		return
 	}
 	if lineage > r.known.Lineage {
-		r.meetLineage(report)
+		r.meetLineage(from.Name, report)
 		return
 	}
 	if lineage == r.known.Lineage && report.Membership != nil && r.mayTeach(from, report) {
