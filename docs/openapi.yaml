@@ -1252,6 +1252,7 @@ components:
         overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}
         unreadable_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: "Payloads for which its disk returns an error, and that have no new copy there yet."}
         state_damage: {type: string, description: "Why its saved state has to be replaced by a peer's. Absent if it does not."}
+        failing_in: {type: array, items: {type: string}, description: The directories in which a file that it would need in order to start failed its last check.}
         set_aside_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The size of the damaged files that it keeps for the operator.}
         set_aside_in: {type: string, description: The directory on its host that holds those files.}
         lost_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: The receipts that the cluster has ever declared lost.}

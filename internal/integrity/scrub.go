@@ -24,4 +24,7 @@ type Counters struct {
 	ReadErrors atomic.Int64
 	// ScrubbedBytes is how much the scrub has read from the disk.
 	ScrubbedBytes atomic.Int64
+	// Failing is set while the store depends on a file that failed the scrub's last check, so that the node might not
+	// be able to start again. The payload store counts its faulty copies instead.
+	Failing atomic.Bool
 }

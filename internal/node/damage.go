@@ -11,6 +11,8 @@ import (
 type Damage struct {
 	// State says why the saved state has to be replaced. It is empty if it does not.
 	State string
+	// FailingIn has the directories with a file that is needed and failed its last check.
+	FailingIn []string
 	// SetAsideIn is the directory that holds the SetAsideBytes of damaged files, if there are any.
 	SetAsideIn    string
 	SetAsideBytes int64
@@ -23,6 +25,7 @@ func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
 	}
 	damage := n.Damage()
 	own.StateDamage = damage.State
+	own.FailingIn = damage.FailingIn
 	own.SetAsideIn = damage.SetAsideIn
 	own.SetAsideBytes = damage.SetAsideBytes
 }

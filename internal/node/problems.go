@@ -57,6 +57,9 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.StateDamage != "" { // it cannot give a snapshot, and may not be able to start again
 		add(gradeStores, "%s has a bad file in its saved state, and replaces the state as soon as a healthy node can give it one (%s).", n.Name, n.StateDamage)
 	}
+	for _, dir := range n.FailingIn {
+		add(gradeStores, "%s has a bad or unreadable file in %s, and might not start again. It will replace the file unless that passes.", n.Name, dir)
+	}
 	if n.UnreadablePayloads > 0 {
 		add(gradeReliable, "%s cannot read %d uploads from its disk. It keeps trying, and fetches other copies.", n.Name, n.UnreadablePayloads)
 	}

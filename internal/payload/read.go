@@ -51,7 +51,7 @@ func (s *Store) View(d wire.Digest, use func(data []byte)) error {
 }
 
 // read fills b with the record of d at offset. A record that is damaged is taken out of the table, which gives
-// errMoved. One that cannot be read stays in the table as a suspect, which gives ErrUnreadable.
+// errMoved. One that cannot be read stays in the table as a faulty copy, which gives ErrUnreadable.
 func (s *Store) read(g *segment, d wire.Digest, offset uint32, b []byte) error {
 	g.readers.RLock()
 	if g.reader == nil {
@@ -68,7 +68,7 @@ func (s *Store) read(g *segment, d wire.Digest, offset uint32, b []byte) error {
 			s.reportDamage(g, offset)
 		}
 		return errMoved
-	case s.suspect(d, g, offset):
+	case s.markFaulty(d, g, offset):
 		s.reportReadError(g, offset, err)
 		// The system's error is for the log alone: this one may be shown to a client, and has no path in it.
 		return fmt.Errorf("%w from this node's disk", ErrUnreadable)

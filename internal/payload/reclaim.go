@@ -147,7 +147,7 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool
 		sparse = 1.0 / 2
 	}
 	switch {
-	case g.suspects.Load() > 0: // it could not be emptied, and would keep the others from their turn
+	case g.faulty.Load() > 0: // it could not be emptied, and would keep the others from their turn
 		return false
 	case share <= 1.0/16, share <= 1.0/8 && g.lane == briefLane: // what has outlived its cohort is here to stay
 		return true
@@ -177,7 +177,7 @@ func (s *Store) sweep(g *segment) {
 		p := s.table.lock(d)
 		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
 		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && !p.pinned(d) {
-			p.clearSuspect(*d, g)
+			p.clearFaulty(*d, g)
 			g.count(e, -1)
 			p.entries.remove(d)
 		}

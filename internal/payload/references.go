@@ -15,7 +15,7 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e, _ := p.entries.obtain(&d)
-	if e.segment == 0 || p.suspects[d] {
+	if e.segment == 0 || p.faulty[d] {
 		old, known := p.missing[d]
 		if !known {
 			old = gap{index: index, since: time.Since(s.table.began), group: group}
@@ -57,7 +57,7 @@ func (s *Store) release(d wire.Digest, keepUntil uint64, discard bool) {
 			if discard {
 				g.discardedBytes.Add(e.bytes())
 			}
-			if p.suspects[d] {
+			if p.faulty[d] {
 				p.closeGap(d)
 			}
 		}
@@ -142,7 +142,7 @@ func (s *Store) Has(d wire.Digest) bool {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e := p.entries.find(&d)
-	return e != nil && e.segment != 0 && !p.suspects[d]
+	return e != nil && e.segment != 0 && !p.faulty[d]
 }
 
 // Lacks says whether d is absent or has been found damaged. It is the only ground for telling another node that the

@@ -31,7 +31,7 @@ func (s *Store) scrub() {
 	}
 }
 
-// scrubSegment makes a suspect of each copy that the disk does not return intact. It is false if the segment could
+// scrubSegment marks as faulty each copy that the disk does not return intact. It is false if the segment could
 // not be checked.
 func (s *Store) scrubSegment(g *segment) bool {
 	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind), &s.Counters)
@@ -60,7 +60,7 @@ func (s *Store) scrubSegment(g *segment) bool {
 		case err == nil:
 		case s.ctx.Err() != nil, integrity.IsShortage(err):
 			return false
-		case !s.suspect(r.digest, g, r.offset): // it has moved meanwhile, and the file may have been written over
+		case !s.markFaulty(r.digest, g, r.offset): // it has moved meanwhile, and the file may have been written over
 		case errors.Is(err, errMismatch):
 			s.scrubbedDamage(g, r, buffer)
 		default:
@@ -70,8 +70,8 @@ func (s *Store) scrubSegment(g *segment) bool {
 	return true
 }
 
-// scrubbedDamage deals with a suspect that is wrong on the disk. If the page cache has it right, it stays a suspect
-// until retrySuspects has written it again. Otherwise it is missing.
+// scrubbedDamage deals with a faulty copy that is wrong on the disk. If the page cache has it right, it stays faulty
+// until retryFaulty has written it again. Otherwise it is missing.
 func (s *Store) scrubbedDamage(g *segment, r record, buffer []byte) {
 	g.damaged.Store(true)
 	s.reportDamage(g, r.offset)

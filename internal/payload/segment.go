@@ -29,8 +29,8 @@ type segment struct {
 	damaged, damageReported, readFailed atomic.Bool
 	// outdated is set if the next start could prefer a bad copy here to the good one that has replaced it.
 	outdated atomic.Bool
-	// suspects counts the copies here that are marked in part.suspects.
-	suspects atomic.Int32
+	// faulty counts the copies here that are marked in part.faulty.
+	faulty atomic.Int32
 
 	readers sync.RWMutex
 	reader  vfs.File // nil once closed

@@ -108,7 +108,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.background.Go(func() { pace.Every(s.ctx, spaceInterval, s.measureSpace) })
 	s.background.Go(func() { pace.Every(s.ctx, reclaimInterval, s.reclaim) })
 	s.background.Go(func() { pace.Every(s.ctx, scrubInterval, s.scrub) })
-	s.background.Go(func() { pace.Every(s.ctx, retryInterval, s.retrySuspects) })
+	s.background.Go(func() { pace.Every(s.ctx, retryInterval, s.retryFaulty) })
 	return s, nil
 }
 
@@ -196,7 +196,7 @@ func (s *Store) Stats() Stats {
 	s.table.each(func(p *part) {
 		stats.Payloads += p.entries.count - len(p.missing)
 		stats.Missing += len(p.missing)
-		stats.Unreadable += len(p.suspects)
+		stats.Unreadable += len(p.faulty)
 	})
 	return stats
 }

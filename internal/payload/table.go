@@ -34,14 +34,14 @@ type table struct {
 }
 
 type part struct {
-	mu       sync.Mutex
-	entries  entries
-	missing  map[wire.Digest]gap     // exactly the referenced entries that have no segment or are suspects
-	suspects map[wire.Digest]bool    // see suspects.go; nil on a healthy disk
-	pins     map[uint32]int32        // by pin.key
-	watched  map[wire.Digest][]*bool // the flags of the watches; nil if there are none
-	bloated  bool                    // missing has been large, and maps do not shrink
-	_        [24]byte                // fills two cache lines
+	mu      sync.Mutex
+	entries entries
+	missing map[wire.Digest]gap     // exactly the referenced entries that have no segment or a faulty copy
+	faulty  map[wire.Digest]bool    // see faulty.go; nil on a healthy disk
+	pins    map[uint32]int32        // by pin.key
+	watched map[wire.Digest][]*bool // the flags of the watches; nil if there are none
+	bloated bool                    // missing has been large, and maps do not shrink
+	_       [24]byte                // fills two cache lines
 }
 
 func (t *table) init() {
@@ -92,17 +92,17 @@ func (p *part) closeGap(d wire.Digest) {
 }
 
 // place points the table at synced records. Of two copies of a payload, that with the later stamp counts:
-// the other may then be dropped, and the stamp still survives a crash. Any new copy replaces a suspect.
+// the other may then be dropped, and the stamp still survives a crash. Any new copy replaces a faulty copy.
 func (s *Store) place(g *segment, records []record) {
 	for i := range records {
 		r := &records[i]
 		p := s.table.lock(&r.digest)
 		p.noteArrival(&r.digest)
 		e, known := p.entries.obtain(&r.digest)
-		if e.segment == 0 || r.stamp >= e.stamp || p.suspects[r.digest] {
+		if e.segment == 0 || r.stamp >= e.stamp || p.faulty[r.digest] {
 			if e.segment != 0 {
 				old := s.segments.get(e.segment)
-				if p.clearSuspect(r.digest, old) && r.stamp <= e.stamp {
+				if p.clearFaulty(r.digest, old) && r.stamp <= e.stamp {
 					old.outdated.Store(true)
 				}
 				old.count(e, -1)
@@ -127,7 +127,7 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	}
 	// The flag goes first, or reclaim could find the segment dead and delete it.
 	g.damaged.Store(true)
-	p.clearSuspect(d, g)
+	p.clearFaulty(d, g)
 	g.count(e, -1)
 	s.Counters.Damaged.Add(1)
 	if e.references == 0 {

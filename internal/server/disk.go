@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +73,11 @@ func (d *damageReport) run(ctx context.Context) {
 func (d *damageReport) status() (damage node.Damage) {
 	if err := d.state.Damage(); err != nil {
 		damage.State = err.Error()
+	}
+	for _, store := range slices.Sorted(maps.Keys(d.counters)) {
+		if d.counters[store].Failing.Load() {
+			damage.FailingIn = append(damage.FailingIn, d.fs.PathJoin(d.dataDir, store))
+		}
 	}
 	damage.SetAsideBytes = d.setAsideBytes.Load()
 	if damage.SetAsideBytes > 0 {

@@ -229,8 +229,8 @@ func TestOnlyAnErrorOfTheDiskThatLastsCondemnsTheState(t *testing.T) {
 	failure.Store(new(error(syscall.ENOMEM)))
 	s.StartScrub(time.Millisecond)
 	eventually(t, "the scrub tries many times", func() bool { return s.Counters.ReadErrors.Load() > 50 })
-	if err := s.Damage(); err != nil {
-		t.Fatal(err)
+	if err := s.Damage(); err != nil || !s.Counters.Failing.Load() {
+		t.Fatalf("the damage is %v, or the state does not count as failing", err)
 	}
 	failure.Store(new(error(syscall.EIO)))
 	eventually(t, "the state is to be replaced", func() bool { return s.Damage() != nil })

@@ -52,14 +52,25 @@ type scrubbedFile struct {
 }
 
 func (sc *scrub) run() {
+	defer sc.store.Counters.Failing.Store(false) // from then on, Damage says what is wrong
 	for sc.db.damaged() == nil && sc.db.closing.Err() == nil {
 		path := sc.next()
+		sc.store.Counters.Failing.Store(sc.anyFailing())
 		if path == "" {
 			pace.Sleep(sc.db.closing, min(sc.every, maxScrubPause))
 			continue
 		}
 		sc.judge(path, sc.check(path))
 	}
+}
+
+func (sc *scrub) anyFailing() bool {
+	for _, f := range sc.files {
+		if !f.failingSince.IsZero() {
+			return true
+		}
+	}
+	return false
 }
 
 // next returns the file that is most overdue, or none. A file in which a read has failed goes first.

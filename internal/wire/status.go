@@ -98,6 +98,8 @@ type NodeStatus struct {
 	UnreadablePayloads int `json:"unreadable_payloads,omitempty"`
 	// StateDamage says why the node's saved state has to be replaced by a peer's, if it has.
 	StateDamage string `json:"state_damage,omitempty"`
+	// FailingIn has the directories in which a file that the node would need in order to start failed its last check.
+	FailingIn []string `json:"failing_in,omitempty"`
 	// SetAsideBytes is the size of the damaged files that the node keeps for the operator, in the directory SetAsideIn.
 	SetAsideBytes int64  `json:"set_aside_bytes,omitempty"`
 	SetAsideIn    string `json:"set_aside_in,omitempty"`

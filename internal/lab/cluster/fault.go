@@ -86,7 +86,7 @@ type Fault struct {
 	// Reboot makes a Kill, Wipe or Rollback lose a rollback marker that is in memory, as a machine does that is restarted.
 	Reboot    bool  `json:"reboot,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
-	// In is a subdirectory of the node's data. The default is that of the payloads, except for FailRead.
+	// In is a subdirectory of the node's data. The default is all of it for a Wipe or a FailRead, and otherwise that of the payloads.
 	In string `json:"in,omitempty"`
 	// Percent is 100 by default.
 	Percent int `json:"percent,omitempty"`

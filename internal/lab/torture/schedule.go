@@ -78,7 +78,6 @@ func NewSchedule(seed uint64) Schedule {
 	} else {
 		narrow = d.IntN(4) == 0
 		s.Faults = d.faults(nodes, narrow)
-		s.addReadErrors(nodes)
 		s.MarkerOnDevice = seed%deviceEvery == deviceEvery-1
 	}
 	if s.Workload = d.workload(nodes); seed >= FirstZoned {
@@ -99,6 +98,9 @@ func NewSchedule(seed uint64) Schedule {
 	if strings.Contains(s.Name, quiet) {
 		s.Workload.Duration = quietAfter
 		s.Workload.Events = nil
+	}
+	if s.script == nil {
+		s.addReadErrors(nodes)
 	}
 	if strings.Contains(s.Name, byLog) {
 		s.KeepLogBytes = 0

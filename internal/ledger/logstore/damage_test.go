@@ -174,6 +174,9 @@ func TestTheScrubGivesUpOnASegmentOnlyIfTheDiskKeepsFailing(t *testing.T) {
 		if got := s.Scrub(t.Context(), lastingAfter); got != want {
 			t.Fatalf("with %v: %+v", err, got)
 		}
+		if s.Counters.Failing.Load() != want.Failed {
+			t.Fatalf("with %v, status would be wrong", err)
+		}
 	}
 	expect(syscall.EIO, time.Hour, ScrubResult{Failed: true})
 	expect(syscall.EIO, time.Hour, ScrubResult{Failed: true})
@@ -190,6 +193,9 @@ func TestTheScrubGivesUpOnASegmentOnlyIfTheDiskKeepsFailing(t *testing.T) {
 		t.Fatalf("a start before the rewrite gave %v", err)
 	}
 	rewrite(t, s, d)
+	if s.Counters.Failing.Load() {
+		t.Error("the log still counts as failing")
+	}
 	must(t, s.Close())
 	if _, found := open(t, fs, testDir); !same(found.Disk, d.Disk) || len(setAsideNames(disk)) != 1 {
 		t.Fatalf("after the rewrite, %d of %d entries", len(found.Entries), len(d.Entries))

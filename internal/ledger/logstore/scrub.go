@@ -73,6 +73,7 @@ func (s *Store) judge(number uint64, intact bool, err error, lastingAfter time.D
 	if i < 0 {
 		return // its file has been removed or written over since the pass began
 	}
+	defer s.noteFailing()
 	seg := &s.segments[i]
 	if err != nil {
 		s.Counters.ReadErrors.Add(1)
@@ -102,6 +103,14 @@ func (s *Store) setAsideBadSpares() {
 			s.segments = slices.Delete(s.segments, i, i+1)
 		}
 	}
+	if s.Counters.Failing.Load() {
+		s.noteFailing()
+	}
+}
+
+func (s *Store) noteFailing() {
+	failing := func(seg segment) bool { return seg.bad || !seg.failingSince.IsZero() }
+	s.Counters.Failing.Store(slices.ContainsFunc(s.segments, failing))
 }
 
 // setAside does no harm if it fails: a segment that nothing needs may stay, and the next start finds it again.

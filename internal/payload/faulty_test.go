@@ -51,11 +51,11 @@ func TestAPassingReadErrorCostsNoPayload(t *testing.T) {
 	requireUnreadable(t, s, items[0])
 	s.scrub()
 	s.settle()
-	s.retrySuspects()
+	s.retryFaulty()
 	requireHas(t, openStill(t, crash(disk, 100, 0)), true, items...)
 
 	failing.Store(false)
-	s.retrySuspects()
+	s.retryFaulty()
 	if stats := s.Stats(); stats.Missing+stats.Unreadable != 0 || stats.Damaged != 0 || stats.ReadErrors == 0 {
 		t.Fatalf("after the error has passed: %+v", stats)
 	}
@@ -88,9 +88,9 @@ func TestACopyThatNeverReadsAgainIsKeptUntilItIsReplaced(t *testing.T) {
 	s := openStill(t, failReads(disk, segment, &failing))
 	failing.Store(true)
 	requireUnreadable(t, s, items[0])
-	for range 2 { // a recount must not forget the suspect
+	for range 2 { // a recount must not forget the faulty copy
 		recount(s, 0, items...)
-		s.retrySuspects()
+		s.retryFaulty()
 		s.settle()
 		if len(s.Missing(0)) != 1 || !s.IsMissing(items[0].Digest) || s.Whole(1) {
 			t.Fatalf("no other copy is asked for: %+v", s.Stats())
@@ -211,7 +211,7 @@ func TestDamageUnderTheCacheIsMendedFromTheCache(t *testing.T) {
 	if stats := s.Stats(); stats.Damaged != 1 || stats.Missing != 1 {
 		t.Fatalf("after the scrub: %+v", stats)
 	}
-	s.retrySuspects()
+	s.retryFaulty()
 	s.settle()
 	if _, err := disk.Stat(segment); err == nil || s.Stats().Missing != 0 {
 		t.Fatalf("the damaged file is still in use: %+v", s.Stats())

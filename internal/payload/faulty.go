@@ -11,14 +11,14 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A suspect is a copy of a payload that could not be read, or that the scrub found wrong on the disk while the page
+// A faulty copy of a payload is one that could not be read, or that the scrub found wrong on the disk while the page
 // cache may still have it right.
 //
-// The node does not count as holding a suspect: the payload is listed as missing, so that the repair fetches another
-// copy. But the node does not lack it either, since the error may pass. So the table still points at the suspect,
+// The node does not count as holding a faulty copy: the payload is listed as missing, so that the repair fetches another
+// copy. But the node does not lack it either, since the error may pass. So the table still points at the faulty copy,
 // which keeps its file from being reclaimed, and every reader tries it again.
 //
-// A copy stops being a suspect when it reads well from the disk, when another copy has been synced, when a read shows
+// A copy stops being faulty when it reads well from the disk, when another copy has been synced, when a read shows
 // it to be damaged, or when nothing needs it any more.
 
 const (
@@ -27,47 +27,47 @@ const (
 	maxFailedRetries = 8
 )
 
-// suspect marks the copy of d at offset. It is false if the table no longer pointed at that copy.
-func (s *Store) suspect(d wire.Digest, g *segment, offset uint32) bool {
+// markFaulty marks the copy of d at offset. It is false if the table no longer pointed at that copy.
+func (s *Store) markFaulty(d wire.Digest, g *segment, offset uint32) bool {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e := p.entries.find(&d)
 	if e == nil || e.segment != g.id || e.offset != offset {
 		return false
 	}
-	if p.suspects[d] {
+	if p.faulty[d] {
 		return true
 	}
-	if p.suspects == nil {
-		p.suspects = map[wire.Digest]bool{}
+	if p.faulty == nil {
+		p.faulty = map[wire.Digest]bool{}
 	}
-	p.suspects[d] = true
-	g.suspects.Add(1)
+	p.faulty[d] = true
+	g.faulty.Add(1)
 	if e.references > 0 {
 		p.openGap(d, e.group, time.Since(s.table.began))
 	}
 	return true
 }
 
-// clearSuspect takes the mark off the copy of d in g, and says whether there was one.
-func (p *part) clearSuspect(d wire.Digest, g *segment) bool {
-	if !p.suspects[d] {
+// clearFaulty takes the mark off the copy of d in g, and says whether there was one.
+func (p *part) clearFaulty(d wire.Digest, g *segment) bool {
+	if !p.faulty[d] {
 		return false
 	}
-	delete(p.suspects, d)
-	g.suspects.Add(-1)
+	delete(p.faulty, d)
+	g.faulty.Add(-1)
 	p.closeGap(d)
 	return true
 }
 
-// retrySuspects is how a node recovers from a passing error when no peer has the payload, or there is no peer.
-func (s *Store) retrySuspects() {
-	var suspects []wire.Digest
-	s.table.each(func(p *part) { suspects = slices.AppendSeq(suspects, maps.Keys(p.suspects)) })
+// retryFaulty is how a node recovers from a passing error when no peer has the payload, or there is no peer.
+func (s *Store) retryFaulty() {
+	var faulty []wire.Digest
+	s.table.each(func(p *part) { faulty = slices.AppendSeq(faulty, maps.Keys(p.faulty)) })
 	// Those that never read again must not always come first.
-	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	rand.Shuffle(len(faulty), func(i, j int) { faulty[i], faulty[j] = faulty[j], faulty[i] })
 	failures := 0
-	for _, d := range suspects {
+	for _, d := range faulty {
 		if failures == maxFailedRetries || s.ctx.Err() != nil {
 			return
 		}
@@ -77,7 +77,7 @@ func (s *Store) retrySuspects() {
 	}
 }
 
-// retry clears a suspect that the disk now returns intact. If only the page cache has it, it is written again.
+// retry clears a faulty copy that the disk now returns intact. If only the page cache has it, it is written again.
 func (s *Store) retry(d wire.Digest) error {
 	e := s.table.get(&d)
 	g := s.segments.get(e.segment)
@@ -89,7 +89,7 @@ func (s *Store) retry(d wire.Digest) error {
 		p := s.table.lock(&d)
 		defer p.mu.Unlock()
 		if now := p.entries.find(&d); now != nil && now.segment == g.id && now.offset == e.offset {
-			p.clearSuspect(d, g)
+			p.clearFaulty(d, g)
 		}
 		return nil
 	}
