@@ -64,6 +64,7 @@ Content that is lost and then expires before the run ends still shows only as sl
 What the disk model leaves out:
 - A failed sync returns EIO, but the pages stay dirty. Linux marks them clean, so a later sync can succeed with nothing written.
 - Half-written sectors, damage to bytes that were not being written (that is `flipbit`), and disks that lie about syncs.
+- A bad sector stays bad when it is written, where a real disk would map it elsewhere. Its reads fail at once, and even from the cache.
 - Writes that bypass `vfs.FS`. A node makes none.
 - A full disk is a byte count: creating an empty file never fails.
 
