@@ -12,7 +12,7 @@ Outside testing found that each store treated a failed read as bad data. The fir
 | store | one error | cost |
 | --- | --- | --- |
 | the log | a read fails at a start | the segment was deleted: 0 of 100 entries were left |
-| the payloads | reads fail for one turn of the background loop | the segment was deleted: 0 of 4,000 payloads were left |
+| the payloads | reads fail for one turn of the background loop | the segment was deleted: 1,484 of 4,000 payloads were left |
 | the state | Pebble cannot open it, as when an older binary meets a newer format | it was set aside on every node at once, and the cluster stopped |
 | the log | no file descriptor for a new segment | the node stopped, and said that its disk had failed |
 
@@ -48,12 +48,14 @@ truthfully whether it lacks a payload.
 
 ## A damaged state
 
-The node used to set the state aside and start again with no vote. With rot in the leader's archive, the damage was found only when a wiped node asked for
-a snapshot. Two of three nodes then had no vote, and the cluster stopped for good, although every log but one was intact.
+The node used to set the state aside and start again with no vote. If it found rot while another node's disk was being replaced, two of three
+nodes had no vote, and the cluster stopped for good, although every log but one was intact. We first guessed that this also happened when the
+wiped node's own snapshot came across the rot. It does not: by then that node has been readmitted, and can vote. So a scrub alone would have made things worse in one
+way, by finding damage at moments when nobody had.
 
 | option | why not |
 | --- | --- |
-| Add a scrub, and keep the restart | It narrows the window to six hours, and leaves the outcome as it was. |
+| Add a scrub, and keep the restart | A node that finds damage beside a lost disk still stops the cluster. |
 | Restart only once every other node is in sync | Two damaged nodes can both see that at once. And the rebuild is a long time without a vote. |
 | Have the leader push a snapshot, as Raft does | It is older than what the node has applied by the time that it arrives, and a machine never goes back. |
 | **Stop applying, and ask a peer for a snapshot at or after that entry** | Chosen. Raft is not involved, so the log and the vote are untouched. |
@@ -82,6 +84,6 @@ limit that is worth having would delete exactly that. So the space is reported, 
 
 ```sh
 go test ./internal/payload ./internal/state ./internal/ledger/logstore     # each read of a start failed in turn, and each step of a restore
-go test ./internal/copies -run 'RotIn|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
+go test ./internal/copies -run 'Rot|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
 logitx torture --only 'random|unreadable|rot'
 ```

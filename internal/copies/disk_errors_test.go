@@ -1,7 +1,10 @@
 package copies_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,8 +94,7 @@ func (l *lab) awaitHealthy() (status wire.Status) {
 	return status
 }
 
-// The damage is found only when the wiped node needs the leader's snapshot. Had the leader then started again from
-// nothing, two of three nodes would have been without a vote for good.
+// The damage is found only when the wiped node needs the leader's snapshot, which another node must then give.
 func TestRotInTheLeadersStateAndAWipeDoNotStopTheCluster(t *testing.T) {
 	l := startLabWith(t, cluster.Options{Nodes: 3, KeepLogBytes: 16 << 10})
 	leader, err := l.Leader(l.ctx)
@@ -110,6 +112,37 @@ func TestRotInTheLeadersStateAndAWipeDoNotStopTheCluster(t *testing.T) {
 		l.uploadSome(node, 10)
 		l.readAll(node)
 	}
+}
+
+// The damage is found while the wiped node is away. Were the damaged node to start again from nothing, two of three
+// nodes would be without a vote, and no majority could ever readmit them.
+func TestRotThatIsFoundBesideALostDiskDoesNotStopTheCluster(t *testing.T) {
+	l := startLabWith(t, cluster.Options{Nodes: 3, KeepLogBytes: 16 << 10})
+	leader, err := l.Leader(l.ctx)
+	l.must(err)
+	l.flushState(leader)
+	for range 3 { // so that the log no longer reaches back to the start
+		l.uploadMany(leader, 200)
+	}
+	wipe := l.begin(cluster.Wipe, leader%3+1)
+	l.rot(leader, "state/db-*/*.sst")
+	l.eventually("a backup to come across the damage", func() error {
+		request, err := l.admin.NewRequest(l.ctx, leader-1, http.MethodGet, "/v1/backup", nil)
+		l.must(err)
+		if response, err := l.admin.Send(request); err == nil {
+			_, _ = io.Copy(io.Discard, response.Body)
+			l.must(response.Body.Close())
+		}
+		log, err := os.ReadFile(filepath.Join(l.Dir(), fmt.Sprintf("node%d.log", leader)))
+		if err == nil && !strings.Contains(string(log), "the saved state is damaged") {
+			err = errors.New("the node has logged none")
+		}
+		return err
+	})
+	l.uploadSome(leader, 1)
+	l.must(wipe.End())
+	l.awaitHealthy()
+	l.readAll(leader)
 }
 
 func TestTheScrubMendsEveryStoreAndSaysWhereTheDamagedFilesAre(t *testing.T) {
