@@ -46,6 +46,17 @@ The price is that an upload whose only copy never reads again keeps its shard wi
 At a start we do stop, after 30 s of trying, if a file without an index cannot be read. Nothing else says what it holds, so the node could not answer
 truthfully whether it lacks a payload.
 
+## A bad sector in the log, at a start
+
+At first a node did not start while any part of its log was unreadable. Torture (seed 710059) showed the price: one bad sector and a power cut of all three nodes
+stopped the cluster, because rebooted nodes wait to hear from every voter. The old code would have gone on, by taking the sector for damage.
+
+We considered letting such a node tell the others that its disk is lost, while it leaves its files alone. That is not safe. If a second node has been rolled back, the
+two others would elect a leader without receipts that the unreadable disk still holds, and a passing error would have caused it.
+
+So a start now reads around the sector, and goes on if the records after it prove that nothing in it is needed. That is so for spare segments and for entries that the state has.
+If the sector is needed, the node still does not start, and the cluster still waits. `status` cannot know that before something reads the sector.
+
 ## A damaged state
 
 The node used to set the state aside and start again with no vote. If it found rot while another node's disk was being replaced, two of three
@@ -68,6 +79,10 @@ The log needed less. All of it is in memory, so one write that replaces it cures
 
 `Restore` could also return an error after it had switched databases, if the old one would not be removed. The node then saved the old state's
 changes into the new one. Now the new rows are loaded before the switch, and nothing after the switch is an error.
+
+Pebble does not say reliably whether an error came from the system or from a checksum, so the state's file system remembers every failed read, and
+an error counts as damage only if there was none. We first looked only at reads that failed during the call. Torture (seed 710034) found that Pebble hands an error from its
+background work to the next caller, so a start that should have been tried again gave up. Now any failed read since the database was opened counts.
 
 ## The scrub
 

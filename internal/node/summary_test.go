@@ -65,6 +65,18 @@ func TestWhatStatusSaysTheClusterCanSurvive(t *testing.T) {
 			says: "node3 cannot be relied on: the disk /data is slow.",
 		},
 		{
+			name: "a damaged state", size: 3, change: func(n nodes) { n[2].StateDamage = "a checksum" },
+			says: "node3 has a bad file in its saved state",
+		},
+		{
+			name: "a log that cannot be read", size: 3, change: func(n nodes) { n[2].FailingIn = []string{"/data/ledger"} },
+			says: "node3 has a bad or unreadable file in /data/ledger",
+		},
+		{
+			name: "a payload that cannot be read", size: 3, change: func(n nodes) { n[2].UnreadablePayloads = 1 },
+			want: [3]int{1, 0, 3}, says: "node3 cannot read 1 uploads",
+		},
+		{
 			name: "a full disk", size: 3, change: func(n nodes) { n[2].DiskFull = true },
 			says: "cannot survive the loss of any sound node that has room",
 		},

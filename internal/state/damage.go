@@ -53,13 +53,14 @@ func (s *Store) condemn(d *database, why error) {
 	s.log.Error("the saved state has a bad file", "directory", d.dir, "error", why)
 }
 
-// classify says what an error of Pebble's means, if it came from work that began at the given time. Pebble reports some
-// failed reads as corruption, so its word is taken only if the system has returned no error since then.
-func (d *database) classify(err error, began time.Time) error {
+// classify says what an error from opening or loading a database means. Pebble reports some failed reads as corruption,
+// and hands an error from its background work to a later caller. So its word is taken only if the system has returned
+// no error at all since the database was opened.
+func (d *database) classify(err error) error {
 	if err == nil {
 		return nil
 	}
-	if cause := d.reads.failureSince(began); cause != nil {
+	if cause := d.reads.lastFailure(); cause != nil {
 		return integrity.Unreadable(cause)
 	}
 	// The manifest, which has checksums, names every table and its size. Pebble has no marker for a size that differs.
@@ -164,9 +165,8 @@ type readWatch struct {
 	vfs.FS
 	counters *integrity.Counters
 
-	mu     sync.Mutex
-	last   error
-	lastAt time.Time
+	mu   sync.Mutex
+	last error
 	// failed has the files that the scrub has yet to hear of.
 	failed map[string]bool
 }
@@ -179,19 +179,15 @@ func (w *readWatch) note(path string, err error) error {
 	w.counters.ReadErrors.Add(1)
 	w.mu.Lock()
 	w.last = err
-	w.lastAt = time.Now()
 	w.failed[path] = true
 	w.mu.Unlock()
 	time.Sleep(failedReadPause)
 	return err
 }
 
-func (w *readWatch) failureSince(t time.Time) error {
+func (w *readWatch) lastFailure() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.lastAt.Before(t) {
-		return nil
-	}
 	return w.last
 }
 

@@ -89,6 +89,23 @@ func TestAFailedReadAtTheStartIsNotDamage(t *testing.T) {
 	}
 }
 
+// Pebble begins to read its tables in the background as soon as it is open, and hands an error that it met there to
+// whoever next needs the same table.
+func TestAReadThatFailedBeforeTheLoadIsStillAFailedRead(t *testing.T) {
+	var failed atomic.Bool
+	s := open(t, errorfs.Wrap(flushedDisk(1), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, tableSuffix) && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	// The load then begins during failedReadPause, before Pebble has seen the error.
+	eventually(t, "Pebble reads the table", func() bool { return s.Counters.ReadErrors.Load() > 0 })
+	if _, _, err := s.Load(); err != nil && !errors.Is(err, integrity.ErrUnreadable) {
+		t.Fatalf("a start would not be tried again after %v", err)
+	}
+}
+
 func TestANewerFormatOfPebbleIsRefusedAndLeftAlone(t *testing.T) {
 	disk := flushedDisk(1)
 	marker := firstDB + filesIn(disk, firstDB, "format-version")[0]
@@ -211,6 +228,11 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 		s.StartScrub(time.Millisecond)
 		eventually(t, "damage is found in "+part, func() bool { return errors.Is(s.Damage(), ErrDamaged) })
 
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 20})
+		if restore(s, bytes.NewReader(snapshotAt(t, 9))) == nil {
+			t.Fatal("the repair took the last of the disk")
+		}
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
 		check(restore(s, bytes.NewReader(snapshotAt(t, 9))))
 		if s.Damage() != nil || must(integrity.SetAsideBytes(disk, "data")) == 0 {
 			t.Fatalf("after a restore, the damage is %v, or its files have not been kept", s.Damage())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -193,9 +192,8 @@ func checkKinds(db pebble.Reader) error {
 // Load reads the state, and where it stands. It fails with ErrDamaged only if a file does not match its checksums.
 // A row that cannot be decoded has passed those, so it is as some release wrote it.
 func (s *Store) Load() (*exchange.State, Position, error) {
-	began := time.Now()
 	st, at, err := s.db.load()
-	return st, at, s.db.classify(err, began)
+	return st, at, s.db.classify(err)
 }
 
 func (d *database) load() (*exchange.State, Position, error) {

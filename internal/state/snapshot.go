@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/lanternway/logitx/internal/diskspace"
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
@@ -106,6 +107,9 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 // Restore replaces every row with a snapshot's, durably, and returns what Load would. After an error nothing has
 // changed, so the new rows are loaded before they take the place of the old.
 func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err error) {
+	if err := s.checkRoomToReplace(); err != nil {
+		return nil, Position{}, err
+	}
 	err = s.replace(func(db *database) error {
 		err := readRows(db.DB, from)
 		if err == nil {
@@ -117,6 +121,23 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 		return nil, Position{}, fmt.Errorf("restoring the state from a snapshot: %w", err)
 	}
 	return st, at, nil
+}
+
+// checkRoomToReplace keeps the repair of a damaged database from filling the disk. The old one frees no space, since
+// it is set aside. A node can go on working with it, but not without room for its log.
+func (s *Store) checkRoomToReplace() error {
+	if s.db.damaged() == nil {
+		return nil
+	}
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	if err != nil {
+		return nil // the file system will say when it is full
+	}
+	needed := s.db.Metrics().DiskSpaceUsage() + uint64(diskspace.For(usage.TotalBytes).RepairFloor)
+	if usage.AvailBytes < needed {
+		return fmt.Errorf("replacing the damaged state needs %d MB of free space, and the disk has %d MB", needed>>20, usage.AvailBytes>>20)
+	}
+	return nil
 }
 
 func readRows(db *pebble.DB, from io.Reader) error {

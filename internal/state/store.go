@@ -221,14 +221,13 @@ func (f markerFile) Close() error {
 }
 
 func (s *Store) openDB(name string, mustExist bool) (*database, error) {
-	began := time.Now()
 	d := &database{
 		dir:   s.fs.PathJoin(s.dir, name),
 		reads: &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
 	}
 	if mustExist {
 		if err := inspect(d.reads, d.dir); err != nil {
-			return nil, d.classify(err, began)
+			return nil, d.classify(err)
 		}
 	}
 	opts := &pebble.Options{
@@ -248,7 +247,7 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	d.tableOptions = opts.MakeReaderOptions()
 	db, err := pebble.Open(d.dir, opts)
 	if err != nil {
-		return nil, d.classify(err, began)
+		return nil, d.classify(err)
 	}
 	d.DB = db
 	d.closing, d.stop = context.WithCancel(context.Background())
@@ -265,7 +264,7 @@ func (s *Store) listener(d *database) *pebble.EventListener {
 		BackgroundError: func(err error) {
 			if last := loggedAt.Load(); last == nil || time.Since(*last) > backgroundErrorGap {
 				loggedAt.Store(new(time.Now()))
-				s.log.Warn("work on the saved state has failed, and will be tried again", "error", err)
+				s.log.Warn("work on the saved state has failed, and will be tried again", "error", err.Error()) // without Pebble's stack trace
 			}
 		},
 	}

@@ -188,7 +188,6 @@ func (s *stage) challengeAmidFaults(window context.Context, d dice) (wiped []int
 			if s.hasLatentDamage() {
 				return
 			}
-			s.endLatentReadErrors()
 			struck := s.challenge(d, claims, d.Perm(s.units()), claimWait)
 			over = struck != nil
 			if over && struck.Fault.Do == cluster.Wipe {

@@ -49,24 +49,6 @@ func (s *Schedule) addReadErrors(nodes int) {
 	slices.SortStableFunc(s.Faults, func(a, b cluster.Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
-// endLatentReadErrors comes before a challenge. Status cannot know that a file is unreadable until something reads it,
-// so its claims do not cover such faults. Ending them early keeps the challenge, which also tests what they have left
-// behind. Faults of the whole disk stay, because a node's test of its disk must find those.
-func (s *stage) endLatentReadErrors() {
-	var latent []*cluster.Active
-	s.locked(func() {
-		for a := range s.inForce {
-			f := a.Fault
-			if f.Do == cluster.BadSector || f.Do == cluster.FailRead && (f.In != "" || f.Percent < 100) {
-				latent = append(latent, a)
-			}
-		}
-	})
-	for _, a := range latent {
-		s.fail(a.End())
-	}
-}
-
 // unreadable starts every node while no node can read its disk. None may take that for damage: once the errors pass,
 // they must all resume with everything that they had.
 func (s *stage) unreadable() {

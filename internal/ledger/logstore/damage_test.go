@@ -79,6 +79,63 @@ func TestAnyFailedReadAtTheStartLeavesTheLogAsItWas(t *testing.T) {
 	}
 }
 
+// badSector fails every read of a file that takes in the page at offset.
+type badSector struct {
+	vfs.FS
+	path   string
+	offset int64
+}
+
+type fileWithBadSector struct {
+	vfs.File
+	offset int64
+}
+
+func (b badSector) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := b.FS.OpenReadWrite(path, category, options...)
+	if err == nil && path == b.path {
+		return fileWithBadSector{f, b.offset}, nil
+	}
+	return f, err
+}
+
+func (fileWithBadSector) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (f fileWithBadSector) ReadAt(b []byte, offset int64) (int, error) {
+	if offset < f.offset+pageBytes && f.offset < offset+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestAStartGoesOnPastABadSectorOnlyIfNothingInItIsNeeded(t *testing.T) {
+	sound, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
+	must(t, dirs.Make(sound, testDir))
+	s, _ := open(t, sound, testDir)
+	s.segmentBytes = 4 * pageBytes
+	for len(s.segments) < 3 || s.offset < 2*pageBytes+pageBytes/2 {
+		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+	}
+	last := uint64(len(d.Entries))
+	for i, seg := range s.segments {
+		for offset := int64(0); offset < seg.end; offset += pageBytes {
+			for _, applied := range []uint64{0, last} {
+				disk := sound.CrashClone(vfs.CrashCloneCfg{})
+				_, found, err := Open(badSector{disk, s.path(seg), offset}, testDir, "test", applied, quiet)
+				hidesTheEnd := i == len(s.segments)-1 && offset+pageBytes >= seg.end
+				if applied == 0 || hidesTheEnd {
+					if !errors.Is(err, integrity.ErrUnreadable) {
+						t.Fatalf("segment %d at %d is needed, and Open gave %v", i, offset, err)
+					}
+					requireLog(t, disk, d)
+				} else if err != nil || found.Lost || found.Base.Index+uint64(len(found.Entries)) != last {
+					t.Fatalf("segment %d at %d is not needed: %v, %+v", i, offset, err, found.State)
+				}
+			}
+		}
+	}
+}
+
 func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _ := filled(t, disk)
@@ -185,7 +242,7 @@ func TestTheScrubGivesUpOnASegmentOnlyIfTheDiskKeepsFailing(t *testing.T) {
 	expect(syscall.EMFILE, 0, ScrubResult{Failed: true})
 	expect(syscall.EIO, 0, ScrubResult{Rewrite: true, Failed: true})
 	if _, _, err := Open(errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileRead && op.Path == badPath {
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && op.Path == badPath {
 			return syscall.EIO
 		}
 		return nil

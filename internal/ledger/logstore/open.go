@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -34,8 +36,8 @@ type Found struct {
 }
 
 // Open reads the log in dir, which it makes if need be. Entries up to applied are durable
-// in the machine, so damage to them does no harm. If any file cannot be read, or is of another format,
-// Open fails and has changed nothing.
+// in the machine, so damage to them does no harm. If something that may be needed cannot be read, or a file is of
+// another format, Open fails and has changed nothing.
 func Open(fs vfs.FS, dir, cluster string, applied uint64, log *slog.Logger) (*Store, Found, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, Found{}, fmt.Errorf("making the log's directory: %w", err)
@@ -96,11 +98,18 @@ func (s *Store) replay(applied uint64) (Found, error) {
 	var run []*pb.Entry
 	// unused has the segments without a whole record.
 	var unused []segment
+	// unread is the error of a hole, if there is one, and unreadEnd that of a hole which may hide the log's last record.
+	var unread, unreadEnd error
 	for i, seg := range segments {
 		newest := i == len(segments)-1
-		data, err := s.read(seg, newest)
+		file, err := s.read(seg, newest)
 		if err != nil {
 			return Found{}, fmt.Errorf("reading the log: %w", err)
+		}
+		data := file.data
+		if file.cause != nil {
+			unread = file.cause
+			seg.failingSince = time.Now()
 		}
 		s.segments = append(s.segments, seg)
 		used := false
@@ -114,6 +123,7 @@ func (s *Store) replay(applied uint64) (Found, error) {
 			run, used = splice(run, r.Entries), true
 			s.markGapBefore(r)
 			s.note(r)
+			unreadEnd = nil
 			found.Stamps, found.Empty = r.stamps, false
 			if len(run) > 0 && run[0].GetIndex() > r.State.Base.Index+1 && run[0].GetIndex() <= applied {
 				r.State.Base = roster.Position{Term: run[0].GetTerm(), Index: run[0].GetIndex()}
@@ -123,12 +133,18 @@ func (s *Store) replay(applied uint64) (Found, error) {
 				found.Disk = replica.Disk{State: r.State, Entries: run[uint64(len(run))-wanted:]}
 			}
 		}
+		if file.mayHideRecord(s.segments[len(s.segments)-1]) {
+			unreadEnd = file.cause
+		}
 		if !used { // or it would pass for the segment with the state
 			s.segments = s.segments[:len(s.segments)-1]
 			// A crash leaves at most one torn record, and only in the newest segment.
-			seg.bad = !newest || bytes.Count(data, binary.LittleEndian.AppendUint64(nil, seg.salt)) > 1
+			seg.bad = !newest || file.cause != nil || bytes.Count(data, binary.LittleEndian.AppendUint64(nil, seg.salt)) > 1
 			unused = append(unused, seg)
 		}
+	}
+	if unreadEnd != nil || unread != nil && found.Damaged {
+		return Found{}, fmt.Errorf("reading the log: %w", cmp.Or(unreadEnd, unread))
 	}
 	if found.Damaged || found.Empty {
 		found.Lost = true
@@ -152,7 +168,10 @@ func (s *Store) markGapBefore(r record) {
 // sortOut deals with the files, once all of them have been read.
 func (s *Store) sortOut(unused []segment, entriesLost bool) error {
 	for _, seg := range slices.Concat(s.segments, unused) {
-		if seg.bad {
+		if !seg.failingSince.IsZero() {
+			s.Counters.ReadErrors.Add(1)
+			s.log.Warn("a part of the log that is not needed cannot be read", "file", s.path(seg))
+		} else if seg.bad {
 			s.Counters.Damaged.Add(1)
 			s.log.Error("a file of the log is damaged", "file", s.path(seg))
 		}
@@ -173,24 +192,24 @@ func (s *Store) sortOut(unused []segment, entriesLost bool) error {
 	return nil
 }
 
-// read returns a whole segment. Only the newest can have a record that is not synced yet.
-func (s *Store) read(seg segment, sync bool) ([]byte, error) {
+// read returns a segment. Only the newest can have a record that is not synced yet.
+func (s *Store) read(seg segment, sync bool) (contents, error) {
 	f, err := s.fs.OpenReadWrite(s.path(seg), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, integrity.Unreadable(err)
+		return contents{}, integrity.Unreadable(err)
 	}
 	info, err := f.Stat()
 	if err != nil {
-		return nil, errors.Join(integrity.Unreadable(err), f.Close())
+		return contents{}, errors.Join(integrity.Unreadable(err), f.Close())
 	}
-	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(f, data); err != nil {
-		return nil, errors.Join(integrity.Unreadable(err), f.Close())
+	file := contents{data: make([]byte, info.Size())}
+	if _, err = io.ReadFull(f, file.data); err != nil {
+		file, err = readAround(f, file.data)
 	}
-	if sync {
+	if err == nil && sync {
 		err = f.SyncData()
 	}
-	return data, errors.Join(err, f.Close())
+	return file, errors.Join(err, f.Close())
 }
 
 // splice returns the entries with more in place of those from its first index on.

@@ -1,0 +1,73 @@
+package logstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/lanternway/logitx/internal/integrity"
+)
+
+// Most of the log on a disk is not needed: spare segments, and entries that the machine has. A bad sector there must not
+// keep the node from starting, because after a power cut the other nodes may be waiting for it. So a start reads around
+// sectors that fail, and goes on if what it has read proves that nothing in them is needed. Otherwise it fails, and
+// changes nothing: a node that guessed could tell the others that it has promised less than it has.
+
+const (
+	pageBytes = 4096
+	// triesPerPage tells a bad sector from errors that come and go.
+	triesPerPage = 5
+	// A segment with more than maxHoles pages that fail is on a disk that is failing as a whole.
+	maxHoles = 8
+)
+
+// contents is what could be read of a segment.
+type contents struct {
+	data []byte
+	// holes has the offset of each page that could not be read, and is zero in data. cause is the error.
+	holes []int64
+	cause error
+}
+
+// readAround fills data a page at a time.
+func readAround(f io.ReaderAt, data []byte) (contents, error) {
+	c := contents{data: data}
+	for at := 0; at < len(data); at += pageBytes {
+		page := data[at:min(at+pageBytes, len(data))]
+		err := readPage(f, page, int64(at))
+		if err == nil {
+			continue
+		}
+		if len(c.holes) == maxHoles || !integrity.BlamesDisk(err) {
+			return contents{}, integrity.Unreadable(err)
+		}
+		clear(page)
+		c.holes = append(c.holes, int64(at))
+		c.cause = integrity.Unreadable(err)
+	}
+	return c, nil
+}
+
+func readPage(f io.ReaderAt, page []byte, offset int64) (err error) {
+	for range triesPerPage {
+		var n int
+		n, err = f.ReadAt(page, offset)
+		if n == len(page) {
+			return nil
+		}
+	}
+	return err
+}
+
+// mayHideRecord says whether a hole may hold part of a record that follows the segment's last whole one.
+func (c contents) mayHideRecord(seg segment) bool {
+	salt := binary.LittleEndian.AppendUint64(nil, seg.salt)
+	recordBegins := bytes.Contains(c.data[seg.end:], salt)
+	for _, hole := range c.holes {
+		coversNextSalt := hole < seg.end+int64(len(salt))
+		if hole+pageBytes > seg.end && (coversNextSalt || recordBegins) {
+			return true
+		}
+	}
+	return false
+}
