@@ -11,9 +11,25 @@
  *
  * The bounds: N nodes, TERMS terms and REBOOTS reboots, of nodes in the mask MAY_REBOOT. Those in
  * MAY_FORGET may also come back with their first disk, and those in MAY_STAND may be candidates.
- * WAYS back are 1 for the roll call, 2 for tickets, 3 for both.
+ * WAYS back are the sum of 1 for the roll call, 2 for tickets and 4 for a deposited marker.
  * NO_FENCE, ONE_ROUND, NO_BEST, NO_FLOOR and EARLY_TICKET each take something out, and must each be found.
+ *
+ * With deposits, each node in MAY_DEPOSIT may shut down cleanly once, and leave its marker with a node in
+ * MAY_HOLD. An image of its disk is taken just then. If the node is in MAY_FORGET, it may be put back to
+ * that image at any later time. Node 0 then appends x whenever it likes, so that x can follow a ticket.
+ * These take out a safeguard of deposits, and must each be found too:
+ *
+ *   NO_ERASE           the node keeps its own marker as well, and its machine does not reboot after all
+ *   TWO_HOLDERS        a second node gets the marker too
+ *   RETURN_AGAIN       the holder returns the marker to any number of processes
+ *   NO_CLAIM           the holder keeps it for a later process, having only answered the roll call of one
+ *   NO_MATCH           the returned marker is not compared with the disk
+ *   IGNORE_TICKETS     a node confirms although its log has the ticket of an earlier process
+ *   HOLDER_ALONE       the holder's confirmation is enough, without a majority
+ *   DOUBTFUL_CONFIRMS  a node confirms although it cannot show that its own disk is current
  */
+
+#define DEPOSITS (WAYS & 4)
 
 #define BIT(i) (1 << (i))
 #define IN(i, mask) (((mask) >> (i)) & 1)
@@ -51,6 +67,45 @@ byte tickets[N]; /* the nodes whose tickets a leader has appended */
 #define TICKETS_COMMITTED(i) MAJORITY(backing[i])
 #endif
 
+#if DEPOSITS
+/* Deposits. The single bytes are masks of the nodes that have deposited their markers. */
+byte deposited;
+byte holders[N];   /* who has the node's marker, and has not heard a later process of it */
+byte returning[N]; /* who has it, and would return it to the node's present process only */
+byte returned;     /* the present process has its marker back, and it matches the disk */
+byte confirmed[N]; /* who has told the present process that no earlier one was readmitted */
+/* Whose tickets a log has, of those appended since their deposits: of present processes, and of earlier ones. */
+byte present_tickets[N], earlier_tickets[N];
+/* The image of the disk at the shutdown. */
+byte image_term[N], image_last[N], image_present[N], image_earlier[N], image_voted, image_has_x;
+bit x_appended;
+
+#define COPY(i, to, from) to = (to & ~BIT(i)) | (from & BIT(i))
+/* A real marker differs after any write. This one matches more often, which can only add to what is found. */
+#ifdef NO_MATCH
+#define MATCHES(i) true
+#else
+#define MATCHES(i) (term[i] == image_term[i] && last[i] == image_last[i] && IN(i, voted) == IN(i, image_voted))
+#endif
+#ifdef IGNORE_TICKETS
+#define KNOWS_OF_A_RETURN(j, i) false
+#else
+#define KNOWS_OF_A_RETURN(j, i) IN(i, earlier_tickets[j])
+#endif
+#ifdef DOUBTFUL_CONFIRMS
+#define MAY_CONFIRM(j) true
+#else
+#define MAY_CONFIRM(j) (fence[j] == TRUSTED)
+#endif
+#ifdef HOLDER_ALONE
+#define CONFIRMED(i) (confirmed[i] & returning[i])
+#else
+#define CONFIRMED(i) MAJORITY(confirmed[i] | BIT(i))
+#endif
+#else
+#define x_appended true
+#endif
+
 hidden byte k;
 
 inline step_down(n) {
@@ -64,6 +119,9 @@ inline enter(n, t) {
 
 inline set_fence(n, state, above, from, least, enough) {
 	fence[n] = state; heard[n] = 0;
+#if DEPOSITS
+	DROP(n, returned); confirmed[n] = 0;
+#endif
 	vote_above[n] = above; follow_from[n] = from; best[n] = least; caught_up[n] = enough
 }
 
@@ -71,13 +129,66 @@ inline logged(n) {
 	if :: fence[n] == PERMITTED && last[n] >= caught_up[n] -> set_fence(n, TRUSTED, 0, 0, 0, 0) :: else fi
 }
 
+/* The markers that a node holds for others are in its memory, and its tickets are now those of an earlier process. */
+inline end_process(n) {
+	for (k : 0 .. N - 1) {
+		DROP(n, tickets[k]);
+#if DEPOSITS
+		DROP(n, holders[k]); DROP(n, returning[k]);
+		earlier_tickets[k] = earlier_tickets[k] | present_tickets[k] & BIT(n); DROP(n, present_tickets[k]);
+		image_earlier[k] = image_earlier[k] | image_present[k] & BIT(n); DROP(n, image_present[k]);
+#endif
+	}
+#if DEPOSITS
+#ifdef RETURN_AGAIN
+	holders[n] = holders[n] | returning[n];
+#endif
+	returning[n] = 0;
+#endif
+	reboots++; step_down(n)
+}
+
 inline reboot(n) {
-	for (k : 0 .. N - 1) { DROP(n, tickets[k]) }
-	reboots++; step_down(n);
+	end_process(n);
 #ifndef NO_FENCE
 	set_fence(n, ROUND1, 0, 0, 0, 0)
 #endif
 }
+
+inline first_disk(n) {
+#if DEPOSITS
+	present_tickets[n] = 0; earlier_tickets[n] = 0;
+#endif
+	term[n] = 1; ADD(n, voted); last[n] = FIRST; DROP(n, has_x)
+}
+
+#if DEPOSITS
+inline deposit(n, holder) {
+#ifdef NO_ERASE
+	end_process(n);
+#else
+	reboot(n);
+#endif
+#ifdef TWO_HOLDERS
+	holders[n] = ALL & ~BIT(n);
+#else
+	holders[n] = BIT(holder);
+#endif
+	ADD(n, deposited);
+	image_term[n] = term[n]; image_last[n] = last[n]; COPY(n, image_voted, voted); COPY(n, image_has_x, has_x);
+	image_present[n] = present_tickets[n]; image_earlier[n] = earlier_tickets[n]
+}
+
+inline restore_image(n) {
+	term[n] = image_term[n]; last[n] = image_last[n]; COPY(n, voted, image_voted); COPY(n, has_x, image_has_x);
+	present_tickets[n] = image_present[n]; earlier_tickets[n] = image_earlier[n]
+}
+
+/* The first later process that a holder hears is the only one that can have the marker. */
+inline claim(n, holder) {
+	returning[n] = returning[n] | holders[n] & BIT(holder); DROP(holder, holders[n])
+}
+#endif
 
 inline end_round(n) {
 	vote_above[n] = MAX(vote_above[n], term[n]); best[n] = MAX(best[n], last[n]); heard[n] = 0;
@@ -102,7 +213,13 @@ inline end_round(n) {
 proctype alone(byte i) {
 end:	do
 	:: d_step { reboots < REBOOTS && IN(i, MAY_REBOOT) -> reboot(i) }
-	:: d_step { reboots < REBOOTS && IN(i, MAY_FORGET) -> reboot(i); term[i] = 1; ADD(i, voted); last[i] = FIRST; DROP(i, has_x) }
+	:: d_step { reboots < REBOOTS && IN(i, MAY_FORGET) -> reboot(i); first_disk(i) }
+#if DEPOSITS
+	:: d_step { reboots < REBOOTS && IN(i, MAY_FORGET) && IN(i, deposited) -> reboot(i); restore_image(i) }
+	:: d_step { SILENT(i) && IN(i, returned) && CONFIRMED(i) -> set_fence(i, TRUSTED, 0, 0, 0, 0) }
+	:: d_step { IN(i, leads) && term[i] == 1 && !x_appended ->
+		x_appended = 1; ADD(i, has_x); last[i]++; backing[i] = BIT(i); x_backing = BIT(i) }
+#endif
 	:: d_step { IN(i, MAY_STAND) && term[i] < TERMS && !IN(i, leads) && VOTES(i, term[i] + 1, last[i]) ->
 		term[i]++; ADD(i, voted); ADD(i, stands); backing[i] = BIT(i) }
 	:: d_step { IN(i, stands) && MAJORITY(backing[i]) ->
@@ -121,24 +238,45 @@ end:	do
 	/* j takes the log of leader i */
 	:: d_step { IN(i, leads) && FOLLOWS(j, term[i]) && !IN(j, backing[i]) ->
 		enter(j, term[i]); step_down(j); last[j] = last[i]; DROP(j, has_x); has_x = has_x | IN(i, has_x) << j; logged(j);
-		ADD(j, backing[i]); x_backing = x_backing | (term[i] == 1) << j;
+#if DEPOSITS
+		present_tickets[j] = present_tickets[i]; earlier_tickets[j] = earlier_tickets[i];
+#endif
+		ADD(j, backing[i]); x_backing = x_backing | (term[i] == 1 && x_appended) << j;
 		x_committed = x_committed || MAJORITY(x_backing);
 		assert(!(x_committed && x_dropped)) }
 	/* j answers the roll call of i */
 	:: d_step { WAYS & 1 && SILENT(i) && !IN(j, heard[i]) ->
+#if DEPOSITS && !defined(NO_CLAIM)
+		claim(i, j);
+#endif
 		ADD(j, heard[i]); vote_above[i] = MAX(vote_above[i], term[j]); best[i] = MAX(best[i], last[j]);
 		if :: (heard[i] | BIT(i)) == ALL -> end_round(i) :: else fi }
 	/* leader i appends the ticket of j */
-	:: d_step { WAYS & 2 && IN(i, leads) && SILENT(j) && !IN(j, tickets[i]) -> ADD(j, tickets[i]); last[i]++; backing[i] = BIT(i) }
+	:: d_step { WAYS & 2 && IN(i, leads) && SILENT(j) && !IN(j, tickets[i]) ->
+#if DEPOSITS
+		present_tickets[i] = present_tickets[i] | deposited & BIT(j);
+#endif
+		ADD(j, tickets[i]); last[i]++; backing[i] = BIT(i) }
 	/* leader i readmits j */
 	:: d_step { IN(j, tickets[i]) && SILENT(j) && TICKETS_COMMITTED(i) -> set_fence(j, PERMITTED, term[i], term[i], last[i], last[i]) }
+#if DEPOSITS
+	/* i shuts down, and leaves its marker with j. If that message is lost, the shutdown is like any other reboot. */
+	:: d_step { reboots < REBOOTS && IN(i, MAY_DEPOSIT) && IN(j, MAY_HOLD) && !IN(i, deposited) && fence[i] == TRUSTED -> deposit(i, j) }
+	/* j returns the marker of i */
+	:: d_step { SILENT(i) && !IN(i, returned) && IN(j, holders[i] | returning[i]) && MATCHES(i) -> claim(i, j); ADD(i, returned) }
+	/* j confirms that no earlier process of i has been readmitted since the deposit */
+	:: d_step { SILENT(i) && IN(i, returned) && MAY_CONFIRM(j) && !KNOWS_OF_A_RETURN(j, i) -> ADD(j, confirmed[i]) }
+#endif
 	od
 }
 
 init {
 	byte i, j;
 	atomic {
-		leads = 1; has_x = 1; backing[0] = 1; x_backing = 1; last[0] = FIRST + 1;
+		leads = 1; backing[0] = 1;
+#if !DEPOSITS
+		has_x = 1; x_backing = 1; last[0] = FIRST + 1;
+#endif
 		for (i : 0 .. N - 1) {
 			run alone(i);
 			for (j : 0 .. N - 1) { if :: i != j -> run pair(i, j) :: else fi }
