@@ -20,7 +20,10 @@ func serveCommand() *cobra.Command {
 		Use: "serve [--config FILE]", Short: "Run one node", Args: arguments(0),
 		Long: `Run one node until SIGINT or SIGTERM, logging to stderr.
 
-It never creates a cluster. With an empty or old disk it catches up from the other nodes, and waits for them if it must.`,
+It never creates a cluster. With an empty or old disk it catches up from the other nodes, and waits for them if it must.
+
+SIGUSR2 stops it too, and says that the machine is about to reboot or power off. The node then leaves its rollback marker
+with another node, so that it can come back even while a third is dead. deploy/logitx.service sends it when it should.`,
 	}
 	path := configFlag(cmd)
 	format := cmd.Flags().String("log-format", "json", "json or text")
@@ -46,7 +49,9 @@ It never creates a cluster. With an empty or old disk it catches up from the oth
 			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
 		}
 		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
-		return server.Run(cmd.Context(), cfg, server.Env{Profiles: *profiles})
+		goingDown, stopWatching := server.WatchMachine()
+		defer stopWatching()
+		return server.Run(cmd.Context(), cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
 	}
 	return cmd
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/logstore"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/witness"
 	"github.com/lanternway/logitx/internal/pace"
 )
 
@@ -108,6 +110,9 @@ func (l *Ledger) write() {
 		}
 		if err == nil {
 			err = l.witness.Logged(stamps, writes[len(writes)-1].Trust)
+		}
+		if errors.Is(err, witness.ErrSurrendered) {
+			return // the machine is going down, and no later write may be reported
 		}
 		if err != nil {
 			l.fail(err)

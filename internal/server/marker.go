@@ -1,13 +1,52 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
+	"time"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/volume"
 	"github.com/lanternway/logitx/internal/wire"
 )
+
+// GoingDownSignal is how an init system says that the machine, and not only the node, is stopping.
+// SIGTERM cannot mean that: a node that is merely restarted must keep its marker, and so need no other node.
+const GoingDownSignal = syscall.SIGUSR2
+
+// depositTimeout is how long a shutdown may be held up by peers that do not answer.
+const depositTimeout = 3 * time.Second
+
+// WatchMachine returns an Env.MachineGoingDown that is closed once this process gets GoingDownSignal.
+func WatchMachine() (goingDown <-chan struct{}, stop func()) {
+	ctx, stop := signal.NotifyContext(context.Background(), GoingDownSignal)
+	return ctx.Done(), stop
+}
+
+// depositMarker leaves the rollback marker with another node, if it is about to be lost here.
+func depositMarker(l *ledger.Ledger, env Env) {
+	select {
+	case <-env.MachineGoingDown:
+	default:
+		return
+	}
+	if env.MarkerPlace != wire.MarkerInMemory {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), depositTimeout)
+	defer cancel()
+	holder, err := l.DepositMarker(ctx)
+	switch {
+	case err != nil:
+		env.Log.Warn("could not leave the rollback marker with another node; after the reboot this node may need a leader, or every voter", "error", err)
+	case holder != "":
+		env.Log.Info("the machine is going down; left the rollback marker with another node", "holder", holder)
+	}
+}
 
 // locateMarker says whether the node's rollback marker is in memory or on a device. It refuses a place
 // from which the marker would be restored together with the data.

@@ -49,7 +49,10 @@ type Env struct {
 	SegmentBytes int64
 	// ScrubEvery is how often each file is checked on the disk.
 	ScrubEvery time.Duration
-	// MarkerPlace, is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
+	// MachineGoingDown is closed if the whole machine is about to reboot or power off. That stops the node as the end
+	// of its context does, except that a rollback marker in memory is first left with another node.
+	MachineGoingDown <-chan struct{}
+	// MarkerPlace is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
 	MarkerPlace string
 	// Profiles makes the monitoring port serve /debug/pprof.
 	Profiles bool
@@ -83,6 +86,13 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go limitGarbage(ctx)
+	go func() {
+		select {
+		case <-env.MachineGoingDown:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	if err := dirs.Make(env.FS, cfg.DataDir); err != nil {
 		return err
 	}
@@ -149,6 +159,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 		return fmt.Errorf("opening the ledger: %w", err)
 	}
 	defer l.Close()
+	defer depositMarker(l, env) // after the copies have closed, so that no payload is acknowledged any more
 	c := copies.New(cfg.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
 	defer c.Close()
 	damage := &damageReport{fs: fs, dataDir: cfg.DataDir, state: store, counters: map[string]*integrity.Counters{

@@ -41,6 +41,8 @@ type Fence struct {
 	// Either permit is enough by itself.
 	byLeader, byRollCall *permit
 	call                 rollCall
+	// claim is nil unless a marker that the node left with another has come back, and matches the disk.
+	claim *claim
 }
 
 // New returns a fence. The ticket is random, and never used again.

@@ -34,6 +34,8 @@ type Config struct {
 	KeepBytes int
 	// Divergence is the last that an earlier process put out. A node that was outvoted must not be started.
 	Divergence Divergence
+	// Judge gives a marker's verdict on the disk as this process found it, before it wrote anything.
+	Judge func(fence.Marker) fence.Trust
 	// Rand must never repeat itself from one start to the next.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -71,6 +73,7 @@ type Replica struct {
 	reads     reads
 	request   request
 	agreement agreement
+	shutdown  shutdown
 
 	reportSoon bool
 	out        Output

@@ -55,6 +55,8 @@ type Report struct {
 	// Request is a change that an operator has asked the sender for, and Refusal the leader's answer to the receiver's.
 	Request *Request `json:",omitempty"`
 	Refusal *Refusal `json:",omitempty"`
+
+	DepositReport
 }
 
 // peer is what was last heard from a node.
@@ -68,6 +70,8 @@ type peer struct {
 	// askedAt is when its request was first heard.
 	askedAt int64
 	refusal *Refusal
+	// custody has its rollback marker, if it left that here when its machine went down.
+	custody fence.Custody
 	// appendedAfter has the term and previous index of the last large append that it was sent, at appendedAt.
 	appendedAfter roster.Position
 	appendedAt    int64
@@ -134,6 +138,7 @@ func (r *Replica) sendReports() {
 		}
 		report, p := common, r.peer(address.Name)
 		report.Answering, report.Echo, report.Refusal = p.Question, p.Beat, p.refusal
+		report.DepositReport = r.depositReport(address.Name)
 		// What a quiet node last said may no longer hold. If it has lost its disk and its file names only former
 		// members, it speaks to nobody who is left until it is told who they are. The membership is committed, and
 		// only tells it whom to ask for readmission, so it is safe to send to any disk.
@@ -180,6 +185,7 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 		p.askedAt = r.now
 	}
 	p.Report, p.heardAt, p.hungUp = *report, r.now, false
+	r.hearDeposit(from.Name, report)
 	if report.Epoch > r.known.Epoch { // its membership is still to come
 		return
 	}

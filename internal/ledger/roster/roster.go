@@ -124,6 +124,16 @@ func (m *Membership) Votes(id uint64) bool {
 	return member.Voter
 }
 
+// HasVotersOf says whether the very same replicas vote in both memberships.
+func (m *Membership) HasVotersOf(other *Membership) bool {
+	for _, member := range m.Members {
+		if member.Voter && !other.Votes(member.Replica) {
+			return false
+		}
+	}
+	return len(m.Voters()) == len(other.Voters())
+}
+
 func (m *Membership) find(match func(Member) bool) (Member, bool) {
 	if i := slices.IndexFunc(m.Members, match); i >= 0 {
 		return m.Members[i], true

@@ -80,6 +80,10 @@ func (n *nemesis) strike() {
 		target = leader
 	}
 	other := pick(w, w.members()...)
+	if w.cleanReboots && w.chance(50) {
+		n.strikeAroundAReboot(target, other)
+		return
+	}
 	switch w.rand.IntN(14) {
 	case 0:
 		target.kill()

@@ -20,6 +20,8 @@ type node struct {
 	witness testimony
 	process *process
 	backups []disk
+	// images are the backups that were taken while the machine was off after a clean shutdown.
+	images []disk
 	// syncTime is the least that a sync takes.
 	syncTime time.Duration
 	// replayTime is what its machine takes for each entry of a backlog.
@@ -108,9 +110,11 @@ func (n *node) start() {
 	if w.sabotage == noFence && n.Replica != 0 {
 		n.disk.log.Lost, n.disk.log.Replica = false, n.Replica
 	}
+	judge := n.judge()
 	n.tally()
 	config := replica.Config{Self: n.Address(), KeepBytes: w.keepBytes, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger()}
 	config.Divergence = n.disk.divergence
+	config.Judge = judge
 	for _, other := range w.nodes {
 		config.Seeds = append(config.Seeds, other.Address())
 	}
@@ -170,5 +174,5 @@ func (n *node) replaceDisk(d disk) {
 }
 
 func (n *node) ready() bool {
-	return n.process != nil && !n.process.paused && n.process.replica.Condition() == replica.Ready
+	return n.process != nil && !n.process.paused && !n.process.shuttingDown && n.process.replica.Condition() == replica.Ready
 }

@@ -119,13 +119,17 @@ func (p *process) write(number uint64, synced func()) {
 	p.writesEnd = max(p.writesEnd, p.w.now+takes)
 	p.after(takes, func() {
 		p.store(number)
-		synced()
+		if !p.shuttingDown {
+			synced()
+		}
 	})
 }
 
 func (n *node) store(number uint64) {
 	n.disk.payloads[number] = true
-	n.tally()
+	if !n.process.surrendered {
+		n.tally()
+	}
 	n.process.payloads.Place(digestOf(number), shardOf(number))
 }
 

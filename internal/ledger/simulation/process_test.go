@@ -27,6 +27,8 @@ type process struct {
 	offers    map[uint64]bool
 	flushing  bool
 	wasReady  bool
+	// A process that is shuttingDown acknowledges no payload, and once it has surrendered its marker, no write.
+	shuttingDown, surrendered bool
 
 	reads   []read
 	answers int
@@ -117,6 +119,9 @@ func (p *process) sync() {
 		p.after(0, func() { p.replica.Saved(n) })
 	}
 	p.after(p.syncTime+p.w.upTo(5*ms), func() {
+		if p.surrendered {
+			return // the write may still reach the disk, when the process ends
+		}
 		p.persist()
 		p.witness.stamp, p.witness.trust = p.disk.stamp, p.syncing[n-1].Trust
 		if p.syncing = nil; p.w.sabotage != noSync {

@@ -20,11 +20,15 @@ var (
 // firstZoned is the lowest seed whose cluster has zones.
 const firstZoned = 1_000_000_000
 
+// Seeds from firstRebooting on, and from firstZoned+firstRebooting, have clean shutdowns among their faults.
+const firstRebooting = 500_000_000
+
 func playRandom(seed uint64, s sabotage) (*world, error) {
 	w := newWorld(seed, []int{3, 5, 3, 1, 3, 5}[seed%6], s)
 	if seed >= firstZoned {
 		w = newZonedWorld(seed, []int{6, 4, 6, 7}[seed%4], []int{3, 3, 3, 5}[seed%4], s)
 	}
+	w.cleanReboots = seed%firstZoned >= firstRebooting
 	if *narrate {
 		w.trace = os.Stdout
 	}
@@ -57,6 +61,12 @@ func searchWith(play func(uint64, sabotage) (*world, error), from, count uint64,
 
 func TestRandomFaults(t *testing.T)          { playSeeds(t, *first) }
 func TestRandomFaultsWithZones(t *testing.T) { playSeeds(t, firstZoned+*first) }
+
+func TestRandomFaultsWithCleanReboots(t *testing.T) { playSeeds(t, firstRebooting+*first) }
+
+func TestRandomFaultsWithCleanRebootsAndZones(t *testing.T) {
+	playSeeds(t, firstZoned+firstRebooting+*first)
+}
 
 func playSeeds(t *testing.T, from uint64) {
 	var failures, entries, terms int

@@ -27,6 +27,8 @@ const (
 	giveUp       sabotage = "a node that knows of no other member does without its payloads"
 	staleRound   sabotage = "a round counts whichever membership was asked"
 	askOnce      sabotage = "a member's first answer stands for its second"
+	noErase      sabotage = "a node keeps the marker that it has deposited"
+	noMatch      sabotage = "a returned marker is not compared with the disk"
 )
 
 type world struct {
@@ -39,6 +41,8 @@ type world struct {
 
 	nodes     []*node
 	keepBytes int
+	// cleanReboots adds clean shutdowns to the random faults.
+	cleanReboots bool
 	// A message takes delay, and up to jitter more.
 	delay, jitter time.Duration
 	lossPercent   int

@@ -36,14 +36,24 @@ type Witness struct {
 	// is found stale, the node merely checks that it has its payloads.
 	file, tally vfs.File
 
+	// foundLog and foundTally are the stamps that were on the disk at Open. foundTally is nil if there was no tally.
+	foundLog   Stamps
+	foundTally *Stamps
+
 	mu            sync.Mutex
 	log, payloads uint64
 	trust         fence.Trust
+	// surrendered is set once the marker has been erased for a deposit. Nothing is recorded after that.
+	surrendered bool
 }
+
+// ErrSurrendered is the answer to every sync after Surrender. Such a sync must not be acknowledged,
+// since the marker that was handed out does not cover it.
+var ErrSurrendered = errors.New("the rollback marker has been left with another node")
 
 // Open returns the witness, and its verdict on a disk whose log ends with these stamps.
 func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
-	w := &Witness{cluster: cluster, trust: fence.Doubtful}
+	w := &Witness{cluster: cluster, foundLog: log, trust: fence.Doubtful}
 	var err error
 	if w.file, err = open(fs, dir, "witness"); err != nil {
 		return nil, 0, fmt.Errorf("opening the witness: %w", err)
@@ -63,16 +73,50 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	if err != nil {
 		return nil, 0, errors.Join(fmt.Errorf("reading the tally: %w", err), w.Close())
 	}
-	if tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
-		w.trust = min(w.trust, fence.Voting)
+	if tally != nil {
+		w.foundTally = &Stamps{Now: tally[0], Before: tally[1]}
 	}
+	if !w.tallyCovers(w.payloads) {
+		w.trust = min(w.trust, fence.Voting) // or the next tally would hide it
+	}
+	return w, w.Judge(w.marker()), nil
+}
+
+// Judge gives a marker's verdict on the disk as it was at Open. It does no I/O and takes no lock.
+func (w *Witness) Judge(m fence.Marker) fence.Trust {
 	switch {
-	case w.trust < fence.Voting:
-		return w, fence.Doubtful, nil
-	case !log.cover(w.log):
-		return w, fence.Lost, nil
+	case m.Trust < fence.Voting:
+		return fence.Doubtful
+	case !w.foundLog.cover(m.Log):
+		return fence.Lost
+	case !w.tallyCovers(m.Payloads):
+		return fence.Voting
 	}
-	return w, w.trust, nil
+	return m.Trust
+}
+
+func (w *Witness) tallyCovers(payloads uint64) bool {
+	return w.foundTally != nil && w.foundTally.cover(payloads)
+}
+
+func (w *Witness) marker() fence.Marker {
+	return fence.Marker{Log: w.log, Payloads: w.payloads, Trust: w.trust}
+}
+
+// Surrender erases the marker and returns what it held, for another node to keep during a reboot.
+// The next process finds no marker here, even if the machine does not reboot after all.
+func (w *Witness) Surrender() (fence.Marker, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	marker := w.marker()
+	w.surrendered = true
+	w.log, w.payloads, w.trust = 0, 0, fence.Doubtful
+	if err := w.testify(); err != nil {
+		return fence.Marker{}, err
+	}
+	// A write to the log that is still to come must name the marker as the stamp before its own.
+	w.log = marker.Log
+	return marker, nil
 }
 
 // open makes the file's name durable too, or a power cut could take a marker from its device however often it was synced.
@@ -101,6 +145,9 @@ func (w *Witness) Next() Stamps {
 func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.surrendered {
+		return ErrSurrendered
+	}
 	w.log, w.trust = s.Now, trust
 	return w.testify()
 }
@@ -109,6 +156,9 @@ func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
 func (w *Witness) Stored() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.surrendered {
+		return ErrSurrendered
+	}
 	now := rand.Uint64()
 	_ = w.write(w.tally, now, w.payloads) // a full disk, say, only leaves it stale
 	w.payloads = now

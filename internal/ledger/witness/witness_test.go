@@ -98,3 +98,33 @@ func TestAMarkerThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 		t.Fatalf("trust %d, error %v", trust, err)
 	}
 }
+
+func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
+	fs := vfs.NewMem()
+	w, _, err := Open(fs, "/witness", "/disk", "x", Stamps{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(w.Stored(), w.Logged(w.Next(), fence.Sound)); err != nil {
+		t.Fatal(err)
+	}
+	marker, err := w.Surrender()
+	if err != nil {
+		t.Fatal(err)
+	}
+	late := w.Next()
+	if !errors.Is(w.Logged(late, fence.Sound), ErrSurrendered) || !errors.Is(w.Stored(), ErrSurrendered) {
+		t.Error("a sync after the surrender could be acknowledged")
+	}
+
+	next, verdict, err := Open(fs, "/witness", "/disk", "x", late)
+	if err != nil || verdict != fence.Doubtful {
+		t.Fatalf("the next process has trust %d by itself: %v", verdict, err)
+	}
+	if err := errors.Join(next.Stored(), next.Logged(next.Next(), fence.Doubtful)); err != nil {
+		t.Fatal(err)
+	}
+	if got := next.Judge(marker); got != fence.Sound {
+		t.Errorf("the marker gives trust %d to the disk that it came from", got)
+	}
+}

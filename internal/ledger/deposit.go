@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/pace"
+)
+
+// depositPoll is how often a node that is shutting down looks whether its peers have answered.
+const depositPoll = 5 * time.Millisecond
+
+// DepositMarker leaves the rollback marker with another voter, and returns that voter's name. The node can then
+// show after a reboot that its disk is current, with no more than a majority running. The name is empty if this
+// node has no use for a deposit.
+//
+// It is for a machine that is going down with its marker in memory, and for nothing else: the marker is erased,
+// so even a plain restart needs the holder from then on. The node must have stopped acknowledging payloads.
+// Close is all that may follow.
+func (l *Ledger) DepositMarker(ctx context.Context) (holder string, err error) {
+	useful := false
+	l.step(func(r *replica.Replica) { useful = r.ShutDown() })
+	if !useful {
+		return "", nil
+	}
+	offered := l.poll(ctx, func(r *replica.Replica) bool {
+		holder = r.Holder()
+		return holder != ""
+	})
+	if !offered {
+		return "", errors.New("no other voter has offered to hold it")
+	}
+	marker, err := l.witness.Surrender()
+	if err != nil {
+		return "", err
+	}
+	l.step(func(r *replica.Replica) { r.Deposit(marker) })
+	if !l.poll(ctx, (*replica.Replica).Deposited) {
+		return "", fmt.Errorf("%s has not said that it has it", holder)
+	}
+	return holder, nil
+}
+
+// poll waits until something is true of the replica, and returns false if ctx ends first.
+func (l *Ledger) poll(ctx context.Context, condition func(*replica.Replica) bool) bool {
+	met := false
+	for !met && pace.Sleep(ctx, depositPoll) {
+		l.step(func(r *replica.Replica) { met = condition(r) })
+	}
+	return met
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// This file carries a rollback marker across a clean reboot. The file of the same name in package fence says why
+// that is safe. The steps are:
+//
+//  1. The host calls ShutDown. The node tells its peers, and each voter that is not shutting down itself offers
+//     to hold the marker. Two nodes that go down together therefore never choose each other.
+//  2. Once Holder names the first that offered, the host erases the marker and calls Deposit.
+//  3. Once Deposited is true, the host ends the process.
+//  4. The holder returns the marker to the node's next process, which compares it with the disk.
+//  5. That process asks every voter to confirm that it is the first to come back, and needs a majority.
+//
+// If any step fails, the node comes back by a leader or by a roll call, as it does after a power cut.
+
+// DepositReport is the part of a Report that concerns deposits.
+type DepositReport struct {
+	// ShuttingDown says that the sender is looking for a holder, and Offers that it would be the receiver's.
+	ShuttingDown bool `json:",omitzero"`
+	Offers       bool `json:",omitzero"`
+	// Deposit is the sender's marker, for the receiver to hold. Holds says that the sender has the receiver's.
+	Deposit *fence.Deposit `json:",omitempty"`
+	Holds   bool           `json:",omitzero"`
+
+	// Unconfirmed is the membership of the sender's deposit, which it has got back and asks to have confirmed.
+	Unconfirmed *roster.Membership `json:",omitempty"`
+
+	// Returned is the receiver's deposit, and Confirms answers its Unconfirmed. A report may outlive the process
+	// that it was meant for, so both count only for the process whose ticket is ForTicket.
+	Returned  *fence.Deposit `json:",omitempty"`
+	Confirms  bool           `json:",omitzero"`
+	ForTicket uint64         `json:",omitzero"`
+}
+
+// shutdown is how far this node has come in depositing its own marker.
+type shutdown struct {
+	begun bool
+	// holder never changes once it is set. A second holder could return the marker a second time.
+	holder  string
+	deposit *fence.Deposit
+	held    bool
+}
+
+// ShutDown has the node look for a holder of its marker. It returns false if a deposit would be of no use:
+// the node has shown nothing of its disk, has no vote, or is the only voter.
+func (r *Replica) ShutDown() bool {
+	if r.fence.Trust() < fence.Voting || !r.known.Votes(r.id) || len(r.known.Voters()) == 1 {
+		return false
+	}
+	r.shutdown.begun = true
+	r.reportSoon = true
+	return true
+}
+
+// Holder names the voter that is to hold the marker. It is empty until one has offered.
+func (r *Replica) Holder() string { return r.shutdown.holder }
+
+// Deposit sends the marker to the Holder. The host must have erased it, and must never again report a write
+// as saved, or acknowledge a payload.
+func (r *Replica) Deposit(marker fence.Marker) {
+	r.shutdown.deposit = &fence.Deposit{Marker: marker, Membership: r.known}
+	r.reportSoon = true
+}
+
+// Deposited says whether the holder has the marker.
+func (r *Replica) Deposited() bool { return r.shutdown.held }
+
+func (r *Replica) depositReport(to string) DepositReport {
+	p := r.peer(to)
+	report := DepositReport{
+		ShuttingDown: r.shutdown.begun,
+		Offers:       p.ShuttingDown && !r.shutdown.begun,
+		Holds:        p.custody.Holds(),
+		Unconfirmed:  r.fence.Unconfirmed(),
+	}
+	if to == r.shutdown.holder {
+		report.Deposit = r.shutdown.deposit
+	}
+	if p.Trust != fence.Doubtful {
+		return report
+	}
+	report.ForTicket = p.Ticket
+	report.Returned = p.custody.Claimed()
+	if p.Unconfirmed != nil {
+		report.Confirms = r.fence.Confirms(to, p.Ticket, p.Unconfirmed, r.membership, r.pendingMemberships())
+	}
+	return report
+}
+
+// hearDeposit must be given every report that this node may answer a roll call from, or the process that
+// sent it could come back without having claimed the deposit.
+func (r *Replica) hearDeposit(from string, report *Report) {
+	r.peer(from).custody.Hear(report.Deposit, report.Ticket)
+
+	s := &r.shutdown
+	if s.begun && s.holder == "" && report.Offers && r.known.Votes(report.Voter) {
+		s.holder = from
+	}
+	if s.deposit != nil && from == s.holder && report.Holds {
+		s.held = true
+	}
+
+	if report.ForTicket != r.fence.Ticket() || !r.member() {
+		return
+	}
+	if report.Returned != nil {
+		r.fence.Returned(report.Returned, r.Judge(report.Returned.Marker), r.id)
+	}
+	if report.Confirms && r.fence.Confirm(report.Voter) {
+		r.Log.Info("the rollback marker that this node left with another shows that its disk is current")
+		r.reportSoon = true
+		r.saveChanges()
+	}
+}
