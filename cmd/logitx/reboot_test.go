@@ -50,6 +50,41 @@ func TestAMarkerOnTheDatasFileSystemIsRefused(t *testing.T) {
 	}
 }
 
+// reboot does to a node what deploy/logitx.service and the machine do, and starts it again.
+func (d desk) reboot(node int, p *local.Process) *local.Process {
+	d.Helper()
+	ensure(p.Signal(syscall.SIGUSR2))
+	end(p, syscall.SIGTERM)
+	if p.Err != nil {
+		d.Errorf("node%d stopped with %v", node, p.Err)
+	}
+	d.loseMemory(node)
+	return d.serve(node)
+}
+
+func TestACleanRebootBesideADeadNodeIsNoOutage(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	site := d.client("site.json")
+	end(nodes[2], syscall.SIGKILL)
+	first := d.upload(site, 0, 0, 1)
+	for round, i := range []int{0, 1, 1} {
+		nodes[i] = d.reboot(i+1, nodes[i])
+		d.upload(site, i, 1, uint64(round+1))
+		if again := d.upload(site, i, 0, 1); again != first {
+			t.Errorf("got %v, not %v", again, first)
+		}
+	}
+
+	// A plain stop keeps the marker where it is, so both can be stopped with no node left to hold one.
+	for i := range 2 {
+		end(nodes[i], syscall.SIGTERM)
+	}
+	d.serve(1)
+	d.serve(2)
+	d.upload(site, 0, 2, 1)
+}
+
 // These two follow "Reboots and the rollback marker" in docs/operations.md.
 
 func TestRemovingADeadNodeLetsTheOthersLosePower(t *testing.T) {

@@ -41,7 +41,7 @@ func newOutages(r *history.Record) *outages {
 				continue
 			}
 			o.cutOff[f.Node] = append(o.cutOff[f.Node], inner)
-		case "kill", "powercut", "pause", "wipe", "rollback":
+		case "kill", "powercut", "reboot", "pause", "wipe", "rollback":
 			// It had begun to take hold before From, and a start takes a while after To.
 			o.halted[f.Node] = append(o.halted[f.Node], span{f.From - refuseWithin, f.To + refuseWithin})
 		case history.Unsound:

@@ -76,7 +76,11 @@ func (l launch) run() error {
 		}
 	}
 	go printStacksOn(syscall.SIGUSR1)
-	return server.Run(context.Background(), cfg, l.env(cfg, switches))
+	goingDown, stopWatching := server.WatchMachine()
+	defer stopWatching()
+	env := l.env(cfg, switches)
+	env.MachineGoingDown = goingDown
+	return server.Run(context.Background(), cfg, env)
 }
 
 func (l launch) env(cfg *config.Node, s *switches) server.Env {

@@ -18,6 +18,9 @@ const (
 	Kill Kind = "kill"
 	// PowerCut is a Kill that loses what was not synced, and a rollback marker that is in memory.
 	PowerCut Kind = "powercut"
+	// CleanReboot tells the node that its machine is going down, as an init system does, and waits until it has stopped.
+	// Everything that it wrote stays, but a rollback marker in memory is lost. A paused node is killed instead.
+	CleanReboot Kind = "reboot"
 	// Wipe is a Kill that empties the disk, and Rollback one that puts it back as it was Age ago.
 	Wipe     Kind = "wipe"
 	Rollback Kind = "rollback"

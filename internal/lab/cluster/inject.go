@@ -22,6 +22,13 @@ func (a *Active) apply(n *node, step int) error {
 	switch f.Do {
 	case Kill, PowerCut, Wipe, Rollback:
 		return n.change(func() { n.downs += step })
+	case CleanReboot:
+		return n.change(func() {
+			n.downs += step
+			if step > 0 {
+				n.announceShutdown()
+			}
+		})
 	case Pause:
 		return n.change(func() { n.pauses += step })
 	case Isolate:
@@ -126,7 +133,7 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 		path, offset, err := disk.FlipBit(filepath.Join(n.dataDir(), cmp.Or(f.In, server.PayloadDir)), random)
 		n.note("flipped %s at %d, error %v", path, offset, err)
 		return nil
-	case f.Do != Kill:
+	case f.Do != Kill && f.Do != CleanReboot:
 		return nil
 	}
 	return errors.Join(err, n.damageMarker(f, random))
@@ -141,7 +148,7 @@ func (n *node) damageMarker(f Fault, random *rand.Rand) error {
 		recorder := markerRecorder(dir)
 		defer recorder.Close()
 		return cutPower(recorder, f, random)
-	case !onDevice && (f.Do == PowerCut || f.Reboot):
+	case !onDevice && (f.Do == PowerCut || f.Do == CleanReboot || f.Reboot):
 		return os.RemoveAll(dir)
 	}
 	return nil

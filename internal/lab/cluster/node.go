@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/server"
 )
 
 // A node is one machine, through all the processes that it runs. Faults overlap, so it counts the reasons to be
@@ -152,6 +153,27 @@ func (n *node) stop(signal syscall.Signal) {
 		n.crashed()
 	}
 	n.process = nil
+}
+
+// shutdownTimeout is how long a machine that is going down waits for its node to stop.
+const shutdownTimeout = 6 * time.Second
+
+// announceShutdown gives the process time to stop by itself. It repeats the signal, which one that is starting may miss.
+func (n *node) announceShutdown() {
+	if n.process == nil || n.pauses > 0 {
+		return
+	}
+	timeout := time.After(shutdownTimeout)
+	for {
+		n.process.Signal(server.GoingDownSignal)
+		select {
+		case <-n.process.Done:
+			return
+		case <-timeout:
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
 }
 
 // retire ends the node for good.

@@ -54,7 +54,7 @@ var (
 	reboots = claim{
 		name:      "reboots",
 		tolerated: func(t wire.Tolerance) int { return t.Reboots },
-		faults:    []cluster.Fault{{Do: cluster.PowerCut}, {Do: cluster.PowerCut, Total: true}},
+		faults:    []cluster.Fault{{Do: cluster.PowerCut}, {Do: cluster.PowerCut, Total: true}, {Do: cluster.CleanReboot}},
 		comesBack: true,
 	}
 	allClaims = []claim{stops, diskLosses, reboots}
@@ -106,7 +106,7 @@ func (s *stage) challenge(d dice, claims []claim, order []int, wait time.Duratio
 
 // noticedAt is when status must know of every fault that is in force. It must know at once of a node that does not answer.
 func (s *stage) noticedAt() (at time.Time) {
-	obvious := []cluster.Kind{cluster.Kill, cluster.PowerCut, cluster.Wipe, cluster.Rollback, cluster.Pause, cluster.Skew}
+	obvious := []cluster.Kind{cluster.Kill, cluster.PowerCut, cluster.CleanReboot, cluster.Wipe, cluster.Rollback, cluster.Pause, cluster.Skew}
 	s.locked(func() {
 		for a := range s.inForce {
 			noticed := a.InForce.Add(noticeTime)

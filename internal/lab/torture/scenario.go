@@ -35,12 +35,15 @@ func scenarios() (all []scenario) {
 		}
 		add("blackout", (*stage).blackout)
 		add("restart-beside-dead", (*stage).restartBesideDead)
+		add("reboot/beside-dead", (*stage).rebootBesideDead)
+		add("reboot/image", (*stage).restoreImageOfAReboot)
 		add(onDevice+"power-cut-beside-dead", (*stage).powerCutBesideDead)
 		add(onDevice+"fence", func(s *stage) { s.fence(cluster.Fault{Do: cluster.Rollback, Reboot: true}, cluster.PowerCut) })
 	}
 	all = slices.Concat(all, claimScenarios(), catchUpScenarios())
 	return append(all,
 		scenario{"grow/3", 3, (*stage).grow, true},
+		scenario{"reboot/two-together/5", 5, (*stage).rebootTwoBesideDead, false},
 		scenario{"swap/3", 3, (*stage).swap, false},
 		scenario{fullDisks + "/3", 3, (*stage).fillDisks, false},
 		scenario{"rot/3", 3, (*stage).rot, false},

@@ -167,7 +167,7 @@ func (d dice) workload(nodes int) *workload.Workload {
 
 var kinds = []cluster.Kind{
 	cluster.Kill, cluster.Kill, cluster.PowerCut, cluster.PowerCut, cluster.PowerCut, cluster.Wipe, cluster.Wipe, cluster.Rollback, cluster.Rollback,
-	cluster.Pause, cluster.Pause, cluster.Isolate, cluster.Isolate, cluster.Cut, cluster.Cut,
+	cluster.CleanReboot, cluster.CleanReboot, cluster.Pause, cluster.Pause, cluster.Isolate, cluster.Isolate, cluster.Cut, cluster.Cut,
 	cluster.Slow, cluster.Hang, cluster.Skew, cluster.FailSync, cluster.FullDisk, cluster.FlipBit,
 }
 

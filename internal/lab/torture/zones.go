@@ -29,6 +29,8 @@ func zoneScenarios() []scenario {
 		{"zones/restart-beside-dead/6", 6, (*stage).restartBesideDead, false},
 		{"zones/" + fullDisks + "/6", 6, (*stage).fillDisks, false},
 		{"zones/fence/6", 6, (*stage).fenceZones, false},
+		{"zones/reboot/beside-dead/6", 6, (*stage).rebootBesideDead, false},
+		{"zones/reboot/image/6", 6, (*stage).restoreImageOfAReboot, false},
 		{"zones/" + onDevice + "power-cut-beside-dead/6", 6, (*stage).powerCutBesideDead, false},
 	}
 }

@@ -54,7 +54,7 @@ func (p *problems) link(where string, l Link) {
 
 func (p *problems) event(w *Workload, where string, e Event) {
 	isNode := func(t Target) bool { return 1 <= t.Number() && t.Number() <= w.Cluster.Nodes }
-	p.need(slices.Contains([]Action{Outage, Rollback, Kill, Powercut, Pause, Isolate, Cut, Slow, Skew, Wipe}, e.Do), "%s: no such action", where)
+	p.need(slices.Contains([]Action{Outage, Rollback, Kill, Powercut, Reboot, Pause, Isolate, Cut, Slow, Skew, Wipe}, e.Do), "%s: no such action", where)
 	p.need(e.At >= 0 && e.For >= 0 && e.Age >= 0, "%s: at, for and age must not be negative", where)
 	if w.OnSites(e) {
 		p.need(w.Group(string(e.Target)) >= 0, "%s: no site group is named %q", where, e.Target)

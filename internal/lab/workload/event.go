@@ -29,6 +29,7 @@ const (
 	Rollback Action = "rollback"
 	Kill     Action = "kill"
 	Powercut Action = "powercut"
+	Reboot   Action = "reboot"
 	Pause    Action = "pause"
 	Isolate  Action = "isolate"
 	Cut      Action = "cut"

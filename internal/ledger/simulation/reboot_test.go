@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -261,12 +264,12 @@ func (w *world) depositAndPowerOff(n *node) (holder *node, rest []*node) {
 
 // expectImageRefused has n and its partners issue receipts that the other nodes lack. It then takes the partners away,
 // and puts n back to the image from its shutdown. With n the rest would be a majority, so they must stay silent.
-// heal ends any cut that is already in force.
-func (w *world) expectImageRefused(n *node, partners []*node, heal func()) {
+// heals end the cuts that are already in force.
+func (w *world) expectImageRefused(n *node, partners []*node, heals ...func()) {
+	w.runUntil(3*time.Second, n.ready)
 	rest := without(w.members(), append([]*node{n}, partners...)...)
-	rejoin := []func(){heal}
 	for _, other := range rest {
-		rejoin = append(rejoin, w.isolate(other))
+		heals = append(heals, w.isolate(other))
 	}
 	w.run(2 * time.Second)
 	w.awaitAnswers(10*time.Second, append([]*node{n}, partners...)...)
@@ -276,8 +279,8 @@ func (w *world) expectImageRefused(n *node, partners []*node, heal func()) {
 	n.replaceDisk(n.images[0])
 	n.powerCut()
 	w.run(100 * ms) // for messages that are still on their way
-	for _, end := range rejoin {
-		end()
+	for _, heal := range heals {
+		heal()
 	}
 	n.start()
 	w.silent(append(rest, n)...)
@@ -297,7 +300,7 @@ func TestAMarkerIsReturnedToOneProcessOnly(t *testing.T) {
 		n.start()
 		w.awaitAnswers(10*time.Second, n, holder)
 		rest[0].start()
-		w.expectImageRefused(n, rest, func() {})
+		w.expectImageRefused(n, rest)
 	})
 }
 
@@ -308,32 +311,66 @@ func TestAMarkerIsErasedEvenIfTheRebootIsCalledOff(t *testing.T) {
 func callsOffAReboot(w *world, n *node, _ []*node) {
 	holder := w.stopCleanly(0, n)[0]
 	rest := without(w.members(), n, holder)
+	w.elect(rest[0])
 	heal := w.separate(n, holder)
 	n.start()
-	w.expectImageRefusedOnceBack(n, rest, heal)
+	w.expectImageRefused(n, rest, heal)
 }
 
-// expectImageRefusedOnceBack first sees to it that n is readmitted, though it is cut off from its holder.
-func (w *world) expectImageRefusedOnceBack(n *node, partners []*node, heal func()) {
-	for attempt := 0; !w.runUntil(5*time.Second, n.ready); attempt++ {
-		leader := w.leader()
-		if leader == nil || attempt == 20 {
-			w.stuck("not readmitted")
+// elect forces elections until a certain node wins one.
+func (w *world) elect(n *node) {
+	for range 20 {
+		if !w.runUntil(5*time.Second, func() bool { return w.leader() != nil }) {
+			break
 		}
-		// It is the holder that leads. Another election may go the other way.
-		rejoin := w.isolate(leader)
+		if w.leader() == n {
+			return
+		}
+		rejoin := w.isolate(w.leader())
 		w.run(3 * time.Second)
 		rejoin()
 	}
-	w.expectImageRefused(n, partners, heal)
+	w.stuck(n.Name + " is not elected")
 }
 
+// The holder never hears the process that is readmitted. It knows of it only from the ticket in its own log.
 func TestAHolderThatLoggedALaterTicketDoesNotConfirm(t *testing.T) {
+	for _, hearsOfTheCommit := range []bool{true, false} {
+		eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
+			holder, rest := w.depositAndPowerOff(n)
+			w.elect(rest[0])
+			heals := []func(){w.separate(n, holder)}
+			holder.syncTime = 200 * ms
+			n.start()
+			if !hearsOfTheCommit {
+				w.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(holder.process.syncing, hasMembership) })
+				heals = append(heals, w.cut(rest, []*node{holder}))
+			}
+			w.expectImageRefused(n, rest, heals...)
+		})
+	}
+}
+
+func hasMembership(w replica.Write) bool {
+	return slices.ContainsFunc(w.Entries, func(e *pb.Entry) bool { return replica.MembershipOf(e) != nil })
+}
+
+// The holder repeats the marker until it hears that it is no longer needed. Those repetitions reach the next process.
+func TestAMarkerThatWasHeldUpOnItsWayIsIgnored(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
 		holder, rest := w.depositAndPowerOff(n)
-		heal := w.separate(n, holder)
+		rest[0].kill()
+		w.run(2 * time.Second)
+		w.delay = 300 * ms
 		n.start()
-		w.expectImageRefusedOnceBack(n, rest, heal)
+		if !w.runUntil(10*time.Second, func() bool { _, sound := n.process.replica.Sound(); return sound }) {
+			w.stuck("the marker did not come back")
+		}
+		w.way(holder, n).clogged = w.now + 8*time.Second
+		w.run(w.delay)
+		w.delay = ms
+		rest[0].start()
+		w.expectImageRefused(n, rest)
 	})
 }
 
