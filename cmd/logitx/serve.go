@@ -49,9 +49,9 @@ with another node, so that it can come back even while a third is dead. deploy/l
 			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
 		}
 		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
-		goingDown, stopWatching := server.WatchMachine()
+		ctx, goingDown, stopWatching := server.WatchMachine(cmd.Context())
 		defer stopWatching()
-		return server.Run(cmd.Context(), cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
+		return server.Run(ctx, cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
 	}
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -21,20 +22,25 @@ const GoingDownSignal = syscall.SIGUSR2
 // depositTimeout is how long a shutdown may be held up by peers that do not answer.
 const depositTimeout = 3 * time.Second
 
-// WatchMachine returns an Env.MachineGoingDown that is closed once this process gets GoingDownSignal.
-func WatchMachine() (goingDown <-chan struct{}, stop func()) {
-	ctx, stop := signal.NotifyContext(context.Background(), GoingDownSignal)
-	return ctx.Done(), stop
+// WatchMachine returns a context that also ends when this process gets GoingDownSignal, and an Env.MachineGoingDown
+// that says whether it has got one. stop ends the watch.
+func WatchMachine(parent context.Context) (ctx context.Context, goingDown func() bool, stop func()) {
+	// Nothing reads this channel, so the signal stays in it. A context would not do for the answer: a goroutine
+	// ends that, and a SIGTERM that follows at once can stop the node before the goroutine has run.
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, GoingDownSignal)
+	ctx, stopContext := signal.NotifyContext(parent, GoingDownSignal)
+	goingDown = func() bool { return len(received) > 0 }
+	stop = func() {
+		stopContext()
+		signal.Stop(received)
+	}
+	return ctx, goingDown, stop
 }
 
 // depositMarker leaves the rollback marker with another node, if it is about to be lost here.
 func depositMarker(l *ledger.Ledger, env Env) {
-	select {
-	case <-env.MachineGoingDown:
-	default:
-		return
-	}
-	if env.MarkerPlace != wire.MarkerInMemory {
+	if env.MachineGoingDown == nil || !env.MachineGoingDown() || env.MarkerPlace != wire.MarkerInMemory {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), depositTimeout)

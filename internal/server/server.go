@@ -49,9 +49,9 @@ type Env struct {
 	SegmentBytes int64
 	// ScrubEvery is how often each file is checked on the disk.
 	ScrubEvery time.Duration
-	// MachineGoingDown is closed if the whole machine is about to reboot or power off. That stops the node as the end
-	// of its context does, except that a rollback marker in memory is first left with another node.
-	MachineGoingDown <-chan struct{}
+	// MachineGoingDown is asked as the node stops. If the whole machine is about to reboot or power off,
+	// a rollback marker in memory is left with another node.
+	MachineGoingDown func() bool
 	// MarkerPlace is wire.MarkerInMemory or wire.MarkerOnDevice. If it is set, the marker's directory is not looked at.
 	MarkerPlace string
 	// Profiles makes the monitoring port serve /debug/pprof.
@@ -86,13 +86,6 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go limitGarbage(ctx)
-	go func() {
-		select {
-		case <-env.MachineGoingDown:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	if err := dirs.Make(env.FS, cfg.DataDir); err != nil {
 		return err
 	}

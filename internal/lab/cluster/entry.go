@@ -76,11 +76,11 @@ func (l launch) run() error {
 		}
 	}
 	go printStacksOn(syscall.SIGUSR1)
-	goingDown, stopWatching := server.WatchMachine()
+	ctx, goingDown, stopWatching := server.WatchMachine(context.Background())
 	defer stopWatching()
 	env := l.env(cfg, switches)
 	env.MachineGoingDown = goingDown
-	return server.Run(context.Background(), cfg, env)
+	return server.Run(ctx, cfg, env)
 }
 
 func (l launch) env(cfg *config.Node, s *switches) server.Env {
