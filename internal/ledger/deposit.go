@@ -18,8 +18,7 @@ const depositPoll = 5 * time.Millisecond
 // node has no use for a deposit.
 //
 // It is for a machine that is going down with its marker in memory, and for nothing else: the marker is erased,
-// so even a plain restart needs the holder from then on. The node must have stopped acknowledging payloads.
-// Close is all that may follow.
+// so even a plain restart needs the holder from then on. Close is all that may follow.
 func (l *Ledger) DepositMarker(ctx context.Context) (holder string, err error) {
 	useful := false
 	l.step(func(r *replica.Replica) { useful = r.ShutDown() })
@@ -33,11 +32,11 @@ func (l *Ledger) DepositMarker(ctx context.Context) (holder string, err error) {
 	if !offered {
 		return "", errors.New("no other voter has offered to hold it")
 	}
-	marker, err := l.witness.Surrender()
+	stamp, err := l.witness.Surrender()
 	if err != nil {
 		return "", err
 	}
-	l.step(func(r *replica.Replica) { r.Deposit(marker) })
+	l.step(func(r *replica.Replica) { r.Deposit(stamp) })
 	if !l.poll(ctx, (*replica.Replica).Deposited) {
 		return "", fmt.Errorf("%s has not said that it has it", holder)
 	}

@@ -154,7 +154,7 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	config := replica.Config{
 		Self: cfg.Self.Address(), KeepBytes: cmp.Or(cfg.KeepBytes, 64<<20), Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Divergence: divergence,
-		Judge: w.Judge,
+		Matches: w.Matches,
 	}
 	for _, seed := range cfg.Seeds {
 		config.Seeds = append(config.Seeds, seed.Address())

@@ -152,7 +152,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 		return fmt.Errorf("opening the ledger: %w", err)
 	}
 	defer l.Close()
-	defer depositMarker(l, env) // after the copies have closed, so that no payload is acknowledged any more
+	defer depositMarker(l, env)
 	c := copies.New(cfg.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
 	defer c.Close()
 	damage := &damageReport{fs: fs, dataDir: cfg.DataDir, state: store, counters: map[string]*integrity.Counters{

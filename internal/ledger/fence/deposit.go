@@ -8,7 +8,8 @@ import (
 
 // A rollback marker in memory does not outlive a reboot. So a node whose machine is going down erases its marker,
 // and deposits it with one other voter, the holder. The node's next process gets it back, and compares it with the
-// disk as it would its own.
+// disk as it would its own. The marker speaks only for the log: the node is then Voting, and must still show that it
+// has its payloads, as after any reboot.
 //
 // That is safe only if no process of the node has taken part in Raft since the deposit. Otherwise the marker is out
 // of date, and would vouch for an image of the disk that was taken during the reboot. A process can have come
@@ -20,17 +21,10 @@ import (
 //   - By a leader. A majority of the others then has the ticket of that process. So the present process
 //     needs a majority, counting itself, to confirm that they have no such ticket. See Confirms.
 
-// Marker is what a rollback marker holds.
-type Marker struct {
-	// Log and Payloads are the stamps of the last sync of each.
-	Log, Payloads uint64
-	// Trust is what the node had shown of its disk by the last sync of the log.
-	Trust Trust
-}
-
 // Deposit is a marker that a node has left with another.
 type Deposit struct {
-	Marker Marker
+	// Stamp is that of the last write to the log that the node acknowledged.
+	Stamp uint64
 	// Membership is the newest that the node knew to be committed when it shut down.
 	Membership *roster.Membership
 }
@@ -95,19 +89,15 @@ func (f *Fence) Confirms(name string, ticket uint64, since, committed *roster.Me
 // claim is a deposit that has come back and matches the disk, while it waits for confirmations.
 type claim struct {
 	since *roster.Membership
-	// trust is what the marker says of the disk.
-	trust Trust
 	// confirmed has the replica ids of those that have confirmed.
 	confirmed []uint64
 }
 
-// Returned takes a deposit that its holder has returned to this very process, whose replica id is self.
-// verdict is what the marker says of the disk as the process found it.
-//
-// A marker that does not match is ignored. It does not show that the disk is old, since the marker may be.
-func (f *Fence) Returned(d *Deposit, verdict Trust, self uint64) {
-	if f.trust == Doubtful && f.claim == nil && verdict >= Voting {
-		f.claim = &claim{since: d.Membership, trust: verdict, confirmed: []uint64{self}}
+// Returned takes a deposit that its holder has returned to this very process, and that matches the log as the
+// process found it. self is the node's replica id.
+func (f *Fence) Returned(d *Deposit, self uint64) {
+	if f.trust == Doubtful && f.claim == nil {
+		f.claim = &claim{since: d.Membership, confirmed: []uint64{self}}
 	}
 }
 
@@ -129,6 +119,6 @@ func (f *Fence) Confirm(voter uint64) bool {
 	if !since.IsMajority(f.claim.confirmed) {
 		return false
 	}
-	f.trust = f.claim.trust
+	f.trust = Voting
 	return true
 }

@@ -59,10 +59,9 @@ func (r *Replica) ShutDown() bool {
 // Holder names the voter that is to hold the marker. It is empty until one has offered.
 func (r *Replica) Holder() string { return r.shutdown.holder }
 
-// Deposit sends the marker to the Holder. The host must have erased it, and must never again report a write
-// as saved, or acknowledge a payload.
-func (r *Replica) Deposit(marker fence.Marker) {
-	r.shutdown.deposit = &fence.Deposit{Marker: marker, Membership: r.known}
+// Deposit sends the marker to the Holder. The host must have erased it, and must never again report a write as saved.
+func (r *Replica) Deposit(stamp uint64) {
+	r.shutdown.deposit = &fence.Deposit{Stamp: stamp, Membership: r.known}
 	r.reportSoon = true
 }
 
@@ -107,11 +106,12 @@ func (r *Replica) hearDeposit(from string, report *Report) {
 	if report.ForTicket != r.fence.Ticket() || !r.member() {
 		return
 	}
-	if report.Returned != nil {
-		r.fence.Returned(report.Returned, r.Judge(report.Returned.Marker), r.id)
+	// A deposit that does not match is ignored. It does not show that the disk is old, since the deposit may be.
+	if report.Returned != nil && r.Matches(report.Returned.Stamp) {
+		r.fence.Returned(report.Returned, r.id)
 	}
 	if report.Confirms && r.fence.Confirm(report.Voter) {
-		r.Log.Info("the rollback marker that this node left with another shows that its disk is current")
+		r.Log.Info("the rollback marker that this node left with another shows that its log is current")
 		r.reportSoon = true
 		r.saveChanges()
 	}

@@ -34,8 +34,8 @@ type Config struct {
 	KeepBytes int
 	// Divergence is the last that an earlier process put out. A node that was outvoted must not be started.
 	Divergence Divergence
-	// Judge gives a marker's verdict on the disk as this process found it, before it wrote anything.
-	Judge func(fence.Marker) fence.Trust
+	// Matches says whether a rollback marker's stamp fits the log as this process found it, before it wrote anything.
+	Matches func(stamp uint64) bool
 	// Rand must never repeat itself from one start to the next.
 	Rand *rand.Rand
 	Log  *slog.Logger

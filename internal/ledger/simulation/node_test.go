@@ -110,11 +110,10 @@ func (n *node) start() {
 	if w.sabotage == noFence && n.Replica != 0 {
 		n.disk.log.Lost, n.disk.log.Replica = false, n.Replica
 	}
-	judge := n.judge()
 	n.tally()
 	config := replica.Config{Self: n.Address(), KeepBytes: w.keepBytes, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger()}
 	config.Divergence = n.disk.divergence
-	config.Judge = judge
+	config.Matches = n.matcher()
 	for _, other := range w.nodes {
 		config.Seeds = append(config.Seeds, other.Address())
 	}

@@ -119,17 +119,13 @@ func (p *process) write(number uint64, synced func()) {
 	p.writesEnd = max(p.writesEnd, p.w.now+takes)
 	p.after(takes, func() {
 		p.store(number)
-		if !p.shuttingDown {
-			synced()
-		}
+		synced()
 	})
 }
 
 func (n *node) store(number uint64) {
 	n.disk.payloads[number] = true
-	if !n.process.surrendered {
-		n.tally()
-	}
+	n.tally()
 	n.process.payloads.Place(digestOf(number), shardOf(number))
 }
 

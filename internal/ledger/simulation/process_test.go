@@ -27,7 +27,7 @@ type process struct {
 	offers    map[uint64]bool
 	flushing  bool
 	wasReady  bool
-	// A process that is shuttingDown acknowledges no payload, and once it has surrendered its marker, no write.
+	// A process that is shuttingDown answers no client, and once it has surrendered its marker it acknowledges no write.
 	shuttingDown, surrendered bool
 
 	reads   []read

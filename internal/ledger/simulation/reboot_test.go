@@ -17,22 +17,10 @@ import (
 // depositTimeout is how long a node that is shutting down waits for its peers.
 const depositTimeout = 3 * time.Second
 
-// judge does what package witness does for a returned marker. It must be called before the new process writes.
-func (n *node) judge() func(fence.Marker) fence.Trust {
-	stamp, before, tally := n.disk.stamp, n.disk.before, n.disk.tally
-	return func(m fence.Marker) fence.Trust {
-		switch {
-		case m.Trust < fence.Voting:
-			return fence.Doubtful
-		case n.w.sabotage == noMatch:
-			return m.Trust
-		case m.Log != stamp && m.Log != before:
-			return fence.Lost
-		case m.Payloads != tally:
-			return fence.Voting
-		}
-		return m.Trust
-	}
+// matcher does what package witness does for a returned marker. It must be called before the new process writes.
+func (n *node) matcher() func(stamp uint64) bool {
+	now, before := n.disk.stamp, n.disk.before
+	return func(stamp uint64) bool { return stamp == now || stamp == before || n.w.sabotage == noMatch }
 }
 
 // shutDown stops the process as on a machine that says that it is going down, and takes an image of the disk.
@@ -66,11 +54,11 @@ func (n *node) shutDown(stopped func(holder string)) {
 }
 
 func (p *process) deposit() {
-	if p.surrendered || p.replica.Holder() == "" {
+	if p.surrendered || p.replica.Holder() == "" || p.witness.trust < fence.Voting {
 		return
 	}
 	p.surrendered = true
-	p.replica.Deposit(fence.Marker{Log: p.witness.stamp, Payloads: p.witness.tally, Trust: p.witness.trust})
+	p.replica.Deposit(p.witness.stamp)
 	if p.w.sabotage != noErase {
 		p.witness.trust = fence.Doubtful
 	}
@@ -363,7 +351,7 @@ func TestAMarkerThatWasHeldUpOnItsWayIsIgnored(t *testing.T) {
 		w.run(2 * time.Second)
 		w.delay = 300 * ms
 		n.start()
-		if !w.runUntil(10*time.Second, func() bool { _, sound := n.process.replica.Sound(); return sound }) {
+		if !w.runUntil(10*time.Second, func() bool { return n.witness.trust >= fence.Voting }) {
 			w.stuck("the marker did not come back")
 		}
 		w.way(holder, n).clogged = w.now + 8*time.Second

@@ -35,25 +35,23 @@ type Witness struct {
 	// tally stands in for payload files, which carry no stamps. It need not be synced: if it
 	// is found stale, the node merely checks that it has its payloads.
 	file, tally vfs.File
-
-	// foundLog and foundTally are the stamps that were on the disk at Open. foundTally is nil if there was no tally.
-	foundLog   Stamps
-	foundTally *Stamps
+	// found are the stamps with which the log ended at Open.
+	found Stamps
 
 	mu            sync.Mutex
 	log, payloads uint64
 	trust         fence.Trust
-	// surrendered is set once the marker has been erased for a deposit. Nothing is recorded after that.
+	// surrendered is set once the marker has been erased for a deposit. No write to the log is recorded after that.
 	surrendered bool
 }
 
-// ErrSurrendered is the answer to every sync after Surrender. Such a sync must not be acknowledged,
-// since the marker that was handed out does not cover it.
+// ErrSurrendered is the answer to every write to the log after Surrender. Such a write must not be acknowledged,
+// since the stamp that was handed out does not cover it.
 var ErrSurrendered = errors.New("the rollback marker has been left with another node")
 
 // Open returns the witness, and its verdict on a disk whose log ends with these stamps.
 func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
-	w := &Witness{cluster: cluster, foundLog: log, trust: fence.Doubtful}
+	w := &Witness{cluster: cluster, found: log, trust: fence.Doubtful}
 	var err error
 	if w.file, err = open(fs, dir, "witness"); err != nil {
 		return nil, 0, fmt.Errorf("opening the witness: %w", err)
@@ -73,50 +71,16 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	if err != nil {
 		return nil, 0, errors.Join(fmt.Errorf("reading the tally: %w", err), w.Close())
 	}
-	if tally != nil {
-		w.foundTally = &Stamps{Now: tally[0], Before: tally[1]}
+	if tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
+		w.trust = min(w.trust, fence.Voting)
 	}
-	if !w.tallyCovers(w.payloads) {
-		w.trust = min(w.trust, fence.Voting) // or the next tally would hide it
-	}
-	return w, w.Judge(w.marker()), nil
-}
-
-// Judge gives a marker's verdict on the disk as it was at Open. It does no I/O and takes no lock.
-func (w *Witness) Judge(m fence.Marker) fence.Trust {
 	switch {
-	case m.Trust < fence.Voting:
-		return fence.Doubtful
-	case !w.foundLog.cover(m.Log):
-		return fence.Lost
-	case !w.tallyCovers(m.Payloads):
-		return fence.Voting
+	case w.trust < fence.Voting:
+		return w, fence.Doubtful, nil
+	case !log.cover(w.log):
+		return w, fence.Lost, nil
 	}
-	return m.Trust
-}
-
-func (w *Witness) tallyCovers(payloads uint64) bool {
-	return w.foundTally != nil && w.foundTally.cover(payloads)
-}
-
-func (w *Witness) marker() fence.Marker {
-	return fence.Marker{Log: w.log, Payloads: w.payloads, Trust: w.trust}
-}
-
-// Surrender erases the marker and returns what it held, for another node to keep during a reboot.
-// The next process finds no marker here, even if the machine does not reboot after all.
-func (w *Witness) Surrender() (fence.Marker, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	marker := w.marker()
-	w.surrendered = true
-	w.log, w.payloads, w.trust = 0, 0, fence.Doubtful
-	if err := w.testify(); err != nil {
-		return fence.Marker{}, err
-	}
-	// A write to the log that is still to come must name the marker as the stamp before its own.
-	w.log = marker.Log
-	return marker, nil
+	return w, w.trust, nil
 }
 
 // open makes the file's name durable too, or a power cut could take a marker from its device however often it was synced.
@@ -156,14 +120,30 @@ func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
 func (w *Witness) Stored() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.surrendered {
-		return ErrSurrendered
-	}
 	now := rand.Uint64()
 	_ = w.write(w.tally, now, w.payloads) // a full disk, say, only leaves it stale
 	w.payloads = now
 	return w.testify()
 }
+
+// Surrender makes the marker void, and returns the log's stamp for another node to keep during a reboot.
+// The next process finds no marker here, even if the machine does not reboot after all.
+func (w *Witness) Surrender() (stamp uint64, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.trust < fence.Voting {
+		return 0, errors.New("this node has not yet shown that its disk is current")
+	}
+	w.surrendered = true
+	w.trust = fence.Doubtful
+	if err := w.testify(); err != nil {
+		return 0, err
+	}
+	return w.log, nil
+}
+
+// Matches says whether a stamp from Surrender fits the log as it was at Open. It does no I/O and takes no lock.
+func (w *Witness) Matches(stamp uint64) bool { return w.found.cover(stamp) }
 
 // testify syncs, which costs nothing in memory and is needed on a device: an outdated
 // witness would vouch for an outdated disk.

@@ -105,26 +105,29 @@ func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(w.Stored(), w.Logged(w.Next(), fence.Sound)); err != nil {
+	if _, err := w.Surrender(); err == nil {
+		t.Error("a marker that shows nothing was handed out")
+	}
+	if err := w.Logged(w.Next(), fence.Sound); err != nil {
 		t.Fatal(err)
 	}
-	marker, err := w.Surrender()
+	stamp, err := w.Surrender()
 	if err != nil {
 		t.Fatal(err)
 	}
 	late := w.Next()
-	if !errors.Is(w.Logged(late, fence.Sound), ErrSurrendered) || !errors.Is(w.Stored(), ErrSurrendered) {
-		t.Error("a sync after the surrender could be acknowledged")
+	if err := w.Logged(late, fence.Sound); !errors.Is(err, ErrSurrendered) {
+		t.Errorf("a write after the surrender got the error %v", err)
 	}
 
 	next, verdict, err := Open(fs, "/witness", "/disk", "x", late)
 	if err != nil || verdict != fence.Doubtful {
 		t.Fatalf("the next process has trust %d by itself: %v", verdict, err)
 	}
-	if err := errors.Join(next.Stored(), next.Logged(next.Next(), fence.Doubtful)); err != nil {
+	if err := next.Logged(next.Next(), fence.Doubtful); err != nil {
 		t.Fatal(err)
 	}
-	if got := next.Judge(marker); got != fence.Sound {
-		t.Errorf("the marker gives trust %d to the disk that it came from", got)
+	if !next.Matches(stamp) || next.Matches(stamp+1) {
+		t.Error("the disk does not match its own stamp, or matches another")
 	}
 }
