@@ -239,7 +239,11 @@ func (p *Port) forget(c *Conn) {
 	}
 	c.forgotten = true
 	close(c.closed)
-	p.linger(c, max(c.charged, int64(c.users.Load())*handlerBytes))
+	// A protected connection's first handler is not counted. In a failover every site hangs up on one that is waiting
+	// for the ledger, and that must not make the port pause just as they all connect again.
+	const itselfAndOneHandler = 2
+	furtherHandlers := max(int64(c.users.Load())-itselfAndOneHandler, 0)
+	p.linger(c, max(c.charged, furtherHandlers*handlerBytes))
 	p.leaveGroup(c)
 	if c.trusted {
 		return

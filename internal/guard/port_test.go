@@ -148,3 +148,20 @@ func TestNewcomersPauseUntilEvictedConnectionsHaveEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestSitesThatHangUpTogetherDoNotPauseThePort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPortRig(t, Limits{Connections: 1000, Bytes: 10 * ConnectionBytes})
+		began := time.Now()
+		for site := range byte(200) {
+			c := r.connect(carrier, helloBytes)
+			c.Vouch(wire.Digest{1, site})
+			c.users.Add(1) // a handler, which outlives the connection
+			defer c.leave()
+			c.Close()
+		}
+		if paused := time.Since(began); paused != 0 {
+			t.Errorf("the port paused for %v", paused)
+		}
+	})
+}
