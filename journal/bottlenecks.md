@@ -1,7 +1,7 @@
 # Bottlenecks, in the order they were met
 
 All figures are our own, on `workloads/headline.toml`. Profiles came from `logitx bench --profile` on one machine, and from
-`/debug/pprof/profile` on the monitoring port of three 8-core VMs. [docs/performance.md](../docs/performance.md) has the end results.
+`/debug/pprof/profile` on the monitoring port (which now takes `serve --pprof`) of three 8-core VMs. [docs/performance.md](../docs/performance.md) has the end results.
 The first version (`0fb81e2`) already counted 25,000 a second, so the work was on its cost and its slowest requests.
 
 ## 1. Lists of earlier versions: 11% of all CPU

@@ -33,6 +33,8 @@ whoever holds connections open, and a cap for each address punishes the carrier'
 closed. A stranger must then open a whole cap's worth of connections within one site's handshake to displace it. The first cut let a token
 shield any number, which gave every enrolled site the same power; now one shields 16.
 
+That bounded descriptors but not memory. [Limits on what one caller can hold](caller-limits.md) tells how we found out, and what replaced it.
+
 ## Fuzzing
 
 `make fuzz-api` ran 10,658 requests as a site and as the administrator, with no 5xx and no undescribed answer. At first it could not send
