@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"net/http"
@@ -32,12 +33,26 @@ func (d desk) withLoopingSite() (looper, honest *client.Client) {
 	return d.client("looper.json"), d.client("honest.json")
 }
 
-// tinyFrame is nearly all zeros, so it packs into about a hundred bytes. Each variant has a digest of its own.
+var packedZeros = wire.AppendPacked(nil, make([]byte, quotaClasses*quotaItems), quotaClasses)
+
+// tinyFrame has only zeros, so it packs into less than a hundred bytes. A variant's digits are its evidence, which
+// gives each a digest of its own. It is put together by hand because packing is slow under the race detector.
 func tinyFrame(shard uint32, revision uint64, generation uint32, variant int) []byte {
-	values := make([]byte, quotaClasses*quotaItems)
-	binary.LittleEndian.PutUint64(values, uint64(variant))
-	content := wire.NewContent(generation, bytes.Repeat([]byte{1}, quotaClasses), values)
-	return wire.AppendFrame(nil, wire.Frame{Shard: shard, Revision: revision, Content: content}, quotaClasses, wire.Packed)
+	var body []byte
+	for range quotaClasses {
+		body = append(body, byte(1+variant%10))
+		variant /= 10
+	}
+	body = append(body, packedZeros...)
+
+	le := binary.LittleEndian
+	frame := le.AppendUint16([]byte{wire.Format, byte(wire.Packed)}, quotaClasses)
+	frame = le.AppendUint32(frame, shard)
+	frame = le.AppendUint64(frame, revision)
+	frame = le.AppendUint32(frame, generation)
+	frame = le.AppendUint32(frame, uint32(len(body)))
+	frame = le.AppendUint32(frame, crc32.ChecksumIEEE(frame))
+	return le.AppendUint32(append(frame, body...), crc32.ChecksumIEEE(body))
 }
 
 // loopFrame is the nth upload of a site that goes over the shards again and again. Each shard's
@@ -173,6 +188,7 @@ func TestALoopingSiteCannotFillTheDisks(t *testing.T) {
 		d.run("status --wait", "at or near their quota: looper.")
 	}
 	checkAnswers()
+	await(t, "the size of the state", func() bool { return parse[wire.Status](d.run("status --json")).Nodes[0].StateBytes > 0 })
 	d.kill(d.pid(1), d.pid(2), d.pid(3))
 	for node := 1; node <= quotaNodes; node++ {
 		d.serve(node)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -159,6 +160,26 @@ func TestOverloadIsWaitedOut(t *testing.T) {
 	s := c.sendings(1)
 	if wait := time.Duration(wire.Refuse(wire.Overloaded, "").RetryAfterMs) * time.Millisecond; len(s) != 2 || s[1].at.Sub(s[0].at) < wait {
 		t.Errorf("sendings %v; want a second one after at least %v", s, wait)
+	}
+}
+
+func TestASiteAtItsQuotaKeepsItsUploadsAndIsToldOnce(t *testing.T) {
+	t.Parallel()
+	var frames atomic.Int64
+	c := &fakeCluster{onFrame: func(int, wire.Frame) *wire.Refusal {
+		if frames.Add(1) > 10 {
+			return nil
+		}
+		refusal := wire.Refuse(wire.OverQuota, "the numbers")
+		refusal.RetryAfterMs = 1
+		return refusal
+	}}
+	var log strings.Builder
+	s := startSite(t, c, Path{})
+	s.Log = slog.New(slog.NewTextHandler(&log, nil))
+	s.upload(3)
+	if strings.Count(log.String(), "at its quota") != 1 || !strings.Contains(log.String(), "the numbers") {
+		t.Errorf("want one warning with the refusal's detail; the log has:\n%s", &log)
 	}
 }
 

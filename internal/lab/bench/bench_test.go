@@ -64,6 +64,12 @@ func TestEveryKindOfClient(t *testing.T) {
 	}
 }
 
+func TestSitesAtTheirQuotaWaitAndMissNothing(t *testing.T) {
+	if g := runClean(t, "quota.toml").Groups["eager"]; g.Retried[wire.OverQuota] == 0 || g.Counted == 0 {
+		t.Errorf("eager: %+v", g)
+	}
+}
+
 func TestOneNodeAndTheSmallestShape(t *testing.T) {
 	if r := runClean(t, "tiny.toml"); r.Counted == 0 {
 		t.Error("nothing was counted")
