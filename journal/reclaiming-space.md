@@ -18,6 +18,7 @@ Uploads that arrive together expire together, so a segment that is nearly dead i
 | up to 1/16 | copied at once |
 | up to 1/4, or 1/2 once the store is larger than the free space | copied after a further half of its age, at least 30 s |
 | up to 3/4 | copied only when the disk is nearly full |
+| up to 3/4, after a quarter or more was released by a [withdrawal](quotas.md#withdrawal) | copied at once |
 | any, in a file with a damaged record | copied, so that the next start cannot prefer the bad copy |
 
 One segment is copied at a time, through the same queue as uploads. An open segment is sealed early once half of it is unreferenced,
