@@ -32,6 +32,7 @@ type node struct {
 	disk       *vfs.MemFS
 	stall      sync.RWMutex // held to stop its syncs
 	fenced     atomic.Bool
+	readsFail  atomic.Bool
 	unreadable atomic.Bool // set to fail its reads
 	witnessed  atomic.Int64
 	// outages is odd while the node is cut off. A connection made before an outage never carries anything again.
@@ -56,6 +57,9 @@ func startNodes(t testing.TB, count int, dir string) []*node {
 			fs = vfs.Default
 		}
 		fs = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && n.readsFail.Load() {
+				return errorfs.ErrInjected
+			}
 			if op.Kind == errorfs.OpFileSyncData {
 				n.stall.RLock()
 				defer n.stall.RUnlock()

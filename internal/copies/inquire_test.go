@@ -73,6 +73,23 @@ func TestAWriteInFlightIsNotALack(t *testing.T) {
 	}
 }
 
+func TestAReadErrorIsNotALack(t *testing.T) {
+	t.Parallel()
+	nodes, items := startNodes(t, 3, ""), newItems(2, 100)
+	for i, n := range nodes[:2] { // the node that asks, and one that is asked
+		must(t, n.store.Put(items[i:i+1], 1))
+		n.readsFail.Store(true)
+	}
+	for range 2 { // by the second round the copies are known to be unreadable
+		if round, _ := askFirst(t, nodes[0], items); len(round.Suspects()) > 0 {
+			t.Fatal("a copy that could not be read was taken for a lack")
+		}
+	}
+	if nodes[0].has(items[:1]) || nodes[1].has(items[1:]) {
+		t.Fatal("the reads did not fail")
+	}
+}
+
 func TestAMemberThatFallsSilentEndsTheRound(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3, "")

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/link"
+	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -212,6 +213,44 @@ func TestALossIsDeclaredWhileNoNodeIsInSync(t *testing.T) {
 			l.must(l.WaitSound(l.ctx))
 			l.readAll(1)
 		})
+	}
+}
+
+// Two of every three payloads here are of replaced uploads, and are needed only until their windows close.
+func TestMoreLossesThanOneRoundHoldsAreAllDeclared(t *testing.T) {
+	const shards, revisions = 4000, 3
+	l := startLab(t, 1)
+	var first wire.ReceiptID
+	for revision := range uint64(revisions) {
+		l.shards = 0
+		for range shards / 200 {
+			frames := make([]wire.Frame, 200)
+			for i := range frames {
+				frames[i] = l.newFrame()
+				frames[i].Revision = revision + 1
+			}
+			l.eventually("receipts", func() error {
+				answers, err := l.send(1, frames...)
+				if i := slices.IndexFunc(answers, func(a wire.Answer) bool { return a.Receipt == nil }); i >= 0 {
+					return answers[i].Refusal
+				}
+				return err
+			})
+			if first.Version == 0 {
+				first = l.receiptOf(1, frames[0])
+			}
+		}
+	}
+	wipe, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.Wipe, Target: "1", In: server.PayloadDir})
+	l.must(err)
+	l.must(wipe.End())
+	began := time.Now()
+	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool {
+		return n.State == wire.NodeSound && n.MissingPayloads == 0 && n.LostPayloads == shards
+	}))
+	t.Logf("%d payloads were declared lost in %v", shards*revisions, time.Since(began))
+	if fate := l.statusOf(1, first); fate.Fate != "replaced" {
+		t.Errorf("a receipt that had been replaced is now %s", fate.Fate)
 	}
 }
 

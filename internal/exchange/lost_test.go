@@ -106,6 +106,41 @@ func TestTheSameBytesStrikeAPayloadOffEveryInquiry(t *testing.T) {
 	r.declare(first, "[]", all...)
 }
 
+// BenchmarkDeclareLost times the pause of the ledger for the largest round, at the full size of the network.
+func BenchmarkDeclareLost(b *testing.B) {
+	const sites, shards, lost = 634, 4000, 8192
+	s := exchange.New()
+	s.Found(exchange.Genesis{})
+	admin, _ := s.Principal(wire.Digest{})
+	enrol := &exchange.Enrol{Role: wire.RoleSite}
+	for site := range sites {
+		name := fmt.Sprint("s", site)
+		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
+	}
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}
+	s.Administer(&exchange.Act{By: admin, Create: &wire.NewExchange{Settings: settings}})
+	s.Administer(&exchange.Act{By: admin, ActID: exchange.ActID{Nonce: 1}, Exchange: "x", Enrol: enrol})
+	var digests []wire.Digest
+	for i := range uint32(sites * shards) {
+		site := i / shards
+		u := exchange.Upload{
+			Site: site, Serial: s.Exchanges[0].Sites[site].Serial, Shard: i % shards, Revision: 1, Generation: 1,
+			Digest: digestOf(i), Evidence: []byte{1},
+		}
+		s.Submit(0, []exchange.Upload{u})
+		digests = append(digests, u.Digest)
+	}
+	for b.Loop() {
+		gone := digests[:lost]
+		digests = digests[lost:]
+		opened := s.Apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: gone}})
+		declared := s.Apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: opened.Inquiry, Payloads: gone}})
+		if len(declared.Lost) != lost {
+			b.Fatalf("%d receipts were lost", len(declared.Lost))
+		}
+	}
+}
+
 func TestOnlyAnOpenInquiryCanBeConcluded(t *testing.T) {
 	r := newLossRig(t)
 	r.upload(0, 0, 1, "a")
