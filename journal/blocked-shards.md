@@ -38,6 +38,13 @@ One request of 1,100 frames that alternate between blocked and healthy shards, o
 | stalled | 24.0 s, and healthy shards were refused too | 1.06 s | 40 to 51 ms |
 | catching up | 24.0 s, and healthy shards were refused too | 1.05 s | 39 to 45 ms |
 
+## The client had the same fault
+
+The Python client sends its oldest upload first, and after any refusal goes back to one frame at a time. So one blocked shard kept a site's
+whole spool waiting for as long as the owners were down. A refusal that concerns only some shards now names the shard, and the client
+holds such shards back, sends the rest, and tries one of them now and then. The Go client, which only the lab uses for uploads, still leaves
+a node at any such refusal.
+
 ## What it costs
 
 - In the second that it takes to notice, frames behind a blocked one in the same request still wait, and so can others if the blocked ones use up the room.

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -131,6 +132,13 @@ func (b *batch) withinReach(uploads []*Upload) []*Upload {
 	beyond := b.n.Copies.BeyondReach()
 	if beyond.IsZero() {
 		return uploads
+	}
+	if beyond == roster.Everything { // which is more likely this node's fault than the shards', so clients should leave it
+		refusal := wire.Refuse(wire.NoQuorum, "node %s cannot reach any shard in a majority of the zones", b.n.Self.Name)
+		for _, u := range uploads {
+			u.sink.Answered(0, refusal)
+		}
+		return nil
 	}
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
 		if beyond.Has(u.record.Shard) {

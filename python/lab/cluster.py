@@ -30,10 +30,10 @@ def rewrite(credentials: Path, **changes: Any) -> None:
 
 
 class Cluster:
-    def __init__(self, directory: Path, nodes: int) -> None:
+    def __init__(self, directory: Path, nodes: int, *flags: object) -> None:
         self.directory = directory
         directory.mkdir(exist_ok=True)
-        self._processes = [self._start("dev", "--nodes", nodes, "--dir", directory)]
+        self._processes = [self._start("dev", "--nodes", nodes, "--dir", directory, *flags)]
         self.admin = directory / "admin.json"
         wait_for("the cluster", lambda: self.admin.exists() or self._processes[0].poll() is not None)
         self.credentials = json.loads(self.admin.read_text())

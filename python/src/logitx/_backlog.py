@@ -84,9 +84,13 @@ class Backlog:
         with self._database.write() as db:
             db.execute("UPDATE models SET scored = scored + 1 WHERE id = ?", (model,))
 
-    def take(self, model: int, limit: int) -> list[Upload]:
+    def take(self, model: int, limit: int, other_than_shards: Iterable[int]) -> list[Upload]:
         """The next uploads to send. From here until their answers are saved they are in doubt, crash or not."""
-        query = _UPLOADS.format(body="b.body") + " AND u.doubt = 0 AND b.upload IS NOT NULL ORDER BY u.id LIMIT :limit"
+        left_out = ",".join(map(str, other_than_shards))
+        query = (
+            _UPLOADS.format(body="b.body")
+            + f" AND u.doubt = 0 AND b.upload IS NOT NULL AND u.shard NOT IN ({left_out}) ORDER BY u.id LIMIT :limit"
+        )
         with self._database.write() as db:
             uploads = [Upload(*row) for row in db.execute(query, {"model": model, "limit": limit})]
             db.executemany("UPDATE uploads SET sent = 1, doubt = 1 WHERE id = ?", [(u.id,) for u in uploads])

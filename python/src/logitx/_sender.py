@@ -12,6 +12,7 @@ from typing import Any
 
 from . import _revisions as revisions
 from ._backlog import Backlog, Upload
+from ._blocked import BlockedShards
 from ._database import Turn
 from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
 from ._frames import MEDIA_UPLOADS, frame
@@ -49,7 +50,8 @@ class Sender:
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
         self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
         self._backlog = Backlog(spool.database)
-        self._lanes = Lanes(link, classes, self.wake)
+        self._blocked = BlockedShards()
+        self._lanes = Lanes(link, classes, self.wake, self._blocked)
         self._standing: dict[str, Any] = {}
         self._standing_at = -math.inf
         self._trimmed_at = -math.inf
@@ -187,7 +189,8 @@ class Sender:
         if model["unscored"]:
             self._send_audit(model)
             return True
-        uploads = self._backlog.take(model["id"], self._link.pace.batch())
+        held_back = self._blocked.held_back(self._longest_pause_s())
+        uploads = self._backlog.take(model["id"], self._link.pace.batch(), held_back)
         if uploads:
             self._lanes.send(uploads)
         return bool(uploads)
@@ -206,7 +209,7 @@ class Sender:
         """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""
         errors = [error]
         if isinstance(error, SilenceError):  # the other lanes lead to the same node
-            self._lanes = Lanes(self._link, self._classes, self.wake)
+            self._lanes = Lanes(self._link, self._classes, self.wake, self._blocked)
         try:
             while self._lanes.open and not self._closed.is_set():
                 self.wake.wait(_POLL_S)
@@ -236,11 +239,13 @@ class Sender:
         self._saved.set()
         self._pause(max((e.wait_s for e in errors if isinstance(e, UnreachableError)), default=0.0))
 
+    def _longest_pause_s(self) -> float:
+        return _ATTENDED_BACKOFF_S if time.monotonic() < self._attended_until else _UNATTENDED_BACKOFF_S
+
     def _pause(self, least_s: float) -> None:
         began, draw = time.monotonic(), random.random()
         while True:
             now = time.monotonic()
-            cap_s = _ATTENDED_BACKOFF_S if now < self._attended_until else _UNATTENDED_BACKOFF_S
-            left_s = began + least_s + backoff_s(self._failures, cap_s, draw) - now
+            left_s = began + least_s + backoff_s(self._failures, self._longest_pause_s(), draw) - now
             if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
                 return
