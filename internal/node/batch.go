@@ -70,19 +70,27 @@ func (b *batch) run() {
 // try answers what it can, and returns the uploads that are still open.
 func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err error) {
 	// This node's state may lag, so here it only spares the disks what looks like a retry or a refusal.
-	var fresh, known, waiting, turnedAway []*Upload
+	var fresh, known, unreachable, waiting, turnedAway []*Upload
+	beyond := b.n.Copies.BeyondReach()
 	b.n.Machine.View(func(s *exchange.State) {
 		for _, u := range uploads {
-			if v := s.Judge(&u.record); (v == (exchange.Verdict{}) || aheadOfUs(v)) && s.FitsQuota(&u.record, 0) {
-				fresh, u.cohort = append(fresh, u), cohortOf(s, &u.record)
-			} else {
+			v := s.Judge(&u.record)
+			looksNew := (v == (exchange.Verdict{}) || aheadOfUs(v)) && s.FitsQuota(&u.record, 0)
+			switch {
+			case !looksNew:
 				known = append(known, u)
+			case beyond.Has(u.record.Shard):
+				unreachable = append(unreachable, u)
+			default:
+				u.cohort = cohortOf(s, &u.record)
+				fresh = append(fresh, u)
 			}
 		}
 		fresh, waiting, turnedAway = b.n.allowances.reserve(s, fresh, time.Now())
 	})
 	b.answer(turnedAway)
-	if fresh = b.withinReach(fresh); len(fresh) > 0 {
+	b.refuseUnreachable(unreachable, beyond)
+	if len(fresh) > 0 {
 		err = b.record(ctx, fresh)
 		b.n.allowances.settle(fresh, time.Now())
 		if err != nil {
@@ -127,27 +135,15 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	return open, err
 }
 
-// withinReach refuses the uploads whose holders are gone in too many zones. There is no point in sending those anywhere.
-func (b *batch) withinReach(uploads []*Upload) []*Upload {
-	beyond := b.n.Copies.BeyondReach()
-	if beyond.IsZero() {
-		return uploads
-	}
-	if beyond == roster.Everything { // which is more likely this node's fault than the shards', so clients should leave it
-		refusal := wire.Refuse(wire.NoQuorum, "node %s cannot reach any shard in a majority of the zones", b.n.Self.Name)
-		for _, u := range uploads {
-			u.sink.Answered(0, refusal)
-		}
-		return nil
-	}
-	return slices.DeleteFunc(uploads, func(u *Upload) bool {
-		if beyond.Has(u.record.Shard) {
-			b.n.allowances.settle([]*Upload{u}, time.Now())
+// refuseUnreachable refuses uploads whose owners are gone in too many zones. There is no point in sending those anywhere.
+func (b *batch) refuseUnreachable(uploads []*Upload, beyond ledger.Slices) {
+	for _, u := range uploads {
+		if beyond == roster.Everything { // which is more likely this node's fault than the shards', so clients should leave it
+			u.sink.Answered(0, wire.Refuse(wire.NoQuorum, "node %s cannot reach any shard in a majority of the zones", b.n.Self.Name))
+		} else {
 			b.refuseShard(u, "node %s cannot reach shard %d in a majority of the zones")
-			return true
 		}
-		return false
-	})
+	}
 }
 
 // refuseWithoutRoom returns the uploads whose holders have room, which with zones some may.
@@ -158,7 +154,7 @@ func (b *batch) refuseWithoutRoom(uploads []*Upload, noRoom *copies.NoRoom) []*U
 		if !noRoom.Slices.Has(r.Shard) {
 			return false
 		}
-		b.n.turnedAway.add(exchange.Principal{Role: wire.RoleSite, Exchange: r.Exchange, ID: r.Site, Serial: r.Serial})
+		b.n.crowdedOut.add(exchange.Principal{Role: wire.RoleSite, Exchange: r.Exchange, ID: r.Site, Serial: r.Serial})
 		refusal := wire.Refuse(wire.DiskFull, "%s", why)
 		if !b.group.alone {
 			refusal = refusal.With("shard", uint64(r.Shard))

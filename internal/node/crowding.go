@@ -15,14 +15,14 @@ import (
 // recordTurnedAwayEvery gathers many sites into one command. Each site is recorded once in a generation.
 const recordTurnedAwayEvery = 100 * time.Millisecond
 
-// turnedAway is the sites that this node has lately refused for lack of room. They count as taking
+// crowdedOut is the sites that this node has lately refused for lack of room. They count as taking
 // part in the generation, or else full disks would stop the expiry that is to empty them.
-type turnedAway struct {
+type crowdedOut struct {
 	mu    sync.Mutex
 	sites map[exchange.Principal]struct{}
 }
 
-func (t *turnedAway) add(site exchange.Principal) {
+func (t *crowdedOut) add(site exchange.Principal) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.sites == nil {
@@ -31,7 +31,7 @@ func (t *turnedAway) add(site exchange.Principal) {
 	t.sites[site] = struct{}{}
 }
 
-func (t *turnedAway) take() []exchange.Principal {
+func (t *crowdedOut) take() []exchange.Principal {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	sites := slices.SortedFunc(maps.Keys(t.sites), func(a, b exchange.Principal) int {
@@ -48,14 +48,14 @@ func (t *turnedAway) take() []exchange.Principal {
 // node beside a cluster that serves counts nobody.
 func (n *Node) RefusedWhileCatchingUp(site exchange.Principal) {
 	if n.Ledger.Leads() && n.Ledger.Follows() && !n.Payloads.HasRoomForRepair() {
-		n.turnedAway.add(site)
+		n.crowdedOut.add(site)
 	}
 }
 
 func (n *Node) recordTurnedAway(ctx context.Context) {
 	for pace.Sleep(ctx, recordTurnedAwayEvery) {
 		var record exchange.RecordTurnedAway
-		sites := n.turnedAway.take()
+		sites := n.crowdedOut.take()
 		n.Machine.View(func(s *exchange.State) {
 			for _, site := range sites {
 				if note, isNews := s.NoteTurnedAway(site); isNews {

@@ -63,7 +63,7 @@ type Node struct {
 	delegates  *delegate.Delegates
 	queue      uploadQueue
 	allowances allowances
-	turnedAway turnedAway
+	crowdedOut crowdedOut
 	contact    atomic.Pointer[contact]
 	// lastLoss is why the last contact ended.
 	lastLoss atomic.Pointer[error]
