@@ -3,7 +3,9 @@ package diskspace
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,10 +83,10 @@ func (b *Ballast) release() {
 	}
 }
 
-// ensure writes the last byte only once the space is allocated, so a file of the full size is a whole ballast.
+// ensure allocates the space beyond the end of an empty file. So whoever copies the data directory,
+// perhaps to a smaller disk, copies none of it, and the node makes a new ballast there.
 func (b *Ballast) ensure(bytes int64) error {
-	info, err := b.fs.Stat(b.path)
-	if err == nil && info.Size() >= bytes {
+	if b.heldBytes() >= bytes {
 		return nil
 	}
 	f, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
@@ -93,13 +95,31 @@ func (b *Ballast) ensure(bytes int64) error {
 	}
 	err = f.Preallocate(0, bytes)
 	if err == nil {
-		_, err = f.WriteAt([]byte{0}, bytes-1)
-	}
-	if err == nil {
-		err = f.SyncData()
+		err = f.Sync()
 	}
 	if err == nil {
 		err = dirs.Sync(b.fs, b.dir)
 	}
+	if err == nil && b.heldBytes() < bytes {
+		err = errors.New("the file system does not allocate space in advance")
+	}
 	return errors.Join(err, f.Close())
+}
+
+func (b *Ballast) heldBytes() int64 {
+	info, err := b.fs.Stat(b.path)
+	if err != nil {
+		return 0
+	}
+	return AllocatedBytes(info)
+}
+
+// AllocatedBytes is the space that a file takes on its disk, or 0 if that is unknown.
+func AllocatedBytes(info fs.FileInfo) int64 {
+	const blockBytes = 512 // the unit of st_blocks, whatever the file system's own
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
+		return 0
+	}
+	return stat.Blocks * blockBytes
 }

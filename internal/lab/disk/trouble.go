@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/diskspace"
 )
 
 // Trouble is what is wrong with a running disk. It has no pointers, so it can lie in memory that another process
@@ -70,7 +72,11 @@ func (t Troubled) Remove(name string) error {
 	info, statErr := os.Lstat(name)
 	err := t.FS.Remove(name)
 	if err == nil && statErr == nil && t.covers(name) {
-		t.Trouble.FreeBytes.Add(info.Size())
+		freed := info.Size()
+		if freed == 0 { // it may hold space that was only allocated, as the ballast does
+			freed = diskspace.AllocatedBytes(info)
+		}
+		t.Trouble.FreeBytes.Add(freed)
 	}
 	return err
 }
