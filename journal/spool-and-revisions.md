@@ -106,3 +106,16 @@ another had not finished after 200 s.
 
 With the client's node paused, 10 shards got their receipts in 1.1 to 1.3 s, against 0.06 s with none paused (14 trials,
 leaders and followers; 1.3 s in two more where the leader was paused and the client was at another node).
+
+## No request may use up the revisions
+
+A revision may lie at most 2^28 above the site's highest, once it is past 2^52. Below 2^52 a site may choose any.
+
+Outside testing sent one upload at revision 2^53-1, the last. No later model of that site could be numbered, so its name was finished. We weighed these by reasoning:
+
+| Option | Why not, or why |
+| --- | --- |
+| A lower limit for frames than for the revisions that the cluster gives | The cluster cannot tell a frame with a given revision from one without, unless it looks at the site's state anyway. |
+| Let an operator reset a site's revisions | An older revision could then replace a newer one, and one identity could count twice. |
+| Limit every step | A client that uses timestamps would be refused at its first upload. |
+| **Limit the steps in the upper half only** | Timestamps in microseconds stay in the lower half until the year 2112. Using up the upper half takes 2^24 requests, and the check costs an ordinary upload one comparison. |

@@ -51,12 +51,11 @@ func quickGenerations() wire.Settings {
 }
 
 // The disks fill with uploads of one generation, so every shard goes stale as a whole, and no new upload is
-// accepted that could end a generation or replace anything.
+// accepted that could end a generation or replace anything. Then only one site is online, where a generation needs two.
 func TestDisksFullOfLiveUploadsMakeRoomByThemselves(t *testing.T) {
 	settings := quickGenerations()
 	settings.ParticipationPercent = new(uint32(100))
 	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true, SegmentBytes: 256 << 10}, settings)
-	filler := l.site
 	latecomer := l.enrol("latecomer")
 	l.fillDisks(l.DiskBudget().UploadFloor + 5<<20)
 	l.eventually("the disks to fill", func() error {
@@ -72,15 +71,18 @@ func TestDisksFullOfLiveUploadsMakeRoomByThemselves(t *testing.T) {
 	})
 	l.fillDisks(l.DiskBudget().UploadFloor - 1<<20) // as the log and the state go on growing
 	l.awaitStatus(3, 0)
-	if g := l.generation(); g != 1 {
-		t.Fatalf("generation %d, though only one of the two sites has been heard from", g)
+
+	// The site that filled the disks has gone. Its tries may have crowded the present generation, and
+	// the last of them may yet be recorded in the next. With nobody trying, no later one may end.
+	left := l.generation()
+	time.Sleep(10 * time.Duration(settings.GenerationPeriod))
+	if g := l.generation(); g > left+2 {
+		t.Fatalf("the generation went from %d to %d, though no site is online", left, g)
 	}
 
+	l.site = latecomer
 	receipts := 0
 	l.eventually("receipts", func() error {
-		l.site = filler
-		_, _ = l.send(1, l.frameAgain())
-		l.site = latecomer
 		answers, err := l.send(2, l.frameAgain())
 		if err == nil && answers[0].Receipt != nil {
 			receipts++

@@ -1,67 +1,58 @@
 package exchange
 
-import (
-	"slices"
-)
-
-// Uploads expire only as generations pass, and a generation passes only once enough sites have taken part in it.
-// If full disks could keep the sites from taking part, nothing would ever make room. So a site that was turned
-// away for lack of room has taken part. A site that is offline is not turned away, so an outage still ages nobody.
+// Uploads expire only as generations pass, and ordinarily a generation passes only once enough sites have had an
+// upload accepted in it. With full disks none can be, so nothing would ever make room. Therefore a generation is
+// crowded once a site has been turned away in it for lack of room, and a crowded generation ends on time.
+// One site is enough, because consensus must go on however few sites are online. An outage by itself still ages
+// nobody: no generation is crowded while there is room, or while no site tries.
 //
 // Passing generations do not free a shard whose uploads are all past the bound, since it keeps them until a fresh
-// one arrives, for which there is no room. So while sites go on being turned away, such shards give them up.
+// one arrives, for which there is no room. So while generations go on being crowded, such shards give them up.
 const (
-	// crowdedGenerations in a row include at least one whole period, so a passing shortage costs no labels.
+	// crowdedGenerations must come in a row first, so that a passing shortage costs no shard its labels.
 	crowdedGenerations = 3
 	// One in so many of the all-stale shards is emptied at each tick, so that most keep their labels if that is enough.
 	emptiedShare = 4
 )
 
-// TurnedAway says that a site could not upload in a generation because too few nodes had room.
-type TurnedAway struct {
+// RecordTurnedAway says that a site could not upload in a generation because too few nodes had room.
+type RecordTurnedAway struct {
 	By         Principal
 	Generation uint32
 }
 
-// RecordTurnedAway is the argument of State.RecordTurnedAway.
-type RecordTurnedAway struct {
-	Sites []TurnedAway
-}
-
-// NoteTurnedAway gives what is to be recorded of a site that has been turned away just now, if anything.
-func (s *State) NoteTurnedAway(site Principal) (t TurnedAway, isNews bool) {
+// NoteTurnedAway gives the command for a site that has been turned away just now, or nil if it would change nothing.
+func (s *State) NoteTurnedAway(site Principal) *RecordTurnedAway {
 	if s.Recognise(site) != nil {
-		return TurnedAway{}, false
+		return nil
 	}
 	e := s.Exchanges[site.Exchange]
-	isNews = e.Sites[site.ID].Active() && e.Sites[site.ID].TurnedAwayIn != e.Generation
-	return TurnedAway{By: site, Generation: e.Generation}, isNews
-}
-
-// RecordTurnedAway counts sites as having taken part. A note that arrives after its generation is ignored.
-func (s *State) RecordTurnedAway(r RecordTurnedAway) {
-	for _, t := range r.Sites {
-		now, isNews := s.NoteTurnedAway(t.By)
-		if isNews && now.Generation == t.Generation {
-			e := s.Exchanges[t.By.Exchange]
-			e.Sites[t.By.ID].TurnedAwayIn = t.Generation
-			e.saveSite(t.By.ID)
-		}
+	if e.crowded() || !e.Sites[site.ID].Active() {
+		return nil
 	}
+	return &RecordTurnedAway{By: site, Generation: e.Generation}
 }
 
-// noteCrowding is called as a generation ends.
-func (e *Exchange) noteCrowding() {
-	if slices.ContainsFunc(e.Sites, func(s *Site) bool { return s.TurnedAwayIn == e.Generation }) {
-		e.CrowdedFor = min(e.CrowdedFor+1, crowdedGenerations)
-	} else {
+// RecordTurnedAway makes a generation crowded. A command that arrives after its generation is ignored.
+func (s *State) RecordTurnedAway(r RecordTurnedAway) {
+	now := s.NoteTurnedAway(r.By)
+	if now == nil || now.Generation != r.Generation {
+		return
+	}
+	e := s.Exchanges[r.By.Exchange]
+	if e.CrowdedIn+1 != e.Generation {
 		e.CrowdedFor = 0
 	}
+	e.CrowdedIn = e.Generation
+	e.CrowdedFor++
+	e.saveProgress()
 }
 
-// toEmpty chooses those of the all-stale shards that give up their uploads at this tick.
+func (e *Exchange) crowded() bool { return e.CrowdedIn == e.Generation }
+
+// toEmpty chooses those of the all-stale shards that give up their uploads as the present generation begins.
 func (e *Exchange) toEmpty(allStale []uint32) []uint32 {
-	if e.CrowdedFor < crowdedGenerations {
+	if e.CrowdedIn+1 != e.Generation || e.CrowdedFor < crowdedGenerations {
 		return nil
 	}
 	return allStale[:(len(allStale)+emptiedShare-1)/emptiedShare]

@@ -52,8 +52,9 @@ type Progress struct {
 	Manifest wire.Digest
 	// AmendedQuotaBytes, unless it is 0, takes the place of the SiteQuotaBytes that the exchange was created with.
 	AmendedQuotaBytes uint64 `json:",omitempty"`
-	// CrowdedFor counts the latest generations in a row that turned a site away for lack of room, up to crowdedGenerations.
-	CrowdedFor uint32 `json:",omitempty"`
+	// CrowdedIn is the last generation that turned a site away for lack of room, and
+	// CrowdedFor is how many in a row had done so by then.
+	CrowdedIn, CrowdedFor uint32 `json:",omitempty"`
 }
 
 // Shape is that of one upload.

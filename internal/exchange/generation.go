@@ -23,7 +23,7 @@ func (s *State) Advance(fromMs, stepMs uint64) {
 		before := e.Progress
 		if e.StartedMs == 0 {
 			e.StartedMs = s.ClockMs
-		} else if e.DueInMs() == 0 && e.enoughTookPart() {
+		} else if e.DueInMs() == 0 && (e.crowded() || e.enoughTookPart()) {
 			e.tick()
 		}
 		if ended := uint32(fromMs / e.eraMs()); ended != e.era() {
@@ -71,7 +71,7 @@ func (e *Exchange) enoughTookPart() bool {
 			continue
 		}
 		var did uint32
-		if s.UploadedIn == e.Generation || s.TurnedAwayIn == e.Generation {
+		if s.UploadedIn == e.Generation {
 			did = 1
 		}
 		sites, uploaded = sites+1, uploaded+did
@@ -83,7 +83,6 @@ func (e *Exchange) enoughTookPart() bool {
 }
 
 func (e *Exchange) tick() {
-	e.noteCrowding()
 	e.Generation++
 	e.StartedMs = e.state.ClockMs
 	e.rescore()

@@ -35,9 +35,6 @@ type Profile struct {
 	ReleasedBeforeS uint32 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`
-
-	// TurnedAwayIn is the last generation in which it could not upload for lack of room.
-	TurnedAwayIn uint32 `json:",omitempty"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.

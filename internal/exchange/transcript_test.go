@@ -98,11 +98,7 @@ func (s *script) run() string {
 	case "payloads":
 		return fmt.Sprintf("%d in use", len(s.uses))
 	case "turn-away":
-		var record exchange.RecordTurnedAway
-		for _, n := range arg(s, "sites", []string{}) {
-			p, _ := s.state.Principal(wire.HashToken(name + n))
-			record.Sites = append(record.Sites, exchange.TurnedAway{By: p, Generation: s.number("generation", int(e.Generation))})
-		}
+		record := exchange.RecordTurnedAway{By: s.principal(e), Generation: s.number("generation", int(e.Generation))}
 		return outcome(s.apply(exchange.Command{RecordTurnedAway: &record}).Refusal)
 	case "repeat-act":
 		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)

@@ -1,10 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,11 +9,11 @@ import (
 	"github.com/lanternway/logitx/internal/pace"
 )
 
-// recordTurnedAwayEvery gathers many sites into one command. Each site is recorded once in a generation.
+// recordTurnedAwayEvery is short beside any useful period. The ledger is told only once in a generation.
 const recordTurnedAwayEvery = 100 * time.Millisecond
 
-// crowdedOut is the sites that this node has lately refused for lack of room. They count as taking
-// part in the generation, or else full disks would stop the expiry that is to empty them.
+// crowdedOut is the sites that this node has lately refused for lack of room. The ledger must hear of
+// them, or else full disks would stop the expiry that is to empty them.
 type crowdedOut struct {
 	mu    sync.Mutex
 	sites map[exchange.Principal]struct{}
@@ -31,12 +28,10 @@ func (t *crowdedOut) add(site exchange.Principal) {
 	t.sites[site] = struct{}{}
 }
 
-func (t *crowdedOut) take() []exchange.Principal {
+func (t *crowdedOut) take() map[exchange.Principal]struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	sites := slices.SortedFunc(maps.Keys(t.sites), func(a, b exchange.Principal) int {
-		return cmp.Or(cmp.Compare(a.Exchange, b.Exchange), cmp.Compare(a.ID, b.ID))
-	})
+	sites := t.sites
 	t.sites = nil
 	return sites
 }
@@ -54,17 +49,17 @@ func (n *Node) RefusedWhileCatchingUp(site exchange.Principal) {
 
 func (n *Node) recordTurnedAway(ctx context.Context) {
 	for pace.Sleep(ctx, recordTurnedAwayEvery) {
-		var record exchange.RecordTurnedAway
+		records := map[uint32]*exchange.RecordTurnedAway{} // one for each exchange is enough
 		sites := n.crowdedOut.take()
 		n.Machine.View(func(s *exchange.State) {
-			for _, site := range sites {
-				if note, isNews := s.NoteTurnedAway(site); isNews {
-					record.Sites = append(record.Sites, note)
+			for site := range sites {
+				if record := s.NoteTurnedAway(site); record != nil {
+					records[site.Exchange] = record
 				}
 			}
 		})
-		if len(record.Sites) > 0 {
-			_ = n.commandFollowing(ctx, exchange.Command{RecordTurnedAway: &record}) // if it fails, the sites will try again
+		for _, record := range records {
+			_ = n.commandFollowing(ctx, exchange.Command{RecordTurnedAway: record}) // if it fails, the sites will try again
 		}
 	}
 }
