@@ -144,16 +144,16 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
-  /v1/exchanges/{exchange}/revisions/{revision}/audit:
+  /v1/exchanges/{exchange}/revisions/{revision}/validation:
     parameters: [$ref: "#/components/parameters/exchange", $ref: "#/components/parameters/revision"]
     put:
       operationId: scoreModel
       tags: [uploading]
       x-roles: [site]
-      summary: Score a model on the audit set, before its uploads
+      summary: Score a model on the validation set, before its uploads
       requestBody:
         required: true
-        description: One frame for shard 0, whose values cover the exchange's `audit_items`.
+        description: One frame for shard 0, whose values cover the exchange's `validation_items`.
         content:
           application/vnd.logitx.uploads:
             schema: {$ref: "#/components/schemas/Frames"}
@@ -386,7 +386,7 @@ paths:
       description: A site may ask only for its own. It can be had while the receipt is live, and for the `window` after.
       responses:
         "200":
-          description: The generation (4 bytes), the evidence codes and the plain values. Its SHA-256 is the receipt's digest.
+          description: The generation (4 bytes), the positives codes and the plain values. Its SHA-256 is the receipt's digest.
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
@@ -528,7 +528,7 @@ paths:
       operationId: amendSite
       tags: [administration]
       x-roles: [admin]
-      summary: Revoke or replace a site's token, cap its evidence, set its quota, or withdraw it
+      summary: Revoke or replace a site's token, cap its positives, set its quota, or withdraw it
       requestBody: {$ref: "#/components/requestBodies/Amendment"}
       responses:
         "204": {description: "Done, for every node."}
@@ -870,7 +870,7 @@ components:
     Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Count: {type: integer, format: int64, minimum: 0}
     Revision: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: "Above 2^52, at most 2^28 above the site's highest so far."}
-    EvidenceCap: {type: integer, enum: [0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024]}
+    PositivesCap: {type: integer, enum: [0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024]}
     ReceiptID: {type: string, pattern: "^[^:/]+:[0-9]+:[0-9]+:[^:/]+$", description: "exchange:shard:version:site"}
     Pin:
       type: object
@@ -996,8 +996,8 @@ components:
                 type: object
                 properties:
                   shards: {$ref: "#/components/schemas/Uint32"}
-                  evidence: {type: number}
-                  audit: {type: number}
+                  positives: {type: number}
+                  quality_weight: {type: number}
     Addresses: {type: array, description: Those of the cluster's nodes., items: {type: string}}
     Shards:
       allOf:
@@ -1025,15 +1025,15 @@ components:
           type: array
           items:
             type: object
-            required: [id, site, version, revision, generation, evidence, audit]
+            required: [id, site, version, revision, generation, positives, quality_weight]
             properties:
               id: {$ref: "#/components/schemas/ReceiptID"}
               site: {$ref: "#/components/schemas/Name"}
               version: {$ref: "#/components/schemas/Count"}
               revision: {$ref: "#/components/schemas/Revision"}
               generation: {$ref: "#/components/schemas/Uint32"}
-              evidence: {type: array, description: "By class, after caps.", items: {type: integer, minimum: 0, maximum: 1024}}
-              audit: {type: array, description: By class., items: {type: integer, minimum: 0, maximum: 255}}
+              positives: {type: array, description: "By class, after caps.", items: {type: integer, minimum: 0, maximum: 1024}}
+              quality_weight: {type: array, description: By class., items: {type: integer, minimum: 0, maximum: 255}}
 
     Settings:
       type: object
@@ -1048,7 +1048,7 @@ components:
         staleness_bound: {type: integer, minimum: 0, maximum: 1048576, default: 16, description: In generations; at most 8 half-lives.}
         half_life: {type: integer, minimum: 0, maximum: 1048576, description: "In generations; 0 for no decay. By default 4, or an eighth of the bound if that is more."}
         participation_percent: {type: integer, minimum: 0, maximum: 100, default: 5, description: "Of the sites (or half of the hospitals) must upload in a generation before it can end, unless it turns a site away for lack of room."}
-        evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: By default 1024.}
+        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: By default 1024.}
         horizon: {allOf: [$ref: "#/components/schemas/Duration"], description: How long ended receipts and earlier lists are kept; by default 168h.}
         window: {allOf: [$ref: "#/components/schemas/Duration"], description: How long the content of an ended receipt is kept; by default one generation.}
         site_quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: 'The quota of each site that has none of its own. For the default, see "Quotas" in docs/api.md.'}
@@ -1057,15 +1057,15 @@ components:
         - $ref: "#/components/schemas/Settings"
         - type: object
           properties:
-            audit_labels: {type: string, format: byte, description: "A byte, 0 or 1, for each class and audit item, class-major."}
+            validation_labels: {type: string, format: byte, description: "A byte, 0 or 1, for each class and validation item, class-major."}
     Exchange:
       allOf:
         - $ref: "#/components/schemas/Settings"
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [single_label, generation_period, staleness_bound, half_life, participation_percent, evidence_cap, horizon, window, site_quota_bytes, audit_items]
+          required: [single_label, generation_period, staleness_bound, half_life, participation_percent, positives_cap, horizon, window, site_quota_bytes, validation_items]
           properties:
-            audit_items: {type: integer, minimum: 0, description: 0 if there is no audit set.}
+            validation_items: {type: integer, minimum: 0, description: 0 if there is no validation set.}
             manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
 
     Enrolments:
@@ -1086,19 +1086,19 @@ components:
       properties:
         revoke: {type: boolean, description: Ends the token. A site's uploads stay.}
         token_hash: {allOf: [$ref: "#/components/schemas/Digest"], description: "Replaces the token, revoked or not."}
-        evidence_cap: {allOf: [$ref: "#/components/schemas/EvidenceCap"], description: Sites only. Bounds the evidence of later uploads; 0 makes them abstain.}
+        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: Sites only. Bounds the positives of later uploads; 0 makes them abstain.}
         quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: "Sites only. Gives it a quota of its own; 0 gives it the exchange's again."}
         withdraw: {type: boolean, description: Sites only. True takes its uploads out of every shard and refuses new ones; false admits new ones again.}
     Site:
       type: object
-      required: [name, kind, region, revoked, withdrawn, evidence_cap, highest_revision, model_generation, receipts, used_bytes, archive_bytes, quota_bytes]
+      required: [name, kind, region, revoked, withdrawn, positives_cap, highest_revision, model_generation, receipts, used_bytes, archive_bytes, quota_bytes]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         kind: {type: string, enum: [clinic, hospital]}
         region: {type: string}
         revoked: {type: boolean}
         withdrawn: {type: boolean}
-        evidence_cap: {$ref: "#/components/schemas/EvidenceCap"}
+        positives_cap: {$ref: "#/components/schemas/PositivesCap"}
         highest_revision: {$ref: "#/components/schemas/Count"}
         model_generation: {allOf: [$ref: "#/components/schemas/Uint32"], description: That of the highest revision.}
         receipts: {$ref: "#/components/schemas/Count"}
@@ -1140,11 +1140,11 @@ components:
               description: Those of the site's newest model, by class.
               items:
                 type: object
-                required: [class, evidence, audit]
+                required: [class, positives, quality_weight]
                 properties:
                   class: {type: string}
-                  evidence: {type: integer, minimum: 0, maximum: 1024}
-                  audit: {type: integer, minimum: 0, maximum: 255}
+                  positives: {type: integer, minimum: 0, maximum: 1024}
+                  quality_weight: {type: integer, minimum: 0, maximum: 255}
                   why: {type: string}
     Models:
       type: object

@@ -2,7 +2,7 @@
 
     python sklearn_site.py CREDENTIALS DATA.npz
 
-DATA has the site's own `features` and `labels`, and the features of the `reference` and `audit` items.
+DATA has the site's own `features` and `labels`, and the features of the `reference` and `validation` items.
 """
 
 import sys
@@ -29,8 +29,8 @@ with logitx.Site(sys.argv[1]) as site:
         p = forest.predict(x).clip(1e-3, 1 - 1e-3)  # a tree's 0 is not certainty
         return np.asarray(np.log(p / (1 - p)))
 
-    audit = logits(data["audit"]) if site.exchange.audit_items else None
-    model = site.new_model(generation, positives=targets.sum(axis=0), audit_logits=audit)
+    validation = logits(data["validation"]) if site.exchange.validation_items else None
+    model = site.new_model(generation, positives=targets.sum(axis=0), validation_logits=validation)
     for shard in shards:
         site.submit(model, shard, logits=logits(reference[shard.rows]))
 

@@ -31,8 +31,8 @@ with logitx.Site(sys.argv[1]) as site:
         optimiser.step()
 
     with torch.no_grad():
-        audit = network(data["audit"]) if site.exchange.audit_items else None
-        model = site.new_model(generation, positives=labels.sum(dim=0), audit_logits=audit)
+        validation = network(data["validation"]) if site.exchange.validation_items else None
+        model = site.new_model(generation, positives=labels.sum(dim=0), validation_logits=validation)
         for shard in shards:
             site.submit(model, shard, logits=network(reference[shard.rows]))
 

@@ -38,8 +38,8 @@ func TestHelpIsOnStdout(t *testing.T) {
 	d.fails("status", "admin.json")
 }
 
-// auditLabels is a .npy file of four items by three classes.
-const auditLabels = "\x93NUMPY\x01\x00\x3b\x00{'descr': '|b1', 'fortran_order': False, 'shape': (4, 3), }" +
+// validationLabels is a .npy file of four items by three classes.
+const validationLabels = "\x93NUMPY\x01\x00\x3b\x00{'descr': '|b1', 'fortran_order': False, 'shape': (4, 3), }" +
 	"\x01\x00\x00" + "\x00\x01\x00" + "\x00\x00\x01" + "\x01\x01\x00"
 
 func (d desk) write(name, text string) { ensure(os.WriteFile(d.file("%s", name), []byte(text), 0o600)) }
@@ -47,30 +47,30 @@ func (d desk) write(name, text string) { ensure(os.WriteFile(d.file("%s", name),
 func TestExchanges(t *testing.T) {
 	d := newDesk(t)
 	d.dev("")
-	d.write("labels.npy", auditLabels)
+	d.write("labels.npy", validationLabels)
 	const create = "exchange create xray --classes a,b,c --shards 51 --items-per-shard 500 --generation 90s --staleness-bound 0 " +
-		"--half-life 0 --participation 0 --evidence-cap 64 --horizon 48h --window 1h --site-quota 1.5GB --single-label --audit-labels labels.npy"
+		"--half-life 0 --participation 0 --positives-cap 64 --horizon 48h --window 1h --site-quota 1.5GB --single-label --validation-labels labels.npy"
 	d.run(create)
 	d.run(create)
 	d.fails(create+" --shards 52", "exists", "Next:")
-	d.fails("exchange create ecg --classes a,b --shards 1 --items-per-shard 1 --audit-labels labels.npy", "shape (items, 2)")
+	d.fails("exchange create ecg --classes a,b --shards 1 --items-per-shard 1 --validation-labels labels.npy", "shape (items, 2)")
 	d.fails("exchange create ecg --classes a,b --shards 0 --items-per-shard 1", "shards")
 
 	x := parse[wire.Exchange](d.run("exchange show xray --json"))
 	want := wire.Settings{
 		Name: "xray", Classes: []string{"a", "b", "c"}, Shards: 51, ItemsPerShard: 500, SingleLabel: true,
-		StalenessBound: new(uint32), HalfLife: new(uint32), ParticipationPercent: new(uint32), EvidenceCap: 64,
+		StalenessBound: new(uint32), HalfLife: new(uint32), ParticipationPercent: new(uint32), PositivesCap: 64,
 		GenerationPeriod: wire.Duration(90 * time.Second), Horizon: wire.Duration(48 * time.Hour), Window: wire.Duration(time.Hour),
 		SiteQuotaBytes: 1_500_000_000,
 	}
-	if diff := cmp.Diff(want, x.Settings); diff != "" || x.AuditItems != 4 {
-		t.Errorf("%d audit items\n%s", x.AuditItems, diff)
+	if diff := cmp.Diff(want, x.Settings); diff != "" || x.ValidationItems != 4 {
+		t.Errorf("%d validation items\n%s", x.ValidationItems, diff)
 	}
 	// The defaults that the help states.
 	x = parse[wire.Exchange](d.run("exchange create ecg --classes a --shards 1 --items-per-shard 1 --json"))
 	want = wire.Settings{
 		Name: "ecg", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
-		StalenessBound: new(uint32(16)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(5)), EvidenceCap: 1024,
+		StalenessBound: new(uint32(16)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(5)), PositivesCap: 1024,
 		GenerationPeriod: wire.Duration(30 * time.Minute), Horizon: wire.Duration(168 * time.Hour), Window: wire.Duration(30 * time.Minute),
 		SiteQuotaBytes: 25_000_000 + 24*(6+160) + 3000*(84+2),
 	}
@@ -110,13 +110,13 @@ func TestEnrolment(t *testing.T) {
 
 	general := d.client("kits/general.json")
 	d.upload(general, 0, 1, 1)
-	d.run("site cap general --exchange xray --evidence 8")
+	d.run("site cap general --exchange xray --positives 8")
 	d.run("site withdraw general --exchange xray")
 	if _, err := insist(d, func() (*wire.Receipt, error) { return d.uploadAt(general, 0, 2, 1) }); err == nil {
 		t.Error("a withdrawn site got a receipt")
 	}
 	sites := parse[wire.Sites](d.run("site list --exchange xray --json")).Sites
-	if s := sites[1]; len(sites) != 4 || s.Kind != wire.Hospital || s.Region != "north" || s.EvidenceCap != 8 || !s.Withdrawn {
+	if s := sites[1]; len(sites) != 4 || s.Kind != wire.Hospital || s.Region != "north" || s.PositivesCap != 8 || !s.Withdrawn {
 		t.Errorf("sites: %+v", sites)
 	}
 	d.run("site withdraw general --exchange xray --undo")

@@ -15,7 +15,7 @@ func backupCommand() *cobra.Command {
 		Use: "backup FILE", Short: "Save the whole cluster, as of one instant, to a file", Args: arguments(1),
 		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
 
-The file has every exchange, site, receipt and live upload, the audit labels and the audit log. It is about
+The file has every exchange, site, receipt and live upload, the validation labels and the audit log. It is about
 as large as the live uploads and the ledger's state, which "logitx status" shows, together. It is not
 encrypted. It has no token and no certificate: keep authority.json too, or a restore means new credentials
 for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.`,

@@ -54,11 +54,11 @@ func exchangeCreateCommand() *cobra.Command {
 	bound := optional("staleness-bound", "how many generations behind a model may be (default 16)")
 	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
 	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
-	f.Uint32Var(&x.EvidenceCap, "evidence-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024 (default 1024)")
+	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024 (default 1024)")
 	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
 	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
-	labels := f.String("audit-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
+	labels := f.String("validation-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"classes", "shards", "items-per-shard"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -73,7 +73,7 @@ func exchangeCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if x.AuditLabels, err = npy.Labels(file, len(x.Classes)); err != nil {
+			if x.ValidationLabels, err = npy.Labels(file, len(x.Classes)); err != nil {
 				return fmt.Errorf("%s: %w", *labels, err)
 			}
 		}
@@ -152,11 +152,11 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites or half of the hospitals have uploaded", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
 		{"staleness bound", *x.StalenessBound},
 		{"half-life", *x.HalfLife},
-		{"evidence cap", x.EvidenceCap},
+		{"positives cap", x.PositivesCap},
 		{"horizon", time.Duration(x.Horizon)},
 		{"window", time.Duration(x.Window)},
 		{"site quota", formatBytes(int64(x.SiteQuotaBytes))},
-		{"audit items", x.AuditItems},
+		{"validation items", x.ValidationItems},
 	}
 	if x.Manifest != (wire.Digest{}) {
 		rows = append(rows, []any{"manifest", x.Manifest})

@@ -128,8 +128,8 @@ func TestExportIsOneInstantAndVerifies(t *testing.T) {
 	// A change is found by its checksum, and if the manifest is forged to match, by recomputing.
 	for _, forgery := range []struct{ dir, file, old, new, found string }{
 		{"cut0", export.ProbabilitiesFile, string(file[200:260]), strings.Repeat("\x00", 60), "do not follow"},
-		{"cut1", export.VersionsFile, `"audit":[128`, `"audit":[127`, "no such version"},
-		{"full", export.VersionsFile, `"evidence":[1`, `"evidence":[2`, "more evidence"},
+		{"cut1", export.VersionsFile, `"quality_weight":[128`, `"quality_weight":[127`, "no such version"},
+		{"full", export.VersionsFile, `"positives":[1`, `"positives":[2`, "more positives"},
 	} {
 		name := forgery.dir + "/" + forgery.file
 		forged := strings.Replace(d.read(name), forgery.old, forgery.new, 1)

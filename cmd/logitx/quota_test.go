@@ -35,7 +35,7 @@ func (d desk) withLoopingSite() (looper, honest *client.Client) {
 
 var packedZeros = wire.AppendPacked(nil, make([]byte, quotaClasses*quotaItems), quotaClasses)
 
-// tinyFrame has only zeros, so it packs into less than a hundred bytes. A variant's digits are its evidence, which
+// tinyFrame has only zeros, so it packs into less than a hundred bytes. A variant's digits are its positives, which
 // gives each a digest of its own. It is put together by hand because packing is slow under the race detector.
 func tinyFrame(shard uint32, revision uint64, generation uint32, variant int) []byte {
 	var body []byte

@@ -51,7 +51,7 @@ func siteListCommand() *cobra.Command {
 			}
 			return []any{
 				s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last,
-				s.EvidenceCap, formatBytes(int64(s.UsedBytes)), formatBytes(int64(s.QuotaBytes)),
+				s.PositivesCap, formatBytes(int64(s.UsedBytes)), formatBytes(int64(s.QuotaBytes)),
 			}
 		})
 	})
@@ -70,11 +70,11 @@ func standing(revoked, withdrawn bool) string {
 }
 
 func siteCapCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cap NAME --exchange X --evidence N", Short: "Limit the evidence that a site's later uploads may claim"}
-	limit := cmd.Flags().Uint32("evidence", 0, "a power of two up to 1024; 0 makes it abstain")
-	cobra.CheckErr(cmd.MarkFlagRequired("evidence"))
+	cmd := &cobra.Command{Use: "cap NAME --exchange X --positives N", Short: "Limit the positives that a site's later uploads may claim"}
+	limit := cmd.Flags().Uint32("positives", 0, "a power of two up to 1024; 0 makes it abstain")
+	cobra.CheckErr(cmd.MarkFlagRequired("positives"))
 	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
-		return wire.Amendment{EvidenceCap: limit}, fmt.Sprintf("may claim evidence of at most %d in later uploads", *limit)
+		return wire.Amendment{PositivesCap: limit}, fmt.Sprintf("may claim positives of at most %d in later uploads", *limit)
 	})
 }
 

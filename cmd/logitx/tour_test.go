@@ -25,8 +25,8 @@ const openAPIFile = "../../docs/openapi.yaml"
 // withExamples makes the cluster that the examples of the OpenAPI description speak of.
 func (d desk) withExamples() {
 	d.dev("")
-	d.write("labels.npy", auditLabels)
-	d.run("exchange create xray --classes a,b,c --shards 51 --items-per-shard 4 --audit-labels labels.npy")
+	d.write("labels.npy", validationLabels)
+	d.run("exchange create xray --classes a,b,c --shards 51 --items-per-shard 4 --validation-labels labels.npy")
 	d.run("exchange create ct --classes a,b,c --shards 51 --items-per-shard 4")
 	for _, who := range []string{
 		"site add clinic-7 --exchange xray --out site.json", "site add clinic-8 --exchange xray --out neighbour.json",

@@ -18,12 +18,12 @@ var le = binary.LittleEndian
 // A Frame is one upload.
 type Frame struct {
 	Shard, Revision, Generation int
-	Evidence, Values            []byte
+	Positives, Values           []byte
 }
 
 // Content is what the digest covers.
 func (f Frame) Content() []byte {
-	return slices.Concat(le.AppendUint32(nil, uint32(f.Generation)), f.Evidence, f.Values)
+	return slices.Concat(le.AppendUint32(nil, uint32(f.Generation)), f.Positives, f.Values)
 }
 
 // Plain encodes the frame with plain values.
@@ -36,7 +36,7 @@ func (f Frame) Packed() []byte { return f.Encode(1, 1, f.Pack()) }
 
 // Pack gives the packed values. Any centres will do, so each class's first value serves.
 func (f Frame) Pack() []byte {
-	classes := len(f.Evidence)
+	classes := len(f.Positives)
 	items := len(f.Values) / classes
 	raw := make([]byte, classes+len(f.Values))
 	for i, z := range f.Values {
@@ -55,13 +55,13 @@ func (f Frame) Pack() []byte {
 
 // Encode frames values that are already encoded, with right checksums.
 func (f Frame) Encode(format, encoding byte, values []byte) []byte {
-	b := le.AppendUint16([]byte{format, encoding}, uint16(len(f.Evidence)))
+	b := le.AppendUint16([]byte{format, encoding}, uint16(len(f.Positives)))
 	b = le.AppendUint32(b, uint32(f.Shard))
 	b = le.AppendUint64(b, uint64(f.Revision))
 	b = le.AppendUint32(b, uint32(f.Generation))
-	b = le.AppendUint32(b, uint32(len(f.Evidence)+len(values)))
+	b = le.AppendUint32(b, uint32(len(f.Positives)+len(values)))
 	b = le.AppendUint32(b, crc32.ChecksumIEEE(b))
-	b = append(append(b, f.Evidence...), values...)
+	b = append(append(b, f.Positives...), values...)
 	return le.AppendUint32(b, crc32.ChecksumIEEE(b[28:]))
 }
 

@@ -17,7 +17,7 @@ var ErrNotModified = errors.New("not modified")
 type Entry struct {
 	Site                          string
 	Version, Revision, Generation int
-	Evidence, Audit               []byte
+	Positives, Quality            []byte
 }
 
 // A Version is what a reader gets. Labels are by class and item; a missing class is nil.
@@ -89,7 +89,7 @@ func decodeVersion(data []byte) (v Version, err error) {
 	}
 	for range v.Count * int(head[2]) {
 		e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4)}
-		e.Site, e.Evidence, e.Audit = string(r.take(r.number(1))), r.take(classes), r.take(classes)
+		e.Site, e.Positives, e.Quality = string(r.take(r.number(1))), r.take(classes), r.take(classes)
 		v.List = append(v.List, e)
 	}
 	if head[0] != 1 || len(r) > 0 {

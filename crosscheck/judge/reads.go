@@ -126,7 +126,7 @@ func (h *history) checkLabels(ops []*record.Op) {
 func (h *history) labelSum(op *record.Op) string {
 	var voices []rule.Voice
 	for _, r := range h.shards[op.Shard].versions[op.Version].list {
-		voices = append(voices, rule.Voice{Generation: r.Generation, Evidence: r.entry.Evidence, Audit: r.entry.Audit, Values: h.x.Frame(r.Upload).Values})
+		voices = append(voices, rule.Voice{Generation: r.Generation, Positives: r.entry.Positives, Quality: r.entry.Quality, Values: h.x.Frame(r.Upload).Values})
 	}
 	labels := rule.Labels(voices, h.x.Classes, h.x.Items, h.x.HalfLife)
 	if op.Form == "compact" {

@@ -83,7 +83,7 @@ func (l *Load) create(node int, x record.Exchange) error {
 	}
 	err := l.admin.JSON(node, "POST", "/v1/exchanges", api.Object{
 		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
-		"staleness_bound": x.Bound, "half_life": x.HalfLife, "evidence_cap": 1 << (record.ExchangeCap - 1),
+		"staleness_bound": x.Bound, "half_life": x.HalfLife, "positives_cap": 1 << (record.ExchangeCap - 1),
 		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"), "horizon": fmt.Sprint(x.HorizonS, "s"),
 		"site_quota_bytes": x.QuotaBytes,
 	}, nil)
@@ -92,7 +92,7 @@ func (l *Load) create(node int, x record.Exchange) error {
 	}
 	for site, name := range sites {
 		if code := record.Cap(site); err == nil && code != record.ExchangeCap {
-			err = l.admin.JSON(node, "PATCH", api.Path(x.Name, "/sites/%s", name), api.Object{"evidence_cap": 1 << (code - 1)}, nil)
+			err = l.admin.JSON(node, "PATCH", api.Path(x.Name, "/sites/%s", name), api.Object{"positives_cap": 1 << (code - 1)}, nil)
 		}
 	}
 	return err

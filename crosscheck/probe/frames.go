@@ -29,8 +29,8 @@ func malformedFrames(t *trial) {
 		{"the last revision, which would end the site's name", frame(0, 1<<53-1, 1).Plain(), []any{"malformed" + goesOn}},
 		{"generation 0", frame(0, 1, 0).Plain(), []any{"malformed" + goesOn}},
 		{"a shard past the last", frame(4, 1, 1).Plain(), []any{"unknown_shard" + goesOn}},
-		{"evidence code 12", with(func(g *api.Frame) { g.Evidence[1] = 12 }).Plain(), []any{"malformed" + goesOn}},
-		{"a class too few", with(func(g *api.Frame) { g.Evidence, g.Values = g.Evidence[1:], g.Values[items:] }).Plain(), []any{"wrong_shape" + goesOn}},
+		{"positives code 12", with(func(g *api.Frame) { g.Positives[1] = 12 }).Plain(), []any{"malformed" + goesOn}},
+		{"a class too few", with(func(g *api.Frame) { g.Positives, g.Values = g.Positives[1:], g.Values[items:] }).Plain(), []any{"wrong_shape" + goesOn}},
 		{"no body", api.Frame{Revision: 1, Generation: 1}.Plain(), []any{"wrong_shape" + goesOn, "malformed" + goesOn}},
 		{"an item too many", long.Plain(), []any{"wrong_shape" + goesOn}},
 		{"an item too many, packed", long.Packed(), []any{"wrong_shape" + goesOn, "malformed" + goesOn}},
@@ -77,23 +77,23 @@ func halfSent(t *trial) {
 	t.want("its lookup", t.lookUp(t.a, frame(0, 9, 1)), "not_received")
 }
 
-func auditTruth() []byte {
-	const auditItems = 60
-	truth := make([]byte, classes*auditItems)
+func validationTruth() []byte {
+	const validationItems = 60
+	truth := make([]byte, classes*validationItems)
 	for i := range truth {
 		truth[i] = byte(i % 3 % 2)
 	}
 	return truth
 }
 
-// score has a frame's model get every audit item right, as surely as z says.
+// score has a frame's model get every validation item right, as surely as z says.
 func (t *trial) score(site *api.Client, f api.Frame, z int) {
 	f.Values = nil
-	for _, positive := range auditTruth() {
+	for _, positive := range validationTruth() {
 		f.Values = append(f.Values, byte((2*int(positive)-1)*z))
 	}
 	t.must(t.call(func(node int) error {
-		response, err := site.Do(node, "PUT", api.Path(t.name, "/revisions/%d/audit", f.Revision), bytes.NewReader(f.Plain()),
+		response, err := site.Do(node, "PUT", api.Path(t.name, "/revisions/%d/validation", f.Revision), bytes.NewReader(f.Plain()),
 			"Content-Type", "application/vnd.logitx.uploads")
 		if err == nil {
 			response.Body.Close()
@@ -103,7 +103,7 @@ func (t *trial) score(site *api.Client, f api.Frame, z int) {
 }
 
 func weights(t *trial) {
-	t.create(api.Object{"audit_labels": auditTruth(), "generation_period": "200ms", "staleness_bound": 8, "half_life": 1})
+	t.create(api.Object{"validation_labels": validationTruth(), "generation_period": "200ms", "staleness_bound": 8, "half_life": 1})
 	for range 3 {
 		t.advance()
 	}
@@ -115,11 +115,11 @@ func weights(t *trial) {
 	v := t.newest(0)
 	var voices []rule.Voice
 	for _, e := range v.List {
-		voices = append(voices, rule.Voice{Generation: e.Generation, Evidence: e.Evidence, Audit: e.Audit, Values: frames[e.Site].Values})
+		voices = append(voices, rule.Voice{Generation: e.Generation, Positives: e.Positives, Quality: e.Quality, Values: frames[e.Site].Values})
 	}
 	t.want("the voices", len(voices), 2)
 	t.want("the labels", v.Labels, rule.Labels(voices, classes, items, 1))
-	t.amend("a", api.Object{"evidence_cap": 1})
+	t.amend("a", api.Object{"positives_cap": 1})
 	t.want("the list after a cap", t.newest(0).List, v.List)
 	var exact, compact struct{ Labels [][]int }
 	t.ask(t.reader, "GET", "/shards/0", nil, &exact)

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/crosscheck/record"
 )
 
-// A Keepsake is an exchange with all that the load has not: an audit set, scored models, assignments and a manifest.
+// A Keepsake is an exchange with all that the load has not: a validation set, scored models, assignments and a manifest.
 // It is made before the faults and left alone, so that afterwards only disks, snapshots and backups can have carried it.
 type Keepsake struct {
 	t       *trial
@@ -23,15 +23,15 @@ type Keepsake struct {
 func NewKeepsake(ctx context.Context, admin *api.Client) *Keepsake {
 	k := &Keepsake{t: newTrial(ctx, admin)}
 	k.t.run(func(t *trial) {
-		t.create(api.Object{"shards": 100, "audit_labels": auditTruth()})
+		t.create(api.Object{"shards": 100, "validation_labels": validationTruth()})
 		t.want("pinning", t.ask(admin, "PUT", "/manifest", api.Object{"digest": api.Digest(nil)}, nil), "yes")
 		t.score(t.a, frame(0, 7, 1), 30)
 		t.score(t.b, frame(0, 7, 1), 20)
-		t.amend("a", api.Object{"evidence_cap": 4})
+		t.amend("a", api.Object{"positives_cap": 4})
 		t.send(t.a, frame(0, 7, 1))
 		t.send(t.b, frame(0, 7, 1))
 		t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{"shards": 5, "held": []int{3, 14, 15, 26, 53, 58, 97}}, nil), "yes")
-		k.answers, k.acts, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Audit
+		k.answers, k.acts, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Quality
 		t.want("the weaker model has the least or the full weight", slices.Contains(k.weights, 1) || slices.Contains(k.weights, 128), false)
 	})
 	return k
@@ -51,7 +51,7 @@ func (k *Keepsake) Check(ctx context.Context, admin *api.Client, r *record.Recor
 		k.shard++
 		t.send(t.b, frame(k.shard, 7, 1))
 		for _, e := range t.newest(k.shard).List {
-			t.want("the weights of a model that was scored before", e.Audit, k.weights)
+			t.want("the weights of a model that was scored before", e.Quality, k.weights)
 		}
 	})
 }

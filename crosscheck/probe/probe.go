@@ -20,23 +20,23 @@ import (
 )
 
 var probes = map[string]func(*trial){
-	"the bound is exact, and one site is enough":          exactBound,
-	"an idle network ages nobody":                         idleNetwork,
-	"past the horizon a retry is too old, never refused":  pastHorizon,
-	"past the horizon a refused upload stays out":         refusedStaysOut,
-	"lists and labels last from when a version ends":      lasting,
-	"a withdrawn receipt never returns":                   withdrawal,
-	"a withdrawal makes no stale upload look fresh":       withdrawalAmongStale,
-	"a withdrawal releases only that site's content":      withdrawalReleases,
-	"the quota is exact, and spares retries":              exactQuota,
-	"malformed frames are refused and change nothing":     malformedFrames,
-	"a half-sent upload delays nobody and never counts":   halfSent,
-	"labels are right with audit weights, caps, and JSON": weights,
-	"each role may do only its own part":                  roles,
-	"models are numbered by the written rules":            numbering,
-	"two exports may be slow, and stay whole":             slowExports,
-	"every node names the same shards and holders":        advice,
-	"a revoked token ends a request that is open":         revokedWhileOpen,
+	"the bound is exact, and one site is enough":            exactBound,
+	"an idle network ages nobody":                           idleNetwork,
+	"past the horizon a retry is too old, never refused":    pastHorizon,
+	"past the horizon a refused upload stays out":           refusedStaysOut,
+	"lists and labels last from when a version ends":        lasting,
+	"a withdrawn receipt never returns":                     withdrawal,
+	"a withdrawal makes no stale upload look fresh":         withdrawalAmongStale,
+	"a withdrawal releases only that site's content":        withdrawalReleases,
+	"the quota is exact, and spares retries":                exactQuota,
+	"malformed frames are refused and change nothing":       malformedFrames,
+	"a half-sent upload delays nobody and never counts":     halfSent,
+	"labels are right with quality weights, caps, and JSON": weights,
+	"each role may do only its own part":                    roles,
+	"models are numbered by the written rules":              numbering,
+	"two exports may be slow, and stay whole":               slowExports,
+	"every node names the same shards and holders":          advice,
+	"a revoked token ends a request that is open":           revokedWhileOpen,
 }
 
 // Run adds an operation to the record for each probe.
@@ -128,7 +128,7 @@ func (t *trial) await(what string, done func() bool) {
 }
 
 func frame(shard, revision, generation int) api.Frame {
-	f := api.Frame{Shard: shard, Revision: revision, Generation: generation, Evidence: []byte{1, 11, 6}}
+	f := api.Frame{Shard: shard, Revision: revision, Generation: generation, Positives: []byte{1, 11, 6}}
 	for i := range classes * items {
 		f.Values = append(f.Values, byte(i*37+revision*11+generation))
 	}

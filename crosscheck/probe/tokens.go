@@ -34,7 +34,7 @@ func roles(t *trial) {
 	for _, name := range []string{"reader", "admin", "foreigner"} {
 		t.want("an upload by "+name, t.send(callers[name], frame(0, 2, 1)), "forbidden")
 	}
-	t.want("a site that amends itself", t.ask(t.a, "PATCH", "/sites/a", api.Object{"evidence_cap": 1024}, nil), "forbidden")
+	t.want("a site that amends itself", t.ask(t.a, "PATCH", "/sites/a", api.Object{"positives_cap": 1024}, nil), "forbidden")
 	t.want("another's receipt under one's own name", t.ask(t.b, "GET", "/receipts/"+t.name+":0:1:b/content", nil, nil), "not_found")
 	t.want("a receipt of another exchange", other.ask(other.a, "GET", receipt+"/content", nil, nil), "not_found", "forbidden", "malformed")
 	t.want("another site's lookup", t.lookUp(t.b, frame(0, 1, 1)), "not_received")

@@ -30,7 +30,7 @@ type Exchange struct {
 // An Upload stands for its content, which Frame makes again whenever it is needed.
 type Upload struct {
 	Site, Shard, Revision, Generation int
-	Variant                           int // 1 differs from 0 in the last value alone, and 2 in one evidence code alone
+	Variant                           int // 1 differs from 0 in the last value alone, and 2 in one positives code alone
 }
 
 // SiteName names a site by its number.
@@ -42,10 +42,10 @@ func SiteNumber(name string) int {
 	return site
 }
 
-// ExchangeCap is the evidence code at which every exchange is capped.
+// ExchangeCap is the positives code at which every exchange is capped.
 const ExchangeCap = 10
 
-// Cap is the highest evidence code that counts for a site.
+// Cap is the highest positives code that counts for a site.
 func Cap(site int) byte {
 	if site%7 == 3 {
 		return 4
@@ -69,11 +69,11 @@ func (x Exchange) Frame(u Upload) api.Frame {
 	if u.Variant == 1 {
 		values[size-1]++
 	}
-	return api.Frame{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Evidence: x.evidence(u), Values: values[:size]}
+	return api.Frame{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Positives: x.positives(u), Values: values[:size]}
 }
 
 // Most sites abstain from the last class, so that it is often missing.
-func (x Exchange) evidence(u Upload) []byte {
+func (x Exchange) positives(u Upload) []byte {
 	random := rand.NewPCG(uint64(u.Site), uint64(u.Revision))
 	codes := make([]byte, x.Classes)
 	for c := range codes {
@@ -90,19 +90,19 @@ func (x Exchange) evidence(u Upload) []byte {
 
 // Entry is how a list must show the receipt that an upload got.
 func (x Exchange) Entry(u Upload, version int) api.Entry {
-	codes := x.evidence(u)
+	codes := x.positives(u)
 	for c := range codes {
 		codes[c] = min(codes[c], Cap(u.Site))
 	}
 	return api.Entry{Site: SiteName(u.Site), Version: version, Revision: u.Revision, Generation: u.Generation,
-		Evidence: codes, Audit: slices.Repeat([]byte{128}, x.Classes)}
+		Positives: codes, Quality: slices.Repeat([]byte{128}, x.Classes)}
 }
 
 // ListSum stands for a list in the record: its length and a hash.
 func ListSum(list []api.Entry) string {
 	var b []byte
 	for _, e := range list {
-		b = append(append(append(appendNumbers(b, e.Version, e.Revision, e.Generation), e.Site...), e.Evidence...), e.Audit...)
+		b = append(append(append(appendNumbers(b, e.Version, e.Revision, e.Generation), e.Site...), e.Positives...), e.Quality...)
 	}
 	return fmt.Sprintf("%d/%.16s", len(list), api.Digest(b))
 }

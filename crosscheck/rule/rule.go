@@ -6,8 +6,8 @@ import "math"
 // A Voice is one receipt of a version, with the values that were uploaded for it.
 type Voice struct {
 	Generation int
-	Evidence   []byte // codes, after caps
-	Audit      []byte
+	Positives  []byte // codes, after caps
+	Quality    []byte
 	Values     []byte // class-major signed bytes
 }
 
@@ -27,10 +27,10 @@ func Labels(voices []Voice, classes, items, halfLife int) [][]int {
 		var total uint64
 		sums := make([]uint64, items)
 		for _, v := range voices {
-			if v.Evidence[c] == 0 {
+			if v.Positives[c] == 0 {
 				continue
 			}
-			w := uint64(1) << (v.Evidence[c] - 1) * uint64(v.Audit[c]) * decay(v, voices, halfLife)
+			w := uint64(1) << (v.Positives[c] - 1) * uint64(v.Quality[c]) * decay(v, voices, halfLife)
 			total += w
 			for i, z := range v.Values[c*items : (c+1)*items] {
 				sums[i] += w * sigmoid[int(int8(z))+128]

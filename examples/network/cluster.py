@@ -55,14 +55,14 @@ class Cluster:
         return done.stdout
 
     def create_exchange(
-        self, name: str, classes: Sequence[str], audit_labels: NDArray[Any] | None = None, **settings: object
+        self, name: str, classes: Sequence[str], validation_labels: NDArray[Any] | None = None, **settings: object
     ) -> Path:
         """Returns the folder for its credentials. `settings` are flags of `logitx exchange create`."""
         folder = self.directory / name
         folder.mkdir()
-        if audit_labels is not None:
-            np.save(folder / "audit.npy", audit_labels.astype(np.uint8))
-            settings["audit_labels"] = folder / "audit.npy"
+        if validation_labels is not None:
+            np.save(folder / "validation.npy", validation_labels.astype(np.uint8))
+            settings["validation_labels"] = folder / "validation.npy"
         flags = [f"--{key.replace('_', '-')}={value}" for key, value in settings.items()]
         self.admin("exchange", "create", name, "--classes", ",".join(classes), *flags)
         return folder

@@ -118,12 +118,12 @@ class _Worker:
                     features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
                     model.learn(own, _lesson(features, consensus))
                     logits = _spoil(model.logits(features), member.flaw) if due and shards else None
-                    audit = self._audit_logits(model, member) if logits is not None else None
+                    validation = self._validation_logits(model, member) if logits is not None else None
                     if tick >= score_due:
                         lab.reports.put(Report(member.name, lab.tick, self._score(model)))
                         score_due = tick + (0.5 if tick < 8 else 2.5)
                 if logits is not None:
-                    declared = site.new_model(generation, np.nansum(own.targets, axis=0), audit)
+                    declared = site.new_model(generation, np.nansum(own.targets, axis=0), validation)
                     for shard, values in zip(shards, np.split(logits, len(shards)), strict=True):
                         site.submit(declared, shard, logits=values)
                     sent_round = open_round
@@ -155,12 +155,12 @@ class _Worker:
                     lab.reports.put(Report(STUDENT, tick, self._score(model)))
 
     def _features(self, shards: Sequence[int]) -> Array:
-        return np.concatenate([self._task.audit.features[:0], *(self._shard(int(s)).features for s in shards)])
+        return np.concatenate([self._task.validation.features[:0], *(self._shard(int(s)).features for s in shards)])
 
-    def _audit_logits(self, model: Model, member: Member) -> Array | None:
-        if not self._scenario.audit:
+    def _validation_logits(self, model: Model, member: Member) -> Array | None:
+        if not self._scenario.validation:
             return None
-        return _spoil(model.logits(self._task.audit.features), None if member.flaw == "two-faced" else member.flaw)
+        return _spoil(model.logits(self._task.validation.features), None if member.flaw == "two-faced" else member.flaw)
 
     def _score(self, model: Model) -> list[float]:
         era = self._scenario.era(self._lab.tick)

@@ -114,7 +114,7 @@ class Run:
         s, cluster = self.scenario, self._cluster
         task = Task(s.task, s.seed)
         self.folder = cluster.create_exchange(
-            s.name, task.classes, task.audit.labels[0] if s.audit else None,
+            s.name, task.classes, task.validation.labels[0] if s.validation else None,
             shards=s.shards, items_per_shard=ITEMS_PER_SHARD, generation=f"{s.tick_s}s",
             staleness_bound=s.staleness_bound, half_life=s.half_life, window="30m",
             site_quota="100GB",  # generations last seconds here, so a whole run's uploads are within one window

@@ -55,7 +55,7 @@ class Scenario:
     ticks: int = 60
     tick_s: float = 2.0
 
-    audit: bool = True
+    validation: bool = True
     staleness_bound: int = 16
     half_life: int = 4
     round_deadline: float | None = None
@@ -66,7 +66,7 @@ class Scenario:
     outage_regions: tuple[str, ...] = REGIONS[:1]
     broken_share: float = 0.0
     two_faced_hospital: bool = False
-    """One hospital permutes its classes, except on the audit items."""
+    """One hospital permutes its classes, except on the validation items."""
 
     def era(self, tick: float) -> int:
         return int(tick >= self.drift_at)

@@ -27,9 +27,11 @@ from .scenario import REGIONS, SHAPES, Scenario
 TICKS, DRIFT_AT = 60, 25
 
 _CLEAN = Scenario("clean", ticks=TICKS)
-_NO_AUDIT = replace(_CLEAN, name="no-audit", audit=False)
+_NO_VALIDATION = replace(_CLEAN, name="no-validation", validation=False)
 _TIMELESS = replace(_CLEAN, staleness_bound=1000, half_life=0)
-_DRIFT = replace(_NO_AUDIT, drift_at=DRIFT_AT, outage=(DRIFT_AT, math.inf), outage_regions=(REGIONS[0], REGIONS[3]))
+_DRIFT = replace(
+    _NO_VALIDATION, drift_at=DRIFT_AT, outage=(DRIFT_AT, math.inf), outage_regions=(REGIONS[0], REGIONS[3])
+)
 
 PARTS = {
     "rounds": {
@@ -40,16 +42,20 @@ PARTS = {
     "staleness": {
         "no staleness handling": replace(_DRIFT, name="drift-none", staleness_bound=1000, half_life=0),
         "bound 16, half-life 4": replace(_DRIFT, name="drift"),
-        "the same, with audit labels from before the drift": replace(_DRIFT, name="drift-audit", audit=True),
+        "the same, with validation labels from before the drift": replace(
+            _DRIFT, name="drift-validation", validation=True
+        ),
     },
     "broken": {
-        "audit weights, all sound": _CLEAN,
-        "audit weights, 30% of clinics broken": replace(_CLEAN, name="broken", broken_share=0.3),
-        "audit weights, a hospital honest only on the audit": replace(
+        "quality weights, all sound": _CLEAN,
+        "quality weights, 30% of clinics broken": replace(_CLEAN, name="broken", broken_share=0.3),
+        "quality weights, a hospital honest only on the validation": replace(
             _CLEAN, name="two-faced", two_faced_hospital=True
         ),
-        "no audit set, all sound": _NO_AUDIT,
-        "no audit set, 30% of clinics broken": replace(_NO_AUDIT, name="no-audit-broken", broken_share=0.3),
+        "no validation set, all sound": _NO_VALIDATION,
+        "no validation set, 30% of clinics broken": replace(
+            _NO_VALIDATION, name="no-validation-broken", broken_share=0.3
+        ),
     },
 }
 FULL = Scenario("full", hospitals=14, clinics=620, shards=400, ticks=40, tick_s=10, outage=(12, 24))
@@ -169,7 +175,9 @@ def _flawed_share(run: Run) -> float:
     flawed, shares = {m.name for m in run.scenario.members if m.flaw}, []
     for version in run.last_versions:
         listed, half_life = version.receipts, run.scenario.half_life
-        weights = np.array([np.multiply(r.evidence, r.audit) * 2 ** (r.generation / half_life) for r in listed])
+        weights = np.array(
+            [np.multiply(r.positives, r.quality_weight) * 2 ** (r.generation / half_life) for r in listed]
+        )
         shares.append(weights[[r.site in flawed for r in listed]].sum(axis=0) / weights.sum(axis=0).clip(1))
     return float(np.mean(shares))
 
@@ -180,7 +188,7 @@ def _print_broken(runs: dict[str, list[Run]]) -> None:
 
     rows = []
     for label, arm in PARTS["broken"].items():
-        same, sound = runs[arm.name], runs[(_CLEAN if arm.audit else _NO_AUDIT).name]
+        same, sound = runs[arm.name], runs[(_CLEAN if arm.validation else _NO_VALIDATION).name]
         change = [settled(a) - settled(b) for a, b in zip(same, sound, strict=True)]
         changes = ["", ""] if same is sound else [_spread(change, "+.4f"), f"{min(change):+.4f}"]
         others = [_spread(run.auroc(STUDENT) for run in same), _spread(map(_clinics, same))]

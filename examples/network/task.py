@@ -23,7 +23,7 @@ PREVALENCES = {
 }  # fmt: skip
 
 FEATURES = 32
-AUDIT_ITEMS = 2000
+VALIDATION_ITEMS = 2000
 HOSPITAL_CASES = 4000
 CLINIC_CASES = 250
 
@@ -72,15 +72,15 @@ class Task:
             rows = np.concatenate([*positives, np.arange(len(era) - 2000, len(era))])
             ends = np.cumsum([len(p) for p in positives])
             self._tests.append((features[rows], ends, era[-2000:] == 0))
-        self.audit = Cases(*self._draw(self._rng(2), AUDIT_ITEMS), np.ones(len(self.classes), bool))
+        self.validation = Cases(*self._draw(self._rng(2), VALIDATION_ITEMS), np.ones(len(self.classes), bool))
 
     def shard(self, shard: int, items: int) -> Cases:
         """Reference items. No site or student is shown their labels."""
-        return Cases(*self._draw(self._rng(3, shard), items), self.audit.seen)
+        return Cases(*self._draw(self._rng(3, shard), items), self.validation.seen)
 
     def hospital(self, number: int) -> Cases:
         rng = self._rng(4, number)
-        return Cases(*self._draw(rng, HOSPITAL_CASES, shift=0.2), self.audit.seen)
+        return Cases(*self._draw(rng, HOSPITAL_CASES, shift=0.2), self.validation.seen)
 
     def clinic(self, number: int) -> Cases:
         """Few cases from a shifted population; 5-30% of findings are missed, and a quarter of the classes all."""

@@ -28,11 +28,14 @@ def python(interpreter: str, *arguments: object) -> str:
 
 
 def exchange_with_data(cluster: Cluster, name: str) -> Path:
-    folder = cluster.create_exchange(name, TASK.classes, TASK.audit.labels[0], shards=SHARDS, items_per_shard=ITEMS)
+    folder = cluster.create_exchange(
+        name, TASK.classes, TASK.validation.labels[0], shards=SHARDS, items_per_shard=ITEMS
+    )
     cases = TASK.hospital(0)
     np.savez(
         folder / "data.npz",
-        features=cases.features, labels=cases.labels[0], reference=REFERENCE.features, audit=TASK.audit.features,
+        features=cases.features, labels=cases.labels[0], reference=REFERENCE.features,
+        validation=TASK.validation.features,
     )  # fmt: skip
     return folder / "data.npz"
 

@@ -1,4 +1,4 @@
-"""Audit weights, caps and withdrawal, from the operator's command to the published labels."""
+"""Quality weights, caps and withdrawal, from the operator's command to the published labels."""
 
 import logitx
 import numpy as np
@@ -6,23 +6,23 @@ import pytest
 
 from network.cluster import Cluster
 from network.real_predictions import consensus_auroc
-from network.task import AUDIT_ITEMS, Array, macro_auroc, sigmoid
+from network.task import VALIDATION_ITEMS, Array, macro_auroc, sigmoid
 
 RNG = np.random.default_rng(0)
-TRUTH = RNG.normal(-1, 2, size=(AUDIT_ITEMS + 1000, 3)).astype(np.float32)
+TRUTH = RNG.normal(-1, 2, size=(VALIDATION_ITEMS + 1000, 3)).astype(np.float32)
 LABELS = (RNG.random(TRUTH.shape) < sigmoid(TRUTH)).astype(np.float32)
-AUDIT, SHARD = slice(AUDIT_ITEMS), slice(AUDIT_ITEMS, None)
+VALIDATION, SHARD = slice(VALIDATION_ITEMS), slice(VALIDATION_ITEMS, None)
 
 
-def create(cluster: Cluster, name: str, audit: bool) -> logitx.Reader:
-    cluster.create_exchange(name, "abc", LABELS[AUDIT] if audit else None, shards=1, items_per_shard=1000)
+def create(cluster: Cluster, name: str, validation: bool) -> logitx.Reader:
+    cluster.create_exchange(name, "abc", LABELS[VALIDATION] if validation else None, shards=1, items_per_shard=1000)
     return logitx.Reader(cluster.enrol(name, "reader", "reader"))
 
 
 def hand_in(
     site: logitx.Site, logits: Array, positives: tuple[int, ...] = (64, 64, 64), scored: bool = True
 ) -> logitx.Answer:
-    model = site.new_model(site.generation(), positives, logits[AUDIT] if scored else None)
+    model = site.new_model(site.generation(), positives, logits[VALIDATION] if scored else None)
     site.submit(model, 0, logits=logits[SHARD])
     (answer,) = site.flush(timeout_s=120)
     return answer
@@ -30,10 +30,10 @@ def hand_in(
 
 def test_a_broken_site_has_no_voice_even_if_first_and_is_told_why(cluster: Cluster) -> None:
     with (
-        create(cluster, "audited", audit=True) as reader,
-        logitx.Site(cluster.enrol("audited", "site", "broken")) as broken,
-        logitx.Site(cluster.enrol("audited", "site", "sound")) as sound,
-        logitx.Site(cluster.enrol("audited", "site", "unscored")) as unscored,
+        create(cluster, "validated", validation=True) as reader,
+        logitx.Site(cluster.enrol("validated", "site", "broken")) as broken,
+        logitx.Site(cluster.enrol("validated", "site", "sound")) as sound,
+        logitx.Site(cluster.enrol("validated", "site", "unscored")) as unscored,
     ):
         hand_in(broken, -TRUTH, positives=(1000, 1000, 1000))
         assert np.isnan(reader.version(0).probabilities).all()
@@ -41,19 +41,19 @@ def test_a_broken_site_has_no_voice_even_if_first_and_is_told_why(cluster: Clust
         np.testing.assert_allclose(reader.version(0).probabilities, sigmoid(TRUTH[SHARD]), atol=0.016)
         hand_in(unscored, TRUTH, positives=(0, 8, 8), scored=False)
 
-        weights = {r.site: r.audit for r in reader.version(0).receipts}
+        weights = {r.site: r.quality_weight for r in reader.version(0).receipts}
         assert weights == {"broken": (0, 0, 0), "sound": (128, 128, 128), "unscored": (1, 1, 1)}
-        assert all(w.audit == 0 and "times that of guessing" in w.why for w in broken.standing().weights)
-        assert [(w.audit, w.evidence, w.why) for w in sound.standing().weights] == [(128, 64, "")] * 3
+        assert all(w.quality_weight == 0 and "times that of guessing" in w.why for w in broken.standing().weights)
+        assert [(w.quality_weight, w.positives, w.why) for w in sound.standing().weights] == [(128, 64, "")] * 3
         abstains, other, _ = unscored.standing().weights
         assert "abstains" in abstains.why
-        assert "no predictions for the audit set" in other.why
+        assert "no predictions for the validation set" in other.why
 
 
-def test_evidence_cap_and_withdrawal(cluster: Cluster) -> None:
+def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
     low, high = np.full_like(TRUTH, -16), np.full_like(TRUTH, 15)
     with (
-        create(cluster, "plain", audit=False) as reader,
+        create(cluster, "plain", validation=False) as reader,
         logitx.Site(cluster.enrol("plain", "site", "quiet")) as quiet,
         logitx.Site(cluster.enrol("plain", "site", "loud")) as loud,
     ):
@@ -61,7 +61,7 @@ def test_evidence_cap_and_withdrawal(cluster: Cluster) -> None:
         hand_in(loud, high, positives=(64, 256, 0), scored=False)
         assert reader.version(0).probabilities[0] == pytest.approx([1 / 2, 4 / 5, 0], abs=1e-4)
 
-        cluster.admin("site", "cap", "loud", "--exchange", "plain", "--evidence", 16)
+        cluster.admin("site", "cap", "loud", "--exchange", "plain", "--positives", 16)
         receipt = hand_in(loud, high, positives=(8, 256, 256), scored=False)
         assert isinstance(receipt, logitx.Receipt)
         assert reader.version(0).probabilities[0] == pytest.approx([1 / 9, 1 / 5, 1 / 5], abs=1e-4)

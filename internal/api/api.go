@@ -71,7 +71,7 @@ func (a *API) routes() []route {
 		{"POST " + x + "/models", site, a.models},
 		{"GET " + x + "/site", site, a.standing},
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
-		{"PUT " + x + "/revisions/{revision}/audit", site, a.audit},
+		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 
 		{statusRoute, admin, a.status},
 		{"GET /v1/activity", admin, a.activity},

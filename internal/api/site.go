@@ -64,7 +64,7 @@ func (a *API) revisionReceipts(w http.ResponseWriter, r *http.Request, c node.Ca
 	return reply(w, wire.Answers{Answers: answers}, err)
 }
 
-func (a *API) audit(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	revision, err := pathNumber(r, "revision", 53)
 	if err != nil {
 		return err
@@ -73,9 +73,9 @@ func (a *API) audit(w http.ResponseWriter, r *http.Request, c node.Caller) error
 	if err != nil {
 		return err
 	}
-	shape := charter.AuditShape()
+	shape := charter.ValidationShape()
 	if shape.Items == 0 {
-		return wire.Refuse(wire.NotFound, "exchange %s has no audit set", c.Of)
+		return wire.Refuse(wire.NotFound, "exchange %s has no validation set", c.Of)
 	}
 	frames := wire.NewFrameReader(patiently(w, r), shape)
 	if !frames.Next() {

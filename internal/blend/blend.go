@@ -15,8 +15,8 @@ type Voice struct {
 	Version    uint64
 	Digest     wire.Digest
 	Generation uint32
-	// Evidence has a code, and Audit a weight, for each class.
-	Evidence, Audit []byte
+	// Positives has a code, and Quality a weight, for each class.
+	Positives, Quality []byte
 }
 
 // Fetch calls use once for each digest, serially and in any order. The content is valid only during use.

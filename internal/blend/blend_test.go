@@ -38,11 +38,11 @@ func (w *world) bytes(n, below int) []byte {
 }
 
 func (w *world) voice(generation uint32) Voice {
-	evidence := w.bytes(w.shape.Classes, wire.MaxEvidenceCode+1)
-	content := wire.NewContent(generation, evidence, w.bytes(w.shape.Values(), 256))
+	positives := w.bytes(w.shape.Classes, wire.MaxPositivesCode+1)
+	content := wire.NewContent(generation, positives, w.bytes(w.shape.Values(), 256))
 	w.payloads[content.Digest()] = content
 	w.versions++
-	return Voice{w.versions, content.Digest(), generation, evidence, w.bytes(w.shape.Classes, maxAudit+1)}
+	return Voice{w.versions, content.Digest(), generation, positives, w.bytes(w.shape.Classes, maxQuality+1)}
 }
 
 var errGone = errors.New("gone")
@@ -67,7 +67,7 @@ func (w *world) naive(voices []Voice) *Labels {
 	for c := range w.shape.Classes {
 		total, weights := new(big.Int), make([]*big.Int, len(voices))
 		for k, v := range voices {
-			weights[k] = big.NewInt(int64(wire.Evidence(v.Evidence[c])) * int64(v.Audit[c]))
+			weights[k] = big.NewInt(int64(wire.Positives(v.Positives[c])) * int64(v.Quality[c]))
 			if w.halfLife != 0 {
 				step := 16 * uint64(v.Generation) / uint64(w.halfLife)
 				d := big.NewInt(int64(math.Round(64 * math.Exp2(float64(step%16)/16))))
@@ -122,7 +122,7 @@ func TestHeaviestVersionDoesNotOverflow(t *testing.T) {
 	w.payloads[content.Digest()] = content
 	voices := make([]Voice, maxVoices)
 	for i := range voices {
-		voices[i] = Voice{uint64(i), content.Digest(), 15 + 8*16, []byte{wire.MaxEvidenceCode}, []byte{maxAudit}}
+		voices[i] = Voice{uint64(i), content.Digest(), 15 + 8*16, []byte{wire.MaxPositivesCode}, []byte{maxQuality}}
 	}
 	voices[0].Generation = 15
 	got, err := Blend(w.shape, w.halfLife, voices, w.fetch)
@@ -133,9 +133,9 @@ func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 2)
 	for name, spoil := range map[string]func(*Voice){
 		"too many half-lives": func(v *Voice) { v.Generation = 20 },
-		"evidence":            func(v *Voice) { v.Evidence[0] = 12 },
-		"audit":               func(v *Voice) { v.Audit[1] = 129 },
-		"too few weights":     func(v *Voice) { v.Audit = nil },
+		"positives":           func(v *Voice) { v.Positives[0] = 12 },
+		"quality":             func(v *Voice) { v.Quality[1] = 129 },
+		"too few weights":     func(v *Voice) { v.Quality = nil },
 		"another shape":       func(v *Voice) { w.payloads[v.Digest] = w.payloads[v.Digest][1:] },
 		"no payload":          func(v *Voice) { delete(w.payloads, v.Digest) },
 	} {

@@ -61,7 +61,7 @@ func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 	expect("one replaced", 2)
 	voices = slices.Insert(voices, 0, w.voice(1))
 	expect("an old one joins in front", 1)
-	voices[5].Audit[0] ^= 1
+	voices[5].Quality[0] ^= 1
 	expect("the same number with other weights", 2)
 	delete(w.payloads, voices[0].Digest)
 	voices = voices[1:]

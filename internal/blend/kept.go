@@ -11,7 +11,7 @@ import (
 type kept struct {
 	classes int
 	heads   []head
-	weights []byte // of each voice: its Evidence, then its Audit
+	weights []byte // of each voice: its Positives, then its Quality
 }
 
 type head struct {
@@ -29,11 +29,11 @@ func (k *kept) set(voices []Voice, classes int) {
 	for i := range voices {
 		v := &voices[i]
 		k.heads = append(k.heads, head{v.Version, v.Digest, v.Generation})
-		k.weights = append(append(k.weights, v.Evidence...), v.Audit...)
+		k.weights = append(append(k.weights, v.Positives...), v.Quality...)
 	}
 }
 
-func (k *kept) weightsOf(i int) (evidence, audit []byte) {
+func (k *kept) weightsOf(i int) (positives, quality []byte) {
 	w := k.weights[2*k.classes*i:][:2*k.classes]
 	return w[:k.classes], w[k.classes:]
 }
@@ -41,15 +41,15 @@ func (k *kept) weightsOf(i int) (evidence, audit []byte) {
 // voice is good until the next set.
 func (k *kept) voice(i int) Voice {
 	h := &k.heads[i]
-	evidence, audit := k.weightsOf(i)
-	return Voice{Version: h.version, Digest: h.digest, Generation: h.generation, Evidence: evidence, Audit: audit}
+	positives, quality := k.weightsOf(i)
+	return Voice{Version: h.version, Digest: h.digest, Generation: h.generation, Positives: positives, Quality: quality}
 }
 
 func (k *kept) same(i int, v *Voice) bool {
 	h := &k.heads[i]
-	evidence, audit := k.weightsOf(i)
+	positives, quality := k.weightsOf(i)
 	return h.version == v.Version && h.digest == v.Digest && h.generation == v.Generation &&
-		bytes.Equal(evidence, v.Evidence) && bytes.Equal(audit, v.Audit)
+		bytes.Equal(positives, v.Positives) && bytes.Equal(quality, v.Quality)
 }
 
 func (k *kept) bytes() int { return cap(k.heads)*int(unsafe.Sizeof(head{})) + cap(k.weights) }

@@ -13,7 +13,7 @@ import (
 const (
 	maxVoices    = 1 << 16
 	maxDoublings = 8
-	maxAudit     = 128
+	maxQuality   = 128
 )
 
 // A sign multiplies a weight. Sums wrap, so subtracting is adding the negated weight.
@@ -66,7 +66,7 @@ func check(shape wire.Shape, halfLife uint32, voices []Voice) (base uint32, err 
 	oldest, newest := uint32(math.MaxUint32), uint32(0)
 	for i := range voices {
 		v := &voices[i]
-		if len(v.Evidence) != shape.Classes || len(v.Audit) != shape.Classes {
+		if len(v.Positives) != shape.Classes || len(v.Quality) != shape.Classes {
 			return 0, fmt.Errorf("blending the upload of version %d: its weights are not for %d classes", v.Version, shape.Classes)
 		}
 		oldest, newest = min(oldest, v.Generation), max(newest, v.Generation)
@@ -111,11 +111,11 @@ func (s *sums) mixOne(v *Voice, sign sign, content wire.Content) error {
 	factor, doublings := decay(v.Generation, s.halfLife)
 	factor <<= doublings - s.base
 	values, items := content.Values(s.shape.Classes), s.shape.Items
-	for c, code := range v.Evidence {
-		if code > wire.MaxEvidenceCode || v.Audit[c] > maxAudit {
-			return fmt.Errorf("evidence code %d or audit weight %d is out of range", code, v.Audit[c])
+	for c, code := range v.Positives {
+		if code > wire.MaxPositivesCode || v.Quality[c] > maxQuality {
+			return fmt.Errorf("positives code %d or quality weight %d is out of range", code, v.Quality[c])
 		}
-		weight := uint64(wire.Evidence(code)*uint32(v.Audit[c])*factor) * uint64(sign)
+		weight := uint64(wire.Positives(code)*uint32(v.Quality[c])*factor) * uint64(sign)
 		if weight != 0 {
 			s.weights[c] += weight
 			accumulate(s.totals[c*items:][:items], values[c*items:][:items], weight)

@@ -16,8 +16,8 @@ import (
 
 func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 	job := &Job{Head{Exchange: 1, Shard: 2, Number: 3, Newest: true, Classes: 2, Items: 1, HalfLife: 4}, []blend.Voice{
-		{Version: 5, Digest: wire.Digest{6}, Generation: 7, Evidence: []byte{8, 9}, Audit: []byte{10, 11}},
-		{Version: 12, Digest: wire.Digest{31: 13}, Generation: 14, Evidence: []byte{15, 16}, Audit: []byte{17, 18}},
+		{Version: 5, Digest: wire.Digest{6}, Generation: 7, Positives: []byte{8, 9}, Quality: []byte{10, 11}},
+		{Version: 12, Digest: wire.Digest{31: 13}, Generation: 14, Positives: []byte{15, 16}, Quality: []byte{17, 18}},
 	}}
 	authority := peertest.NewAuthority(t)
 	start := func(name string) (*Delegates, string) {

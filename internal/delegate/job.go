@@ -12,7 +12,7 @@ import (
 
 // A connection carries one job at a time. Integers are little-endian.
 //
-//	job:    Head | voices u32 | for each: version u64 | generation u32 | digest [32] | evidence | audit
+//	job:    Head | voices u32 | for each: version u64 | generation u32 | digest [32] | positives | quality
 //	answer: present | exact labels. A node that cannot give them hangs up.
 const (
 	service     = "labels/1"
@@ -46,7 +46,7 @@ func (j *Job) append(b []byte) []byte {
 	for i := range j.Voices {
 		v := &j.Voices[i]
 		b = le.AppendUint32(le.AppendUint64(b, v.Version), v.Generation)
-		b = append(append(append(b, v.Digest[:]...), v.Evidence...), v.Audit...)
+		b = append(append(append(b, v.Digest[:]...), v.Positives...), v.Quality...)
 	}
 	return b
 }
@@ -74,7 +74,7 @@ func (j *Job) read(r io.Reader, buffer []byte) ([]byte, error) {
 	for b := range slices.Chunk(buffer, each) {
 		j.Voices = append(j.Voices, blend.Voice{
 			Version: le.Uint64(b), Generation: le.Uint32(b[8:]), Digest: wire.Digest(b[12:voiceBytes]),
-			Evidence: b[voiceBytes:][:classes], Audit: b[voiceBytes+classes:],
+			Positives: b[voiceBytes:][:classes], Quality: b[voiceBytes+classes:],
 		})
 	}
 	return buffer, nil

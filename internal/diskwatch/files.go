@@ -136,7 +136,7 @@ func (f *files) check(path string) error {
 		return fmt.Errorf("%s has been deleted while the node was using it", path)
 	}
 	if err != nil {
-		return nil // a disk that cannot be read is not evidence that a file has gone
+		return nil // a disk that cannot be read is not positives that a file has gone
 	}
 	is := identityOf(info)
 	if is.inode != was.inode || is.size < was.size {

@@ -125,7 +125,7 @@ func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 		return "", refusal
 	}
 	if e := s.byName[n.Name]; e != nil {
-		if reflect.DeepEqual(e.Settings, n.Settings) && slices.Equal(e.AuditLabels, n.AuditLabels) {
+		if reflect.DeepEqual(e.Settings, n.Settings) && slices.Equal(e.ValidationLabels, n.ValidationLabels) {
 			return "", nil
 		}
 		return "", wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)

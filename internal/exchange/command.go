@@ -137,8 +137,8 @@ func (c Command) Encode() []byte {
 	put(uint64(len(r.Uploads)))
 	for i := range r.Uploads {
 		u := &r.Uploads[i]
-		put(uint64(u.Exchange), uint64(u.Site), uint64(u.Serial), uint64(u.Shard), u.Revision, uint64(u.Generation), uint64(len(u.Evidence)))
-		b = append(append(b, u.Evidence...), u.Digest[:]...)
+		put(uint64(u.Exchange), uint64(u.Site), uint64(u.Serial), uint64(u.Shard), u.Revision, uint64(u.Generation), uint64(len(u.Positives)))
+		b = append(append(b, u.Positives...), u.Digest[:]...)
 	}
 	return b
 }
@@ -232,7 +232,7 @@ func decodeRecord(b []byte) (*Record, error) {
 		if !ok || len(b) < n+len(u.Digest) {
 			return nil, errRecord
 		}
-		u.Evidence, u.Digest, b = b[:n], wire.Digest(b[n:]), b[n+len(u.Digest):]
+		u.Positives, u.Digest, b = b[:n], wire.Digest(b[n:]), b[n+len(u.Digest):]
 		r.Uploads[i] = u
 	}
 	if !ok || len(b) > 0 {

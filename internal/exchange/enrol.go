@@ -32,7 +32,7 @@ func (e *Exchange) enrol(en *Enrol) (string, *wire.Refusal) {
 		if en.Role == wire.RoleReader {
 			e.saveReader(e.addReader(a))
 		} else {
-			e.saveSite(e.addSite(Profile{Account: a, Kind: cmp.Or(n.Kind, wire.Clinic), Region: n.Region, EvidenceCap: maxEvidence}))
+			e.saveSite(e.addSite(Profile{Account: a, Kind: cmp.Or(n.Kind, wire.Clinic), Region: n.Region, PositivesCap: maxPositives}))
 		}
 	}
 	return fmt.Sprintf("enrolled as %s: %s", en.Role, strings.Join(names, ", ")), nil
@@ -72,10 +72,10 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 	switch {
 	case !ok:
 		return "", wire.Refuse(wire.NotFound, "exchange %s has no %s %.80q", e.Name, a.Role, a.Name)
-	case a.Role == wire.RoleReader && (a.EvidenceCap != nil || a.Withdraw != nil || a.QuotaBytes != nil):
+	case a.Role == wire.RoleReader && (a.PositivesCap != nil || a.Withdraw != nil || a.QuotaBytes != nil):
 		return "", wire.Refuse(wire.Malformed, "a reader has no uploads to cap, limit or withdraw")
-	case a.EvidenceCap != nil && !validCap(*a.EvidenceCap):
-		return "", wire.Refuse(wire.Malformed, "an evidence cap is 0 or a power of two, at most 1,024")
+	case a.PositivesCap != nil && !validCap(*a.PositivesCap):
+		return "", wire.Refuse(wire.Malformed, "a positives cap is 0 or a power of two, at most 1,024")
 	case a.QuotaBytes != nil && *a.QuotaBytes > MaxQuotaBytes:
 		return "", checkQuota(*a.QuotaBytes)
 	}
@@ -89,9 +89,9 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 		return joinActs("reader "+a.Name, parts), nil
 	}
 	site := e.Sites[p.ID]
-	if a.EvidenceCap != nil && *a.EvidenceCap != site.EvidenceCap {
-		site.EvidenceCap = *a.EvidenceCap
-		parts = append(parts, fmt.Sprintf("capped evidence at %d", site.EvidenceCap))
+	if a.PositivesCap != nil && *a.PositivesCap != site.PositivesCap {
+		site.PositivesCap = *a.PositivesCap
+		parts = append(parts, fmt.Sprintf("capped positives at %d", site.PositivesCap))
 	}
 	if a.QuotaBytes != nil {
 		parts = append(parts, site.setOwnQuota(*a.QuotaBytes))

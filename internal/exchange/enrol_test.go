@@ -20,8 +20,8 @@ func TestAPrincipalOfALostHistoryIsNobodyInTheNext(t *testing.T) {
 	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1000}})
 	later := enrol(h, "later", "a")
 
-	upload := func(p exchange.Principal, evidence ...byte) exchange.Verdict {
-		v, _ := h.submit(0, exchange.Upload{Exchange: p.Exchange, Site: p.ID, Serial: p.Serial, Revision: 1, Generation: 1, Evidence: evidence})
+	upload := func(p exchange.Principal, positives ...byte) exchange.Verdict {
+		v, _ := h.submit(0, exchange.Upload{Exchange: p.Exchange, Site: p.ID, Serial: p.Serial, Revision: 1, Generation: 1, Positives: positives})
 		return v
 	}
 	if v := upload(lost, 1, 1); v.Refusal == nil || v.Refusal.Reason != wire.BadToken {

@@ -17,7 +17,7 @@ const (
 	maxValues    = 1 << 20
 	maxDoublings = 8 // of decay, across the staleness bound
 	maxBound     = 1 << 20
-	maxEvidence  = 1024
+	maxPositives = 1024
 )
 
 // Exchange is one task: its classes, its reference set, and those who take part.
@@ -62,16 +62,16 @@ func (c *Charter) Shape() wire.Shape {
 	return wire.Shape{Classes: len(c.Classes), Items: int(c.ItemsPerShard)}
 }
 
-// AuditShape is that of a model's predictions for the audit set; it has no items if there is none.
-func (c *Charter) AuditShape() wire.Shape {
-	return wire.Shape{Classes: len(c.Classes), Items: len(c.AuditLabels) / len(c.Classes)}
+// ValidationShape is that of a model's predictions for the validation set; it has no items if there is none.
+func (c *Charter) ValidationShape() wire.Shape {
+	return wire.Shape{Classes: len(c.Classes), Items: len(c.ValidationLabels) / len(c.Classes)}
 }
 
-// Describe gives what any participant may know. The audit labels are not part of it.
+// Describe gives what any participant may know. The validation labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
 	settings := e.Settings
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
-	return wire.Exchange{Settings: settings, Generation: e.Clock(), AuditItems: uint32(e.AuditShape().Items), Manifest: e.Manifest}
+	return wire.Exchange{Settings: settings, Generation: e.Clock(), ValidationItems: uint32(e.ValidationShape().Items), Manifest: e.Manifest}
 }
 
 // CheckShard refuses a shard that the exchange does not have.
@@ -105,8 +105,8 @@ func WithDefaults(s wire.Settings) wire.Settings {
 	if s.GenerationPeriod == 0 {
 		s.GenerationPeriod = wire.Duration(30 * time.Minute)
 	}
-	if s.EvidenceCap == 0 {
-		s.EvidenceCap = maxEvidence
+	if s.PositivesCap == 0 {
+		s.PositivesCap = maxPositives
 	}
 	if s.Horizon == 0 {
 		s.Horizon = wire.Duration(7 * 24 * time.Hour)
@@ -146,22 +146,24 @@ func checkCharter(n wire.NewExchange) *wire.Refusal {
 		problem = "the staleness bound is at most 8 half-lives"
 	case *n.ParticipationPercent > 100:
 		problem = "participation is at most 100 percent"
-	case !validCap(n.EvidenceCap):
-		problem = "the evidence cap is a power of two, at most 1,024"
-	case len(n.AuditLabels)%classes != 0 || len(n.AuditLabels) > maxValues:
-		problem = "the audit labels are one for each class and item, and at most 1,048,576"
-	case len(n.AuditLabels) > 0 && (slices.Max(n.AuditLabels) != 1 || slices.Min(n.AuditLabels) != 0):
-		problem = "the audit labels are 0 or 1, with some of each"
+	case !validCap(n.PositivesCap):
+		problem = "the positives cap is a power of two, at most 1,024"
+	case len(n.ValidationLabels)%classes != 0 || len(n.ValidationLabels) > maxValues:
+		problem = "the validation labels are one for each class and item, and at most 1,048,576"
+	case len(n.ValidationLabels) > 0 && (slices.Max(n.ValidationLabels) != 1 || slices.Min(n.ValidationLabels) != 0):
+		problem = "the validation labels are 0 or 1, with some of each"
 	default:
 		return checkQuota(n.SiteQuotaBytes)
 	}
 	return wire.Refuse(wire.Malformed, "%s", problem)
 }
 
-func validCap(evidence uint32) bool { return evidence <= maxEvidence && evidence&(evidence-1) == 0 }
+func validCap(positives uint32) bool {
+	return positives <= maxPositives && positives&(positives-1) == 0
+}
 
-// evidenceCode is the inverse of wire.Evidence.
-func evidenceCode(evidence uint32) byte { return byte(bits.Len32(evidence)) }
+// positivesCode is the inverse of wire.Positives.
+func positivesCode(positives uint32) byte { return byte(bits.Len32(positives)) }
 
 // ms rounds up, so that no period is cut short.
 func ms(d wire.Duration) uint64 { return (uint64(d) + 999_999) / 1_000_000 }

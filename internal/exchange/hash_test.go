@@ -17,7 +17,7 @@ func hashedState(sites, shards uint32) *State {
 	s.Found(Genesis{AdminTokenHash: wire.HashToken("admin")})
 	settings := wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: shards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
-		StalenessBound: new(uint32(2)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(0)), EvidenceCap: 1024,
+		StalenessBound: new(uint32(2)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(0)), PositivesCap: 1024,
 		Horizon: wire.Duration(time.Hour), Window: wire.Duration(time.Minute), SiteQuotaBytes: 1 << 30,
 	}
 	enrol := &Enrol{Role: wire.RoleSite}
@@ -37,7 +37,7 @@ func hashedState(sites, shards uint32) *State {
 		for i := range sites * shards {
 			record.Uploads = append(record.Uploads, Upload{
 				Site: i % sites, Shard: i / sites, Revision: revision, Generation: 1,
-				Digest: wire.HashToken(fmt.Sprint(i, revision)), Evidence: []byte{1, 2},
+				Digest: wire.HashToken(fmt.Sprint(i, revision)), Positives: []byte{1, 2},
 			})
 		}
 		s.Apply(Command{Record: record})
@@ -66,7 +66,7 @@ func TestTheStateHashIsTheSameInEveryRelease(t *testing.T) {
 	large := hashedState(700, 3) // a portion ends in the middle of a shard
 	checks := passOver(large)
 	got := fmt.Sprintf("%016x %016x %016x %d", small.Hashes.State, small.Hashes.Archive[0].Sum, large.Hashes.State, checks)
-	if want := "2122a8edca47d3a4 333cdc8b3eab2cbf 8fc0e8d181cfeee6 3"; got != want {
+	if want := "3782cbd95f59e762 333cdc8b3eab2cbf f7c196ce6cd018dc 3"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -144,7 +144,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
 	latest := e.windows[len(e.windows)-1].Payloads
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
-	wantAllDifferent(t, &e.AuditLabels, hash)
+	wantAllDifferent(t, &e.ValidationLabels, hash)
 	// A change to these two could lead a check out of bounds, so only their encodings are looked at.
 	wantAllDifferent(t, &e.Charter, func() string { return string(canonical.Append(nil, &e.Charter)) })
 	wantAllDifferent(t, &s.Meta, func() string { return string(canonical.Append(nil, &s.Meta)) })

@@ -26,7 +26,7 @@ func (r lossRig) upload(site, shard uint32, revision uint64, content string) uin
 	r.t.Helper()
 	u := exchange.Upload{
 		Site: site, Serial: r.state.Exchanges[0].Sites[site].Serial, Shard: shard, Revision: revision, Generation: 1,
-		Digest: digestOf(content), Evidence: []byte{1},
+		Digest: digestOf(content), Positives: []byte{1},
 	}
 	v, _ := r.submit(r.state.ClockMs, u)
 	if v.Version == 0 {
@@ -125,7 +125,7 @@ func BenchmarkDeclareLost(b *testing.B) {
 		site := i / shards
 		u := exchange.Upload{
 			Site: site, Serial: s.Exchanges[0].Sites[site].Serial, Shard: i % shards, Revision: 1, Generation: 1,
-			Digest: digestOf(i), Evidence: []byte{1},
+			Digest: digestOf(i), Positives: []byte{1},
 		}
 		s.Submit(0, []exchange.Upload{u})
 		digests = append(digests, u.Digest)

@@ -45,7 +45,7 @@ func TestAModelKeepsItsRevisionAndANewOneComesLast(t *testing.T) {
 	n.expect(n.number(0, model(1_000_009, 1), model(2_000_008, 1)), fresh(1_000_009), fresh(2_000_008))
 	n.restart()
 	n.expect(n.number(0, model(1_000_009, 1), model(2_000_007, 1)), known(1_000_009), fresh(3_000_007))
-	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 5_000_000, Generation: 1, Evidence: []byte{1}})
+	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 5_000_000, Generation: 1, Positives: []byte{1}})
 	n.expect(n.number(0, model(2_000_007, 1), model(3_000_006, 1)), known(3_000_007), fresh(6_000_006))
 	n.expect(n.number(8_000_000, model(1_000_005, 1)), fresh(9_000_005))
 
@@ -125,7 +125,7 @@ func TestOneRequestCannotUseUpASitesRevisions(t *testing.T) {
 		t.Fatal(o.Refusal)
 	}
 	last := o.Numbered[wire.MaxModels-1].Revision
-	upload := exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: last, Generation: 1, Evidence: []byte{1}}
+	upload := exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: last, Generation: 1, Positives: []byte{1}}
 	if v, _ := n.submit(0, upload); v.Refusal != nil {
 		t.Error(v.Refusal)
 	}

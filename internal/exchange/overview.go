@@ -38,12 +38,12 @@ func (e *Exchange) Overview() wire.Coverage {
 		if t.shards == 0 {
 			continue
 		}
-		var evidence, audit uint32
+		var positives, quality uint32
 		weights := e.row(t.shard, int(t.seat)).Weights
 		for class := range classes {
-			evidence, audit = evidence+wire.Evidence(weights[class]), audit+uint32(weights[classes+class])
+			positives, quality = positives+wire.Positives(weights[class]), quality+uint32(weights[classes+class])
 		}
-		c.Voices[e.Sites[id].Name] = wire.Voice{Shards: t.shards, Evidence: float64(evidence) / float64(classes), Audit: float64(audit) / float64(classes)}
+		c.Voices[e.Sites[id].Name] = wire.Voice{Shards: t.shards, Positives: float64(positives) / float64(classes), Quality: float64(quality) / float64(classes)}
 	}
 	return c
 }

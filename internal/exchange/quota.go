@@ -17,7 +17,7 @@ const (
 	// payloadOverheadBytes covers a payload's header and index entry, and its line in a Window.
 	payloadOverheadBytes = 160
 	// An archived row is charged archivedRowBytes, and a byte and a half for each class: half a byte of
-	// evidence and one of quality weight. journal/quotas.md has the measured sizes.
+	// positives and one of quality weight. journal/quotas.md has the measured sizes.
 	archivedRowBytes = 84
 
 	// The default quota is a base, which leaves room to experiment in a small exchange, and a share for each shard.

@@ -32,11 +32,11 @@ func newLoneSite(t *testing.T, shards uint32) *loneSite {
 // second sends the next shards in turn, and lets a second pass. It returns how many were accepted.
 // Like a real client, the site starts again from the first that was refused.
 func (s *loneSite) second(uploads int) (accepted int) {
-	var evidence [14]byte
+	var positives [14]byte
 	s.record = s.record[:0]
 	for n := s.sent; n < s.sent+uint64(uploads); n++ {
 		s.record = append(s.record, exchange.Upload{
-			Shard: uint32(n % uint64(s.e.Shards)), Revision: n/uint64(s.e.Shards) + 1, Generation: s.e.Generation, Evidence: evidence[:],
+			Shard: uint32(n % uint64(s.e.Shards)), Revision: n/uint64(s.e.Shards) + 1, Generation: s.e.Generation, Positives: positives[:],
 		})
 	}
 	for some := range slices.Chunk(s.record, 10) {

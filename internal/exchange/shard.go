@@ -45,7 +45,7 @@ type Receipt struct {
 type Row struct {
 	Exchange, Shard uint32
 	Receipt
-	// Weights is the evidence code of each class, then the audit weight of each.
+	// Weights is the positives code of each class, then the quality weight of each.
 	Weights []byte
 }
 

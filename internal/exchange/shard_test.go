@@ -24,7 +24,7 @@ func TestManySlotsAreKeptApart(t *testing.T) {
 	upload := func(site, shard uint32, revision uint64) exchange.Upload {
 		return exchange.Upload{
 			Site: site, Serial: e.Sites[site].Serial, Shard: shard, Revision: revision, Generation: 1,
-			Digest: wire.Digest{byte(site), byte(shard), byte(shard >> 8), byte(revision)}, Evidence: []byte{byte((site + shard) % 11)},
+			Digest: wire.Digest{byte(site), byte(shard), byte(shard >> 8), byte(revision)}, Positives: []byte{byte((site + shard) % 11)},
 		}
 	}
 	for revision := range uint64(2) {
@@ -45,7 +45,7 @@ func TestManySlotsAreKeptApart(t *testing.T) {
 			t.Fatalf("shard %d lists %d: %v", shard, len(v.List), refusal)
 		}
 		for site := range uint32(sites) {
-			if u := upload(site, shard, 2); v.Digests[site] != u.Digest || v.List[site].Evidence[0] != u.Evidence[0] {
+			if u := upload(site, shard, 2); v.Digests[site] != u.Digest || v.List[site].Positives[0] != u.Positives[0] {
 				t.Fatalf("site %d of shard %d is listed as %+v", site, shard, v.List[site])
 			}
 			if r := searches[site].Found; r == nil || r.Digest != upload(site, shard, 1).Digest {

@@ -16,8 +16,8 @@ type Profile struct {
 	Account
 	Kind, Region string
 	Withdrawn    bool
-	EvidenceCap  uint32
-	// Scores holds the audit results of its latest models, by rising revision.
+	PositivesCap uint32
+	// Scores holds the validation results of its latest models, by rising revision.
 	Scores []Score
 	// Plan is the advice that it was last given, and Plans counts them: see SetPlan.
 	Plan   []byte
@@ -73,7 +73,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 	s := e.Sites[id]
 	d := wire.Site{
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
-		EvidenceCap:     min(s.EvidenceCap, e.EvidenceCap),
+		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
 		LostReceipts: s.LostReceipts,
 	}

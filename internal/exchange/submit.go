@@ -15,8 +15,8 @@ type Upload struct {
 	Revision   uint64
 	Generation uint32
 	Digest     wire.Digest
-	// Evidence holds the declared codes. Only Submit needs it.
-	Evidence []byte
+	// Positives holds the declared codes. Only Submit needs it.
+	Positives []byte
 }
 
 // Verdict is what the rules make of an upload. The zero Verdict, from Judge, means it would be accepted.

@@ -64,8 +64,8 @@ func (s *script) run() string {
 			StalenessBound: new(s.number("bound", 2)), ParticipationPercent: new(s.number("participation", 0)),
 			Window: s.duration("window", 0), SiteQuotaBytes: arg(s, "quota", uint64(0)),
 		}}
-		if s.d.HasArg("audit") {
-			n.AuditLabels = []byte{0, 1, 1, 0}
+		if s.d.HasArg("validation") {
+			n.ValidationLabels = []byte{0, 1, 1, 0}
 		}
 		defer s.step(1)
 		return s.administer(name, exchange.Act{Create: &n})
@@ -81,7 +81,7 @@ func (s *script) run() string {
 			a.TokenHash = wire.HashToken(name + arg(s, "token", ""))
 		}
 		if s.d.HasArg("cap") {
-			a.EvidenceCap = new(s.number("cap", 0))
+			a.PositivesCap = new(s.number("cap", 0))
 		}
 		if s.d.HasArg("quota") {
 			a.QuotaBytes = new(arg(s, "quota", uint64(0)))
@@ -127,7 +127,7 @@ func (s *script) run() string {
 		return outcome(s.apply(exchange.Command{Scored: &exchange.Scored{By: s.principal(e), Score: score}}).Refusal)
 	case "standing":
 		return lines(e.Standing(s.principal(e).ID).Weights, func(w wire.Weight) string {
-			return strings.TrimSpace(fmt.Sprintf("%s: evidence %d, audit %d %s", w.Class, w.Evidence, w.Audit, w.Why))
+			return strings.TrimSpace(fmt.Sprintf("%s: positives %d, quality %d %s", w.Class, w.Positives, w.Quality, w.Why))
 		})
 	case "read":
 		return s.readLine(e, shard)
@@ -162,12 +162,12 @@ func (s *script) submitLine(e *exchange.Exchange, shard uint32) string {
 	u := exchange.Upload{
 		Exchange: p.Exchange, Site: p.ID, Serial: p.Serial, Shard: shard,
 		Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation)),
-		Evidence: slices.Repeat([]byte{1}, len(e.Classes)),
+		Positives: slices.Repeat([]byte{1}, len(e.Classes)),
 	}
-	for c, code := range arg(s, "evidence", []int{}) {
-		u.Evidence[c] = byte(code)
+	for c, code := range arg(s, "positives", []int{}) {
+		u.Positives[c] = byte(code)
 	}
-	u.Digest = digestOf(u.Generation, u.Evidence, arg(s, "values", ""))
+	u.Digest = digestOf(u.Generation, u.Positives, arg(s, "values", ""))
 	v, recorded := s.submit(arg(s, "stamp", s.state.ClockMs), u)
 	if !recorded {
 		return "void"
@@ -185,7 +185,7 @@ func (s *script) readLine(e *exchange.Exchange, shard uint32) string {
 	out := fmt.Sprintf("version %d of generation %d:", v.Number, v.Generation)
 	for _, r := range v.List {
 		if out += fmt.Sprintf(" %s/%d", r.Site, r.Version); s.d.HasArg("weights") {
-			out += fmt.Sprint(r.Evidence, r.Audit)
+			out += fmt.Sprint(r.Positives, r.Quality)
 		}
 	}
 	if v.PastWindow {

@@ -126,7 +126,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 			}
 		case roll < 94:
 			u := exchange.Upload{
-				Site: site, Shard: shard, Revision: uint64(1 + op/8 + rng.IntN(4)), Evidence: []byte{1},
+				Site: site, Shard: shard, Revision: uint64(1 + op/8 + rng.IntN(4)), Positives: []byte{1},
 				Generation: uint32(max(1, int(c.generation)+1-rng.IntN(int(c.bound)+3))),
 			}
 			if u.Digest = digestOf(site, shard, u.Revision, u.Generation, rng.IntN(2)); len(sent) > 0 && rng.IntN(3) == 0 {
@@ -196,7 +196,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(exchange.Command{Record: &exchange.Record{Holders: []uint64{1, 2}, Uploads: []exchange.Upload{{Revision: 9, Evidence: []byte{1, 2}}}}}.Encode())
+	f.Add(exchange.Command{Record: &exchange.Record{Holders: []uint64{1, 2}, Uploads: []exchange.Upload{{Revision: 9, Positives: []byte{1, 2}}}}}.Encode())
 	f.Add(exchange.Command{Step: &exchange.Step{StepMs: 1}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if c, err := exchange.Decode(b); err == nil && c.Record != nil {

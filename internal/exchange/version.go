@@ -25,7 +25,7 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
 	v.List = append(v.List, wire.Listed{
 		Site: site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
-		Evidence: w[:classes:classes], Audit: w[classes:],
+		Positives: w[:classes:classes], Quality: w[classes:],
 	})
 	v.Digests = append(v.Digests, r.Digest)
 }

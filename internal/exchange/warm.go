@@ -24,7 +24,7 @@ func (s *State) warm(uploads []Upload) {
 			if e := s.Exchanges[u.Exchange]; u.Shard < e.Shards && int(u.Site) < len(e.Sites) && len(e.shards[u.Shard].seats) > 0 {
 				sh, site := &e.shards[u.Shard], e.Sites[u.Site]
 				open, longest = append(open, search{sh, u.Site, uint32(len(e.Classes)), 0, len(sh.seats)}), max(longest, len(sh.seats))
-				s.warmed += site.Serial + site.EvidenceCap + site.UploadedIn
+				s.warmed += site.Serial + site.PositivesCap + site.UploadedIn
 			}
 		}
 		for ; longest > 1; longest -= longest / 2 {

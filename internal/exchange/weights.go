@@ -16,13 +16,13 @@ const (
 	// model that is scored first would keep the full weight beside better ones (journal/audit-weights.md).
 	fullLoss = GuessLoss - 97
 
-	fullAudit  = 128
-	leastAudit = 1
+	fullQuality  = 128
+	leastQuality = 1
 	// keptScores bounds a site's scores. A client drops the queued uploads of older models long before.
 	keptScores = 8
 )
 
-// Score is how one model did on the audit set.
+// Score is how one model did on the validation set.
 type Score struct {
 	Revision   uint64
 	Generation uint32
@@ -30,10 +30,10 @@ type Score struct {
 	Losses []uint32
 }
 
-// auditByGap[gap] is 128 * exp(-50 * gap / 1000), worked out in integers so that every node agrees.
-var auditByGap = func() (table []byte) {
+// qualityByGap[gap] is 128 * exp(-50 * gap / 1000), worked out in integers so that every node agrees.
+var qualityByGap = func() (table []byte) {
 	const factor = 62340 // exp(-0.05) * 2^16
-	for w := uint64(fullAudit << 16); w >= 1<<15; w = w * factor >> 16 {
+	for w := uint64(fullQuality << 16); w >= 1<<15; w = w * factor >> 16 {
 		table = append(table, byte((w+1<<15)>>16))
 	}
 	return table
@@ -78,7 +78,7 @@ func (s *Site) findScore(revision uint64) (int, bool) {
 // rescore finds each class's best loss among the models that are not yet stale. It starts from a guess's
 // loss, so that a broken model is not the best even when no other has been scored.
 func (e *Exchange) rescore() {
-	if len(e.AuditLabels) == 0 {
+	if len(e.ValidationLabels) == 0 {
 		return
 	}
 	e.best = slices.Repeat([]uint32{GuessLoss}, len(e.Classes))
@@ -114,67 +114,67 @@ func (s *Site) losses(revision uint64) []uint32 {
 	return nil
 }
 
-func (e *Exchange) auditWeight(losses []uint32, class int) byte {
+func (e *Exchange) qualityWeight(losses []uint32, class int) byte {
 	switch {
-	case len(e.AuditLabels) == 0:
-		return fullAudit
+	case len(e.ValidationLabels) == 0:
+		return fullQuality
 	case losses == nil:
-		return leastAudit
+		return leastQuality
 	}
-	loss, best, reach := losses[class], e.best[class], uint32(len(auditByGap))
+	loss, best, reach := losses[class], e.best[class], uint32(len(qualityByGap))
 	if gap := loss - min(loss, best, fullLoss); gap < reach {
-		return auditByGap[gap]
+		return qualityByGap[gap]
 	}
 	if loss < max(GuessLoss, best+reach) {
-		return leastAudit // where no better model has uploaded, a weak label beats a missing one
+		return leastQuality // where no better model has uploaded, a weak label beats a missing one
 	}
 	return 0
 }
 
 // weigh fixes an upload's weights, laid out as in Row.
 func (e *Exchange) weigh(weights []byte, site *Site, u *Upload) {
-	limit, losses := evidenceCode(min(e.EvidenceCap, site.EvidenceCap)), site.losses(u.Revision)
-	for c, code := range u.Evidence {
-		weights[c], weights[len(u.Evidence)+c] = min(code, limit), e.auditWeight(losses, c)
+	limit, losses := positivesCode(min(e.PositivesCap, site.PositivesCap)), site.losses(u.Revision)
+	for c, code := range u.Positives {
+		weights[c], weights[len(u.Positives)+c] = min(code, limit), e.qualityWeight(losses, c)
 	}
 }
 
 // Standing tells a site the weights of its newest model, and why any is low.
 func (e *Exchange) Standing(id uint32) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock()}
-	losses, evidence := e.Sites[id].losses(st.HighestRevision), e.latestEvidence(id)
+	losses, positives := e.Sites[id].losses(st.HighestRevision), e.latestPositives(id)
 	for c, class := range e.Classes {
-		w := wire.Weight{Class: class, Audit: e.auditWeight(losses, c)}
-		if evidence != nil {
-			w.Evidence = min(wire.Evidence(evidence[c]), st.EvidenceCap)
+		w := wire.Weight{Class: class, Quality: e.qualityWeight(losses, c)}
+		if positives != nil {
+			w.Positives = min(wire.Positives(positives[c]), st.PositivesCap)
 		}
 		switch {
 		case st.Withdrawn:
 			w.Why = "an operator has withdrawn this site"
-		case st.EvidenceCap == 0:
-			w.Why = "an operator has capped this site's evidence at 0"
-		case evidence != nil && w.Evidence == 0:
+		case st.PositivesCap == 0:
+			w.Why = "an operator has capped this site's positives at 0"
+		case positives != nil && w.Positives == 0:
 			w.Why = "the model declared no positive cases of this class, so it abstains"
-		case w.Audit < fullAudit && losses == nil:
-			w.Why = "the model has sent no predictions for the audit set"
-		case w.Audit < fullAudit/2 && losses[c] >= GuessLoss:
-			w.Why = fmt.Sprintf("its loss on the audit set is %.2f times that of guessing the prevalence: check the order of classes and items, and the calibration", float64(losses[c])/GuessLoss)
-		case w.Audit < fullAudit/2 && e.best[c] > fullLoss:
-			w.Why = fmt.Sprintf("its loss on the audit set is %.3f of a guess's; no recent model has the %.3f that earns the full weight", float64(losses[c])/GuessLoss, float64(fullLoss)/GuessLoss)
-		case w.Audit < fullAudit/2:
-			w.Why = fmt.Sprintf("its loss on the audit set is %.3f of a guess's; the best recent model's is %.3f", float64(losses[c])/GuessLoss, float64(e.best[c])/GuessLoss)
-		case w.Evidence == st.EvidenceCap:
-			w.Why = fmt.Sprintf("evidence is capped at %d", st.EvidenceCap)
-		case evidence == nil:
-			w.Why = "evidence is not known until an upload is accepted"
+		case w.Quality < fullQuality && losses == nil:
+			w.Why = "the model has sent no predictions for the validation set"
+		case w.Quality < fullQuality/2 && losses[c] >= GuessLoss:
+			w.Why = fmt.Sprintf("its loss on the validation set is %.2f times that of guessing the prevalence: check the order of classes and items, and the calibration", float64(losses[c])/GuessLoss)
+		case w.Quality < fullQuality/2 && e.best[c] > fullLoss:
+			w.Why = fmt.Sprintf("its loss on the validation set is %.3f of a guess's; no recent model has the %.3f that earns the full weight", float64(losses[c])/GuessLoss, float64(fullLoss)/GuessLoss)
+		case w.Quality < fullQuality/2:
+			w.Why = fmt.Sprintf("its loss on the validation set is %.3f of a guess's; the best recent model's is %.3f", float64(losses[c])/GuessLoss, float64(e.best[c])/GuessLoss)
+		case w.Positives == st.PositivesCap:
+			w.Why = fmt.Sprintf("positives are capped at %d", st.PositivesCap)
+		case positives == nil:
+			w.Why = "positives are not known until an upload is accepted"
 		}
 		st.Weights = append(st.Weights, w)
 	}
 	return st
 }
 
-// latestEvidence is that of an upload of the site's highest revision, or nil.
-func (e *Exchange) latestEvidence(site uint32) []byte {
+// latestPositives is that of an upload of the site's highest revision, or nil.
+func (e *Exchange) latestPositives(site uint32) []byte {
 	for number := range e.Shards {
 		if i, ok := e.shards[number].find(site); ok {
 			if row := e.row(number, i); row.Revision == e.Sites[site].HighestRevision {

@@ -117,11 +117,11 @@ func versionOf(line wire.VersionJSON) *wire.Version {
 	v := &wire.Version{Shard: line.Shard, Number: line.Number, Generation: line.Generation}
 	for _, j := range line.Receipts {
 		l := wire.Listed{Site: j.Site, Version: j.Version, Revision: j.Revision, Generation: j.Generation}
-		for _, evidence := range j.Evidence {
-			l.Evidence = append(l.Evidence, byte(bits.Len32(evidence)))
+		for _, positives := range j.Positives {
+			l.Positives = append(l.Positives, byte(bits.Len32(positives)))
 		}
-		for _, audit := range j.Audit {
-			l.Audit = append(l.Audit, byte(audit))
+		for _, quality := range j.Quality {
+			l.Quality = append(l.Quality, byte(quality))
 		}
 		v.List = append(v.List, l)
 	}

@@ -80,15 +80,15 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 			return nil, fmt.Errorf("it lists a receipt of %s from the later version %d", l.Site, l.Version)
 		case l.Generation != content.Generation():
 			return nil, fmt.Errorf("it lists %s with generation %d, and the upload says %d", l.Site, l.Generation, content.Generation())
-		case len(l.Evidence) != len(x.Classes) || len(l.Audit) != len(x.Classes):
+		case len(l.Positives) != len(x.Classes) || len(l.Quality) != len(x.Classes):
 			return nil, fmt.Errorf("it does not list %s with a weight for each class", l.Site)
 		}
-		for class, declared := range content.Evidence(len(x.Classes)) {
-			if l.Evidence[class] > declared {
-				return nil, fmt.Errorf("it gives %s more evidence for %s than the upload declared", l.Site, x.Classes[class])
+		for class, declared := range content.Positives(len(x.Classes)) {
+			if l.Positives[class] > declared {
+				return nil, fmt.Errorf("it gives %s more positives for %s than the upload declared", l.Site, x.Classes[class])
 			}
 		}
-		voices[i] = blend.Voice{Version: l.Version, Digest: content.Digest(), Generation: l.Generation, Evidence: l.Evidence, Audit: l.Audit}
+		voices[i] = blend.Voice{Version: l.Version, Digest: content.Digest(), Generation: l.Generation, Positives: l.Positives, Quality: l.Quality}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}
 	return blend.Blend(shapeOf(x), *x.HalfLife, voices, func(digests []wire.Digest, use func(int, wire.Content)) error {

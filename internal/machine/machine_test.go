@@ -76,12 +76,12 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	leader := newRig(t, alone(), wire.Settings{Shards: 1})
 	content := wire.NewContent(1, []byte{1}, []byte{7})
 	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
-		{Revision: 1, Generation: 1, Digest: content.Digest(), Evidence: []byte{1}},
+		{Revision: 1, Generation: 1, Digest: content.Digest(), Positives: []byte{1}},
 	}}})
 	// Its receipt is replaced, and stays within its window.
 	later := wire.NewContent(1, []byte{1}, []byte{8})
 	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
-		{Revision: 2, Generation: 1, Digest: later.Digest(), Evidence: []byte{1}},
+		{Revision: 2, Generation: 1, Digest: later.Digest(), Positives: []byte{1}},
 	}}})
 	readmitted := leader.index
 	leader.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})

@@ -15,7 +15,7 @@ import (
 
 // recordFrom is a record of one upload that the holders synced in an epoch.
 func recordFrom(content wire.Content, epoch uint64, holders ...uint64) exchange.Command {
-	upload := exchange.Upload{Revision: 1, Generation: 1, Digest: content.Digest(), Evidence: []byte{1}}
+	upload := exchange.Upload{Revision: 1, Generation: 1, Digest: content.Digest(), Positives: []byte{1}}
 	return exchange.Command{Record: &exchange.Record{Epoch: epoch, Holders: holders, Uploads: []exchange.Upload{upload}}}
 }
 

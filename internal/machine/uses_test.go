@@ -22,7 +22,7 @@ func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
 	record := func(d wire.Digest) {
 		revision++
 		m.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, StampMs: m.Clock().Ms, Holders: []uint64{1}, Uploads: []exchange.Upload{
-			{Revision: revision, Generation: 1, Digest: d, Evidence: []byte{1}},
+			{Revision: revision, Generation: 1, Digest: d, Positives: []byte{1}},
 		}}})
 	}
 	step := func() {

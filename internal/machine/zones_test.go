@@ -20,7 +20,7 @@ func TestAMachineInAZone(t *testing.T) {
 	for holders, counts := range map[string]bool{"abc": false, "abcd": false, "adef": false, "acde": true} {
 		record := &exchange.Record{Epoch: m.members.Epoch}
 		for shard, digest := range digests {
-			record.Uploads = append(record.Uploads, exchange.Upload{Shard: uint32(shard), Revision: 1, Generation: 1, Digest: digest, Evidence: []byte{1}})
+			record.Uploads = append(record.Uploads, exchange.Upload{Shard: uint32(shard), Revision: 1, Generation: 1, Digest: digest, Positives: []byte{1}})
 		}
 		for _, name := range holders {
 			member, _ := m.members.Named(string(name))

@@ -28,10 +28,10 @@ func (n *Node) AuditLog(c Caller) (log wire.AuditLog, err error) {
 	return log, n.refusal(err)
 }
 
-// Score rates a model by its predictions for the audit set. Only the losses are kept.
+// Score rates a model by its predictions for the validation set. Only the losses are kept.
 func (n *Node) Score(c Caller, charter *exchange.Charter, f wire.Frame) error {
 	classes := len(charter.Classes)
-	losses := audit.Losses(charter.AuditLabels, f.Content.Values(classes), classes)
+	losses := audit.Losses(charter.ValidationLabels, f.Content.Values(classes), classes)
 	score := exchange.Score{Revision: f.Revision, Generation: f.Content.Generation(), Losses: losses}
 	_, err := n.decideFor(c, exchange.Command{Scored: &exchange.Scored{By: c.Principal, Score: score}})
 	return err

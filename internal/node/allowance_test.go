@@ -21,7 +21,7 @@ func withRoomForOne(t *testing.T) *exchange.State {
 			t.Fatal(refusal)
 		}
 	}
-	s.Submit(0, []exchange.Upload{{Revision: 1, Generation: 1, Evidence: []byte{1}}})
+	s.Submit(0, []exchange.Upload{{Revision: 1, Generation: 1, Positives: []byte{1}}})
 	return s
 }
 

@@ -43,7 +43,7 @@ func (b *batch) detach(uploads []*Upload) {
 	for _, u := range uploads {
 		if size := len(u.content); b.group.reserve(size) {
 			c := &Upload{record: u.record, content: slices.Clone(u.content), sink: detachedSink{b.group, size}}
-			c.record.Evidence = slices.Clone(u.record.Evidence) // it points into the content
+			c.record.Positives = slices.Clone(u.record.Positives) // it points into the content
 			copied = append(copied, c)
 		}
 		b.refuseShard(u, "node %s cannot get shard %d stored in a majority of the zones in time")

@@ -40,7 +40,7 @@ type Sink interface {
 func (u *Upload) Init(site exchange.Principal, classes int, f wire.Frame, sink Sink) wire.Digest {
 	*u = Upload{content: f.Content, sink: sink, record: exchange.Upload{
 		Exchange: site.Exchange, Site: site.ID, Serial: site.Serial, Shard: f.Shard, Revision: f.Revision,
-		Generation: f.Content.Generation(), Digest: f.Content.Digest(), Evidence: f.Content.Evidence(classes),
+		Generation: f.Content.Generation(), Digest: f.Content.Digest(), Positives: f.Content.Positives(classes),
 	}}
 	return u.record.Digest
 }
@@ -48,7 +48,7 @@ func (u *Upload) Init(site exchange.Principal, classes int, f wire.Frame, sink S
 // DropContent lets go of the content of an upload that has been answered, so that keeping the upload does not keep that.
 func (u *Upload) DropContent() {
 	u.content = nil
-	u.record.Evidence = nil
+	u.record.Positives = nil
 }
 
 // uploadQueue has no bound of its own: the API admits only so many bytes.

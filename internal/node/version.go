@@ -99,7 +99,7 @@ func present(v *exchange.Version, classes int) []byte {
 	p := make([]byte, classes)
 	for _, r := range v.List {
 		for c := range p {
-			if r.Evidence[c] != 0 && r.Audit[c] != 0 {
+			if r.Positives[c] != 0 && r.Quality[c] != 0 {
 				p[c] = 1
 			}
 		}
@@ -113,7 +113,7 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 	}
 	r.voices = r.voices[:0]
 	for i, l := range v.List {
-		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Evidence: l.Evidence, Audit: l.Audit})
+		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Positives: l.Positives, Quality: l.Quality})
 	}
 	job := delegate.Job{Voices: r.voices, Head: delegate.Head{
 		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: newest,

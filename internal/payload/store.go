@@ -33,7 +33,7 @@ var (
 	// ErrMissing means that this node lacks a payload: it is absent, or its checksum does not match.
 	ErrMissing = errors.New("the payload is missing")
 	// ErrUnreadable means that this node has a copy of a payload, which the disk did not return. The copy may be
-	// intact, so this is never evidence that the payload is lost.
+	// intact, so this is never positives that the payload is lost.
 	ErrUnreadable = errors.New("the payload cannot be read just now")
 	// ErrDiskFull means that a write was refused for lack of space. It passes when space returns.
 	ErrDiskFull = errors.New("the disk is full")

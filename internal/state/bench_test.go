@@ -19,7 +19,7 @@ type network struct {
 	random    *rand.Rand
 	zipf      *rand.Zipf
 	revisions [634]uint64
-	evidence  [634][14]byte
+	positives [634][14]byte
 	applying  time.Duration
 }
 
@@ -33,11 +33,11 @@ func newNetwork() *network {
 		settings.Classes = append(settings.Classes, fmt.Sprint(class))
 	}
 	enrol := &exchange.Enrol{Role: wire.RoleSite}
-	for site := range n.evidence {
+	for site := range n.positives {
 		name := fmt.Sprint("site-", site)
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
 		for class := range 14 {
-			n.evidence[site][class] = byte(n.random.IntN(12))
+			n.positives[site][class] = byte(n.random.IntN(12))
 		}
 	}
 	for i, a := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
@@ -53,7 +53,7 @@ func newNetwork() *network {
 func (n *network) upload(site int, shard uint32) exchange.Upload {
 	n.revisions[site]++
 	generation := n.Exchanges[0].Generation
-	u := exchange.Upload{Site: uint32(site), Serial: n.Exchanges[0].Sites[site].Serial, Shard: shard, Revision: n.revisions[site], Generation: generation - min(generation-1, uint32(site%4)), Evidence: n.evidence[site][:]}
+	u := exchange.Upload{Site: uint32(site), Serial: n.Exchanges[0].Sites[site].Serial, Shard: shard, Revision: n.revisions[site], Generation: generation - min(generation-1, uint32(site%4)), Positives: n.positives[site][:]}
 	for i := 0; i < len(u.Digest); i += 8 {
 		be.PutUint64(u.Digest[i:], n.random.Uint64())
 	}

@@ -28,7 +28,7 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-// Weights follow their count and their form. Evidence codes fit in half a byte, and audit weights are often all the same.
+// Weights follow their count and their form. Positives codes fit in half a byte, and quality weights are often all the same.
 const (
 	formSame = iota
 	formHalves

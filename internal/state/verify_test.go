@@ -41,7 +41,7 @@ func BenchmarkHashing(b *testing.B) {
 	var record []exchange.Upload
 	for shard := range uint32(4000) {
 		record = record[:0]
-		for site := range n.evidence {
+		for site := range n.positives {
 			record = append(record, n.upload(site, shard))
 		}
 		n.Submit(n.ClockMs, record)

@@ -15,7 +15,7 @@ type Settings struct {
 	HalfLife *uint32 `json:"half_life,omitempty"`
 	// ParticipationPercent of the sites (or half of the hospitals) must upload in a generation before it can end.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
-	EvidenceCap          uint32  `json:"evidence_cap,omitempty"`
+	PositivesCap         uint32  `json:"positives_cap,omitempty"`
 	// Horizon is how long ended receipts and earlier lists are kept.
 	Horizon Duration `json:"horizon,omitzero"`
 	// Window is how long the content of an ended receipt is kept.
@@ -32,15 +32,15 @@ type ExchangeChange struct {
 // NewExchange creates an exchange. Repeating the same request is harmless.
 type NewExchange struct {
 	Settings
-	// AuditLabels is class-major, a 0 or 1 for each class and audit item.
-	AuditLabels []byte `json:"audit_labels,omitempty"`
+	// ValidationLabels is class-major, a 0 or 1 for each class and validation item.
+	ValidationLabels []byte `json:"validation_labels,omitempty"`
 }
 
 // Exchange describes an exchange, with every default filled in.
 type Exchange struct {
 	Settings
 	Generation
-	AuditItems uint32 `json:"audit_items"`
+	ValidationItems uint32 `json:"validation_items"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
 }
@@ -90,8 +90,8 @@ type Amendment struct {
 	Revoke bool `json:"revoke,omitempty"`
 	// TokenHash replaces the token, revoked or not.
 	TokenHash Digest `json:"token_hash,omitzero"`
-	// EvidenceCap bounds the evidence of later uploads: 0, or a power of two up to 1024.
-	EvidenceCap *uint32 `json:"evidence_cap,omitempty"`
+	// PositivesCap bounds the positives of later uploads: 0, or a power of two up to 1024.
+	PositivesCap *uint32 `json:"positives_cap,omitempty"`
 	// Withdraw takes the site's uploads out of every shard and refuses new ones; false admits new ones again.
 	Withdraw *bool `json:"withdraw,omitempty"`
 	// QuotaBytes gives the site a quota of its own; 0 gives it the exchange's again.
@@ -105,7 +105,7 @@ type Site struct {
 	Region          string `json:"region"`
 	Revoked         bool   `json:"revoked"`
 	Withdrawn       bool   `json:"withdrawn"`
-	EvidenceCap     uint32 `json:"evidence_cap"`
+	PositivesCap    uint32 `json:"positives_cap"`
 	HighestRevision uint64 `json:"highest_revision"`
 	// ModelGeneration is that of the highest revision.
 	ModelGeneration uint32 `json:"model_generation"`

@@ -12,8 +12,8 @@ var le = binary.LittleEndian
 
 // Limits of a frame.
 const (
-	MaxRevision     = 1<<53 - 1 // what every JSON reader holds exactly
-	MaxEvidenceCode = 11
+	MaxRevision      = 1<<53 - 1 // what every JSON reader holds exactly
+	MaxPositivesCode = 11
 
 	headerBytes     = 28
 	checksumBytes   = 4
@@ -29,25 +29,25 @@ const (
 	Packed
 )
 
-// Evidence is the weight that an evidence code stands for.
-func Evidence(code byte) uint32 { return 1 << code >> 1 }
+// Positives is the weight that a positives code stands for.
+func Positives(code byte) uint32 { return 1 << code >> 1 }
 
-// Content is what an upload's digest covers and a node stores: generation, evidence codes, plain values.
+// Content is what an upload's digest covers and a node stores: generation, positives codes, plain values.
 type Content []byte
 
 // ContentBytes is the length of a Content of this shape.
 func (s Shape) ContentBytes() int { return generationBytes + s.Classes + s.Values() }
 
 // NewContent joins the parts of a Content.
-func NewContent(generation uint32, evidence, values []byte) Content {
-	return slices.Concat(le.AppendUint32(nil, generation), evidence, values)
+func NewContent(generation uint32, positives, values []byte) Content {
+	return slices.Concat(le.AppendUint32(nil, generation), positives, values)
 }
 
 // Generation is that of the model.
 func (c Content) Generation() uint32 { return le.Uint32(c) }
 
-// Evidence returns the declared evidence codes.
-func (c Content) Evidence(classes int) []byte { return c[generationBytes:][:classes] }
+// Positives returns the declared positives codes.
+func (c Content) Positives(classes int) []byte { return c[generationBytes:][:classes] }
 
 // Values returns the class-major values.
 func (c Content) Values(classes int) []byte { return c[generationBytes+classes:] }
@@ -67,7 +67,7 @@ func AppendFrame(dst []byte, f Frame, classes int, encoding Encoding) []byte {
 	start := len(dst)
 	dst = append(dst, make([]byte, headerBytes)...)
 	if encoding == Packed {
-		dst = AppendPacked(append(dst, f.Content.Evidence(classes)...), f.Content.Values(classes), classes)
+		dst = AppendPacked(append(dst, f.Content.Positives(classes)...), f.Content.Values(classes), classes)
 	} else {
 		dst = append(dst, f.Content[generationBytes:]...)
 	}
@@ -184,15 +184,15 @@ func (fr *FrameReader) decode(content Content, body []byte) *Refusal {
 				With("values", uint64(got)).With("expected", uint64(want.Values()))
 		}
 	case Packed:
-		copy(content.Evidence(classes), body)
+		copy(content.Positives(classes), body)
 		if refusal := Unpack(content.Values(classes), body[classes:], classes); refusal != nil {
 			return refusal
 		}
 	default:
 		return Refuse(Malformed, "unknown encoding %d", h[1])
 	}
-	if code := slices.Max(content.Evidence(classes)); code > MaxEvidenceCode {
-		return Refuse(Malformed, "evidence code %d; the largest is %d", code, MaxEvidenceCode)
+	if code := slices.Max(content.Positives(classes)); code > MaxPositivesCode {
+		return Refuse(Malformed, "positives code %d; the largest is %d", code, MaxPositivesCode)
 	}
 	return nil
 }

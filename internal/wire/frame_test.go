@@ -84,7 +84,7 @@ func TestBadFrameSparesItsNeighbours(t *testing.T) {
 		"bomb":       {withBody(Packed, deflated(1<<20)), WrongShape, true},
 		"trailer":    {withBody(Packed, append(deflated(153), 0)), Malformed, true},
 		"encoding":   {withBody(7, make([]byte, 153)), Malformed, true},
-		"evidence":   {withBody(Plain, bytes.Repeat([]byte{12}, 153)), Malformed, true},
+		"positives":  {withBody(Plain, bytes.Repeat([]byte{12}, 153)), Malformed, true},
 		"revision":   {AppendFrame(nil, unnumbered, 3, Plain), Malformed, true},
 		"oversized":  {withBody(Plain, make([]byte, 1<<20)), TooLarge, false},
 	} {
@@ -125,7 +125,7 @@ func FuzzFrames(f *testing.F) {
 func FuzzVersion(f *testing.F) {
 	f.Add(AppendVersion(nil, &Version{
 		Number: 5, Shape: Shape{1, 2}, Receipts: 1, Present: []byte{1}, Form: ExactLabels, Labels: []byte{1, 2, 3, 4},
-		HasList: true, List: []Listed{{Site: "a", Version: 5, Evidence: []byte{1}, Audit: []byte{128}}},
+		HasList: true, List: []Listed{{Site: "a", Version: 5, Positives: []byte{1}, Quality: []byte{128}}},
 	}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if v, err := ParseVersion(b); err == nil && !bytes.Equal(AppendVersion(nil, v), b) {

@@ -39,7 +39,7 @@ type Coverage struct {
 // Voice is one site's part in the consensus.
 type Voice struct {
 	Shards uint32 `json:"shards"`
-	// Evidence and Audit are means over the classes, for one of its newest receipts.
-	Evidence float64 `json:"evidence"`
-	Audit    float64 `json:"audit"`
+	// Positives and Quality are means over the classes, for one of its newest receipts.
+	Positives float64 `json:"positives"`
+	Quality   float64 `json:"quality_weight"`
 }

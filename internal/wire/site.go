@@ -83,10 +83,10 @@ type Standing struct {
 
 // Weight explains a site's voice in one class.
 type Weight struct {
-	Class    string `json:"class"`
-	Evidence uint32 `json:"evidence"`
-	Audit    uint8  `json:"audit"`
-	Why      string `json:"why,omitempty"`
+	Class     string `json:"class"`
+	Positives uint32 `json:"positives"`
+	Quality   uint8  `json:"quality_weight"`
+	Why       string `json:"why,omitempty"`
 }
 
 // Capacity is what a site can take on.

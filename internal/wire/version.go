@@ -52,8 +52,8 @@ type Listed struct {
 	Version    uint64
 	Revision   uint64
 	Generation uint32
-	// Evidence holds codes, after caps.
-	Evidence, Audit []byte
+	// Positives holds codes, after caps.
+	Positives, Quality []byte
 }
 
 const (
@@ -66,7 +66,7 @@ func (v *Version) EncodedBytes() int {
 	bytes := versionHeaderBytes + len(v.Present) + len(v.Labels)
 	for i := range v.List {
 		r := &v.List[i]
-		bytes += listedHeaderBytes + len(r.Site) + len(r.Evidence) + len(r.Audit)
+		bytes += listedHeaderBytes + len(r.Site) + len(r.Positives) + len(r.Quality)
 	}
 	return bytes
 }
@@ -86,7 +86,7 @@ func AppendVersion(dst []byte, v *Version) []byte {
 		r := &v.List[i]
 		dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, r.Version), r.Revision), r.Generation)
 		dst = append(append(dst, byte(len(r.Site))), r.Site...)
-		dst = append(append(dst, r.Evidence...), r.Audit...)
+		dst = append(append(dst, r.Positives...), r.Quality...)
 	}
 	return dst
 }
@@ -127,7 +127,7 @@ func ParseVersion(b []byte) (*Version, error) {
 		weights := b[listedHeaderBytes+len(name):]
 		v.List[i] = Listed{
 			Site: string(name), Version: le.Uint64(b), Revision: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
-			Evidence: weights[:classes], Audit: weights[classes:][:classes],
+			Positives: weights[:classes], Quality: weights[classes:][:classes],
 		}
 		b = weights[2*classes:]
 	}
@@ -155,8 +155,8 @@ type ListedJSON struct {
 	Version    uint64   `json:"version"`
 	Revision   uint64   `json:"revision"`
 	Generation uint32   `json:"generation"`
-	Evidence   []uint32 `json:"evidence"`
-	Audit      []uint32 `json:"audit"`
+	Positives  []uint32 `json:"positives"`
+	Quality    []uint32 `json:"quality_weight"`
 }
 
 // JSON converts a version of the named exchange.
@@ -170,8 +170,8 @@ func (v *Version) JSON(exchange string) (VersionJSON, error) {
 			ID:   ReceiptID{exchange, v.Shard, r.Version, r.Site}.String(),
 			Site: r.Site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
 		}
-		for c, code := range r.Evidence {
-			l.Evidence, l.Audit = append(l.Evidence, Evidence(code)), append(l.Audit, uint32(r.Audit[c]))
+		for c, code := range r.Positives {
+			l.Positives, l.Quality = append(l.Positives, Positives(code)), append(l.Quality, uint32(r.Quality[c]))
 		}
 		j.Receipts[i] = l
 	}

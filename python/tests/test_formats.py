@@ -26,9 +26,9 @@ def test_extremes_saturate() -> None:
     assert values.from_probabilities([[0, 0.5, 1]], (1, 3), stride=1).T.tolist() == [[-128, 0, 127]]
 
 
-def test_evidence_is_the_nearest_power_of_two_on_a_log_scale() -> None:
-    assert list(values.evidence_codes([0, 0.2, 1, 2, 3, 5, 6, 724, 725, 1e9], 10)) == [0, 1, 1, 2, 3, 3, 4, 10, 11, 11]
-    assert list(values.evidence_codes(None, 2)) == [1, 1]
+def test_positives_is_the_nearest_power_of_two_on_a_log_scale() -> None:
+    assert list(values.positives_codes([0, 0.2, 1, 2, 3, 5, 6, 724, 725, 1e9], 10)) == [0, 1, 1, 2, 3, 3, 4, 10, 11, 11]
+    assert list(values.positives_codes(None, 2)) == [1, 1]
 
 
 def test_a_tensor_needs_no_torch() -> None:

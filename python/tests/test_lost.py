@@ -59,9 +59,9 @@ def test_a_lost_upload_is_sent_again_as_a_new_revision(single: Cluster, tmp_path
 def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Cluster, tmp_path: Path) -> None:
     labels = np.arange(60, dtype=np.uint8).reshape(20, 3) % 2
     np.save(tmp_path / "labels.npy", labels)
-    file = single.enrol(single.exchange("--audit-labels", tmp_path / "labels.npy"), tmp_path / "clinic.json")
+    file = single.enrol(single.exchange("--validation-labels", tmp_path / "labels.npy"), tmp_path / "clinic.json")
     with logitx.Site(file) as site:
-        submit(site, 1, [0], site.new_model(1, audit_logits=8.0 * labels - 4))
+        submit(site, 1, [0], site.new_model(1, validation_logits=8.0 * labels - 4))
         newer = submit(site, 2, [1])
         drain(site)
         (before,) = site.version(0).receipts
@@ -69,7 +69,7 @@ def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Clu
     with logitx.Site(file) as site:
         answers_after_a_loss(site, 2)
         (after,) = site.version(0).receipts
-        assert list(after.audit) == list(before.audit) == [128] * 3
+        assert list(after.quality_weight) == list(before.quality_weight) == [128] * 3
         # The older model's upload has not overtaken the newer model.
         last = site.last_model()
         assert last is not None

@@ -33,9 +33,9 @@ async function version(exchange, shard, n) {
   const v = await get(`exchanges/${exchange}/shards/${shard}${n ? `/versions/${n}` : ""}?labels=none&list=true`);
   const mean = (values) => values.reduce((a, b) => a + b) / values.length;
   const rows = (v.receipts ?? []).map((r) =>
-    row("", link(exchange, r.id, r.id), r.site, r.revision, r.generation, number(mean(r.evidence)), `${number(mean(r.audit) / 1.28)}%`));
+    row("", link(exchange, r.id, r.id), r.site, r.revision, r.generation, number(mean(r.positives)), `${number(mean(r.quality_weight) / 1.28)}%`));
   return [
     element("p", {}, `Version ${v.number} of shard ${v.shard} was made in generation ${v.generation}, and lists ${counted(v.receipt_count, "receipt")}.`),
-    element("div", {}, table(["receipt", "site", "revision", "generation", "mean evidence", "mean audit weight"], rows)),
+    element("div", {}, table(["receipt", "site", "revision", "generation", "mean positives", "mean quality weight"], rows)),
   ];
 }

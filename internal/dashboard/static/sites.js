@@ -40,8 +40,8 @@ function refusals(sites) {
 function siteRow(s) {
   const state = s.withdrawn ? "withdrawn" : s.revoked ? "revoked" : "";
   return row("site", s.name, marked(state, state || s.kind), ago(s.ago), marked(s.stale, s.age ?? ""),
-    number(s.voice?.shards ?? 0), s.voice ? number(s.voice.evidence) : "",
-    s.voice ? marked(s.voice.audit < 1, `${number(s.voice.audit / 1.28)}%`) : "",
+    number(s.voice?.shards ?? 0), s.voice ? number(s.voice.positives) : "",
+    s.voice ? marked(s.voice.quality_weight < 1, `${number(s.voice.quality_weight / 1.28)}%`) : "",
     marked(s.nearQuota, `${bytes(s.used_bytes)} of ${bytes(s.quota_bytes)}`), refusals([s]));
 }
 
@@ -53,8 +53,8 @@ function regionRow(name, sites, open) {
   const typical = (of) => (heard.length ? number(median(heard.map(of))) : "");
   return row("region", toggle, counted(sites.length, "site"), ago(median(sites.map((s) => s.ago))),
     element("span", {}, typical((s) => s.age), marked(true, stale ? ` (${counted(stale, "site")} stale)` : "")),
-    number(sum(heard, (s) => s.voice.shards)), typical((s) => s.voice.evidence),
-    heard.length ? `${typical((s) => s.voice.audit / 1.28)}%` : "",
+    number(sum(heard, (s) => s.voice.shards)), typical((s) => s.voice.positives),
+    heard.length ? `${typical((s) => s.voice.quality_weight / 1.28)}%` : "",
     element("span", {}, bytes(sum(sites, (s) => s.used_bytes)), marked(true, nearQuota ? ` (${counted(nearQuota, "site")} near the quota)` : "")),
     refusals(sites));
 }
@@ -73,7 +73,7 @@ function render() {
   }
   const regionsBox = byId("regions"), focused = regionsBox.contains(document.activeElement) && document.activeElement.value;
   regionsBox.replaceChildren(rows.length
-    ? table(["", "", "last contact", "model's age", "live shards", "evidence", "audit weight", "space", "refusals"], rows)
+    ? table(["", "", "last contact", "model's age", "live shards", "positives", "quality weight", "space", "refusals"], rows)
     : element("p", {}, filter ? "No site has that in its name." : "No site yet: run logitx site add."));
   [...regionsBox.querySelectorAll("button")].find((b) => b.value === focused)?.focus({ preventScroll: true });
 }

@@ -24,14 +24,14 @@ func BenchmarkHeadline(b *testing.B) {
 	rec, random := history.NewRecorder(h), rand.New(rand.NewPCG(1, 1))
 	zipf := rand.NewZipf(random, 1.1, 1, shards-1)
 	pick := func() uint32 { return uint32([]uint64{zipf.Uint64(), random.Uint64N(shards)}[random.IntN(2)]) }
-	versions, audit := make([]wire.Version, shards), bytes.Repeat([]byte{fullAudit}, classes)
+	versions, quality := make([]wire.Version, shards), bytes.Repeat([]byte{fullQuality}, classes)
 	for i := range uploads {
 		call := history.Call{Sent: time.Duration(i), Done: time.Duration(i)}
 		u := history.Upload{Site: random.Uint32N(634), Shard: pick(), Revision: uint64(i + 1), Generation: 1}
 		v := &versions[u.Shard]
 		v.Number++
-		line := wire.Listed{Site: h.Sites[u.Site], Version: v.Number, Revision: u.Revision, Generation: 1, Evidence: make([]byte, classes), Audit: audit}
-		history.Evidence(line.Evidence, h.Seed, u)
+		line := wire.Listed{Site: h.Sites[u.Site], Version: v.Number, Revision: u.Revision, Generation: 1, Positives: make([]byte, classes), Quality: quality}
+		history.Positives(line.Positives, h.Seed, u)
 		v.List = append(slices.DeleteFunc(v.List, func(l wire.Listed) bool { return l.Site == line.Site }), line)
 		id := wire.ReceiptID{Exchange: "x", Shard: u.Shard, Version: v.Number, Site: line.Site}
 		rec.Upload(call, u, &wire.Answer{Receipt: &wire.Receipt{ID: id.String(), Version: v.Number}}, nil)

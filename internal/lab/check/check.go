@@ -76,7 +76,7 @@ type run struct {
 	*history.Record
 	shape           wire.Shape
 	bound, halfLife uint64
-	evidenceCap     byte // as a code
+	positivesCap    byte // as a code
 	horizon, window time.Duration
 	clock           *generations
 	outages         *outages
@@ -96,11 +96,11 @@ func newRun(r *history.Record) (*run, error) {
 	c := &run{
 		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
 		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
-		evidenceCap: wire.MaxEvidenceCode, clock: newGenerations(r), outages: newOutages(r),
+		positivesCap: wire.MaxPositivesCode, clock: newGenerations(r), outages: newOutages(r),
 		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLostAt: majorityLostAt(r),
 	}
-	for x.EvidenceCap != 0 && wire.Evidence(c.evidenceCap) > x.EvidenceCap {
-		c.evidenceCap--
+	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
+		c.positivesCap--
 	}
 	for _, w := range r.Withdrawals {
 		c.withdrawals[w.Site] = append(c.withdrawals[w.Site], w.Call)

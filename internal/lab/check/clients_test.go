@@ -16,7 +16,7 @@ func testHeader(seed uint64) history.Header {
 	h := history.Header{Seed: seed, Nodes: 3, Start: time.Unix(1e9, 0), Exchange: wire.Settings{
 		Name: "x", Classes: []string{"a", "b", "c"}, Shards: 4, ItemsPerShard: 3,
 		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(3)), HalfLife: new(uint32(seed % 4)),
-		EvidenceCap: 1024 >> (seed % 3), Horizon: wire.Duration(6 * time.Second), Window: wire.Duration(2 * time.Second),
+		PositivesCap: 1024 >> (seed % 3), Horizon: wire.Duration(6 * time.Second), Window: wire.Duration(2 * time.Second),
 	}}
 	for i := range 6 {
 		h.Sites = append(h.Sites, fmt.Sprint("site-", i))

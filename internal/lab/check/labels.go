@@ -52,7 +52,7 @@ type blender struct {
 	// sums (N) and weights (W) have 2^doublings divided out.
 	sums, weights []uint64
 	doublings     uint64
-	evidence      []byte
+	positives     []byte
 	present       []byte
 	labels        []byte
 }
@@ -104,7 +104,7 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 		return false
 	}
 	if b.sums == nil {
-		b.sums, b.weights, b.evidence = make([]uint64, s.shape.Values()), make([]uint64, s.shape.Classes), make([]byte, s.shape.Classes)
+		b.sums, b.weights, b.positives = make([]uint64, s.shape.Values()), make([]uint64, s.shape.Classes), make([]byte, s.shape.Classes)
 	}
 	for _, u := range listed {
 		if u.blendMark != nil {
@@ -145,14 +145,14 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 
 func (s *shard) accumulate(b *blender, u *upload, subtract bool) {
 	s.content = history.Content(s.content, s.Seed, s.shape, u.Upload)
-	s.cappedEvidence(b.evidence, u.Upload)
+	s.cappedPositives(b.positives, u.Upload)
 	factor, doublings := s.decayOf(u.Generation)
 	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
-	for c, code := range b.evidence {
+	for c, code := range b.positives {
 		if code == 0 {
 			continue
 		}
-		w := uint64(1) << (code - 1) * fullAudit * factor << (doublings - b.doublings)
+		w := uint64(1) << (code - 1) * fullQuality * factor << (doublings - b.doublings)
 		if subtract {
 			w = -w
 		}

@@ -255,12 +255,12 @@ func (m *model) fill(v *wire.Version, members []*modelReceipt) {
 	for _, r := range members {
 		content := history.Content(nil, m.Seed, v.Shape, r.Upload)
 		line := wire.Listed{Site: m.Sites[r.Site], Version: r.version, Revision: r.Revision, Generation: r.Generation}
-		for c, code := range content.Evidence(classes) {
-			for wire.Evidence(code) > m.Exchange.EvidenceCap {
+		for c, code := range content.Positives(classes) {
+			for wire.Positives(code) > m.Exchange.PositivesCap {
 				code--
 			}
-			line.Evidence, line.Audit = append(line.Evidence, code), append(line.Audit, 128)
-			w := big.NewInt(int64(wire.Evidence(code)) * 128)
+			line.Positives, line.Quality = append(line.Positives, code), append(line.Quality, 128)
+			w := big.NewInt(int64(wire.Positives(code)) * 128)
 			if halfLife := *m.Exchange.HalfLife; halfLife != 0 {
 				step := 16 * r.Generation / halfLife
 				w.Lsh(w.Mul(w, big.NewInt(int64(decay[step%16]))), uint(step/16))
@@ -271,7 +271,7 @@ func (m *model) fill(v *wire.Version, members []*modelReceipt) {
 			}
 		}
 		if m.buggy("lists a wrong weight") {
-			line.Evidence[0]++
+			line.Positives[0]++
 		}
 		if m.buggy("lists what nobody sent") {
 			line.Revision += 1000

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// fullAudit is every audit weight in an exchange with no audit set.
-const fullAudit = 128
+// fullQuality is every quality weight in an exchange with no validation set.
+const fullQuality = 128
 
 // upload is all that is known of one identity with one content.
 type upload struct {
@@ -122,14 +122,14 @@ func (s *shard) gatherAttempts(u *upload) {
 // gatherReceipts adds what lists and fates say has counted, and checks that the receipts can all be true at once.
 func (s *shard) gatherReceipts() {
 	s.entries = make([]*upload, len(s.Entries))
-	evidence, audit := make([]byte, s.shape.Classes), bytes.Repeat([]byte{fullAudit}, s.shape.Classes)
+	positives, quality := make([]byte, s.shape.Classes), bytes.Repeat([]byte{fullQuality}, s.shape.Classes)
 	for i, e := range s.Entries {
 		if s.entries[i] = s.claim(e); s.entries[i] == nil {
 			continue
 		}
-		s.cappedEvidence(evidence, s.entries[i].Upload)
-		if ev, au := s.WeightsOf(uint32(i), s.shape.Classes); !bytes.Equal(ev, evidence) || !bytes.Equal(au, audit) {
-			s.violate(ruleWeights, "%v is listed with evidence codes %v and audit weights %v, not %v and %v", s.entries[i], ev, au, evidence, audit)
+		s.cappedPositives(positives, s.entries[i].Upload)
+		if ev, au := s.WeightsOf(uint32(i), s.shape.Classes); !bytes.Equal(ev, positives) || !bytes.Equal(au, quality) {
+			s.violate(ruleWeights, "%v is listed with positives codes %v and quality weights %v, not %v and %v", s.entries[i], ev, au, positives, quality)
 		}
 	}
 	for _, f := range s.Fates {
@@ -224,10 +224,10 @@ func (s *shard) receiptAt(version uint64) *upload {
 	return nil
 }
 
-func (c *run) cappedEvidence(codes []byte, u history.Upload) {
-	history.Evidence(codes, c.Seed, u)
+func (c *run) cappedPositives(codes []byte, u history.Upload) {
+	history.Positives(codes, c.Seed, u)
 	for i, code := range codes {
-		codes[i] = min(code, c.evidenceCap)
+		codes[i] = min(code, c.positivesCap)
 	}
 }
 

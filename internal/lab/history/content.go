@@ -35,7 +35,7 @@ func newStream(keys ...uint64) stream {
 func Content(buf []byte, seed uint64, shape wire.Shape, u Upload) wire.Content {
 	c := wire.Content(slices.Grow(buf[:0], shape.ContentBytes())[:shape.ContentBytes()])
 	le.PutUint32(c, u.Generation)
-	Evidence(c.Evidence(shape.Classes), seed, u)
+	Positives(c.Positives(shape.Classes), seed, u)
 	s := newStream(seed, uint64(u.Site), u.Revision, uint64(u.Shard), uint64(u.Flaw))
 	values := c.Values(shape.Classes)
 	for ; len(values) >= 8; values = values[8:] {
@@ -47,11 +47,11 @@ func Content(buf []byte, seed uint64, shape wire.Shape, u Upload) wire.Content {
 	return c
 }
 
-// Evidence derives the evidence codes of an upload's model. One in twelve abstains.
-func Evidence(codes []byte, seed uint64, u Upload) {
+// Positives derives the positives codes of an upload's model. One in twelve abstains.
+func Positives(codes []byte, seed uint64, u Upload) {
 	s := newStream(seed, uint64(u.Site), u.Revision)
 	for c := range codes {
-		codes[c] = byte(s.next() % (wire.MaxEvidenceCode + 1))
+		codes[c] = byte(s.next() % (wire.MaxPositivesCode + 1))
 	}
 }
 

@@ -33,8 +33,8 @@ func (l List) Append(dst []uint32) []uint32 {
 	return dst
 }
 
-// WeightsOf returns the evidence codes and audit weights of an entry.
-func (s *Shard) WeightsOf(index uint32, classes int) (evidence, audit []byte) {
+// WeightsOf returns the positives codes and quality weights of an entry.
+func (s *Shard) WeightsOf(index uint32, classes int) (positives, quality []byte) {
 	w := s.Weights[2*classes*int(index):]
 	return w[:classes], w[classes:][:classes]
 }
@@ -44,15 +44,15 @@ type entryIndex map[uint64]uint32
 
 // intern returns the index of an entry, adding it if it is new. Lines that disagree
 // about one receipt become separate entries, for the checker to find.
-func (x entryIndex) intern(s *Shard, e Entry, evidence, audit []byte) uint32 {
+func (x entryIndex) intern(s *Shard, e Entry, positives, quality []byte) uint32 {
 	if i, ok := x[e.Version]; ok && s.Entries[i] == e {
-		if ev, au := s.WeightsOf(i, len(evidence)); bytes.Equal(ev, evidence) && bytes.Equal(au, audit) {
+		if ev, au := s.WeightsOf(i, len(positives)); bytes.Equal(ev, positives) && bytes.Equal(au, quality) {
 			return i
 		}
 	}
 	i := uint32(len(s.Entries))
 	x[e.Version] = i
 	s.Entries = append(s.Entries, e)
-	s.Weights = append(append(s.Weights, evidence...), audit...)
+	s.Weights = append(append(s.Weights, positives...), quality...)
 	return i
 }

@@ -27,8 +27,8 @@ func sample(t testing.TB) (*Record, string) {
 		Shard: 1, Number: 6, Generation: 4, Shape: wire.Shape{Classes: 2, Items: 1}, Receipts: 2,
 		Present: []byte{1, 0}, Form: wire.ExactLabels, Labels: []byte{1, 2, 0, 0}, HasList: true,
 		List: []wire.Listed{
-			{Site: "a", Version: 2, Revision: 1, Generation: 3, Evidence: []byte{1, 0}, Audit: []byte{128, 128}},
-			{Site: "b", Version: 6, Revision: 3, Generation: 4, Evidence: []byte{11, 0}, Audit: []byte{128, 128}},
+			{Site: "a", Version: 2, Revision: 1, Generation: 3, Positives: []byte{1, 0}, Quality: []byte{128, 128}},
+			{Site: "b", Version: 6, Revision: 3, Generation: 4, Positives: []byte{11, 0}, Quality: []byte{128, 128}},
 		},
 	}, nil)
 	rec.ReadList(c, 0, 4, nil, wire.Refuse(wire.TooOld, ""))

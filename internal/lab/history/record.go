@@ -53,7 +53,7 @@ type Shard struct {
 	Fates    []Fate
 	// Entries holds each distinct line of the lists that were read, once.
 	Entries []Entry
-	// Weights holds each entry's evidence codes and then its audit weights.
+	// Weights holds each entry's positives codes and then its quality weights.
 	Weights []byte
 }
 

@@ -130,7 +130,7 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 				continue
 			}
 			e := Entry{Site: site, Generation: line.Generation, Version: line.Version, Revision: line.Revision}
-			l.scratch = append(l.scratch, l.index.intern(s, e, line.Evidence, line.Audit))
+			l.scratch = append(l.scratch, l.index.intern(s, e, line.Positives, line.Quality))
 		}
 		if list := NewList(l.scratch); list != l.last {
 			l.last = list

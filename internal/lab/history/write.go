@@ -74,8 +74,8 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 			word(a.Flaw.String()).number(a.Version).hash(a.Digest).end()
 	}
 	for i, e := range s.Entries {
-		evidence, audit := s.WeightsOf(uint32(i), classes)
-		w.word("entry").number(shard).entry(e).bytes(evidence).bytes(audit).end()
+		positives, quality := s.WeightsOf(uint32(i), classes)
+		w.word("entry").number(shard).entry(e).bytes(positives).bytes(quality).end()
 	}
 	var list []uint32
 	for _, r := range s.Reads {

@@ -36,7 +36,7 @@ const (
 	extraValue
 	noSuchShard
 	flippedBit
-	tooMuchEvidence
+	tooManyPositives
 	damages
 )
 
@@ -64,8 +64,8 @@ func (u *upload) AppendFrame(dst []byte) []byte {
 		switch u.damage {
 		case extraValue:
 			c = append(c, 0)
-		case tooMuchEvidence:
-			c.Evidence(classes)[0] = wire.MaxEvidenceCode + 1
+		case tooManyPositives:
+			c.Positives(classes)[0] = wire.MaxPositivesCode + 1
 		}
 		dst = wire.AppendFrame(dst, wire.Frame{Shard: u.Shard, Revision: u.Revision, Content: c}, classes, wire.Plain)
 	})

@@ -56,8 +56,8 @@ class Weight:
     """The site's voice in one class, and why it is low if it is."""
 
     name: str
-    evidence: int
-    audit: int
+    positives: int
+    quality_weight: int
     why: str
 
 
@@ -100,5 +100,7 @@ def known_fields(cls: type[Any], body: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def parse_standing(body: Mapping[str, Any]) -> Standing:
-    weights = tuple(Weight(w["class"], w["evidence"], w["audit"], w.get("why", "")) for w in body["weights"] or ())
+    weights = tuple(
+        Weight(w["class"], w["positives"], w["quality_weight"], w.get("why", "")) for w in body["weights"] or ()
+    )
     return Standing(**{**known_fields(Standing, body), "weights": weights})

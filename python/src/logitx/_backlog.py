@@ -52,7 +52,7 @@ class Backlog:
         """Those with pending uploads, oldest first."""
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, scored, audit IS NOT NULL AND scored <= raised AS unscored
+                """SELECT id, revision, fixed, generation, scored, validation IS NOT NULL AND scored <= raised AS unscored
                    FROM models m
                    WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
                    ORDER BY id"""
@@ -76,9 +76,9 @@ class Backlog:
                 if answer["known"]:
                     db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
 
-    def audit(self, model: int) -> bytes:
+    def validation(self, model: int) -> bytes:
         with self._database.read() as db:
-            return bytes(db.execute("SELECT audit FROM models WHERE id = ?", (model,)).fetchone()[0])
+            return bytes(db.execute("SELECT validation FROM models WHERE id = ?", (model,)).fetchone()[0])
 
     def scored(self, model: int) -> None:
         with self._database.write() as db:
@@ -143,7 +143,9 @@ class Backlog:
             )
             db.execute(f"DELETE FROM models WHERE fixed AND {idle.format('WHERE')}", (KEEP_MODELS,))
             with_bodies = idle.format("JOIN bodies ON upload = u.id WHERE")
-            db.execute(f"UPDATE models SET audit = NULL WHERE audit IS NOT NULL AND {with_bodies}", (KEEP_MODELS,))
+            db.execute(
+                f"UPDATE models SET validation = NULL WHERE validation IS NOT NULL AND {with_bodies}", (KEEP_MODELS,)
+            )
 
 
 def _send_again(db: sqlite3.Connection, lost: Mapping[str, Any]) -> None:

@@ -33,7 +33,7 @@ class Exchange:
     shards: int
     items_per_shard: int
     single_label: bool = False
-    audit_items: int = 0
+    validation_items: int = 0
 
     def shard(self, number: SupportsIndex) -> Shard:
         """The shard of this number, if the exchange has one."""
@@ -77,7 +77,12 @@ class Credentials:
                 raise CredentialsError(f"{path} must list the nodes' addresses, each starting with https://")
             x = file["exchange"]
             exchange = Exchange(
-                x["name"], tuple(x["classes"]), x["shards"], x["items_per_shard"], x["single_label"], x["audit_items"]
+                x["name"],
+                tuple(x["classes"]),
+                x["shards"],
+                x["items_per_shard"],
+                x["single_label"],
+                x["validation_items"],
             )
             clock = {key: x[key] for key in ("generation", "history")}
             return cls(

@@ -16,8 +16,8 @@ _HEADER = struct.Struct("<BBHIQII")
 _U32 = struct.Struct("<I")
 
 
-def digest(generation: int, evidence: bytes, values: Values) -> bytes:
-    return hashlib.sha256(_U32.pack(generation) + evidence + values.tobytes()).digest()
+def digest(generation: int, positives: bytes, values: Values) -> bytes:
+    return hashlib.sha256(_U32.pack(generation) + positives + values.tobytes()).digest()
 
 
 def pack(values: Values, stride: int) -> bytes:
@@ -32,9 +32,9 @@ def unpack(packed: bytes, classes: int, items: int) -> Values:
     return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
 
 
-def seal(evidence: bytes, packed: bytes) -> bytes:
+def seal(positives: bytes, packed: bytes) -> bytes:
     """A frame's body and checksum. Made before spooling, so that the checksum covers the disk as well as the link."""
-    return evidence + packed + _U32.pack(zlib.crc32(evidence + packed))
+    return positives + packed + _U32.pack(zlib.crc32(positives + packed))
 
 
 def is_intact(sealed: bytes) -> bool:

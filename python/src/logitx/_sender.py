@@ -187,7 +187,7 @@ class Sender:
         if self._is_hopeless(model):
             return False
         if model["unscored"]:
-            self._send_audit(model)
+            self._send_validation(model)
             return True
         held_back = self._blocked.held_back(self._longest_pause_s())
         uploads = self._backlog.take(model["id"], self._link.pace.batch(), held_back)
@@ -195,14 +195,14 @@ class Sender:
             self._lanes.send(uploads)
         return bool(uploads)
 
-    def _send_audit(self, model: sqlite3.Row) -> None:
+    def _send_validation(self, model: sqlite3.Row) -> None:
         revision = model["revision"] + model["scored"]  # the cluster scores each revision that an upload may have
-        content = frame(self._classes, 0, revision, model["generation"], self._backlog.audit(model["id"]))
+        content = frame(self._classes, 0, revision, model["generation"], self._backlog.validation(model["id"]))
         try:
-            path = f"/revisions/{revision}/audit"
+            path = f"/revisions/{revision}/validation"
             self._link.ask("PUT", path, content=content, headers={"Content-Type": MEDIA_UPLOADS})
         except RefusedError as error:
-            log.warning("revision %d was not scored on the audit set: %s", revision, error)
+            log.warning("revision %d was not scored on the validation set: %s", revision, error)
         self._backlog.scored(model["id"])
 
     def _recover(self, error: Exception) -> None:

@@ -31,7 +31,7 @@ class Model:
         self.generation: int = row["generation"]
         self._spool = spool
         self._id: int = row["id"]
-        self._evidence: bytes = row["evidence"]
+        self._positives: bytes = row["positives"]
         self._stride: int = row["stride"]
 
     @property
@@ -108,7 +108,7 @@ class Site(Reader):
             log.info("using the last assignments known: %s", error)
         return self._shards(known)
 
-    def new_model(self, generation: int, positives: Any = None, audit_logits: Any = None) -> Model:
+    def new_model(self, generation: int, positives: Any = None, validation_logits: Any = None) -> Model:
         """Declares a newly trained model. It needs no connection.
 
         Parameters
@@ -118,21 +118,25 @@ class Site(Reader):
         positives
             The number of positive cases of each class that it was trained on; 0 abstains from a class.
             Only the nearest power of two leaves the site.
-        audit_logits
-            Its logits for the exchange's audit items, as items x classes.
+        validation_logits
+            Its logits for the exchange's validation items, as items x classes.
         """
         x = self.exchange
         if not isinstance(generation, SupportsIndex) or not 1 <= operator.index(generation) < 2**32:
             raise BadInputError(f"generation is {generation!r}; give what site.generation() returned before training")
-        evidence, audit = values.evidence_codes(positives, len(x.classes)), None
-        if audit_logits is not None:
-            if not x.audit_items:
-                raise BadInputError(f"{x.name} has no audit set, so leave audit_logits out")
+        positives, validation = values.positives_codes(positives, len(x.classes)), None
+        if validation_logits is not None:
+            if not x.validation_items:
+                raise BadInputError(f"{x.name} has no validation set, so leave validation_logits out")
             # Always fine: ties between coarse values would lower the model's score.
-            shape = (x.audit_items, len(x.classes))
-            scored = values.from_logits("audit_logits", audit_logits, shape, single_label=x.single_label, stride=1)
-            audit = frames.seal(evidence, frames.pack(scored, 1))
-        return Model(self._spool, self._spool.add_model(operator.index(generation), evidence, self._stride, audit))
+            shape = (x.validation_items, len(x.classes))
+            scored = values.from_logits(
+                "validation_logits", validation_logits, shape, single_label=x.single_label, stride=1
+            )
+            validation = frames.seal(positives, frames.pack(scored, 1))
+        return Model(
+            self._spool, self._spool.add_model(operator.index(generation), positives, self._stride, validation)
+        )
 
     def last_model(self) -> Model | None:
         """The newest model in the spool, to go on with a pass after a restart."""
@@ -156,8 +160,8 @@ class Site(Reader):
             plain = values.from_logits("logits", logits, shape, single_label=x.single_label, stride=model._stride)
         else:
             plain = values.from_probabilities(probabilities, shape, stride=model._stride)
-        digest = frames.digest(model.generation, model._evidence, plain)
-        self._spool.add(model_id, number, digest, frames.seal(model._evidence, frames.pack(plain, model._stride)))
+        digest = frames.digest(model.generation, model._positives, plain)
+        self._spool.add(model_id, number, digest, frames.seal(model._positives, frames.pack(plain, model._stride)))
         self._sender.wake.set()
 
     def flush(self, timeout_s: float | None = 30.0) -> list[Answer]:

@@ -25,10 +25,10 @@ CREATE TABLE IF NOT EXISTS models (
     fixed INTEGER NOT NULL DEFAULT 0,    -- nothing is sent before this is 1; after, the revision never changes
     run INTEGER NOT NULL,                -- the opening of the spool that made it
     generation INTEGER NOT NULL,
-    evidence BLOB NOT NULL,
+    positives BLOB NOT NULL,
     stride INTEGER NOT NULL,
-    scored INTEGER NOT NULL DEFAULT 0,   -- how many revisions, from its own upwards, have had the audit sent
-    audit BLOB
+    scored INTEGER NOT NULL DEFAULT 0,   -- how many revisions, from its own upwards, have had the validation predictions sent
+    validation BLOB
 );
 CREATE TABLE IF NOT EXISTS uploads (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -117,20 +117,20 @@ class Spool:
                 db, "highest_revision", max(clock.get("highest_revision", 0), notes.get(db, "highest_revision", 0))
             )
 
-    def add_model(self, generation: int, evidence: bytes, stride: int, audit: bytes | None) -> sqlite3.Row:
+    def add_model(self, generation: int, positives: bytes, stride: int, validation: bytes | None) -> sqlite3.Row:
         with self.database.write() as db:
             (own,) = db.execute("SELECT coalesce(max(revision), 0) FROM models").fetchone()
             revision = revisions.after(max(own, notes.get(db, "highest_revision")))
             cursor = db.execute(
-                "INSERT INTO models (revision, run, generation, evidence, stride, audit) VALUES (?, ?, ?, ?, ?, ?)",
-                (revision, self.run, generation, evidence, stride, audit),
+                "INSERT INTO models (revision, run, generation, positives, stride, validation) VALUES (?, ?, ?, ?, ?, ?)",
+                (revision, self.run, generation, positives, stride, validation),
             )
             return self.model(cursor.lastrowid or 0)
 
     def model(self, model: int) -> sqlite3.Row:
         with self.database.read() as db:
             row: sqlite3.Row | None = db.execute(
-                "SELECT id, revision, generation, evidence, stride FROM models WHERE id = ?", (model,)
+                "SELECT id, revision, generation, positives, stride FROM models WHERE id = ?", (model,)
             ).fetchone()
         if row is None:
             raise BadInputError("this model is so old that the spool has forgotten it; make a new one")

@@ -12,7 +12,7 @@ FINE = 0.125
 COARSE = 0.5
 """A step for slow links: two bits a value fewer."""
 
-MAX_EVIDENCE_CODE = 11
+MAX_POSITIVES_CODE = 11
 
 Floats = NDArray[np.float32]
 Values = NDArray[np.int8]
@@ -43,14 +43,14 @@ def from_probabilities(array: Any, shape: tuple[int, int], *, stride: int) -> Va
     return _quantise(_logit(p), stride)
 
 
-def evidence_codes(positives: Any, classes: int) -> bytes:
+def positives_codes(positives: Any, classes: int) -> bytes:
     """Rounds counts to powers of two, so that the exact counts never leave the site."""
-    if positives is None:
+    if positives are None:
         return bytes([1] * classes)
     counts = _checked("positives", positives, (classes,))
     if counts.min() < 0:
         raise BadInputError(f"positives counts cases, so it cannot hold {counts.min():g}")
-    codes = np.minimum(np.rint(np.log2(np.maximum(counts, 1))) + 1, MAX_EVIDENCE_CODE)
+    codes = np.minimum(np.rint(np.log2(np.maximum(counts, 1))) + 1, MAX_POSITIVES_CODE)
     return np.where(counts == 0, 0, codes).astype(np.uint8).tobytes()
 
 

@@ -28,8 +28,8 @@ class Listed:
     version: int
     revision: int
     generation: int
-    evidence: tuple[int, ...]
-    audit: tuple[int, ...]
+    positives: tuple[int, ...]
+    quality_weight: tuple[int, ...]
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,11 +84,11 @@ def _parse(data: bytes, exchange: Exchange) -> Version:
         version, revision, trained, length = _LISTED.unpack_from(data, at)
         at += _LISTED.size + length
         site = data[at - length : at].decode()
-        evidence = tuple(1 << code >> 1 for code in data[at : at + classes])
-        audit = tuple(data[at + classes : at + 2 * classes])
+        positives = tuple(1 << code >> 1 for code in data[at : at + classes])
+        quality_weight = tuple(data[at + classes : at + 2 * classes])
         at += 2 * classes
         receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
-        receipts.append(Listed(receipt_id, site, version, revision, trained, evidence, audit))
+        receipts.append(Listed(receipt_id, site, version, revision, trained, positives, quality_weight))
     if at != len(data):
         raise ValueError("its length does not match its header")
     return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts)
