@@ -711,6 +711,23 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
+  /v1/exchanges/{exchange}/quality:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getQuality
+      tags: [administration]
+      x-roles: [admin]
+      summary: How good the consensus is, and which sites need attention
+      description: docs/quality.md explains the figures and the warnings.
+      responses:
+        "200":
+          description: The latest figures, their trend, and each site's warnings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Quality"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
   /v1/audit-log:
     get:
       operationId: getAuditLog
@@ -998,6 +1015,62 @@ components:
                   shards: {$ref: "#/components/schemas/Uint32"}
                   positives: {type: number}
                   quality_weight: {type: number}
+    AUROC: {type: number, minimum: 0, maximum: 1, nullable: true, description: Null if it cannot be had.}
+    Sentences: {type: array, items: {type: string}}
+    Quality:
+      allOf:
+        - $ref: "#/components/schemas/Generation"
+        - type: object
+          required: [validation_items, validation_auroc, best_site_auroc, classes, trend, warnings, sites]
+          properties:
+            validation_items: {$ref: "#/components/schemas/Uint32"}
+            validation_auroc: {$ref: "#/components/schemas/AUROC"}
+            best_site: {type: string, description: The single site with the highest mean AUROC.}
+            best_site_auroc: {$ref: "#/components/schemas/AUROC"}
+            classes:
+              type: array
+              items:
+                type: object
+                required: [class, validation_positives, validation_auroc, best_site_auroc]
+                properties:
+                  class: {type: string}
+                  validation_positives: {$ref: "#/components/schemas/Uint32"}
+                  validation_auroc: {$ref: "#/components/schemas/AUROC"}
+                  best_site: {type: string}
+                  best_site_auroc: {$ref: "#/components/schemas/AUROC"}
+            trend:
+              type: array
+              description: The last figures of each generation, oldest first. Older generations are further apart.
+              items:
+                type: object
+                required: [generation, validation_auroc, best_site_auroc, class_aurocs, best_site_class_aurocs]
+                properties:
+                  generation: {$ref: "#/components/schemas/Uint32"}
+                  validation_auroc: {$ref: "#/components/schemas/AUROC"}
+                  best_site_auroc: {$ref: "#/components/schemas/AUROC"}
+                  class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
+                  best_site_class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
+            warnings: {$ref: "#/components/schemas/Sentences"}
+            sites:
+              type: array
+              items:
+                type: object
+                required: [name, kind, region, warnings, warning_kinds, advice, validation_auroc, disagreement]
+                properties:
+                  name: {type: string}
+                  kind: {type: string}
+                  region: {type: string}
+                  warnings: {$ref: "#/components/schemas/Sentences"}
+                  warning_kinds:
+                    type: array
+                    description: The kind of each warning.
+                    items: {type: string, enum: [uploads_disagree, wild_values, too_good, no_skill, offset, far_from_others]}
+                  advice: {$ref: "#/components/schemas/Sentences"}
+                  validation_auroc: {$ref: "#/components/schemas/AUROC"}
+                  disagreement:
+                    type: number
+                    nullable: true
+                    description: How far its uploads are from the other sites', as a multiple of what is expected of it.
     Addresses: {type: array, description: Those of the cluster's nodes., items: {type: string}}
     Shards:
       allOf:
@@ -1134,6 +1207,7 @@ components:
         - type: object
           required: [weights, addresses]
           properties:
+            warnings: {$ref: "#/components/schemas/Sentences"}
             addresses: {$ref: "#/components/schemas/Addresses"}
             weights:
               type: array

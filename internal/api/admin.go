@@ -27,6 +27,10 @@ func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return describe(a, w, c, (*exchange.Exchange).Overview)
 }
 
+func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return describe(a, w, c, (*exchange.Exchange).DescribeQuality)
+}
+
 func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	log, err := a.node.AuditLog(c)
 	return reply(w, log, err)

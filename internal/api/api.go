@@ -86,6 +86,7 @@ func (a *API) routes() []route {
 		{"PATCH " + x, admin, a.changeExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"GET " + x + "/coverage", admin, a.coverage},
+		{"GET " + x + "/quality", admin, a.quality},
 		{"GET " + x + "/sites", admin, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
 		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},

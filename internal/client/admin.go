@@ -64,6 +64,11 @@ func (c *Client) Sites(ctx context.Context, exchange string) ([]wire.Site, error
 	return list.Sites, err
 }
 
+// Quality says how good an exchange's consensus is, and which sites need attention.
+func (c *Client) Quality(ctx context.Context, exchange string) (wire.Quality, error) {
+	return call[wire.Quality](ctx, c, http.MethodGet, ExchangePath(exchange)+"/quality", nil)
+}
+
 // Readers lists an exchange's readers.
 func (c *Client) Readers(ctx context.Context, exchange string) ([]wire.Reader, error) {
 	list, err := call[wire.Readers](ctx, c, http.MethodGet, ExchangePath(exchange)+"/readers", nil)

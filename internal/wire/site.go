@@ -77,6 +77,8 @@ type Standing struct {
 	Generation
 	// Weights is that of the site's newest model, for each class.
 	Weights []Weight `json:"weights"`
+	// Warnings are sentences that say what seems wrong with the site's uploads, and what to check.
+	Warnings []string `json:"warnings,omitempty"`
 	// Addresses are those of the nodes.
 	Addresses []string `json:"addresses"`
 }

@@ -1,0 +1,80 @@
+package wire
+
+// Quality says how good an exchange's consensus is, and which sites need attention. Only administrators may see it,
+// because its figures depend on the validation labels. docs/quality.md explains each of them.
+// A figure that cannot be had, such as an AUROC without a validation set, is null.
+type Quality struct {
+	Generation
+	ValidationItems uint32 `json:"validation_items"`
+	// ValidationAUROC is that of the consensus rule applied to the sites' newest validation predictions, as a mean over
+	// the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
+	ValidationAUROC *float64 `json:"validation_auroc"`
+	// BestSite is the single site with the highest such mean, and BestSiteAUROC is its mean.
+	BestSite      string         `json:"best_site,omitempty"`
+	BestSiteAUROC *float64       `json:"best_site_auroc"`
+	Classes       []ClassQuality `json:"classes"`
+	// Trend has the last figures of past generations and of this one, oldest first. It is bounded, so older
+	// generations are further apart.
+	Trend []QualityPoint `json:"trend"`
+	// Warnings are sentences about the exchange as a whole.
+	Warnings []string `json:"warnings"`
+	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
+	Sites []SiteQuality `json:"sites"`
+}
+
+// ClassQuality is the quality of one class.
+type ClassQuality struct {
+	Class string `json:"class"`
+	// ValidationPositives counts the class's positive cases in the validation set. With few, an AUROC is mostly noise.
+	ValidationPositives uint32   `json:"validation_positives"`
+	ValidationAUROC     *float64 `json:"validation_auroc"`
+	// BestSite is the best single site in this class, which need not be the best over all classes.
+	BestSite      string   `json:"best_site,omitempty"`
+	BestSiteAUROC *float64 `json:"best_site_auroc"`
+}
+
+// QualityPoint is the quality at the end of one generation.
+type QualityPoint struct {
+	Generation      uint32   `json:"generation"`
+	ValidationAUROC *float64 `json:"validation_auroc"`
+	BestSiteAUROC   *float64 `json:"best_site_auroc"`
+	// ClassAUROCs and BestSiteClassAUROCs are in the order of the classes.
+	ClassAUROCs         []*float64 `json:"class_aurocs"`
+	BestSiteClassAUROCs []*float64 `json:"best_site_class_aurocs"`
+}
+
+// SiteQuality is what is known of one site's predictions.
+type SiteQuality struct {
+	Name   string `json:"name"`
+	Kind   string `json:"kind"`
+	Region string `json:"region"`
+	// Warnings are sentences that say what is wrong and what to check. WarningKinds has the kind of each, for programs.
+	Warnings     []string      `json:"warnings"`
+	WarningKinds []WarningKind `json:"warning_kinds"`
+	// Advice is about what does no harm but could be better, such as an offset that the coordinator corrects.
+	Advice []string `json:"advice"`
+	// ValidationAUROC is that of the site's newest scored model, as a mean over the classes that it answers.
+	ValidationAUROC *float64 `json:"validation_auroc"`
+	// Disagreement is how far the site's uploads are from the other sites', as a multiple of what is to be expected
+	// of it. It is about 1 for a sound site, and null until enough of its uploads have been compared.
+	Disagreement *float64 `json:"disagreement"`
+}
+
+// WarningKind is a stable name for a kind of warning about a site.
+type WarningKind string
+
+// The kinds of warning.
+const (
+	// WarnDisagrees is for uploads that are much further from the other sites' than the site's validation predictions are.
+	WarnDisagrees WarningKind = "uploads_disagree"
+	// WarnWildValues is for uploads of which a share contradicts the other sites outright.
+	WarnWildValues WarningKind = "wild_values"
+	// WarnTooGood is for validation predictions that no honest model is likely to make.
+	WarnTooGood WarningKind = "too_good"
+	// WarnNoSkill is for validation predictions that are no better than a guess.
+	WarnNoSkill WarningKind = "no_skill"
+	// WarnOffset is for a hospital whose logits are shifted from the others', in an exchange that cannot correct that.
+	WarnOffset WarningKind = "offset"
+	// WarnFarFromOthers is for uploads that are unlike the other sites', from a model with no validation predictions.
+	WarnFarFromOthers WarningKind = "far_from_others"
+)
