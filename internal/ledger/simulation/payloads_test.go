@@ -51,7 +51,7 @@ func newState() *exchange.State {
 func (p *process) recordOf(number uint64, m *roster.Membership, holders []uint64) []byte {
 	u := exchange.Upload{
 		Serial: p.state.Exchanges[0].Sites[0].Serial, Shard: shardOf(number), Revision: number, Generation: 1,
-		Digest: digestOf(number), Evidence: []byte{1},
+		Digest: digestOf(number), Positives: []byte{1},
 	}
 	return exchange.Command{Record: &exchange.Record{Epoch: m.Epoch, Holders: holders, Uploads: []exchange.Upload{u}}}.Encode()
 }
