@@ -906,7 +906,7 @@ components:
         reason:
           type: string
           description: Stable; docs/api.md explains each.
-          enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape,
+          enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape, wrong_validation_set,
                  unknown_shard, malformed, too_large, unknown_format, bad_checksum, cut_stream, unknown_exchange,
                  no_version, not_found, exists, unsafe, bad_token, forbidden, overloaded, no_quorum, catching_up,
                  over_quota, disk_full, unavailable]

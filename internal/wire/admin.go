@@ -41,8 +41,22 @@ type Exchange struct {
 	Settings
 	Generation
 	ValidationItems uint32 `json:"validation_items"`
+	// ValidationSet is the name of the validation set, if there is one.
+	ValidationSet string `json:"validation_set,omitempty"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
+}
+
+// InitialValidationSet is the name of the validation set that an exchange is created with.
+// Predictions that name no set are taken to be for this one.
+const InitialValidationSet = "initial"
+
+// ValidationSet replaces an exchange's validation set, or gives it its first. Repeating the same request is harmless.
+type ValidationSet struct {
+	// Name is how a site says which set it has predicted. It must differ from that of the set that is replaced.
+	Name string `json:"name"`
+	// Labels is class-major, a 0 or 1 for each class and item.
+	Labels []byte `json:"labels"`
 }
 
 // Pin names the manifest of an exchange's reference set.

@@ -14,6 +14,8 @@ var le = binary.LittleEndian
 const (
 	MaxRevision      = 1<<53 - 1 // what every JSON reader holds exactly
 	MaxPositivesCode = 11
+	// UndeclaredPositives is the code of a site that keeps its count to itself. No cap is higher, so it is given its cap.
+	UndeclaredPositives = MaxPositivesCode
 
 	headerBytes     = 28
 	checksumBytes   = 4

@@ -34,9 +34,10 @@ type Backup struct {
 
 // The kinds of part in an export or a backup. docs/api.md has their layout.
 const (
-	PartVersion = 'v'
-	PartUpload  = 'u'
-	PartState   = 's'
+	PartVersion      = 'v'
+	PartUpload       = 'u'
+	PartState        = 's'
+	PartCalibrations = 'c'
 
 	partHead    = 'h'
 	partRefusal = 'r'
@@ -160,7 +161,7 @@ func (p *PartReader) Next() (kind byte, data []byte, err error) {
 		if refusal := new(Refusal); json.Unmarshal(p.data, refusal) == nil && refusal.Reason != "" {
 			return 0, nil, refusal
 		}
-	case partHead, PartVersion, PartUpload, PartState:
+	case partHead, PartVersion, PartUpload, PartState, PartCalibrations:
 		return kind, p.data, nil
 	}
 	return 0, nil, fmt.Errorf("%w: it has a part of unknown kind %q", ErrDamaged, kind)

@@ -42,6 +42,8 @@ const (
 	CatchingUp       Reason = "catching_up"
 	DiskFull         Reason = "disk_full"
 	Unavailable      Reason = "unavailable"
+
+	WrongValidationSet Reason = "wrong_validation_set"
 )
 
 const tryElsewhere = "send the same request to another node"
@@ -78,6 +80,8 @@ var reasons = map[Reason]struct {
 	CatchingUp:       {503, 500 * time.Millisecond, tryElsewhere},
 	DiskFull:         {503, 2 * time.Second, tryElsewhere},
 	Unavailable:      {503, 200 * time.Millisecond, tryElsewhere},
+
+	WrongValidationSet: {409, 0, "drop these predictions and send the model's uploads; ask the operator for the current validation items"},
 }
 
 // Reasons lists them all.

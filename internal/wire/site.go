@@ -75,6 +75,13 @@ type Shards struct {
 type Standing struct {
 	Site
 	Generation
+	// ValidationSet is the name of the validation set, if there is one.
+	ValidationSet string `json:"validation_set,omitempty"`
+	// ScoredRevision is the model whose score the site's newest model has: its own, or one that it inherits.
+	// It is absent if there is none.
+	ScoredRevision uint64 `json:"scored_revision,omitempty"`
+	// ScoresLeft is how many more of the site's models can be scored in this generation.
+	ScoresLeft int `json:"scores_left"`
 	// Weights is that of the site's newest model, for each class.
 	Weights []Weight `json:"weights"`
 	// Warnings are sentences that say what seems wrong with the site's uploads, and what to check.

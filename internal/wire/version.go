@@ -52,13 +52,29 @@ type Listed struct {
 	Version    uint64
 	Revision   uint64
 	Generation uint32
+	// Calibration names the map that is applied to the upload's values.
+	Calibration CalibrationID
+	// Pool is HospitalPool for a hospital. For a clinic it is the number of its pool, from 1 to MaxPools.
+	Pool uint8
+	// Group is below HospitalGroups. It says which hospitals share a voice on a shard that has more than HospitalGroups
+	// of them. It is 0 for a clinic.
+	Group uint8
 	// Positives holds codes, after caps.
 	Positives, Quality []byte
 }
 
+// These bound the voices of a version.
+const (
+	HospitalPool   = 0
+	MaxPools       = 16
+	HospitalGroups = 16
+)
+
 const (
 	versionHeaderBytes = 36
-	listedHeaderBytes  = 21
+	listedHeaderBytes  = 31
+	// listFollows is the header's third byte if there is a list. Lists without calibrations and pools had 1 there.
+	listFollows = 2
 )
 
 // EncodedBytes is the length of the binary form.
@@ -75,7 +91,7 @@ func (v *Version) EncodedBytes() int {
 func AppendVersion(dst []byte, v *Version) []byte {
 	dst = append(dst, Format, byte(v.Form), 0, 0)
 	if v.HasList {
-		dst[len(dst)-2] = 1
+		dst[len(dst)-2] = listFollows
 	}
 	dst = le.AppendUint64(le.AppendUint32(dst, v.Shard), v.Number)
 	for _, n := range [...]int{int(v.Generation), v.Shape.Items, v.Shape.Classes, v.Receipts, len(v.Labels)} {
@@ -85,6 +101,8 @@ func AppendVersion(dst []byte, v *Version) []byte {
 	for i := range v.List {
 		r := &v.List[i]
 		dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, r.Version), r.Revision), r.Generation)
+		dst = le.AppendUint64(dst, uint64(r.Calibration))
+		dst = append(dst, r.Pool, r.Group)
 		dst = append(append(dst, byte(len(r.Site))), r.Site...)
 		dst = append(append(dst, r.Positives...), r.Quality...)
 	}
@@ -98,11 +116,11 @@ func ParseVersion(b []byte) (*Version, error) {
 	if len(b) < versionHeaderBytes {
 		return nil, errVersionLength
 	}
-	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] > 1 || b[3] != 0 {
+	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows || b[3] != 0 {
 		return nil, fmt.Errorf("version format % x is unknown to this release", b[:4])
 	}
 	v := &Version{
-		Form: LabelForm(b[1]), HasList: b[2] == 1,
+		Form: LabelForm(b[1]), HasList: b[2] == listFollows,
 		Shard: le.Uint32(b[4:]), Number: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
 		Shape:    Shape{Items: int(le.Uint32(b[20:])), Classes: int(le.Uint32(b[24:]))},
 		Receipts: int(le.Uint32(b[28:])),
@@ -120,13 +138,14 @@ func ParseVersion(b []byte) (*Version, error) {
 		v.List = make([]Listed, v.Receipts)
 	}
 	for i := range v.List {
-		if len(b) < listedHeaderBytes || len(b) < listedHeaderBytes+int(b[20])+2*classes {
+		if len(b) < listedHeaderBytes || len(b) < listedHeaderBytes+int(b[listedHeaderBytes-1])+2*classes {
 			return nil, errVersionLength
 		}
-		name := b[listedHeaderBytes:][:b[20]]
+		name := b[listedHeaderBytes:][:b[listedHeaderBytes-1]]
 		weights := b[listedHeaderBytes+len(name):]
 		v.List[i] = Listed{
 			Site: string(name), Version: le.Uint64(b), Revision: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
+			Calibration: CalibrationID(le.Uint64(b[20:])), Pool: b[28], Group: b[29],
 			Positives: weights[:classes], Quality: weights[classes:][:classes],
 		}
 		b = weights[2*classes:]
@@ -150,13 +169,16 @@ type VersionJSON struct {
 
 // ListedJSON is one receipt of a VersionJSON.
 type ListedJSON struct {
-	ID         string   `json:"id"`
-	Site       string   `json:"site"`
-	Version    uint64   `json:"version"`
-	Revision   uint64   `json:"revision"`
-	Generation uint32   `json:"generation"`
-	Positives  []uint32 `json:"positives"`
-	Quality    []uint32 `json:"quality_weight"`
+	ID          string        `json:"id"`
+	Site        string        `json:"site"`
+	Version     uint64        `json:"version"`
+	Revision    uint64        `json:"revision"`
+	Generation  uint32        `json:"generation"`
+	Calibration CalibrationID `json:"calibration"`
+	Pool        uint8         `json:"pool"`
+	Group       uint8         `json:"group"`
+	Positives   []uint32      `json:"positives"`
+	Quality     []uint32      `json:"quality_weight"`
 }
 
 // JSON converts a version of the named exchange.
@@ -169,6 +191,7 @@ func (v *Version) JSON(exchange string) (VersionJSON, error) {
 		l := ListedJSON{
 			ID:   ReceiptID{exchange, v.Shard, r.Version, r.Site}.String(),
 			Site: r.Site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
+			Calibration: r.Calibration, Pool: r.Pool, Group: r.Group,
 		}
 		for c, code := range r.Positives {
 			l.Positives, l.Quality = append(l.Positives, Positives(code)), append(l.Quality, uint32(r.Quality[c]))
