@@ -1,7 +1,7 @@
 # Shards that cannot be stored
 
 With zones, a node keeps a separate line of batches for each set of owners, so a shard whose owners have failed holds up no other shard.
-When a set takes more than a second to store a batch, the node refuses its uploads at once, and goes on saving a few of them in the background.
+When too many of a set's owners have stored nothing for a second, the node refuses its uploads at once, and goes on saving a few of them in the background.
 
 ## The problem
 
@@ -38,6 +38,16 @@ One request of 1,100 frames that alternate between blocked and healthy shards, o
 | stalled | 24.0 s, and healthy shards were refused too | 1.06 s | 40 to 51 ms |
 | catching up | 24.0 s, and healthy shards were refused too | 1.05 s | 39 to 45 ms |
 
+These are from the first rule for noticing, described below. With the present one, on a much busier machine, the first request took 1.1 to 1.5 s and the later ones 59 to 150 ms.
+
+## Slow is not stalled
+
+At first a set was blocked whenever one save took over a second. A torture schedule on 9 nodes with narrow links, on a machine with a load average
+above 200, then had a gap of 4.3 s before any fault had begun. Its record shows saves slowing down, then refusals, and then over 500 abandoned attempts
+in each half second, as clients left one node for the next and sent everything again. We cannot tell how much of that gap was the machine's, but the refusals
+can only have made it worse. Now an owner is stalled only if it has synced nothing at all for that node in the last second, at two looks in a row.
+`TestOwnersBehindCrowdedLinksAreWaitedFor` fails with the first rule.
+
 ## The client had the same fault
 
 The Python client sends its oldest upload first, and after any refusal goes back to one frame at a time. So one blocked shard kept a site's
@@ -48,5 +58,5 @@ a node at any such refusal.
 ## What it costs
 
 - In the second that it takes to notice, frames behind a blocked one in the same request still wait, and so can others if the blocked ones use up the room.
-- Owners that are overloaded for more than a second now cause refusals, which clients retry, where they used to cause only waiting.
+- Owners whose every sync takes over a second can now cause refusals, which clients retry, where they used to cause only waiting.
 - A node proposes one record for each set of owners that has uploads, not one for all. The ledger still syncs them together.

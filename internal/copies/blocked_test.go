@@ -3,10 +3,13 @@ package copies_test
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/link"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -90,4 +93,31 @@ func TestAnUploadWhoseOwnerIsVerySlowCountsOnARetry(t *testing.T) {
 
 	l.must(slow.End())
 	l.eventually("receipts at the first try again", func() error { return errors.Join(l.upload(1), l.upload(1)) })
+}
+
+// Refusing uploads on crowded links would have the sites send them again, and crowd the links further.
+func TestOwnersBehindCrowdedLinksAreWaitedFor(t *testing.T) {
+	l := startLabWith(t, cluster.Options{Nodes: 6, Zones: 3, Link: link.Spec{Kbit: 2000}})
+	// Each request takes a link for a tenth of a second, and they come five times as fast, so the last waits for seconds.
+	var requests sync.WaitGroup
+	var refused atomic.Int64
+	for range 30 {
+		var frames []wire.Frame
+		for range 16 {
+			frames = append(frames, l.newFrame())
+		}
+		requests.Go(func() {
+			answers, _ := l.send(1, frames...)
+			for _, a := range answers {
+				if a.Refusal != nil && a.Refusal.Numbers["shard"] != 0 {
+					refused.Add(1)
+				}
+			}
+		})
+		time.Sleep(20 * time.Millisecond)
+	}
+	requests.Wait()
+	if refused.Load() > 0 {
+		t.Errorf("%d uploads were refused as blocked", refused.Load())
+	}
 }

@@ -42,6 +42,8 @@ type Copies struct {
 
 	turn atomic.Uint32 // spreads fetches over the peers
 	lag  lag
+	// ownProgress is that of this node's store; each link has its peer's.
+	ownProgress progress
 
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching *semaphore.Weighted

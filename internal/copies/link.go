@@ -31,13 +31,14 @@ const (
 
 // link is this node's way to one peer: a stream of pushes that is kept connected, and connections for fetches.
 type link struct {
-	network *peer.Network
-	to      address
-	ctx     context.Context
-	stop    context.CancelFunc
-	wake    chan struct{}
-	heard   atomic.Pointer[time.Time]
-	fetches idle.Pool
+	network  *peer.Network
+	to       address
+	ctx      context.Context
+	stop     context.CancelFunc
+	wake     chan struct{}
+	heard    atomic.Pointer[time.Time]
+	fetches  idle.Pool
+	progress progress
 
 	mu         sync.Mutex
 	queue      []queued
@@ -228,6 +229,7 @@ func (l *link) readAnswers(conn net.Conn) {
 		if !ok {
 			return
 		}
+		l.progress.note(outcome(b[16]))
 		w.tell(le.Uint64(b[8:]), outcome(b[16]))
 	}
 }

@@ -43,6 +43,7 @@ func (w waiter) tell(replica uint64, o outcome) { w.results <- result{w.holder, 
 type saving struct {
 	*Copies
 	stamp   uint64
+	began   time.Time
 	slices  ledger.Slices // of all the items
 	holders []holder
 	parcels []*parcel
@@ -94,10 +95,16 @@ func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 // It fails with a *NoRoom, ErrNewMembership or ErrBeyondReach, or when ctx ends.
 // The items are not used once it has returned, however slow any node is.
 func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64) (replicas []uint64, err error) {
+	return c.SaveWatching(ctx, m, items, stamp, nil)
+}
+
+// SaveWatching is Save, but calls stalled, once, if too many of the owners have stopped syncing anything.
+// If that says to give up, the error is ErrStalled. stalled may be nil.
+func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64, stalled func() (giveUp bool)) (replicas []uint64, err error) {
 	if len(items) == 0 || m == nil {
 		return nil, errors.New("saving payloads: there are none, or there is no membership")
 	}
-	s := saving{Copies: c, stamp: stamp}
+	s := saving{Copies: c, stamp: stamp, began: time.Now()}
 	s.deal(m, items)
 	defer func() {
 		for _, p := range s.parcels {
@@ -114,6 +121,8 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 	}
 	timer := time.NewTimer(retryRefused)
 	defer timer.Stop()
+	// It takes two looks in a row, since after a pause of this process the answers have yet to be read.
+	lookedStalled := false
 	for {
 		select {
 		case r := <-s.results:
@@ -139,6 +148,14 @@ func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload
 			if !c.BeyondReach().And(s.slices).IsZero() {
 				return nil, ErrBeyondReach
 			}
+			looksStalled := stalled != nil && s.looksStalled(m, replicas)
+			if looksStalled && lookedStalled {
+				if stalled() {
+					return nil, ErrStalled
+				}
+				stalled = nil
+			}
+			lookedStalled = looksStalled
 			for i := range s.holders {
 				if at := s.holders[i].retryAt; !at.IsZero() && !at.After(now) {
 					if err := s.try(i); err != nil {
@@ -167,7 +184,11 @@ func (s *saving) try(i int) (err error) {
 	h, w, c := &s.holders[i], waiter{s.results, i}, s.Copies
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
-		tell := func(err error) { w.tell(c.outcomeOf(err)) }
+		tell := func(err error) {
+			replica, outcome := c.outcomeOf(err)
+			c.ownProgress.note(outcome)
+			w.tell(replica, outcome)
+		}
 		if err := c.store.TryAppend(h.items, s.stamp, tell); err != nil {
 			tell(err)
 		}

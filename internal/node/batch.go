@@ -102,7 +102,7 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 	if noRoom, ok := errors.AsType[*copies.NoRoom](err); ok {
 		open, err = b.refuseWithoutRoom(open, noRoom), nil
 	}
-	if errors.Is(err, errBlocked) {
+	if errors.Is(err, copies.ErrStalled) {
 		b.detach(open)
 		open, err = nil, nil
 	}

@@ -11,30 +11,28 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-var errBlocked = errors.New("the owners of these shards are too slow to be waited for")
-
-// save is Copies.Save, but fails with errBlocked rather than let one ownerGroup hold up the others.
+// save is Copies.Save, but fails with copies.ErrStalled rather than let one ownerGroup hold up the others.
 func (b *batch) save(ctx context.Context, members *ledger.Membership, items []payload.Item, stampMs uint64) ([]uint64, error) {
 	switch {
 	case b.group.alone:
 		return b.n.Copies.Save(ctx, members, items, stampMs)
 	case b.detached:
-		end := b.group.timeSave()
-		holders, err := b.n.Copies.Save(ctx, members, items, stampMs)
+		hadStalled := false
+		holders, err := b.n.Copies.SaveWatching(ctx, members, items, stampMs, func() (giveUp bool) {
+			hadStalled = true
+			b.group.detachedStalled()
+			return false
+		})
 		_, noRoom := errors.AsType[*copies.NoRoom](err)
-		end(noRoom || errors.Is(err, copies.ErrBeyondReach))
+		b.group.detachedEnded(hadStalled, noRoom || errors.Is(err, copies.ErrBeyondReach))
 		return holders, err
 	case b.group.blocked():
-		return nil, errBlocked
+		return nil, copies.ErrStalled
 	}
-	prompt, cancel := context.WithTimeout(ctx, overdueAfter)
-	defer cancel()
-	holders, err := b.n.Copies.Save(prompt, members, items, stampMs)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	return b.n.Copies.SaveWatching(ctx, members, items, stampMs, func() (giveUp bool) {
 		b.group.block()
-		return nil, errBlocked
-	}
-	return holders, err
+		return true
+	})
 }
 
 // detach refuses uploads whose owners are blocked, and goes on with copies of as many as there is room for.

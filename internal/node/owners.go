@@ -4,17 +4,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 const (
-	// overdueAfter is how long the owners of some shards may take over a save before they count as blocked.
-	// A client that has heard nothing for this long tries another node in any case.
-	overdueAfter = time.Second
-	// blockedFor is how long they stay blocked after an overdue save has ended. It outlasts overdueAfter,
-	// so that the next save can show whether they still are before any upload waits for them again.
-	blockedFor = 2 * overdueAfter
+	// blockedFor is how long a group stays blocked after a stalled save has ended. It is long enough for
+	// the next save to show whether the owners are still stalled, before any upload waits for them again.
+	blockedFor = 2 * copies.StalledAfter
 	// maxDetachedBytes bounds the refused uploads that one group of owners is still being given. The batch
 	// that passes the bound is the last, so an upload of any size can have its turn.
 	maxDetachedBytes = 2 << 20
@@ -26,7 +24,7 @@ const (
 // group's owners fail, the other groups go on, and a site's revisions of one shard still keep their order.
 //
 // That is not enough by itself, since an upload that waits also holds room in the node, and holds back the answers
-// to the frames behind it in its request. So nothing waits for a group that is blocked. Its uploads are refused
+// to the frames behind it in its request. So nothing waits for a group whose owners have stalled. Its uploads are refused
 // at once, which tells the site nothing about whether they counted, and a few are detached: copied, and saved
 // with nobody waiting. Those show when the owners are back. If the owners are merely very slow,
 // a detached upload counts in the end, and the site's retry finds its receipt.
@@ -37,7 +35,7 @@ type ownerGroup struct {
 	turn <-chan struct{}
 
 	mu            sync.Mutex
-	overdue       int // saves in progress that began more than overdueAfter ago
+	stalled       int // saves in progress that have stalled
 	blockedUntil  time.Time
 	detachedBytes int
 }
@@ -45,36 +43,35 @@ type ownerGroup struct {
 func (g *ownerGroup) blocked() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.overdue > 0 || time.Now().Before(g.blockedUntil)
+	return g.stalled > 0 || time.Now().Before(g.blockedUntil)
 }
 
-// block notes that a save has been given up, or has ended, after overdueAfter.
+// block notes that a stalled save has been given up.
 func (g *ownerGroup) block() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.blockedUntil = time.Now().Add(blockedFor)
 }
 
-// timeSave times the save of detached uploads. Call the result when it has ended. If the save ended by
-// learning why it cannot succeed, the next will learn that at once, so the group need not stay blocked.
-func (g *ownerGroup) timeSave() (end func(explained bool)) {
-	timer := time.AfterFunc(overdueAfter, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.overdue++
-	})
-	return func(explained bool) {
-		late := !timer.Stop()
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if late {
-			g.overdue--
-		}
-		if late && !explained {
-			g.blockedUntil = time.Now().Add(blockedFor)
-		} else {
-			g.blockedUntil = time.Time{}
-		}
+// detachedStalled keeps the group blocked until the save of detached uploads has ended.
+func (g *ownerGroup) detachedStalled() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stalled++
+}
+
+// detachedEnded lets the group go on, unless that save had stalled. If it ended by learning why
+// it cannot succeed, it is explained: the next will learn that at once, so the group need not stay blocked.
+func (g *ownerGroup) detachedEnded(hadStalled, explained bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if hadStalled {
+		g.stalled--
+	}
+	if hadStalled && !explained {
+		g.blockedUntil = time.Now().Add(blockedFor)
+	} else {
+		g.blockedUntil = time.Time{}
 	}
 }
 
