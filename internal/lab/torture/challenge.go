@@ -213,15 +213,19 @@ func (s *stage) countDamaged(nodes []int) {
 	}
 }
 
-// hasLatentDamage says whether a disk has a defect that shows only when the right place is read. Status cannot know
-// of one before then, so its claims do not cover it. A disk on which every read fails is found by the node's own test.
+// latent is true of a defect that shows only when the right place on a disk is read. Status cannot know of one before
+// then, so its claims do not cover it. A disk on which every read fails is found by the node's own test.
+func latent(f cluster.Fault) bool {
+	someReadsFail := f.Do == cluster.FailRead && (f.In != "" || f.Percent < 100)
+	return f.Do == cluster.FlipBit || f.Do == cluster.BadSector || someReadsFail
+}
+
+// hasLatentDamage says whether a latent fault is in force, or a bit has been flipped, which lasts.
 func (s *stage) hasLatentDamage() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for a := range s.inForce {
-		f := a.Fault
-		someReadsFail := f.Do == cluster.FailRead && (f.In != "" || f.Percent < 100)
-		if f.Do == cluster.FlipBit || f.Do == cluster.BadSector || someReadsFail {
+		if latent(a.Fault) {
 			return true
 		}
 	}

@@ -198,11 +198,17 @@ func (d dice) faults(nodes int, narrow bool) (plan []cluster.Fault) {
 	return plan
 }
 
-// momentToChallenge is soon after a fault has begun, which status may overlook, or ended, when it may be too hopeful.
+// momentToChallenge is in the middle of a fault, which status may overlook, or just after its end, when status may be
+// too hopeful. It comes before the first latent fault, which would rule a challenge out. The plan is in order of time.
 func (d dice) momentToChallenge(plan []cluster.Fault) time.Duration {
-	const justAfter = 20 * time.Millisecond
+	const moment = 20 * time.Millisecond
+	latest := faultTime - moment
+	if first := slices.IndexFunc(plan, latent); first >= 0 {
+		latest = plan[first].At - moment
+		plan = plan[:first+1]
+	}
 	f := oneOf(d, plan...)
-	return min(f.At+oneOf(d, f.For/2, f.For/2, f.For+justAfter), faultTime-justAfter)
+	return min(f.At+oneOf(d, f.For/2, f.For/2, f.For+moment), latest)
 }
 
 func (d dice) fault(kind cluster.Kind, nodes int) cluster.Fault {
