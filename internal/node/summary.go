@@ -153,6 +153,6 @@ func (a *assessment) rebootWarning(s *wire.Status) []string {
 	}
 	return []string{fmt.Sprintf("If %s now, the cluster may stop until %s can take part again, because a rebooted node "+
 		"cannot prove that its disk was not restored from a backup. To avoid this, repair what is broken first, remove a dead node with "+
-		"`logitx node remove`, or keep the rollback markers on a second device. One clean reboot at a time does no harm if the "+
+		"`logitx node remove`, or keep the rollback markers on a second device. One clean reboot at a time costs only the time that it takes, if the "+
 		"init system announces it to the node, as deploy/logitx.service does.", who, strings.Join(absent, " and "))}
 }

@@ -13,7 +13,7 @@ function showHealth(status) {
   byId("summary").replaceChildren(...status.summary.map((line) => element("p", {}, line)));
   byId("nodes").replaceChildren(...status.nodes.map((n) => element("div", { title: n.why ?? n.address },
     element("b", {}, n.name), " ",
-    element("span", { className: { sound: "good", stalled: "bad", unreachable: "bad" }[n.state] ?? "warn" }, n.leads && n.state === "sound" ? "leads" : n.state.replace("_", " ")),
+    element("span", { className: { sound: "good", stalled: "bad", diverged: "bad", unreachable: "bad" }[n.state] ?? "warn" }, n.leads && n.state === "sound" ? "leads" : n.state.replace("_", " ")),
     n.disk_full ? element("span", { className: "bad" }, " disk full") : "",
     n.disk_trouble ? element("span", { className: "bad" }, " disk trouble") : "",
     n.overdue_payloads ? element("span", { className: "warn" }, ` lacks ${counted(n.overdue_payloads, "upload")}`) : "",
