@@ -67,10 +67,8 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	if words != nil {
 		w.log, w.payloads, w.trust = words[0], words[1], fence.Trust(words[2])
 	}
-	tally, err := w.read(w.tally, 2)
-	if err != nil {
-		return nil, 0, errors.Join(fmt.Errorf("reading the tally: %w", err), w.Close())
-	}
+	// A tally that cannot be read is as good as a stale one, which costs only a check of the payloads.
+	tally, _ := w.read(w.tally, 2)
 	if tally == nil || !(Stamps{tally[0], tally[1]}).cover(w.payloads) {
 		w.trust = min(w.trust, fence.Voting)
 	}

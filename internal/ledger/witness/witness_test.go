@@ -131,3 +131,24 @@ func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
 		t.Error("the disk does not match its own stamp, or matches another")
 	}
 }
+
+func TestATallyThatCannotBeReadOnlyHasThePayloadsChecked(t *testing.T) {
+	disk := vfs.NewMem()
+	w, _, err := Open(disk, "/marker", "/disk", "x", Stamps{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stamps := w.Next()
+	if err := errors.Join(w.Stored(), w.Logged(stamps, fence.Sound)); err != nil {
+		t.Fatal(err)
+	}
+	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "/disk") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if _, trust, err := Open(fs, "/marker", "/disk", "x", stamps); err != nil || trust != fence.Voting {
+		t.Fatalf("trust %d, error %v", trust, err)
+	}
+}
