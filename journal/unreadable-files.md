@@ -84,6 +84,9 @@ Pebble does not say reliably whether an error came from the system or from a che
 an error counts as damage only if there was none. We first looked only at reads that failed during the call. Torture (seed 710034) found that Pebble hands an error from its
 background work to the next caller, so a start that should have been tried again gave up. Now any failed read since the database was opened counts.
 
+We also thought it enough to begin the whole start again after an error. But with 3% of reads failing (seed 589410503), two nodes tried for 20 s and never got through,
+since a start needs every one of its reads to succeed. So each read that a start depends on is now tried five times first.
+
 ## The scrub
 
 It read through the page cache, and so read 0 bytes from the disk for a file that was cached. Evicting each file before reading it would have fixed that, but would

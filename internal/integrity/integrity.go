@@ -9,6 +9,7 @@ package integrity
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"syscall"
 )
@@ -23,6 +24,22 @@ func Unreadable(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
+
+// Tries is how often ReadAt reads before it gives up.
+const Tries = 5
+
+// ReadAt is f.ReadAt for bytes that no peer can give in time. It reads again after an error: a start needs thousands
+// of reads, so on a disk that fails a few in a hundred it would otherwise never get through, however often it began again.
+func ReadAt(f io.ReaderAt, b []byte, offset int64, counters *Counters) (n int, err error) {
+	for range Tries {
+		n, err = f.ReadAt(b, offset)
+		if n == len(b) || errors.Is(err, io.EOF) {
+			break
+		}
+		counters.ReadErrors.Add(1)
+	}
+	return n, err
 }
 
 // IsShortage reports whether err means that the process or the system ran out of file descriptors or of memory.

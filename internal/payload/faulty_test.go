@@ -140,7 +140,10 @@ func TestAnyFailedReadAtTheStartCostsNoPayload(t *testing.T) {
 			}
 			var reads atomic.Int32
 			s, err := open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind.ReadOrWrite() == errorfs.OpIsRead && reads.Add(1) == nth {
+				if op.Kind.ReadOrWrite() != errorfs.OpIsRead {
+					return nil
+				}
+				if n := reads.Add(1); nth <= n && n < nth+integrity.Tries {
 					return syscall.EIO
 				}
 				return nil

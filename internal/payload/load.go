@@ -119,7 +119,7 @@ func (s *Store) salvage(g *segment) ([]record, error) {
 	// After a failed sync, Linux still serves from memory the pages that it could not write.
 	integrity.DropCache(f)
 	b := make([]byte, g.fileBytes.Load())
-	if n, err := g.reader.ReadAt(b, 0); n < len(b) {
+	if n, err := integrity.ReadAt(g.reader, b, 0, &s.Counters); n < len(b) {
 		return nil, integrity.Unreadable(err)
 	}
 	return scanRecords(b, g.mark), nil

@@ -247,7 +247,7 @@ func (f watchedFile) Read(b []byte) (int, error) {
 }
 
 func (f watchedFile) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(b, offset)
+	n, err := integrity.ReadAt(f.File, b, offset, f.watch.counters)
 	return n, f.watch.note(f.path, err)
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -74,7 +75,10 @@ func TestAFailedReadAtTheStartIsNotDamage(t *testing.T) {
 		var reads atomic.Int32
 		failure := []error{syscall.EIO, syscall.EMFILE, syscall.EACCES}[nth%3]
 		_, err := start(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsRead && reads.Add(1) == nth {
+			if op.Kind.ReadOrWrite() != errorfs.OpIsRead {
+				return nil
+			}
+			if n := reads.Add(1); nth <= n && n < nth+integrity.Tries {
 				return failure
 			}
 			return nil
@@ -89,18 +93,35 @@ func TestAFailedReadAtTheStartIsNotDamage(t *testing.T) {
 	}
 }
 
+func TestAStartGetsThroughOnADiskThatFailsEveryOtherRead(t *testing.T) {
+	var failed sync.Map
+	index, err := start(errorfs.Wrap(flushedDisk(3), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileReadAt {
+			return nil
+		}
+		if _, again := failed.LoadAndDelete(op); again {
+			return nil
+		}
+		failed.Store(op, true)
+		return syscall.EIO
+	})))
+	if err != nil || index != 3 {
+		t.Fatalf("at index %d: %v", index, err)
+	}
+}
+
 // Pebble begins to read its tables in the background as soon as it is open, and hands an error that it met there to
 // whoever next needs the same table.
 func TestAReadThatFailedBeforeTheLoadIsStillAFailedRead(t *testing.T) {
-	var failed atomic.Bool
+	var reads atomic.Int32
 	s := open(t, errorfs.Wrap(flushedDisk(1), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, tableSuffix) && !failed.Swap(true) {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, tableSuffix) && reads.Add(1) <= integrity.Tries {
 			return syscall.EIO
 		}
 		return nil
 	})))
 	// The load then begins during failedReadPause, before Pebble has seen the error.
-	eventually(t, "Pebble reads the table", func() bool { return s.Counters.ReadErrors.Load() > 0 })
+	eventually(t, "Pebble reads the table", func() bool { return s.Counters.ReadErrors.Load() > integrity.Tries })
 	if _, _, err := s.Load(); err != nil && !errors.Is(err, integrity.ErrUnreadable) {
 		t.Fatalf("a start would not be tried again after %v", err)
 	}

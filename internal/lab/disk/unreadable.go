@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -185,8 +186,13 @@ func (f *unreadableFile) Read(b []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	n, err := f.File.Read(b)
-	return f.spoil(b, offset, n, err)
+	read, err := f.File.Read(b)
+	n, err := f.spoil(b, offset, read, err)
+	if n < read { // a read that fails does not move the position
+		_, seekErr := unix.Seek(int(f.Fd()), offset, io.SeekStart)
+		err = errors.Join(err, seekErr)
+	}
+	return n, err
 }
 
 func (f *unreadableFile) ReadAt(b []byte, offset int64) (int, error) {

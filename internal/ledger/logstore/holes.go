@@ -15,8 +15,6 @@ import (
 
 const (
 	pageBytes = 4096
-	// triesPerPage tells a bad sector from errors that come and go.
-	triesPerPage = 5
 	// A segment with more than maxHoles pages that fail is on a disk that is failing as a whole.
 	maxHoles = 8
 )
@@ -30,12 +28,12 @@ type contents struct {
 }
 
 // readAround fills data a page at a time.
-func readAround(f io.ReaderAt, data []byte) (contents, error) {
+func readAround(f io.ReaderAt, data []byte, counters *integrity.Counters) (contents, error) {
 	c := contents{data: data}
 	for at := 0; at < len(data); at += pageBytes {
 		page := data[at:min(at+pageBytes, len(data))]
-		err := readPage(f, page, int64(at))
-		if err == nil {
+		n, err := integrity.ReadAt(f, page, int64(at), counters)
+		if n == len(page) {
 			continue
 		}
 		if len(c.holes) == maxHoles || !integrity.BlamesDisk(err) {
@@ -46,17 +44,6 @@ func readAround(f io.ReaderAt, data []byte) (contents, error) {
 		c.cause = integrity.Unreadable(err)
 	}
 	return c, nil
-}
-
-func readPage(f io.ReaderAt, page []byte, offset int64) (err error) {
-	for range triesPerPage {
-		var n int
-		n, err = f.ReadAt(page, offset)
-		if n == len(page) {
-			return nil
-		}
-	}
-	return err
 }
 
 // mayHideRecord says whether a hole may hold part of a record that follows the segment's last whole one.

@@ -169,7 +169,6 @@ func (s *Store) markGapBefore(r record) {
 func (s *Store) sortOut(unused []segment, entriesLost bool) error {
 	for _, seg := range slices.Concat(s.segments, unused) {
 		if !seg.failingSince.IsZero() {
-			s.Counters.ReadErrors.Add(1)
 			s.log.Warn("a part of the log that is not needed cannot be read", "file", s.path(seg))
 		} else if seg.bad {
 			s.Counters.Damaged.Add(1)
@@ -204,7 +203,7 @@ func (s *Store) read(seg segment, sync bool) (contents, error) {
 	}
 	file := contents{data: make([]byte, info.Size())}
 	if _, err = io.ReadFull(f, file.data); err != nil {
-		file, err = readAround(f, file.data)
+		file, err = readAround(f, file.data, &s.Counters)
 	}
 	if err == nil && sync {
 		err = f.SyncData()
