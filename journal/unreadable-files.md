@@ -105,3 +105,9 @@ go test ./internal/payload ./internal/state ./internal/ledger/logstore     # eac
 go test ./internal/copies -run 'Rot|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
 logitx torture --only 'random|unreadable|rot'
 ```
+
+The first 64 random schedules with the new faults found the first two defects above that name a seed. After those fixes, 40 more passed, and so did 52
+from a build that gave every schedule 4 to 12 faults of reading and a quick scrub, 12 of them with zones. The third defect showed in one of three runs of a build that
+also challenges `status` while only some reads fail. With its fix, that seed passed six runs of six, and `unreadable/3` and `rot/3` three each. All ran on a shared 32-core machine.
+
+We have not tried a real failing disk: the errors are injected above the kernel. The exception is the shortage of descriptors, which we also tried with `ulimit -n`.
