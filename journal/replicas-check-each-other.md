@@ -68,5 +68,8 @@ alternating runs gave 1,021, 985 and 1,134 ns before, and 947, 962 and 1,267 ns 
 - A node could learn the list of members of another fork from the first report of a node that was ahead of it, and never unlearn it.
   It now waits until the sender has heard it, and so has had the chance to compare.
 - We took eight safeguards out one at a time, and the simulation noticed only three, because the others cover for each other. Each of those five now has a test of its own.
+- To see torture's new rule fail, we planted a bug that gave one version of each shard a wrong generation, on a third of the processes. Two
+  schedules passed. We did not find out whether the bug never struck, or the next version overwrote the value before a check saw it.
+  A bug that left a lasting difference in one site's row failed the first schedule, and all three nodes stopped.
 - Stopping every node for good at a tie would have been simpler. But with one node down and two that differ, the third can
   still decide, so the two only wait.
