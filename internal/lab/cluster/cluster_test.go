@@ -198,3 +198,14 @@ func TestIsolationCoversNodesThatAreAddedLater(t *testing.T) {
 		t.Errorf("nodes 2 and 3 of 5 are cut from %v: %v", a.peers, err)
 	}
 }
+
+// A deposit would erase the marker, and its holder is about to reboot too.
+func TestAMarkerOnADeviceStaysThereInACleanReboot(t *testing.T) {
+	t.Parallel()
+	c := StartTest(t, Options{Nodes: 3, MarkerOnDevice: true})
+	begin(t, c, Fault{Do: Kill, Target: "3"})
+	first := begin(t, c, Fault{Do: CleanReboot, Target: "1"})
+	second := begin(t, c, Fault{Do: CleanReboot, Target: "2"})
+	ensure(errors.Join(first.End(), second.End()))
+	ensure(c.WaitSound(patient(t)))
+}

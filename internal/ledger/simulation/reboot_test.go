@@ -280,16 +280,34 @@ func (w *world) expectImageRefused(n *node, partners []*node, heals ...func()) {
 
 // In each of these a node comes back while its marker is with a holder, and its image from the shutdown is restored later.
 
+// The holder is cut off as soon as it has returned the marker, so it never sees the ticket of that process.
 func TestAMarkerIsReturnedToOneProcessOnly(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
 		holder, rest := w.depositAndPowerOff(n)
 		rest[0].kill()
-		w.run(2 * time.Second) // so that there is no leader, and no ticket
-		n.start()
-		w.awaitAnswers(10*time.Second, n, holder)
+		w.run(2 * time.Second) // so that there is no leader
+		w.startAndAwaitMarker(n)
+		heal := w.isolate(holder)
 		rest[0].start()
-		w.expectImageRefused(n, rest)
+		w.expectImageRefused(n, rest, heal)
 	})
+}
+
+// The third node hears nothing of n from its shutdown until its image has been restored.
+func TestOnlyOneNodeHoldsAMarker(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
+		holder, rest := w.depositAndPowerOff(n)
+		heal := w.isolate(rest[0])
+		w.startAndAwaitMarker(n)
+		w.expectImageRefused(n, []*node{holder}, heal)
+	})
+}
+
+func (w *world) startAndAwaitMarker(n *node) {
+	n.start()
+	if !w.runUntil(10*time.Second, func() bool { return n.witness.trust >= fence.Voting }) {
+		w.stuck("the marker did not come back")
+	}
 }
 
 func TestAMarkerIsErasedEvenIfTheRebootIsCalledOff(t *testing.T) {
@@ -350,10 +368,7 @@ func TestAMarkerThatWasHeldUpOnItsWayIsIgnored(t *testing.T) {
 		rest[0].kill()
 		w.run(2 * time.Second)
 		w.delay = 300 * ms
-		n.start()
-		if !w.runUntil(10*time.Second, func() bool { return n.witness.trust >= fence.Voting }) {
-			w.stuck("the marker did not come back")
-		}
+		w.startAndAwaitMarker(n)
 		w.way(holder, n).clogged = w.now + 8*time.Second
 		w.run(w.delay)
 		w.delay = ms

@@ -1,0 +1,42 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+func TestWhatAVoterConfirms(t *testing.T) {
+	const atDeposit, earlierProcess, asker = 11, 22, 33
+	first := roster.Found([]roster.Member{{Name: "a", Peer: "a:1"}, {Name: "b", Peer: "b:1"}, {Name: "c", Peer: "c:1"}})
+	readmit := func(m *roster.Membership, name string, ticket uint64) *roster.Membership {
+		return m.Readmit(map[string]uint64{name: ticket})
+	}
+	since := readmit(first, "a", atDeposit)
+	beenBack := readmit(since, "a", earlierProcess)
+	smaller, err := roster.Change{Verb: roster.Remove, Node: roster.Member{Name: "c"}}.Apply(since)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		// log has the committed membership, and then those that are pending.
+		log      []*roster.Membership
+		confirms bool
+	}{
+		"nothing has changed":                      {[]*roster.Membership{since}, true},
+		"the voter lags":                           {[]*roster.Membership{first}, true},
+		"another node was readmitted":              {[]*roster.Membership{readmit(since, "b", 44)}, true},
+		"the asker's own ticket is pending":        {[]*roster.Membership{since, readmit(since, "a", asker)}, true},
+		"an earlier process was readmitted":        {[]*roster.Membership{beenBack}, false},
+		"an earlier process's ticket is pending":   {[]*roster.Membership{since, beenBack}, false},
+		"the asker's ticket may hide an older one": {[]*roster.Membership{readmit(beenBack, "a", asker)}, false},
+		"a change of voters is pending":            {[]*roster.Membership{since, smaller}, false},
+	} {
+		if got := New(Sound, 1).Confirms("a", asker, since, c.log[0], c.log[1:]); got != c.confirms {
+			t.Errorf("%s: confirms is %v", name, got)
+		}
+		if New(Doubtful, 1).Confirms("a", asker, since, c.log[0], c.log[1:]) {
+			t.Errorf("%s: a node that cannot show its own disk confirms", name)
+		}
+	}
+}
