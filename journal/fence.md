@@ -22,6 +22,8 @@ takes the node out of its own configuration and puts it back, with a phantom in 
 library's public calls. So a lost disk changes no voter, and a rejoin can be interrupted anywhere. A machine at a *new address*
 does get a new id, as the old one may still be running.
 
+A third way back, after a clean reboot, came later and has [an entry of its own](clean-reboot.md).
+
 ## Other changes to the sketch
 - **The roll call has two rounds.** With one, five nodes can lose a committed entry to two rollbacks. We found that by
   argument, and Spin then found it too. No random run was asked to.
