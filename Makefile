@@ -44,7 +44,7 @@ fuzz-api: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
 	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
 
-# About half an hour and 6 GB of memory: every order of events in a small model of the fence, then a long simulation of the real code.
+# Over a quarter of an hour, and up to 6 GB of memory: every order of events in a small model of the fence, then a long simulation of the real code.
 check-fence:
 	command -v spin >/dev/null || { apt-get update -q && apt-get install -qy spin; }
 	internal/ledger/fence/check-model.sh
