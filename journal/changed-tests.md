@@ -98,6 +98,47 @@ moving slices, for which no time is promised, and never loses both voters of a z
 | 701e95a | no test changed, but a cut-off node now ends a response at its first refusal | A gap as of that commit. The crosscheck records the frames behind it as unanswered, and its limit of 5 s is met by quick silence too. `TestACutOffNodeEndsTheRequestsThatItHasBegun` does require the last line to be `no_quorum`. |
 | ab9f1f4, daa2cce | the test of pins at peers shares its body with a new one; the ledger's test machine records `Replaying` | As strict: the same asker, holder, waits and assertions. No limit or seed changed. |
 
+## The changes that came with quotas, lost receipts, replica checks and clean reboots
+
+Someone who wrote none of them read every change to a test, a checker, the simulation and torture from 4ee6a8a to 7432486,
+and every commit in between that took lines out of a new test.
+
+### Undone or tightened
+
+| change | what was wrong with it | what it is now |
+| --- | --- | --- |
+| After a failure at 600 seeds, the simulation's `fork` let 100 ms pass before it restarted the restored node. | The failing case was indeed impossible: a heartbeat from a dead process reached a later process of its peer, and no socket does that. But the pause changed the timing, and also dropped every other message in flight. | No time passes. Only what the dead node had sent to the dead node is dropped. The tests of forks pass with `-seeds 600`. |
+| Two scripts about deposited markers had such a pause too, which was not reported. | They do not need it. | The pauses are gone, and the tests of markers pass with `-seeds 600`. |
+| The lab's checker excused a lost receipt once a majority of the disks had been lost at any earlier time. | P1 holds again for uploads that are sent after those disks are back. | The loss must fall after the upload was first sent. The test has that case; its earlier case of a fair loss was this very one. |
+| The crosscheck excused a shard that was emptied for room if one full-disk fault had begun early enough and one had ended late enough. | They did not have to be the same fault, so all the time between two such faults was excused. | Each of the three generations before must overlap a full-disk fault. |
+
+### Kept
+
+| change | was the old test wrong or outdated? | is the new one as strict? |
+| --- | --- | --- |
+| A withdrawal expires what is past the bound, in both checkers and in the naive twin. | Wrong. They required a version that breaks P2. | Stricter, with a planted bug and a probe. |
+| `too_old` is excused for the content of a withdrawn site, and for earlier labels that need it. | Outdated: a withdrawal now frees that content on purpose. | Yes, for what is promised. Lists and newest versions are never excused, and a probe shows that other sites' content stays. |
+| Both loads have an ample quota, and `over_quota` counts as an answer. | Quotas are new. | Yes. Each such refusal must be justified, which under that quota none can be. |
+| The crosscheck's good frame has the highest revision that is still allowed. | Outdated. | Stricter: 2^53-1 is a new case that must be refused. |
+| A single node that lacks payloads must refuse, and the tests of `GiveUp` are replaced. | Wrong. They required a node to serve on a private belief. | Stricter. Torture also still fails on any lost receipt, through `whole`, whatever the checker excuses. |
+| The simulation uses the real accounting of payloads. | Its stand-in could not show the defect. | Stricter in the existing runs. The excuses for rotten, resent and restored payloads apply only to payloads that a new run has rotted. The rules on one history are off only in scripts that fork on purpose. |
+| The longest gap covers sites with links. | It left them out. | Stricter. |
+| The test of full disks allows two more generations with nobody trying, not none. | Outdated: one refusal now ends a generation. | Yes. The generation under way and the one that records the last try may each end. Recovery is now required with one site, and the transcript has the exact rule. |
+| Tests of a failed read at the start fail five reads, not one. | One failure is now retried in place. | Stricter. |
+| The tests of connection limits were moved to `Port`. | The type is gone. | Yes. The check that closed connections are forgotten now runs after every test of the port. |
+| Torture draws more kinds of faults and has more scenarios, and markers are elsewhere. | No. | They only add. A seed is of use only with its commit. |
+
+### Gaps that remain
+
+- **Torture makes no challenge once a bit has been flipped, or while only some reads of a disk fail.** Challenges are new, so nothing
+  became weaker, and no `status` can know of damage that nothing has read. But the skip lasts after the damage has been found, when
+  `status` does know. Only unit tests cover that. A silent fault also gets 3.5 s to be noticed.
+- **A challenge can make a schedule outlast its load**, though the load is 9 s longer. The last faults then meet no uploads and no
+  limit on gaps, and only the canary shows that the healed cluster goes on.
+- **A node that is restored together with its rollback marker, while its leader stays in office, stops with a panic in Raft**
+  ("tocommit is out of range") and not with a diagnosis. The simulation shows that at its first seed, 2 s after the node was killed. It breaks
+  an [assumption of the fence](../docs/fence.md), and the node answers nothing, but no test covers it.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

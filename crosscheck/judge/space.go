@@ -56,7 +56,17 @@ func (h *history) emptiedForRoom(last version, g int, sum string) bool {
 	if leaving := h.withdrawnFrom(last, g, sum); leaving != nil && h.clock.at(h.withdrawals[leaving.Site].asked) <= g {
 		return false
 	}
-	beganInTime := func(f record.Fault) bool { return len(f.Full) > 0 && h.clock.at(f.Begin) <= g-crowdedGenerations }
-	lasted := func(f record.Fault) bool { return len(f.Full) > 0 && h.lastSeen[g-2] <= f.End+resumeS }
-	return slices.ContainsFunc(h.faults, beganInTime) && slices.ContainsFunc(h.faults, lasted)
+	for crowded := g - crowdedGenerations; crowded < g; crowded++ {
+		if !h.mayHaveBeenFull(crowded) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveBeenFull says whether one fault that filled disks can have overlapped a generation.
+func (h *history) mayHaveBeenFull(generation int) bool {
+	return slices.ContainsFunc(h.faults, func(f record.Fault) bool {
+		return len(f.Full) > 0 && h.clock.at(f.Begin) <= generation && h.lastSeen[generation-1] <= f.End+resumeS
+	})
 }

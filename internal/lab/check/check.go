@@ -82,8 +82,8 @@ type run struct {
 	outages         *outages
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
-	// majorityLostAt is when more than a minority of the disks was first lost, or never.
-	majorityLostAt time.Duration
+	// majorityLosses holds the times in which more than a minority of the disks was lost.
+	majorityLosses []span
 	// metQuota is true if any upload was refused as over_quota.
 	metQuota bool
 }
@@ -97,7 +97,7 @@ func newRun(r *history.Record) (*run, error) {
 		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
 		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
 		evidenceCap: wire.MaxEvidenceCode, clock: newGenerations(r), outages: newOutages(r),
-		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLostAt: majorityLostAt(r),
+		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLosses: majorityLosses(r),
 	}
 	for x.EvidenceCap != 0 && wire.Evidence(c.evidenceCap) > x.EvidenceCap {
 		c.evidenceCap--

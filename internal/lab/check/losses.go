@@ -12,9 +12,9 @@ import (
 // never is later than anything in a record.
 const never = time.Duration(math.MaxInt64)
 
-// majorityLostAt is the first moment at which the record shows that half of the disks, or of the zones, were
+// majorityLosses lists the times in which the record shows that half of the disks, or of the zones, were
 // lost at once. Disks that are lost one after another, each once the last is in sync again, never add up.
-func majorityLostAt(r *history.Record) time.Duration {
+func majorityLosses(r *history.Record) []span {
 	domains := cmp.Or(r.Zones, r.Nodes)
 	var lostDisks []history.Fault
 	countableUntil := never // a change of the nodes leaves it unknown what a majority is
@@ -26,23 +26,25 @@ func majorityLostAt(r *history.Record) time.Duration {
 			countableUntil = min(countableUntil, f.From)
 		}
 	}
-	first := never
+	var losses []span
 	for _, f := range lostDisks {
 		hit := map[int]bool{}
+		until := f.To
 		for _, other := range lostDisks {
 			if other.From <= f.From && f.From <= other.To {
 				hit[(int(other.Node)-1)%max(domains, 1)] = true // nodes are dealt into zones in turn
+				until = max(until, other.To)
 			}
 		}
 		if 2*len(hit) >= domains && f.From < countableUntil {
-			first = min(first, f.From)
+			losses = append(losses, span{f.From, until})
 		}
 	}
-	return first
+	return losses
 }
 
 // gatherLosses finds the receipts that the cluster has said are lost. That breaks the first promise unless more
-// than a minority of the disks had been lost by then. Only in that case may such a receipt leave its lists.
+// than a minority of the disks was lost after the upload was first sent. Only then may such a receipt leave its lists.
 func (s *shard) gatherLosses() {
 	for i := range s.Fates {
 		f := &s.Fates[i]
@@ -50,8 +52,9 @@ func (s *shard) gatherLosses() {
 		if f.Outcome != history.OK || f.End != history.Lost || u == nil || u.Site != f.Site {
 			continue
 		}
-		if s.majorityLostAt > f.Done+s.Slack {
-			s.violate(ruleSurvives, "%v was lost %v, but no more than a minority of the disks had been", u, when(f.Call))
+		explains := func(loss span) bool { return loss.from <= f.Done+s.Slack && u.first.Sent <= loss.to+s.Slack }
+		if !slices.ContainsFunc(s.majorityLosses, explains) {
+			s.violate(ruleSurvives, "%v was lost %v, but since it was sent no more than a minority of the disks had been", u, when(f.Call))
 			continue
 		}
 		if s.lostIn == nil {

@@ -31,7 +31,8 @@ func TestALossIsAViolationUnlessAMajorityOfDisksWasLostAtOnce(t *testing.T) {
 	wipe := func(node uint16, from, to time.Duration) history.Fault {
 		return history.Fault{Do: "wipe", Node: node, From: from*time.Second - time.Minute, To: to*time.Second - time.Minute}
 	}
-	together := []history.Fault{wipe(1, 0, 2), wipe(2, 1, 3)}
+	// The first disk stays out of sync while the uploads are made. One of three may.
+	together := []history.Fault{{Do: history.Unsound, Node: 1, From: -time.Minute, To: time.Hour}, wipe(2, 1, 3)}
 	for name, test := range map[string]struct {
 		faults []history.Fault
 		untold bool
@@ -40,6 +41,7 @@ func TestALossIsAViolationUnlessAMajorityOfDisksWasLostAtOnce(t *testing.T) {
 		"with no fault":               {want: ruleSurvives},
 		"with each disk lost in turn": {faults: []history.Fault{wipe(1, 0, 1), wipe(2, 2, 3), wipe(3, 4, 5)}, want: ruleSurvives},
 		"before two disks are lost":   {faults: []history.Fault{wipe(1, 900, 902), wipe(2, 901, 903)}, want: ruleSurvives},
+		"after two disks are back":    {faults: []history.Fault{wipe(1, 0, 2), wipe(2, 1, 3)}, want: ruleSurvives},
 		"with two disks lost at once": {faults: together},
 		"and the site is not told":    {faults: together, untold: true, want: ruleNeverDropped},
 	} {

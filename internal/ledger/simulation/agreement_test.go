@@ -27,9 +27,8 @@ func (w *world) fork(a, b, c *node, apart time.Duration) {
 	w.run(apart)
 	b.kill()
 	c.kill()
-	// Restoring a disk takes time. A heartbeat still on its way from c would tell b of entries that it no longer has,
-	// Raft would stop b at once, and there would be no fork to find.
-	w.run(100 * ms)
+	// What the dead c has sent to the dead b can never reach b's next process, which has connections of its own.
+	w.way(c, b).resets++
 	b.disk, b.witness = disk, witness
 	a.start()
 	b.start()

@@ -266,7 +266,6 @@ func (w *world) expectImageRefused(n *node, partners []*node, heals ...func()) {
 	}
 	n.replaceDisk(n.images[0])
 	n.powerCut()
-	w.run(100 * ms) // for messages that are still on their way
 	for _, heal := range heals {
 		heal()
 	}
@@ -404,7 +403,6 @@ func TestANodeThatCannotShowItsOwnDiskDoesNotConfirm(t *testing.T) {
 		partner.kill()
 		n.replaceDisk(n.images[0])
 		forgetful.replaceDisk(old)
-		w.run(100 * ms)
 		healHolder()
 		healLaggard()
 		for _, restored := range []*node{n, forgetful} {

@@ -54,6 +54,8 @@ type world struct {
 // way is one direction between two nodes.
 type way struct {
 	cuts int
+	// resets counts the times that everything under way was dropped, as when both ends of a connection die.
+	resets int
 	// clear is when the last ordered message arrives. Nothing arrives before clogged.
 	clear, clogged time.Duration
 }
@@ -186,8 +188,9 @@ func (w *world) send(from, to *node, ordered bool, take func(*process)) {
 		at = max(at, way.clear)
 		way.clear = at
 	}
+	resets := way.resets
 	w.after(at-w.now, func() {
-		if p := to.process; p != nil {
+		if p := to.process; p != nil && way.resets == resets {
 			p.do(func() { take(p) })
 		}
 	})
