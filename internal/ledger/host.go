@@ -104,9 +104,11 @@ func (l *Ledger) write() {
 		if logstore.MayRetry(err) {
 			// To the cluster this is a stalled disk, which it can do without.
 			l.cfg.Log.Error("cannot write the log just now; trying again", "error", err)
+			l.logRefused.Store(new(err))
 			for logstore.MayRetry(err) && pace.Sleep(l.ctx, 200*time.Millisecond) {
 				err = l.store.Save(writes, stamps)
 			}
+			l.logRefused.Store(nil)
 		}
 		if err == nil {
 			err = l.witness.Logged(stamps, writes[len(writes)-1].Trust)

@@ -88,6 +88,8 @@ type Ledger struct {
 	summary    atomic.Pointer[summary]
 	membership atomic.Pointer[Membership]
 	applied    atomic.Uint64
+	// logRefused is the system's refusal of the write to the log that is being tried again, or nil.
+	logRefused atomic.Pointer[error]
 
 	// mu is never held across I/O or a call to the machine.
 	mu        sync.Mutex

@@ -81,6 +81,9 @@ type Status struct {
 	Term, Applied uint64
 	// Mismatches counts the times that this process has found a peer's log or state to differ from its own.
 	Mismatches int
+	// LogRefused is set while the system refuses to write the log, for want of room or of descriptors. The node goes on
+	// applying what the others commit, so its State may be Sound, but it helps to commit nothing.
+	LogRefused error
 	// Members are the newest that the node has heard of, applied or not; failing that, its seeds.
 	Members []Member
 }
@@ -88,6 +91,9 @@ type Status struct {
 // Status is for people.
 func (l *Ledger) Status() Status {
 	s := Status{State: Waiting, Why: "this node is stopping", Applied: l.applied.Load(), Members: l.cfg.Seeds}
+	if refusal := l.logRefused.Load(); refusal != nil {
+		s.LogRefused = *refusal
+	}
 	l.step(func(r *replica.Replica) {
 		status := r.Status()
 		s.Why, s.Leader, s.Voter, s.Term = status.Why, status.Leader, status.Voter, status.Term

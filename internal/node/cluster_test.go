@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +42,8 @@ type testNode struct {
 	t        *testing.T
 	syncs    gate
 	applying gate
+	// noRoomForLog makes the file system refuse every write to the log, as a quota does while the disk has space.
+	noRoomForLog atomic.Bool
 
 	mu      sync.Mutex
 	records []exchange.Record // all that it has applied, void or not
@@ -164,8 +169,14 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	t.Cleanup(func() { store.Close() })
 	m, err := machine.New(self.Name, store, payloads)
 	require(t, err)
+	logDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, ".log") && n.noRoomForLog.Load() {
+			return syscall.EDQUOT
+		}
+		return nil
+	}))
 	l, err := ledger.Open(ledger.Config{
-		FS: disk, Dir: "ledger", WitnessDir: "marker", Cluster: "test",
+		FS: logDisk, Dir: "ledger", WitnessDir: "marker", Cluster: "test",
 		Self: self, Seeds: founders, Network: network, Machine: watchedMachine{m, n}, Log: log,
 	})
 	require(t, err)

@@ -48,7 +48,10 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		RepairLagS:      lag.Seconds(),
 		MaxRepairLagS:   maxLag.Seconds(),
 	}
-	if n.DiskHealth != nil {
+	if l.LogRefused != nil {
+		// The disk may show free space all the same, as it does under a quota or when it has run out of inodes.
+		noteDiskHealth(&own, diskwatch.Health{Hung: true, Trouble: fmt.Sprintf("it cannot write its log (%v)", l.LogRefused)})
+	} else if n.DiskHealth != nil {
 		noteDiskHealth(&own, n.DiskHealth())
 	}
 	n.describeDamage(&own, p)

@@ -39,7 +39,7 @@ const (
 	NodeWaiting     = "waiting"
 	NodeCatchingUp  = "catching_up"
 	NodeUnreachable = "unreachable"
-	// NodeStalled is a node whose disk has stopped answering.
+	// NodeStalled is a node whose disk has stopped answering, or refuses to write its log.
 	NodeStalled = "stalled"
 	// NodeDiverged is a node whose ledger or state differs from another's, and that has no majority on its side.
 	NodeDiverged = "diverged"
