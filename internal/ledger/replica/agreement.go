@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -59,7 +60,9 @@ type agreement struct {
 	checks []Check
 	// disputedAt is when a peer whose log differs was last heard from.
 	disputedAt int64
-	mismatches int
+	// refusedSnapshotAt is when this node last refused a snapshot because it is contested.
+	refusedSnapshotAt int64
+	mismatches        int
 }
 
 // comparison is what is known of one process of a peer. The next process may have another disk, and starts afresh.
@@ -97,6 +100,11 @@ func previousOf(app *pb.Message) roster.Position {
 
 // compare checks a message against this node's log and state, and says whether the message may be acted on.
 func (r *Replica) compare(from roster.Address, m Message) bool {
+	if r.wentOnWithoutSoleVoter(m) {
+		r.noteMismatch(from.Name, "the ledger")
+		r.stopForGood(fmt.Sprintf("by its own ledger it is the only voter, but %s has a ledger that has gone on without it", from.Name))
+		return false
+	}
 	sender, _ := r.known.Named(from.Name)
 	if r.frozen > 0 || m.Lineage != r.known.Lineage || sender.Address() != from {
 		return true // such a message reaches neither Raft nor the fence as a member's word
@@ -129,6 +137,29 @@ func (r *Replica) compare(from roster.Address, m Message) bool {
 		}
 	}
 	return true
+}
+
+// wentOnWithoutSoleVoter says whether a message proves that this node is wrong to take itself for the only voter, as a
+// founder does that has got back its first disk. Such a node is its own majority, so nobody could outvote it, and it
+// would outvote the real cluster. The sender need not be a member: the real ones are strangers to that disk.
+//
+// Nothing is committed without a sole voter. So no other node can have committed more entries, or a later membership,
+// and none can be answering clients from another log.
+func (r *Replica) wentOnWithoutSoleVoter(m Message) bool {
+	if r.frozen > 0 || m.Lineage != r.membership.Lineage {
+		return false
+	}
+	wentOn := m.Claim.Index > r.log.lastIndex()
+	if report := m.Report; report != nil {
+		wentOn = wentOn || report.Epoch > r.membership.Epoch || report.Ready && r.excludes(m.Claim)
+	}
+	return wentOn && r.votesAlone()
+}
+
+// votesAlone is false of a node that is still fenced, and of one that is only passing through an old membership.
+func (r *Replica) votesAlone() bool {
+	alone := r.membership.Votes(r.id) && len(r.membership.Voters()) == 1
+	return alone && r.fence.Trust() >= fence.Voting && len(r.pendingMemberships()) == 0
 }
 
 // echoesThisProcess relies on an echo of another process's beat being, as good as certainly, out of range.
@@ -190,6 +221,9 @@ func (r *Replica) mayRestore(from string, mark Mark) bool {
 	mistaken := r.log.has(mark.At) && r.log.hashAt(mark.At.Index) != mark.LogHash
 	if lacksOurs || mistaken || r.excludes(mark.claim()) || mark.Ancestry.hasRivalOf(r.latestSpanInLog()) {
 		r.noteLogDiffers(from)
+	}
+	if r.contested() {
+		r.agreement.refusedSnapshotAt = r.now
 	}
 	return !r.logDiffers(from) && !r.contested()
 }
@@ -342,7 +376,47 @@ func (r *Replica) diverged() bool {
 	return r.agreement.Outvoted || r.contested() || disputed
 }
 
+// leftBehindContested says whether the others have trimmed the entries that this node needs in order to be compared.
+func (r *Replica) leftBehindContested() bool {
+	return r.contested() && r.now-r.agreement.refusedSnapshotAt < patienceTicks
+}
+
+// divergedForGood says whether no majority can come to agree with this node, even once every voter is running.
+func (r *Replica) divergedForGood() bool {
+	if !r.diverged() {
+		return false
+	}
+	if r.agreement.Outvoted || r.leftBehindContested() {
+		return true
+	}
+	supporters := []uint64{r.id}
+	for _, member := range r.known.Members {
+		if member.Name != r.Self.Name && r.mayComeToAgree(member.Name) {
+			supporters = append(supporters, member.Replica)
+		}
+	}
+	return !r.known.IsMajority(supporters)
+}
+
+// mayComeToAgree says whether a peer could still take this diverged node's side. One that is away may.
+func (r *Replica) mayComeToAgree(name string) bool {
+	compared := r.peer(name).compared
+	report, heard := r.recent(name)
+	switch {
+	case compared.logDiffers || compared.stateDiffersAt != 0:
+		return false
+	case !heard:
+		return true
+	case r.contested(): // it would need a snapshot, and a contested node gives none
+		return report.Last.Index >= r.log.base.Index
+	}
+	return report.Trust != fence.Lost // it would need a leader, and cannot help to elect one
+}
+
 func (r *Replica) whyDiverged() string {
+	if r.leftBehindContested() {
+		return "its state differed from that of another node, and it has since fallen too far behind to be compared again"
+	}
 	if r.agreement.Why != "" {
 		return r.agreement.Why
 	}

@@ -121,7 +121,7 @@ func New(cfg Config, disk Disk, machine Mark, trust fence.Trust) *Replica {
 	r.fence = fence.New(trust, r.nonce())
 	r.log.processed = machine.At.Index
 	r.log.anchor(machine.At.Index, machine.LogHash)
-	r.agreement = agreement{Divergence: cfg.Divergence, ancestry: machine.Ancestry, disputedAt: never}
+	r.agreement = agreement{Divergence: cfg.Divergence, ancestry: machine.Ancestry, disputedAt: never, refusedSnapshotAt: never}
 	r.startRaft()
 	if r.writes.replace = replaced; machineLost {
 		// The log is left alone until there is a better one: the machine's files may yet be put back.

@@ -77,7 +77,8 @@ func (r *Replica) Status() Status {
 	}
 	if s.Condition != Ready {
 		s.Why = r.why()
-		s.NeedsOperator = r.known.Epoch > 0 && (!r.member() || !r.inContact() && r.tooManyLost())
+		shutOut := r.known.Epoch > 0 && (!r.member() || !r.inContact() && r.tooManyLost())
+		s.NeedsOperator = shutOut || r.divergedForGood()
 	}
 	for _, member := range r.known.Members {
 		if member.Name != r.Self.Name && r.now-r.peer(member.Name).heardAt >= patienceTicks {

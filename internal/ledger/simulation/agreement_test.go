@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // check stands in for the hash of the machine's state. It is made at every entry, and a flaw makes it differ for good.
@@ -183,5 +185,156 @@ func TestAllStopIfNoTwoStatesAgree(t *testing.T) {
 		w.awaitOutvoted(others[0])
 		w.awaitOutvoted(others[1])
 		w.wantServing(leader)
+	})
+}
+
+func restart(nodes ...*node) {
+	for _, n := range nodes {
+		n.kill()
+		n.start()
+	}
+}
+
+// add starts a new node, and returns once it votes.
+func (w *world) add(name string) *node {
+	fresh := w.newNode(name)
+	fresh.start()
+	n := &nemesis{world: w, change: &roster.Change{Verb: roster.Add, Node: fresh.Member}}
+	voted := func() bool {
+		n.ask()
+		return n.change == nil && w.settled()
+	}
+	if !w.runUntil(time.Minute, voted) {
+		w.stuck(name + " never gets a vote")
+	}
+	return fresh
+}
+
+// A founder that goes back to when it was alone needs nobody for a majority, and knows of no peer to compare with.
+func TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto(t *testing.T) {
+	for name, c := range map[string]struct {
+		// alone is how long the founder runs before the others reach it. With each readmission its epoch rises by one.
+		alone        time.Duration
+		readmissions int
+	}{
+		"it hears them at its start":       {},
+		"it has served alone":              {alone: 2 * time.Second},
+		"its log and its epoch are higher": {alone: 20 * time.Second, readmissions: 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
+				disk, witness := founder.disk.clone(), founder.witness
+				others := []*node{w.add("b"), w.add("c")}
+				w.settle(10 * time.Second)
+				founder.kill()
+				heal := w.isolate(founder)
+				w.awaitAnswers(5*time.Second, others...)
+				// The leader must have forgotten how far the founder's log went, or Raft would stop the founder.
+				restart(others...)
+				w.awaitAnswers(5*time.Second, others...)
+
+				w.divergent = true
+				founder.disk, founder.witness = disk, witness
+				founder.start()
+				for range c.readmissions {
+					founder.kill()
+					founder.witness.trust = fence.Voting
+					founder.start()
+					founder.process.mustHold = 0 // the oracle's payloads are those of the other history
+					w.run(time.Second)
+				}
+				for range c.alone / (5 * ms) {
+					founder.process.do(func() { founder.process.replica.Propose([]byte("filler")) })
+					w.run(5 * ms)
+				}
+				heal()
+				w.awaitOutvoted(founder)
+				w.wantServing(others...)
+			})
+		})
+	}
+}
+
+func (w *world) wantOperator(needed bool, nodes ...*node) {
+	for _, n := range nodes {
+		if status := n.process.replica.Status(); status.NeedsOperator != needed {
+			w.fail("status", "%s says %q, and that it needs an operator: %v", n.Name, status.Why, status.NeedsOperator)
+		}
+	}
+}
+
+func TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide(t *testing.T) {
+	t.Run("the third node is away", func(t *testing.T) {
+		eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+			w.divergent = true
+			others[1].kill()
+			others[0].disk.flaw = 1
+			w.silent(leader, others[0])
+			w.wantOperator(false, leader, others[0])
+		})
+	})
+	t.Run("no two states agree", func(t *testing.T) {
+		eachSeed(t, 3, ms, func(w *world, _ *node, others []*node) {
+			w.divergent = true
+			others[0].disk.flaw = 1
+			others[1].disk.flaw = 2
+			w.silent(w.nodes...)
+			w.wantOperator(true, w.nodes...)
+		})
+	})
+	t.Run("the third node needs a snapshot", func(t *testing.T) {
+		eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+			w.divergent = true
+			w.keepBytes = 2 << 10
+			others[1].kill()
+			restart(leader, others[0]) // from now on they trim their logs
+			w.run(10 * time.Second)
+			others[0].disk.flaw = 1
+			w.silent(leader, others[0])
+			others[1].start()
+			w.run(3 * time.Second)
+			w.wantOperator(true, leader, others[0])
+		})
+	})
+	t.Run("the logs differ and the third node has lost its disk", func(t *testing.T) {
+		eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+			b, c := others[0], others[1]
+			w.fork(a, b, c, time.Second)
+			b.replaceDisk(blankDisk())
+			b.start()
+			c.start()
+			w.silent(w.nodes...)
+			w.wantOperator(true, a, c)
+		})
+	})
+}
+
+// The node went down before a majority could tell it whether it was right. By now nobody remembers that check.
+func TestAContestedNodeThatCanNoLongerBeComparedKeepsItsStateAndAsksForAnOperator(t *testing.T) {
+	eachSeed(t, 5, ms, func(w *world, leader *node, others []*node) {
+		w.divergent = true
+		w.keepBytes = 2 << 10
+		flawed, away := others[0], others[1]
+		rest := without(w.nodes, flawed, away)
+		// It hears only the leader and the flawed node, so no majority can confirm its state.
+		heal := w.cut(without(rest, leader), []*node{away})
+		w.run(time.Second)
+		flawed.disk.flaw = 1
+		if !w.runUntil(5*time.Second, away.diverged) {
+			return // the flawed node was outvoted before this one had compared a check with it
+		}
+		away.kill()
+		heal()
+		w.awaitOutvoted(flawed)
+		restart(rest...) // from now on they trim their logs
+		w.run(10 * time.Second)
+		restart(rest...) // they remember no check from before their saved states
+		w.wantServing(rest...)
+		away.start()
+		w.wantServing(rest...)
+		if !away.diverged() || away.process.mark.At.Index >= leader.disk.log.Base.Index {
+			w.fail("diverged", "the state of %s has been replaced, though it may have been the wrong one", away.Name)
+		}
+		w.wantOperator(true, away)
 	})
 }
