@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // A payload that no record names is collected a fixed time after its stamp. A record that carried a later
@@ -53,5 +55,26 @@ func TestALaggingNodeDoesNotRefuseWhatAnotherHasReceipted(t *testing.T) {
 	time.AfterFunc(500*time.Millisecond, lagging.applying.open)
 	if retry := lagging.finalAnswer(site, pending); retry != receipt {
 		t.Errorf("the retry got %+v; want the receipt %+v", retry, receipt)
+	}
+}
+
+func TestALaggingNodeDoesNotAnswerAReadFromItsPast(t *testing.T) {
+	nodes := startCluster(t, 3)
+	leader := nodes[0]
+	lagging := nodes[1]
+	site := lagging.principal(siteName)
+
+	lagging.applying.shut()
+	receipt := leader.finalAnswer(site, leader.submit(site))
+	time.AfterFunc(500*time.Millisecond, lagging.applying.open) // as in the test above
+
+	var shards wire.Shards
+	waitUntil(t, "the lagging node answers", func() bool {
+		var err error
+		shards, err = lagging.Shards(node.Caller{Principal: site, Of: exchangeName})
+		return err == nil
+	})
+	if shards.Versions[0] != receipt.version {
+		t.Errorf("the newest version is said to be %d, after the receipt for version %d", shards.Versions[0], receipt.version)
 	}
 }
