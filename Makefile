@@ -7,7 +7,7 @@ GO_BUILD := CGO_ENABLED=0 go build -trimpath
 # Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api check-fence dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -43,6 +43,10 @@ test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)
 fuzz-api: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
 	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
+
+# Plants each of a list of known bugs in turn, and requires a test to catch it. It takes a few minutes.
+planted-bugs:
+	go run ./internal/lab/planted
 
 # Over a quarter of an hour, and up to 6 GB of memory: every order of events in a small model of the fence, then a long simulation of the real code.
 check-fence:
