@@ -40,3 +40,23 @@ func TestWhatAVoterConfirms(t *testing.T) {
 		}
 	}
 }
+
+// The first process may have taken part in Raft with the marker even if none of its later reports has arrived.
+// The marker is then out of date, and would vouch for an image of the disk from before that.
+func TestAHolderReturnsADepositOnlyToTheFirstProcessThatItHears(t *testing.T) {
+	const firstTicket, secondTicket = 1, 2
+	deposit := &Deposit{Stamp: 7, Membership: five}
+	var custody Custody
+	custody.Hear(deposit, 0)
+
+	for range 2 { // the answer to the first report may be lost
+		custody.Hear(nil, firstTicket)
+		if custody.Claimed() != deposit {
+			t.Fatal("the first process after the reboot did not get the deposit")
+		}
+	}
+	custody.Hear(nil, secondTicket)
+	if custody.Claimed() != nil {
+		t.Error("a second process got the deposit")
+	}
+}
