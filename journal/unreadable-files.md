@@ -84,6 +84,9 @@ Pebble does not say reliably whether an error came from the system or from a che
 an error counts as damage only if there was none. We first looked only at reads that failed during the call. Torture (seed 710034) found that Pebble hands an error from its
 background work to the next caller, so a start that should have been tried again gave up. Now any failed read since the database was opened counts.
 
+We also thought it enough to begin the whole start again after an error. But with 3% of reads failing (seed 589410503), two nodes tried for 20 s and never got through,
+since a start needs every one of its reads to succeed. So each read that a start depends on is now tried five times first.
+
 ## The scrub
 
 It read through the page cache, and so read 0 bytes from the disk for a file that was cached. Evicting each file before reading it would have fixed that, but would
@@ -102,3 +105,9 @@ go test ./internal/payload ./internal/state ./internal/ledger/logstore     # eac
 go test ./internal/copies -run 'Rot|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
 logitx torture --only 'random|unreadable|rot'
 ```
+
+The first 64 random schedules with the new faults found the first two defects above that name a seed. After those fixes, 40 more passed, and so did 52
+from a build that gave every schedule 4 to 12 faults of reading and a quick scrub, 12 of them with zones. The third defect showed in one of three runs of a build that
+also challenges `status` while only some reads fail. With its fix, that seed passed six runs of six, and `unreadable/3` and `rot/3` three each. All ran on a shared 32-core machine.
+
+We have not tried a real failing disk: the errors are injected above the kernel. The exception is the shortage of descriptors, which we also tried with `ulimit -n`.
