@@ -1,0 +1,161 @@
+package scoring
+
+import (
+	"math"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// costPerValue is an eighth of a nat: each step of a value saves a positive case this much over a negative one.
+	costPerValue = 65536 / 8
+	// ridge is the price of a scale's squared distance from the identity. A scale of 32 has to save 10 nats.
+	ridge = 10 * 65536 / (wire.IdentityScale * wire.IdentityScale)
+
+	// reach bounds the size of a value that has been scaled and offset, but not yet clamped to a byte.
+	reach = 128*wire.MaxScale/wire.IdentityScale + 128
+)
+
+// ifNegative[reach+y] and ifPositive[reach+y] are the costs of giving a case the value y, once that is clamped to a byte.
+// The search relies on this: ifNegative never falls as y rises, and ifPositive never rises.
+var ifNegative, ifPositive = costTables()
+
+func costTables() (negative, positive *[2 * reach]uint64) {
+	negative = new([2 * reach]uint64)
+	positive = new([2 * reach]uint64)
+	for i := range negative {
+		y := min(max(i-reach, math.MinInt8), math.MaxInt8)
+		cost := int64(softplus[y+128])
+		negative[i] = uint64(cost)
+		positive[i] = uint64(cost - costPerValue*int64(y))
+	}
+	return negative, positive
+}
+
+// classFit is the best calibration of one class. Its costs are in 65536ths of a nat.
+type classFit struct {
+	scale  uint8
+	offset int8
+	cost   uint64 // of the calibrated values
+	guess  uint64 // of the best constant value
+	cases  uint64 // the number of positive cases
+}
+
+var unfitted = classFit{scale: wire.IdentityScale}
+
+func fitClass(labels, values []byte) classFit {
+	var negatives, positives histogram
+	var cases uint64
+	for i, value := range values {
+		if labels[i] == 0 {
+			negatives[value^0x80]++
+		} else {
+			positives[value^0x80]++
+			cases++
+		}
+	}
+	others := uint64(len(values)) - cases
+	if cases < fewestCases || others < fewestCases {
+		return unfitted
+	}
+
+	fit := bestCalibration(&negatives, &positives)
+	fit.cases = cases
+	fit.guess = math.MaxUint64
+	for y := math.MinInt8; y <= math.MaxInt8; y++ {
+		fit.guess = min(fit.guess, others*ifNegative[reach+y]+cases*ifPositive[reach+y])
+	}
+	return fit
+}
+
+// A histogram counts the cases that have the value z at index z+128.
+type histogram [256]uint32
+
+// A bin is a number of cases that have the same value after scaling.
+type bin struct {
+	value int32
+	cases uint32
+}
+
+// appendScaled appends the bins that are not empty once every value has been scaled.
+func (h *histogram) appendScaled(bins []bin, scale int) []bin {
+	for i, cases := range h {
+		if cases == 0 {
+			continue
+		}
+		value := int32((scale*(i-128) + wire.IdentityScale/2) >> 4)
+		if last := len(bins) - 1; last >= 0 && bins[last].value == value {
+			bins[last].cases += cases
+		} else {
+			bins = append(bins, bin{value, cases})
+		}
+	}
+	return bins
+}
+
+func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
+	var cost uint64
+	for _, b := range bins {
+		cost += uint64(b.cases) * table[reach+offset+int(b.value)]
+	}
+	return cost
+}
+
+// search finds the calibration that trying all 7,936 of them would find, and usually tries under a tenth.
+//
+// It cannot simply walk downhill, because rounding and clamping leave the cost with small local minima. Instead it uses a bound.
+// A higher offset never makes the negative cases cheaper, nor the positive ones dearer. So no offset in a range can
+// cost less than the negatives do just below the range plus what the positives do just above it. A range whose bound is
+// above the best cost so far is skipped.
+type search struct {
+	// The scale that is being tried, its price, and the cases under it.
+	scale                int
+	penalty              uint64
+	negatives, positives []bin
+
+	best      classFit
+	bestTotal uint64 // best's cost with its penalty
+}
+
+func bestCalibration(negatives, positives *histogram) classFit {
+	s := search{bestTotal: math.MaxUint64}
+	var negativeBins, positiveBins [len(histogram{})]bin
+	// Most models are near the identity, and an early good result prunes more, so the scales are tried outwards from there.
+	for distance := 0; distance <= wire.MaxScale-wire.IdentityScale; distance++ {
+		for side, scale := range [2]int{wire.IdentityScale - distance, wire.IdentityScale + distance} {
+			if scale < wire.MinScale || (distance == 0 && side == 1) {
+				continue
+			}
+			s.scale = scale
+			s.penalty = uint64(ridge * distance * distance)
+			s.negatives = negatives.appendScaled(negativeBins[:0], scale)
+			s.positives = positives.appendScaled(positiveBins[:0], scale)
+			s.tryOffsets(math.MinInt8, math.MaxInt8, 0, 0)
+		}
+	}
+	return s.best
+}
+
+// tryOffsets covers the offsets from first to last. At none of them do the negative cases cost less than
+// leastNegative, or the positive cases less than leastPositive.
+func (s *search) tryOffsets(first, last int, leastNegative, leastPositive uint64) {
+	if first > last || leastNegative+leastPositive+s.penalty > s.bestTotal {
+		return
+	}
+	middle := (first + last) >> 1
+	negative := costOf(s.negatives, middle, ifNegative)
+	positive := costOf(s.positives, middle, ifPositive)
+	s.consider(middle, negative+positive)
+	s.tryOffsets(first, middle-1, leastNegative, positive)
+	s.tryOffsets(middle+1, last, negative, leastPositive)
+}
+
+func (s *search) consider(offset int, cost uint64) {
+	candidate := classFit{scale: uint8(s.scale), offset: int8(offset), cost: cost}
+	total := cost + s.penalty
+	winsTie := candidate.scale < s.best.scale || (candidate.scale == s.best.scale && candidate.offset < s.best.offset)
+	if total < s.bestTotal || (total == s.bestTotal && winsTie) {
+		s.best = candidate
+		s.bestTotal = total
+	}
+}
