@@ -4,20 +4,20 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"math"
-	"math/big"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// world makes voices and serves their payloads.
+// world makes uploads and serves their payloads.
 type world struct {
 	shape    wire.Shape
 	halfLife uint32
 	rand     *rand.Rand
+	truth    []byte
 	versions uint64
 
 	mu       sync.Mutex
@@ -26,7 +26,9 @@ type world struct {
 }
 
 func newWorld(seed uint64, shape wire.Shape, halfLife uint32) *world {
-	return &world{shape: shape, halfLife: halfLife, rand: rand.New(rand.NewPCG(seed, 0)), payloads: map[wire.Digest]wire.Content{}}
+	w := &world{shape: shape, halfLife: halfLife, rand: rand.New(rand.NewPCG(seed, 0)), payloads: map[wire.Digest]wire.Content{}}
+	w.truth = w.bytes(shape.Values(), 256)
+	return w
 }
 
 func (w *world) bytes(n, below int) []byte {
@@ -37,13 +39,43 @@ func (w *world) bytes(n, below int) []byte {
 	return b
 }
 
-func (w *world) voice(generation uint32) Voice {
-	positives := w.bytes(w.shape.Classes, wire.MaxPositivesCode+1)
-	content := wire.NewContent(generation, positives, w.bytes(w.shape.Values(), 256))
+// upload makes an upload that strays from the truth by a random amount, so that some voices are dropped and some are not.
+func (w *world) upload(generation uint32, pool, group uint8) Upload {
+	classes := w.shape.Classes
+	values := w.bytes(w.shape.Values(), 1<<w.rand.IntN(9))
+	for i := range values {
+		values[i] += w.truth[i]
+	}
+	u := w.uploadOf(generation, values)
+	u.Pool = pool
+	u.Group = group
+	u.Positives = w.bytes(classes, wire.MaxPositivesCode+1)
+	for c := range classes {
+		u.Quality[c] = byte(1 << w.rand.IntN(11)) // three in eleven overflow to 0
+	}
+	if w.rand.IntN(2) == 0 {
+		u.Calibration = &wire.Calibration{}
+		for range classes {
+			u.Calibration.Scale = append(u.Calibration.Scale, uint8(wire.MinScale+w.rand.IntN(wire.MaxScale-wire.MinScale+1)))
+			u.Calibration.Offset = append(u.Calibration.Offset, int8(w.rand.IntN(256))>>w.rand.IntN(8))
+		}
+	}
+	return u
+}
+
+// uploadOf makes a hospital's upload of the given values, as in an exchange with no validation set.
+func (w *world) uploadOf(generation uint32, values []byte) Upload {
+	positives := bytes.Repeat([]byte{1}, w.shape.Classes)
+	content := wire.NewContent(generation, positives, values)
 	w.payloads[content.Digest()] = content
 	w.versions++
-	return Voice{w.versions, content.Digest(), generation, positives, w.bytes(w.shape.Classes, maxQuality+1)}
+	return Upload{
+		Version: w.versions, Digest: content.Digest(), Generation: generation,
+		Positives: positives, Quality: bytes.Repeat([]byte{maxQuality}, w.shape.Classes),
+	}
 }
+
+func (w *world) valuesOf(u Upload) []byte { return w.payloads[u.Digest].Values(w.shape.Classes) }
 
 var errGone = errors.New("gone")
 
@@ -61,37 +93,30 @@ func (w *world) fetch(ds []wire.Digest, use func(int, wire.Content)) error {
 	return nil
 }
 
-// naive follows docs/consensus.md word for word, in big integers and with tables from their formulas.
-func (w *world) naive(voices []Voice) *Labels {
-	l := &Labels{}
-	for c := range w.shape.Classes {
-		total, weights := new(big.Int), make([]*big.Int, len(voices))
-		for k, v := range voices {
-			weights[k] = big.NewInt(int64(wire.Positives(v.Positives[c])) * int64(v.Quality[c]))
-			if w.halfLife != 0 {
-				step := 16 * uint64(v.Generation) / uint64(w.halfLife)
-				d := big.NewInt(int64(math.Round(64 * math.Exp2(float64(step%16)/16))))
-				weights[k].Mul(weights[k], d.Lsh(d, uint(step/16)))
-			}
-			total.Add(total, weights[k])
-		}
-		l.Present = append(l.Present, byte(total.Sign()))
-		for i := range w.shape.Items {
-			n := new(big.Int)
-			for k, v := range voices {
-				z := int8(w.payloads[v.Digest].Values(w.shape.Classes)[c*w.shape.Items+i])
-				n.Add(n, new(big.Int).Mul(weights[k], big.NewInt(int64(naiveSigmoid(int(z))))))
-			}
-			if total.Sign() > 0 {
-				n.Div(n.Add(n.Lsh(n, 1), total), new(big.Int).Lsh(total, 1))
-			}
-			l.Exact = binary.LittleEndian.AppendUint16(l.Exact, uint16(n.Uint64()))
-		}
+func (w *world) blend(t testing.TB, uploads []Upload) []uint16 {
+	t.Helper()
+	labels, err := Blend(w.shape, w.halfLife, uploads, w.fetch)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return l
+	return exactLabels(labels)
 }
 
-func naiveSigmoid(z int) int { return int(math.Floor(65535/(1+math.Exp(-float64(z)/8)) + 0.5)) }
+func exactLabels(l *Labels) []uint16 {
+	labels := make([]uint16, len(l.Exact)/2)
+	for i := range labels {
+		labels[i] = binary.LittleEndian.Uint16(l.Exact[2*i:])
+	}
+	return labels
+}
+
+func signed(values ...int8) []byte {
+	b := make([]byte, len(values))
+	for i, z := range values {
+		b[i] = byte(z)
+	}
+	return b
+}
 
 func requireLabels(t *testing.T, got *Labels, err error, want *Labels) {
 	t.Helper()
@@ -103,49 +128,156 @@ func requireLabels(t *testing.T, got *Labels, err error, want *Labels) {
 	}
 }
 
+// randomList has any number of voices from none to the most, with hospitals both alone and in groups.
+func (w *world) randomList() []Upload {
+	first := 1 + w.rand.Uint32N(1000)
+	generation := func() uint32 { return first + w.rand.Uint32N(8*max(w.halfLife, 1)+1) }
+	var uploads []Upload
+	for range []int{0, 1, 2, 3, 4, 8, 15, 16, 17, 60}[w.rand.IntN(10)] {
+		uploads = append(uploads, w.upload(generation(), wire.HospitalPool, uint8(w.rand.IntN(wire.HospitalGroups))))
+	}
+	pools := []int{1, 2, 5, wire.MaxPools}[w.rand.IntN(4)]
+	for range w.rand.IntN(5 * pools) {
+		uploads = append(uploads, w.upload(generation(), uint8(1+w.rand.IntN(pools)), 0))
+	}
+	w.rand.Shuffle(len(uploads), func(i, j int) { uploads[i], uploads[j] = uploads[j], uploads[i] })
+	return uploads
+}
+
 func TestBlendAgreesWithNaiveTwin(t *testing.T) {
-	for seed := range uint64(300) {
-		w := newWorld(seed, wire.Shape{Classes: 1 + int(seed%4), Items: 1 + int(seed%150)}, uint32(seed%7))
-		first := 1 + w.rand.Uint32N(1000)
-		voices := make([]Voice, w.rand.IntN(8))
-		for i := range voices {
-			voices[i] = w.voice(first + w.rand.Uint32N(8*max(w.halfLife, 1)+1))
+	for seed := range uint64(330) {
+		w := newWorld(seed, wire.Shape{Classes: 1 + int(seed%3), Items: 1 + int(seed)}, uint32(seed%7))
+		uploads := w.randomList()
+		want := w.naive(uploads)
+		got, err := Blend(w.shape, w.halfLife, uploads, w.fetch)
+		requireLabels(t, got, err, want.Labels)
+
+		var values [][]byte
+		for _, u := range uploads {
+			values = append(values, w.valuesOf(u))
 		}
-		got, err := Blend(w.shape, w.halfLife, voices, w.fetch)
-		requireLabels(t, got, err, w.naive(voices))
+		explained, err := Explain(w.shape, w.halfLife, uploads, values)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireLabels(t, explained.Labels, nil, want.Labels)
+		if !bytes.Equal(explained.Lower, want.Lower) || !bytes.Equal(explained.Upper, want.Upper) {
+			t.Fatalf("seed %d: the medians differ", seed)
+		}
+		counted := CountVoices(w.shape.Classes, uploads)
+		if !slices.Equal(explained.Voices, want.Voices) || !slices.Equal(counted, want.Voices) {
+			t.Fatalf("seed %d: explained %v voices and counted %v, want %v", seed, explained.Voices, counted, want.Voices)
+		}
+	}
+}
+
+func TestTheWorkedExample(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 2}, 0)
+	receipt := func(pool, positivesCode, quality byte, values ...int8) Upload {
+		u := w.uploadOf(1, signed(values...))
+		u.Pool = pool
+		u.Positives[0] = positivesCode
+		u.Quality[0] = quality
+		return u
+	}
+	uploads := []Upload{
+		receipt(0, 5, 32, -16, 8),
+		receipt(0, 7, 64, 0, 63),
+		receipt(0, 7, 8, 40, -40),
+		receipt(1, 4, 16, -8, 0),
+		receipt(1, 3, 0, -24, 16),
+	}
+	uploads[1].Calibration = &wire.Calibration{Scale: []uint8{8}, Offset: []int8{-20}}
+	if got, want := w.blend(t, uploads), []uint16{6844, 50193}; !slices.Equal(got, want) {
+		t.Errorf("got %v, but docs/consensus.md says %v", got, want)
+	}
+}
+
+func TestOneOrTwoSitesGetTheirExactWeightedMean(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 1000}, 0)
+	light := w.uploadOf(1, w.bytes(1000, 256))
+	heavy := w.uploadOf(1, w.bytes(1000, 256))
+	heavy.Positives[0] = 7 // 64 times the weight, which a vote would cap
+	for _, pools := range [][2]uint8{{0, 0}, {0, 1}, {1, 1}, {1, 2}} {
+		light.Pool, heavy.Pool = pools[0], pools[1]
+		alone := w.blend(t, []Upload{light})
+		both := w.blend(t, []Upload{light, heavy})
+		for i := range both {
+			a := naiveSigmoid(int(int8(w.valuesOf(light)[i])))
+			b := naiveSigmoid(int(int8(w.valuesOf(heavy)[i])))
+			if int(alone[i]) != a || int(both[i]) != (2*(a+64*b)+65)/130 {
+				t.Fatalf("pools %v: probabilities %d and %d gave %d alone and %d together", pools, a, b, alone[i], both[i])
+			}
+		}
+	}
+}
+
+// Whatever they declare and upload, liars who hold under half of the voices keep each label within a logit of the honest range.
+func TestAMinorityCannotMoveALabelFar(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newWorld(seed, wire.Shape{Classes: 1, Items: 120}, 0)
+		voices := 3 + w.rand.IntN(14)
+		liars := (voices - 1) / 2
+		const honestSpread = 12
+		var uploads []Upload
+		for k := range voices {
+			values := w.bytes(w.shape.Items, honestSpread+1)
+			if k < liars {
+				for range 1 + w.rand.IntN(w.shape.Items) {
+					values[w.rand.IntN(len(values))] = 127 + byte(seed%2)
+				}
+			}
+			uploads = append(uploads, w.uploadOf(1, values))
+			if k < liars {
+				uploads[k].Positives[0] = wire.MaxPositivesCode
+			}
+		}
+		for i, label := range w.blend(t, uploads) {
+			if int(label) < naiveSigmoid(-band) || int(label) > naiveSigmoid(honestSpread+band) {
+				t.Fatalf("seed %d: %d liars of %d voices moved item %d to %d", seed, liars, voices, i, label)
+			}
+		}
 	}
 }
 
 func TestHeaviestVersionDoesNotOverflow(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 1, Items: 3}, 16)
-	content := wire.NewContent(1, []byte{11}, []byte{127, 128, 3})
-	w.payloads[content.Digest()] = content
-	voices := make([]Voice, maxVoices)
-	for i := range voices {
-		voices[i] = Voice{uint64(i), content.Digest(), 15 + 8*16, []byte{wire.MaxPositivesCode}, []byte{maxQuality}}
+	heaviest := w.uploadOf(15+8*16, signed(127, -128, 3))
+	heaviest.Positives[0] = wire.MaxPositivesCode
+	for _, pools := range []int{1, 2, 3} {
+		uploads := slices.Repeat([]Upload{heaviest}, maxUploads)
+		for i := range uploads {
+			uploads[i].Pool = uint8(1 + i%pools)
+		}
+		uploads[0].Generation = 15
+		if got, want := w.blend(t, uploads), []uint16{65535, 0, 38840}; !slices.Equal(got, want) {
+			t.Errorf("%d pools: got %v, want %v", pools, got, want)
+		}
 	}
-	voices[0].Generation = 15
-	got, err := Blend(w.shape, w.halfLife, voices, w.fetch)
-	requireLabels(t, got, err, w.naive(voices))
 }
 
 func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 2)
-	for name, spoil := range map[string]func(*Voice){
-		"too many half-lives": func(v *Voice) { v.Generation = 20 },
-		"positives":           func(v *Voice) { v.Positives[0] = 12 },
-		"quality":             func(v *Voice) { v.Quality[1] = 129 },
-		"too few weights":     func(v *Voice) { v.Quality = nil },
-		"another shape":       func(v *Voice) { w.payloads[v.Digest] = w.payloads[v.Digest][1:] },
-		"no payload":          func(v *Voice) { delete(w.payloads, v.Digest) },
+	for name, spoil := range map[string]func(*Upload){
+		"too many half-lives": func(u *Upload) { u.Generation = 20 },
+		"positives":           func(u *Upload) { u.Positives[0] = 12 },
+		"quality":             func(u *Upload) { u.Quality[1] = 129 },
+		"too few weights":     func(u *Upload) { u.Quality = nil },
+		"pool":                func(u *Upload) { u.Pool = wire.MaxPools + 1 },
+		"group":               func(u *Upload) { u.Group = wire.HospitalGroups },
+		"scale":               func(u *Upload) { u.Calibration = &wire.Calibration{Scale: []uint8{16, 33}, Offset: []int8{0, 0}} },
+		"too few offsets":     func(u *Upload) { u.Calibration = &wire.Calibration{Scale: []uint8{16, 16}, Offset: []int8{0}} },
+		"another shape":       func(u *Upload) { w.payloads[u.Digest] = w.payloads[u.Digest][1:] },
+		"no payload":          func(u *Upload) { delete(w.payloads, u.Digest) },
 	} {
-		voices := []Voice{w.voice(2), w.voice(2)}
-		spoil(&voices[1])
-		if _, err := Blend(w.shape, w.halfLife, voices, w.fetch); err == nil {
+		uploads := []Upload{w.upload(2, 0, 0), w.upload(2, 0, 1)}
+		spoil(&uploads[1])
+		if _, err := Blend(w.shape, w.halfLife, uploads, w.fetch); err == nil {
 			t.Errorf("%s: no error", name)
 		}
 	}
-	if _, err := Blend(w.shape, 2, []Voice{w.voice(1)}, func([]wire.Digest, func(int, wire.Content)) error { return nil }); err == nil {
+	skip := func([]wire.Digest, func(int, wire.Content)) error { return nil }
+	if _, err := Blend(w.shape, 2, []Upload{w.upload(1, 0, 0)}, skip); err == nil {
 		t.Error("a fetch that skips a payload: no error")
 	}
 }
@@ -160,14 +292,52 @@ func TestCompactIsTheNearestValue(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	for label := range got {
-		want := -128
-		for z := -127; z <= 127; z++ {
-			if d, best := distance(z, label), distance(want, label); d < best || d == best && z*z < want*want {
-				want = z
+		if want := naiveCompact(label); int(int8(got[label])) != want {
+			t.Fatalf("label %d: got %d, want %d", label, int8(got[label]), want)
+		}
+	}
+}
+
+func TestCalibrateFollowsItsFormula(t *testing.T) {
+	values := make([]byte, 256)
+	for i := range values {
+		values[i] = byte(i)
+	}
+	got := make([]byte, len(values))
+	for scale := wire.MinScale; scale <= wire.MaxScale; scale++ {
+		for offset := -128; offset <= 127; offset++ {
+			Calibrate(got, values, 1, &wire.Calibration{Scale: []uint8{uint8(scale)}, Offset: []int8{int8(offset)}})
+			for i, z := range values {
+				if want := naiveCalibrate(int(int8(z)), scale, offset); int(int8(got[i])) != want {
+					t.Fatalf("scale %d and offset %d took %d to %d, want %d", scale, offset, int8(z), int8(got[i]), want)
+				}
 			}
 		}
-		if int(int8(got[label])) != want {
-			t.Fatalf("label %d: got %d, want %d", label, int8(got[label]), want)
+	}
+}
+
+// A comparator network that finds the medians of every input of zeros and ones finds those of any input.
+// That is tried in full for up to 16 voices, and at random for more.
+func TestNetworksFindTheMedians(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for n := 1; n <= maxVoices; n++ {
+		for trial := range uint32(1) << min(n, 16) {
+			input := trial
+			if n > 16 {
+				input = random.Uint32() >> (32 - n)
+			}
+			output := input
+			for _, c := range medianNetworks[n] {
+				if output>>c.low&1 > output>>c.high&1 {
+					output ^= 1<<c.low | 1<<c.high
+				}
+			}
+			zeros := n - seatSet(input).count()
+			for _, middle := range []int{(n - 1) / 2, n / 2} {
+				if isOne := output>>middle&1 == 1; isOne != (middle >= zeros) {
+					t.Fatalf("%d voices: %b became %b", n, input, output)
+				}
+			}
 		}
 	}
 }

@@ -9,94 +9,122 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// history returns a shard's versions as sites replace their uploads and generations pass.
-func (w *world) history(versions, sites int) [][]Voice {
+// history returns a shard's versions as sites replace their uploads and generations pass. The hospitals are in only
+// two groups, so that those are large enough to be kept, and a clinic now and then moves to another pool.
+func (w *world) history(versions, hospitals, clinics, pools int) [][]Upload {
 	bound := 8 * max(w.halfLife, 1)
-	live, generation := make([]Voice, sites), bound+1
-	var history [][]Voice
+	live := make([]Upload, hospitals+clinics)
+	generation := bound + 1
+	var history [][]Upload
 	for range versions {
-		if w.rand.IntN(3) == 0 {
+		if w.rand.IntN(2*len(live)) < int(bound) {
 			generation++
 		}
-		live[w.rand.IntN(sites)] = w.voice(generation - w.rand.Uint32N(bound+1))
-		history = append(history, slices.DeleteFunc(slices.Clone(live), func(v Voice) bool { return v.Generation < generation-bound }))
+		site := w.rand.IntN(len(live))
+		trained := generation - w.rand.Uint32N(bound+1)>>w.rand.IntN(4)
+		if site < hospitals {
+			live[site] = w.upload(trained, wire.HospitalPool, uint8(site%2))
+		} else {
+			live[site] = w.upload(trained, uint8(1+(site+w.rand.IntN(10)/9)%pools), 0)
+		}
+		isStale := func(u Upload) bool { return u.Generation < generation-bound }
+		history = append(history, slices.DeleteFunc(slices.Clone(live), isStale))
 	}
 	return history
 }
 
 func TestCacheAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
-	for seed := range uint64(4) {
-		w := newWorld(seed, wire.Shape{Classes: 2, Items: 5}, uint32(seed))
-		history, cache := w.history(1000, 16), NewCache(1<<20)
+	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 1}, {0, 45, 3}, {22, 20, 1}} {
+		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
+		history := w.history(1000, network.hospitals, network.clinics, network.pools)
+		cache := NewCache(1 << 20)
+		readsWithPools := 0
 		for newest := range history {
 			n := max(0, newest-w.rand.IntN(2)*w.rand.IntN(20))
-			got, err := cache.Blend(1, uint64(n), w.shape, w.halfLife, history[n], w.fetch)
-			requireLabels(t, got, err, w.naive(history[n]))
+			if cache.poolBytes != 0 {
+				readsWithPools++
+			}
+			got, err := cache.Blend(1, uint64(n+1), w.shape, w.halfLife, history[n], w.fetch)
+			requireLabels(t, got, err, w.naive(history[n]).Labels)
+		}
+		if readsWithPools < len(history)/4 {
+			t.Errorf("%+v: only %d reads found sums, so they were hardly tested", network, readsWithPools)
 		}
 	}
 }
 
 func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	cache, number := NewCache(1<<20), uint64(0)
-	var voices []Voice
+	cache := NewCache(1 << 20)
+	var uploads []Upload
 	expect := func(what string, fetches int) {
 		t.Helper()
 		w.fetched = 0
-		number++
-		got, err := cache.Blend(1, number, w.shape, w.halfLife, voices, w.fetch)
-		requireLabels(t, got, err, w.naive(voices))
+		got, err := cache.Blend(1, w.versions, w.shape, w.halfLife, uploads, w.fetch)
+		requireLabels(t, got, err, w.naive(uploads).Labels)
 		if w.fetched != fetches {
 			t.Errorf("%s: %d fetches, want %d", what, w.fetched, fetches)
 		}
 	}
 	for range 10 {
-		voices = append(voices, w.voice(20))
+		uploads = append(uploads, w.upload(20, 1, 0))
 	}
 	expect("first", 10)
 	expect("unchanged", 0)
-	voices[2] = w.voice(30)
+	uploads[2] = w.upload(30, 1, 0)
 	expect("a small change, for which no sums were kept", 10)
-	voices[3] = w.voice(30)
+	uploads[3] = w.upload(30, 1, 0)
 	expect("one replaced", 2)
-	voices = slices.Insert(voices, 0, w.voice(1))
+	uploads = slices.Insert(uploads, 0, w.upload(1, 1, 0))
 	expect("an old one joins in front", 1)
-	voices[5].Quality[0] ^= 1
+	uploads[5].Quality[0] ^= 1
 	expect("the same number with other weights", 2)
-	delete(w.payloads, voices[0].Digest)
-	voices = voices[1:]
-	expect("what left is gone", 1+10)
-	voices = voices[:2]
+	uploads[5].Calibration = &wire.Calibration{Scale: []uint8{3, 4}, Offset: []int8{5, 6}}
+	expect("the same number with another calibration", 2)
+	uploads = append(uploads, w.upload(30, 0, 0), w.upload(30, 0, 1))
+	expect("two hospitals join", 2)
+	uploads[4] = w.upload(30, 1, 0)
+	expect("one clinic replaced beside two hospitals", 2+2)
+	delete(w.payloads, uploads[0].Digest)
+	uploads = uploads[1:]
+	expect("what left is gone", 1+12)
+	uploads = uploads[:2]
 	expect("most left", 2)
-	voices = nil
+	uploads = nil
 	expect("all left", 0)
 }
 
 func TestCacheRecoversFromAFailedFetch(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	cache, voices := NewCache(1<<20), make([]Voice, manyVoices+2)
-	for i := range voices {
-		voices[i] = w.voice(1)
+	cache := NewCache(1 << 20)
+	uploads := make([]Upload, manyUploads+3)
+	for i := range uploads {
+		uploads[i] = w.upload(1, 1, 0)
 	}
-	got, err := cache.Blend(1, 1, w.shape, 4, voices[:manyVoices], w.fetch)
-	requireLabels(t, got, err, w.naive(voices[:manyVoices]))
-	delete(w.payloads, voices[manyVoices].Digest)
-	if _, err := cache.Blend(1, 2, w.shape, 4, voices, w.fetch); err == nil {
+	expect := func(count int) {
+		t.Helper()
+		got, err := cache.Blend(1, uint64(count), w.shape, 4, uploads[:count], w.fetch)
+		requireLabels(t, got, err, w.naive(uploads[:count]).Labels)
+	}
+	expect(manyUploads)
+	delete(w.payloads, uploads[manyUploads+1].Digest)
+	if _, err := cache.Blend(1, uint64(len(uploads)), w.shape, 4, uploads, w.fetch); err == nil {
 		t.Fatal("no error")
 	}
-	got, err = cache.Blend(1, 1, w.shape, 4, voices[:manyVoices], w.fetch)
-	requireLabels(t, got, err, w.naive(voices[:manyVoices]))
+	expect(manyUploads)
+	expect(manyUploads + 1)
 }
 
 func TestCacheStaysBoundedUnderConcurrentReaders(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 70}, 2)
-	history, cache := w.history(300, 12), NewCache(8<<10)
+	history := w.history(300, 3, 20, 1)
+	cache := NewCache(7 << 10)
 	var readers sync.WaitGroup
 	for r := range 8 {
 		readers.Go(func() {
-			for n, voices := range history {
-				got, err := cache.Blend(uint64((r+n/50)%6), uint64(n), w.shape, w.halfLife, voices, w.fetch)
-				want, _ := Blend(w.shape, w.halfLife, voices, w.fetch)
+			for n, uploads := range history {
+				got, err := cache.Blend(uint64((r+n/50)%7), uint64(n+1), w.shape, w.halfLife, uploads, w.fetch)
+				want, _ := Blend(w.shape, w.halfLife, uploads, w.fetch)
 				if err != nil || !bytes.Equal(got.Exact, want.Exact) {
 					t.Errorf("version %d: wrong labels, or %v", n, err)
 					return
@@ -105,7 +133,40 @@ func TestCacheStaysBoundedUnderConcurrentReaders(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	if cache.bytes > cache.maxBytes || len(cache.shards) == 0 || len(cache.shards) == 6 {
+	if cache.bytes > cache.maxBytes || len(cache.shards) == 0 || len(cache.shards) == 7 {
 		t.Errorf("%d shards in %d bytes", len(cache.shards), cache.bytes)
+	}
+}
+
+func TestManyPoolsDoNotCrowdOutTheLabels(t *testing.T) {
+	const shards = 200
+	w := newWorld(1, wire.Shape{Classes: 2, Items: 100}, 0)
+	uploads := make([]Upload, manyUploads)
+	for i := range uploads {
+		uploads[i] = w.upload(1, uint8(1+i%wire.MaxPools), 0)
+	}
+	cache := NewCache(1 << 20) // the pools of all shards would take ten times this
+	for range 2 {
+		w.fetched = 0
+		for shard := range uint64(shards) {
+			if _, err := cache.Blend(shard, w.versions, w.shape, w.halfLife, uploads, w.fetch); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if w.fetched != 0 {
+		t.Errorf("reading unchanged shards again fetched %d payloads", w.fetched)
+	}
+
+	var held int64
+	for _, e := range cache.shards {
+		for _, pool := range e.Value.(*shard).pools {
+			if pool != nil {
+				held += pool.bytes()
+			}
+		}
+	}
+	if held == 0 || held != cache.poolBytes || held > cache.maxBytes/2 {
+		t.Errorf("pools hold %d bytes and are counted as %d, in a cache of %d", held, cache.poolBytes, cache.maxBytes)
 	}
 }

@@ -1,19 +1,12 @@
 package blend
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
-)
-
-// The limits under which the sums fit 64 bits.
-const (
-	maxVoices    = 1 << 16
-	maxDoublings = 8
-	maxQuality   = 128
 )
 
 // A sign multiplies a weight. Sums wrap, so subtracting is adding the negated weight.
@@ -24,132 +17,154 @@ const (
 	subtract sign = math.MaxUint64
 )
 
-// sums are N and W of the consensus rule for some set of voices, both divided by 2^base.
-type sums struct {
-	shape    wire.Shape
-	halfLife uint32
-	base     uint32   // no voice in the set has fewer doublings
-	weights  []uint64 // W, by class
-	totals   []uint64 // N, class-major
+// A voice is one hospital or one pool, with what its uploads add up to. Its weights and totals are divided by 2^base.
+//
+// A voice of one upload needs only its values. A pool also has totals, from which uploads can be subtracted again,
+// so a pool that is kept from one version to the next has to fetch only the uploads that came and went.
+type voice struct {
+	shape   wire.Shape
+	base    uint32   // no upload of the voice has fewer doublings in its decay
+	weights []uint64 // W, by class
+
+	// values is v, biased and class-major. A pool's are worked out from its totals only when there is a vote.
+	values        []byte
+	valuesAreTrue bool
+
+	// totals is the numerator of the weighted mean, class-major. It is empty for a voice of one upload.
+	totals []uint64
+	// members lists the uploads that are in the totals. It is set only while the voice is in a cache.
+	members records
 }
 
-// spareSums has those that were lately in use, and so are likely to be in the processor's cache.
-var spareSums sync.Pool
+// Spare voices were lately in use, and so are likely to be in the processor's cache. Pools are nine times the size of the rest.
+var spareSingles, sparePools sync.Pool
 
-func newSums(shape wire.Shape, halfLife, base uint32) *sums {
-	if s, ok := spareSums.Get().(*sums); ok && s.shape == shape {
-		clear(s.weights)
-		clear(s.totals)
-		s.halfLife, s.base = halfLife, base
-		return s
+func newVoice(shape wire.Shape, base uint32, pooled bool) *voice {
+	spares := &spareSingles
+	if pooled {
+		spares = &sparePools
 	}
-	return &sums{shape: shape, halfLife: halfLife, base: base, weights: make([]uint64, shape.Classes), totals: make([]uint64, shape.Values())}
-}
-
-// decay returns a generation's decay as factor * 2^doublings.
-func decay(generation, halfLife uint32) (factor, doublings uint32) {
-	if halfLife == 0 {
-		return 1, 0
-	}
-	step := 16 * uint64(generation) / uint64(halfLife)
-	return decayTable[step%16], uint32(step / 16)
-}
-
-// check refuses voices whose sums could overflow, and returns the fewest doublings among them.
-func check(shape wire.Shape, halfLife uint32, voices []Voice) (base uint32, err error) {
-	if len(voices) > maxVoices {
-		return 0, fmt.Errorf("blending %d voices: the limit is %d", len(voices), maxVoices)
-	}
-	if len(voices) == 0 {
-		return 0, nil
-	}
-	oldest, newest := uint32(math.MaxUint32), uint32(0)
-	for i := range voices {
-		v := &voices[i]
-		if len(v.Positives) != shape.Classes || len(v.Quality) != shape.Classes {
-			return 0, fmt.Errorf("blending the upload of version %d: its weights are not for %d classes", v.Version, shape.Classes)
-		}
-		oldest, newest = min(oldest, v.Generation), max(newest, v.Generation)
-	}
-	_, base = decay(oldest, halfLife)
-	if _, top := decay(newest, halfLife); top-base > maxDoublings {
-		return 0, fmt.Errorf("blending generations %d to %d: more than %d half-lives of %d apart", oldest, newest, maxDoublings, halfLife)
-	}
-	return base, nil
-}
-
-// mix adds or subtracts voices. After an error the sums are of no use.
-func (s *sums) mix(voices []Voice, sign sign, fetch Fetch) error {
-	if len(voices) == 0 {
-		return nil
-	}
-	digests := make([]wire.Digest, len(voices))
-	for i := range voices {
-		digests[i] = voices[i].Digest
-	}
-	var bad error
-	mixed := 0
-	err := fetch(digests, func(i int, content wire.Content) {
-		if err := s.mixOne(&voices[i], sign, content); err != nil {
-			bad = fmt.Errorf("blending the upload of version %d: %w", voices[i].Version, err)
-		}
-		mixed++
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("fetching uploads to blend: %w", err)
-	case mixed != len(voices):
-		return fmt.Errorf("fetching uploads to blend: got %d of %d", mixed, len(voices))
-	}
-	return bad
-}
-
-func (s *sums) mixOne(v *Voice, sign sign, content wire.Content) error {
-	if len(content) != s.shape.ContentBytes() {
-		return fmt.Errorf("it has %d bytes, not %d", len(content), s.shape.ContentBytes())
-	}
-	factor, doublings := decay(v.Generation, s.halfLife)
-	factor <<= doublings - s.base
-	values, items := content.Values(s.shape.Classes), s.shape.Items
-	for c, code := range v.Positives {
-		if code > wire.MaxPositivesCode || v.Quality[c] > maxQuality {
-			return fmt.Errorf("positives code %d or quality weight %d is out of range", code, v.Quality[c])
-		}
-		weight := uint64(wire.Positives(code)*uint32(v.Quality[c])*factor) * uint64(sign)
-		if weight != 0 {
-			s.weights[c] += weight
-			accumulate(s.totals[c*items:][:items], values[c*items:][:items], weight)
+	v, ok := spares.Get().(*voice)
+	if !ok || v.shape != shape {
+		v = &voice{shape: shape, weights: make([]uint64, shape.Classes), values: make([]byte, shape.Values())}
+		if pooled {
+			v.totals = make([]uint64, shape.Values())
 		}
 	}
-	return nil
+	clear(v.weights)
+	clear(v.totals)
+	v.base = base
+	v.valuesAreTrue = false
+	return v
 }
 
-// rebase changes the power of two that is divided out. It is exact, since no voice in the set is below base.
-func (s *sums) rebase(base uint32) {
-	if base == s.base {
+func (v *voice) release() {
+	if v.pooled() {
+		sparePools.Put(v)
+	} else {
+		spareSingles.Put(v)
+	}
+}
+
+func (v *voice) pooled() bool { return len(v.totals) != 0 }
+
+func (v *voice) bytes() int64 {
+	return int64(8*len(v.weights) + len(v.values) + 8*len(v.totals) + cap(v.members.data))
+}
+
+// mix adds or subtracts one upload. Scratch has room for the items of one class.
+func (v *voice) mix(r record, values []byte, sign sign, halfLife uint32, scratch []byte) {
+	factor, doublings := decay(r.generation(), halfLife)
+	factor <<= doublings - v.base
+	quality := r.quality()
+	scales := r.scales()
+	offsets := r.offsets()
+	items := v.shape.Items
+	for c, code := range r.positives() {
+		if code == 0 {
+			continue
+		}
+		weight := uint64(wire.Positives(code)) * uint64(max(quality[c], 1)) * uint64(factor) * uint64(sign)
+		v.weights[c] += weight
+		calibrate(scratch, values[c*items:][:items], scales[c], int8(offsets[c]))
+		if v.pooled() {
+			accumulate(v.totals[c*items:][:items], scratch, weight)
+		} else {
+			translate(v.values[c*items:][:items], scratch, canonical())
+		}
+	}
+	v.valuesAreTrue = !v.pooled()
+}
+
+// settle works out a pool's values, unless its totals are unchanged. Scratch has room for the labels of one class.
+func (v *voice) settle(scratch []byte) {
+	if v.valuesAreTrue {
 		return
 	}
-	right, left := max(base, s.base)-s.base, max(base, s.base)-base
-	for _, row := range [][]uint64{s.weights, s.totals} {
+	items := v.shape.Items
+	for c, weight := range v.weights {
+		if weight != 0 {
+			divide(scratch, v.totals[c*items:][:items], weight)
+			compact(v.values[c*items:][:items], scratch)
+		}
+	}
+	v.valuesAreTrue = true
+}
+
+// rebase changes the power of two that is divided out. It is exact, since no upload of the voice is below the new base.
+func (v *voice) rebase(base uint32) {
+	if base == v.base {
+		return
+	}
+	right := max(base, v.base) - v.base
+	left := max(base, v.base) - base
+	for _, row := range [][]uint64{v.weights, v.totals} {
 		for i := range row {
 			row[i] = row[i] >> right << left
 		}
 	}
-	s.base = base
+	v.base = base
 }
 
-func (s *sums) labels() *Labels {
-	items := s.shape.Items
-	l := &Labels{Present: make([]byte, s.shape.Classes), Exact: make([]byte, 2*len(s.totals))}
-	for c, weight := range s.weights {
-		if weight == 0 {
+// difference compares the pool's members with the wanted records of a list. It returns the indices of the members
+// that must leave, and the indices in the list of the records that must join. Unmatched is scratch space.
+func (v *voice) difference(list records, wanted []int, unmatched map[uint64]int) (gone, fresh []int) {
+	clear(unmatched)
+	// A list keeps its order, so most members are where they were, and only the rest need looking up.
+	var moved []int
+	for i := range max(v.members.len(), len(wanted)) {
+		isMember := i < v.members.len()
+		isWanted := i < len(wanted)
+		if isMember && isWanted && bytes.Equal(v.members.at(i), list.at(wanted[i])) {
 			continue
 		}
-		l.Present[c] = 1
-		out := l.Exact[2*c*items:][:2*items]
-		for i, total := range s.totals[c*items:][:items] {
-			binary.LittleEndian.PutUint16(out[2*i:], uint16((total+weight/2)/weight))
+		if isWanted {
+			moved = append(moved, wanted[i])
+		}
+		if isMember {
+			unmatched[v.members.at(i).version()] = len(gone)
+			gone = append(gone, i)
 		}
 	}
-	return l
+
+	const stays = -1
+	for _, index := range moved {
+		r := list.at(index)
+		at, found := unmatched[r.version()]
+		if found && gone[at] != stays && bytes.Equal(v.members.at(gone[at]), r) {
+			gone[at] = stays
+		} else {
+			fresh = append(fresh, index)
+		}
+	}
+	return slices.DeleteFunc(gone, func(i int) bool { return i == stays }), fresh
+}
+
+// remember records which uploads of the list the totals now hold.
+func (v *voice) remember(list records, members []int) {
+	v.members.each = list.each
+	v.members.data = resize(v.members.data, list.each*len(members))
+	for i, index := range members {
+		copy(v.members.at(i), list.at(index))
+	}
 }

@@ -25,7 +25,7 @@ var sigmoid = [256]uint16{
 	65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535, 65535,
 }
 
-// nearest maps a label to its compact form.
+// nearest maps a label to its compact form, biased.
 var nearest = sync.OnceValue(func() *[1 << 16]byte {
 	var table [1 << 16]byte
 	// Ties go to the value nearest 0, so each half is walked outwards from 0, and only to get nearer.
@@ -33,20 +33,29 @@ var nearest = sync.OnceValue(func() *[1 << 16]byte {
 		z := 0
 		for label := int(sigmoid[128]); label >= 0 && label < len(table); label += step {
 			for next := z + step; next >= -128 && next <= 127; next += step {
-				gain := distance(z, label) - distance(next, label)
+				gain := gap(z, label) - gap(next, label)
 				if gain < 0 {
 					break
 				} else if gain > 0 {
 					z = next
 				}
 			}
-			table[label] = byte(z)
+			table[label] = byte(z + 128)
 		}
 	}
 	return &table
 })
 
-func distance(z, label int) int {
+func gap(z, label int) int {
 	d := int(sigmoid[z+128]) - label
 	return max(d, -d)
 }
+
+// canonical maps a biased value to the compact form of its probability. The two differ only far out in the tails.
+var canonical = sync.OnceValue(func() *[256]uint16 {
+	var table [256]uint16
+	for value, probability := range sigmoid {
+		table[value] = uint16(nearest()[probability])
+	}
+	return &table
+})

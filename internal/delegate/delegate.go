@@ -27,21 +27,29 @@ type address struct{ name, peer string }
 
 // New serves peers with do, which must not keep the job. All connections end with the network.
 func New(network *peer.Network, do func(*Job) (*blend.Labels, error)) *Delegates {
-	network.Handle(service, func(_ string, c net.Conn) {
-		var job Job
-		var buffer []byte
-		for err := error(nil); err == nil && c.SetDeadline(time.Now().Add(2*idle.MaxAge)) == nil; {
-			var labels *blend.Labels
-			if buffer, err = job.read(c, buffer); err == nil {
-				labels, err = do(&job)
-			}
-			if err == nil {
-				buffer = append(append(buffer[:0], labels.Present...), labels.Exact...)
-				_, err = c.Write(buffer)
-			}
-		}
-	})
+	network.Handle(service, func(_ string, c net.Conn) { serve(c, do) })
 	return &Delegates{network: network}
+}
+
+// serve does the jobs of one connection until anything fails. The peer then fetches the payloads instead.
+func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
+	var jobs reader
+	var answer []byte
+	for c.SetDeadline(time.Now().Add(2*idle.MaxAge)) == nil {
+		job, err := jobs.read(c)
+		if err != nil {
+			return
+		}
+		labels, err := do(job)
+		if err != nil {
+			return
+		}
+		answer = append(answer[:0], labels.Present...)
+		answer = append(answer, labels.Exact...)
+		if _, err := c.Write(answer); err != nil {
+			return
+		}
+	}
 }
 
 // Ask has the named node do a job.

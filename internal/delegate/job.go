@@ -12,11 +12,15 @@ import (
 
 // A connection carries one job at a time. Integers are little-endian.
 //
-//	job:    Head | voices u32 | for each: version u64 | generation u32 | digest [32] | positives | quality
+//	job:    Head | uploads u32 | for each: version u64 | generation u32 | pool | group | digest [32] |
+//	        positives | quality | a scale and an offset for each class
 //	answer: present | exact labels. A node that cannot give them hangs up.
+//
+// A job carries its calibrations whole, because the node that does it may not have applied their scores yet.
+// A model has at most one upload in a shard, so a job has no model's calibration twice.
 const (
-	service     = "labels/1"
-	voiceBytes  = 8 + 4 + 32
+	service     = "labels/2"
+	uploadBytes = 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
 )
 
@@ -25,7 +29,7 @@ var le = binary.LittleEndian
 // Job is all that a version's labels follow from, but for the payloads.
 type Job struct {
 	Head
-	Voices []blend.Voice
+	Uploads []blend.Upload
 }
 
 // Head is the part of a Job that has a fixed size.
@@ -42,40 +46,74 @@ func (h Head) Shape() wire.Shape { return wire.Shape{Classes: int(h.Classes), It
 
 func (j *Job) append(b []byte) []byte {
 	b, _ = binary.Append(b, le, j.Head) // fails only for a type of no fixed size
-	b = le.AppendUint32(b, uint32(len(j.Voices)))
-	for i := range j.Voices {
-		v := &j.Voices[i]
-		b = le.AppendUint32(le.AppendUint64(b, v.Version), v.Generation)
-		b = append(append(append(b, v.Digest[:]...), v.Positives...), v.Quality...)
+	b = le.AppendUint32(b, uint32(len(j.Uploads)))
+	classes := int(j.Classes)
+	for i := range j.Uploads {
+		u := &j.Uploads[i]
+		b = le.AppendUint64(b, u.Version)
+		b = le.AppendUint32(b, u.Generation)
+		b = append(b, u.Pool, u.Group)
+		b = append(b, u.Digest[:]...)
+		b = append(b, u.Positives...)
+		b = append(b, u.Quality...)
+		for c := range classes {
+			scale, offset := u.Calibration.Class(c)
+			b = append(b, scale, byte(offset))
+		}
 	}
 	return b
 }
 
-// read fills j, whose voices then point into the buffer that it returns.
-func (j *Job) read(r io.Reader, buffer []byte) ([]byte, error) {
+// A reader reads one job after another into the same memory.
+type reader struct {
+	job          Job
+	buffer       []byte
+	calibrations []wire.Calibration
+}
+
+// read returns a job that is valid until the next read.
+func (r *reader) read(from io.Reader) (*Job, error) {
 	var fixed struct {
 		Head
-		Voices uint32
+		Uploads uint32
 	}
-	if err := binary.Read(r, le, &fixed); err != nil {
+	if err := binary.Read(from, le, &fixed); err != nil {
 		return nil, err
 	}
 	classes := int(fixed.Classes)
-	each := voiceBytes + 2*classes
-	if int(fixed.Voices) > maxJobBytes/each {
+	uploads := int(fixed.Uploads)
+	each := uploadBytes + 4*classes
+	if uploads > maxJobBytes/each {
 		return nil, errors.New("the job is too large")
 	}
-	size := int(fixed.Voices) * each
-	buffer = slices.Grow(buffer[:0], size)[:size]
-	if _, err := io.ReadFull(r, buffer); err != nil {
+	r.buffer = slices.Grow(r.buffer[:0], uploads*each)[:uploads*each]
+	if _, err := io.ReadFull(from, r.buffer); err != nil {
 		return nil, err
 	}
-	j.Head, j.Voices = fixed.Head, j.Voices[:0]
-	for b := range slices.Chunk(buffer, each) {
-		j.Voices = append(j.Voices, blend.Voice{
-			Version: le.Uint64(b), Generation: le.Uint32(b[8:]), Digest: wire.Digest(b[12:voiceBytes]),
-			Positives: b[voiceBytes:][:classes], Quality: b[voiceBytes+classes:],
+
+	r.job.Head = fixed.Head
+	r.job.Uploads = r.job.Uploads[:0]
+	r.calibrations = slices.Grow(r.calibrations[:0], uploads)[:uploads]
+	for i := range uploads {
+		b := r.buffer[i*each:][:each]
+		byClass := b[uploadBytes:]
+		calibration := &r.calibrations[i]
+		calibration.Scale = calibration.Scale[:0]
+		calibration.Offset = calibration.Offset[:0]
+		for pair := range slices.Chunk(byClass[2*classes:], 2) {
+			calibration.Scale = append(calibration.Scale, pair[0])
+			calibration.Offset = append(calibration.Offset, int8(pair[1]))
+		}
+		r.job.Uploads = append(r.job.Uploads, blend.Upload{
+			Version:     le.Uint64(b),
+			Generation:  le.Uint32(b[8:]),
+			Pool:        b[12],
+			Group:       b[13],
+			Digest:      wire.Digest(b[14:uploadBytes]),
+			Positives:   byClass[:classes],
+			Quality:     byClass[classes : 2*classes],
+			Calibration: calibration,
 		})
 	}
-	return buffer, nil
+	return &r.job, nil
 }

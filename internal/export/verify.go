@@ -70,7 +70,7 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 	if x.HalfLife == nil {
 		return nil, errors.New("the exchange has no half-life")
 	}
-	voices, uploads, sites := make([]blend.Voice, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
+	voices, uploads, sites := make([]blend.Upload, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
 	for i, l := range sh.List {
 		content := sh.uploads[i]
 		switch {
@@ -88,7 +88,7 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 				return nil, fmt.Errorf("it gives %s more positives for %s than the upload declared", l.Site, x.Classes[class])
 			}
 		}
-		voices[i] = blend.Voice{Version: l.Version, Digest: content.Digest(), Generation: l.Generation, Positives: l.Positives, Quality: l.Quality}
+		voices[i] = blend.Upload{Version: l.Version, Digest: content.Digest(), Generation: l.Generation, Positives: l.Positives, Quality: l.Quality}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}
 	return blend.Blend(shapeOf(x), *x.HalfLife, voices, func(digests []wire.Digest, use func(int, wire.Content)) error {

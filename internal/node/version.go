@@ -27,7 +27,7 @@ type Query struct {
 // reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
 type reading struct {
 	version exchange.Version
-	voices  []blend.Voice
+	voices  []blend.Upload
 }
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
@@ -113,9 +113,9 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 	}
 	r.voices = r.voices[:0]
 	for i, l := range v.List {
-		r.voices = append(r.voices, blend.Voice{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Positives: l.Positives, Quality: l.Quality})
+		r.voices = append(r.voices, blend.Upload{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Positives: l.Positives, Quality: l.Quality})
 	}
-	job := delegate.Job{Voices: r.voices, Head: delegate.Head{
+	job := delegate.Job{Uploads: r.voices, Head: delegate.Head{
 		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: newest,
 		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
 	}}
@@ -134,9 +134,9 @@ func (n *Node) blendHere(j *delegate.Job) (*blend.Labels, error) {
 		return n.contents(j.Shard, digests, use)
 	}
 	if !j.Newest { // an old version must not displace the sums that the next reader needs
-		return blend.Blend(j.Shape(), j.HalfLife, j.Voices, fetch)
+		return blend.Blend(j.Shape(), j.HalfLife, j.Uploads, fetch)
 	}
-	return n.blends.Blend(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Voices, fetch)
+	return n.blends.Blend(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Uploads, fetch)
 }
 
 // contents reads payloads of one shard, from peers if need be.

@@ -1,0 +1,95 @@
+package blend
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// These are the loops over items. Each has a twin without "Portably" in its name, which uses vector instructions
+// where the processor has them, and gives exactly the same result.
+//
+// Inside this package a value z is biased: it is the unsigned byte z+128. Biased values sort as their logits do,
+// and index the tables directly. A label is a little-endian uint16.
+
+// unbias turns biased values into signed bytes.
+func unbias(values []byte) {
+	for i := range values {
+		values[i] ^= 0x80
+	}
+}
+
+// calibratePortably turns signed values, as they were uploaded, into calibrated and biased ones.
+func calibratePortably(dst, values []byte, scale uint8, offset int8) {
+	dst = dst[:len(values)]
+	for i, z := range values {
+		scaled := (int(scale)*int(int8(z)) + wire.IdentityScale/2) >> 4
+		dst[i] = byte(min(max(scaled+int(offset)+128, 0), 255))
+	}
+}
+
+// translatePortably looks up each value in a table whose entries fit a byte.
+func translatePortably(dst, values []byte, table *[256]uint16) {
+	dst = dst[:len(values)]
+	for i, value := range values {
+		dst[i] = byte(table[value])
+	}
+}
+
+// accumulatePortably adds weight times the probability of each value to its total.
+func accumulatePortably(totals []uint64, values []byte, weight uint64) {
+	totals = totals[:len(values)]
+	for i, value := range values {
+		totals[i] += weight * uint64(sigmoid[value])
+	}
+}
+
+// dividePortably writes the label of each total, rounded half up. The weight is below 2^48, and no total is above 65535 times it.
+func dividePortably(labels []byte, totals []uint64, weight uint64) {
+	for i, total := range totals {
+		binary.LittleEndian.PutUint16(labels[2*i:], uint16((total+weight/2)/weight))
+	}
+}
+
+// compactPortably fills dst with the value that is nearest to each label.
+func compactPortably(dst, labels []byte) {
+	table := nearest()
+	for i := range dst {
+		dst[i] = table[binary.LittleEndian.Uint16(labels[2*i:])]
+	}
+}
+
+// orderPortably leaves the lesser of each pair of values in low, and the greater in high.
+func orderPortably(low, high []byte) {
+	high = high[:len(low)]
+	for i := range low {
+		a := uint(low[i])
+		b := uint(high[i])
+		low[i] = byte(min(a, b))
+		high[i] = byte(max(a, b))
+	}
+}
+
+// distancePortably adds up how far a voice's values are from both medians. No voice lies strictly between the medians,
+// so this is the sum of |2*v - lo - hi|.
+func distancePortably(values, lower, upper []byte) uint64 {
+	lower = lower[:len(values)]
+	upper = upper[:len(values)]
+	sum := 0
+	for i, value := range values {
+		fromLower := int(value) - int(lower[i])
+		fromUpper := int(value) - int(upper[i])
+		sum += max(fromLower, -fromLower) + max(fromUpper, -fromUpper)
+	}
+	return uint64(sum)
+}
+
+// clampToBandPortably brings each value to within the band around its medians.
+func clampToBandPortably(dst, values, lower, upper []byte) {
+	dst = dst[:len(values)]
+	lower = lower[:len(values)]
+	upper = upper[:len(values)]
+	for i, value := range values {
+		dst[i] = byte(min(max(int(value), int(lower[i])-band), int(upper[i])+band))
+	}
+}

@@ -1,0 +1,324 @@
+#include "textflag.h"
+
+// Each function here is a loop with the number of items that remain in CX. K7 has a bit for each lane that holds
+// an item, and masks every load and store, so the last turn touches nothing beyond the end of a slice.
+
+// FIRST_LANES starts a loop with all lanes in use.
+#define FIRST_LANES KXNORQ K7, K7, K7
+
+// LANES narrows K7 if fewer than width items remain. It uses AX.
+#define LANES(width) \
+	CMPQ  CX, $width \
+	JGE   4(PC)      \
+	MOVQ  $-1, AX    \
+	BZHIQ CX, AX, AX \
+	KMOVQ AX, K7
+
+// LOAD_TABLE puts the 256 words at DX in Z16 to Z23.
+#define LOAD_TABLE \
+	VMOVDQU64 0(DX), Z16   \
+	VMOVDQU64 64(DX), Z17  \
+	VMOVDQU64 128(DX), Z18 \
+	VMOVDQU64 192(DX), Z19 \
+	VMOVDQU64 256(DX), Z20 \
+	VMOVDQU64 320(DX), Z21 \
+	VMOVDQU64 384(DX), Z22 \
+	VMOVDQU64 448(DX), Z23
+
+// LOOK_UP replaces the 32 bytes in Y0 with their 32 words of the table, in Z0. A byte's low six bits pick a word from each
+// quarter of the table, and its top two bits (K1 and K2) say which quarter counts.
+#define LOOK_UP \
+	VPMOVB2M  Y0, K1       \
+	VPADDB    Y0, Y0, Y1   \
+	VPMOVB2M  Y1, K2       \
+	VPMOVZXBW Y0, Z0       \
+	VMOVDQA64 Z0, Z1       \
+	VMOVDQA64 Z0, Z2       \
+	VMOVDQA64 Z0, Z3       \
+	VPERMI2W  Z17, Z16, Z0 \
+	VPERMI2W  Z19, Z18, Z1 \
+	VPERMI2W  Z21, Z20, Z2 \
+	VPERMI2W  Z23, Z22, Z3 \
+	VMOVDQU16 Z1, K2, Z0   \
+	VMOVDQU16 Z3, K2, Z2   \
+	VMOVDQU16 Z2, K1, Z0
+
+// func calibrateAVX512(dst, values []byte, scale, biasedOffset int64)
+TEXT ·calibrateAVX512(SB), NOSPLIT, $0-64
+	MOVQ dst_base+0(FP), DI
+	MOVQ values_base+24(FP), SI
+	MOVQ values_len+32(FP), CX
+
+	// VPMULHRSW gives (a*b + 2^14) >> 15. With a = 4*z and b = 512*scale, which both fit a word, that is (scale*z + 8) >> 4.
+	MOVQ         scale+48(FP), AX
+	SHLQ         $9, AX
+	VPBROADCASTW AX, Z4
+	MOVQ         biasedOffset+56(FP), AX
+	VPBROADCASTW AX, Z5
+	VPXORQ       Z6, Z6, Z6
+	FIRST_LANES
+
+loop:
+	LANES(32)
+	VMOVDQU8.Z (SI), K7, Y0
+	VPMOVSXBW  Y0, Z0
+	VPSLLW     $2, Z0, Z0
+	VPMULHRSW  Z4, Z0, Z0
+	VPADDW     Z5, Z0, Z0
+	VPMAXSW    Z6, Z0, Z0
+	VPMOVUSWB  Z0, Y0
+	VMOVDQU8   Y0, K7, (DI)
+	ADDQ       $32, SI
+	ADDQ       $32, DI
+	SUBQ       $32, CX
+	JG         loop
+	VZEROUPPER
+	RET
+
+// func translateAVX512(dst, values []byte, table *[256]uint16)
+TEXT ·translateAVX512(SB), NOSPLIT, $0-56
+	MOVQ dst_base+0(FP), DI
+	MOVQ values_base+24(FP), SI
+	MOVQ values_len+32(FP), CX
+	MOVQ table+48(FP), DX
+	LOAD_TABLE
+	FIRST_LANES
+
+loop:
+	LANES(32)
+	VMOVDQU8.Z (SI), K7, Y0
+	LOOK_UP
+	VPMOVWB    Z0, Y0
+	VMOVDQU8   Y0, K7, (DI)
+	ADDQ       $32, SI
+	ADDQ       $32, DI
+	SUBQ       $32, CX
+	JG         loop
+	VZEROUPPER
+	RET
+
+// ADD8 adds the eight probabilities in x, times the weight in Z24, to the totals at the given offset.
+#define ADD8(x, z, lanes, offset) \
+	VPMOVZXWQ x, z                     \
+	VPMULLQ   Z24, z, z                \
+	VPADDQ    offset(DI), z, lanes, z  \
+	VMOVDQU64 z, lanes, offset(DI)
+
+// func accumulateAVX512(totals []uint64, values []byte, weight uint64, table *[256]uint16)
+TEXT ·accumulateAVX512(SB), NOSPLIT, $0-64
+	MOVQ         totals_base+0(FP), DI
+	MOVQ         values_base+24(FP), SI
+	MOVQ         values_len+32(FP), CX
+	MOVQ         weight+48(FP), AX
+	VPBROADCASTQ AX, Z24
+	MOVQ         table+56(FP), DX
+	LOAD_TABLE
+	FIRST_LANES
+
+loop:
+	LANES(32)
+	VMOVDQU8.Z    (SI), K7, Y0
+	LOOK_UP
+	VEXTRACTI32X4 $1, Z0, X1
+	VEXTRACTI32X4 $2, Z0, X2
+	VEXTRACTI32X4 $3, Z0, X3
+	KSHIFTRD      $8, K7, K4
+	KSHIFTRD      $16, K7, K5
+	KSHIFTRD      $24, K7, K6
+	ADD8(X0, Z0, K7, 0)
+	ADD8(X1, Z1, K4, 64)
+	ADD8(X2, Z2, K5, 128)
+	ADD8(X3, Z3, K6, 192)
+	ADDQ          $32, SI
+	ADDQ          $256, DI
+	SUBQ          $32, CX
+	JG            loop
+	VZEROUPPER
+	RET
+
+// func divideAVX512(labels []byte, totals []uint64, weight uint64, reciprocal float64)
+//
+// The quotient is below 2^16, and floating point gets it to within 2^-35. Rounded to the nearest integer, it is therefore
+// the right label or one too many. The sign of the exact remainder says which.
+TEXT ·divideAVX512(SB), NOSPLIT, $0-64
+	MOVQ         labels_base+0(FP), DI
+	MOVQ         totals_base+24(FP), SI
+	MOVQ         totals_len+32(FP), CX
+	MOVQ         weight+48(FP), AX
+	VPBROADCASTQ AX, Z4
+	VPSRLQ       $1, Z4, Z5
+	VBROADCASTSD reciprocal+56(FP), Z6
+	FIRST_LANES
+
+loop:
+	LANES(8)
+	VPADDQ.Z   (SI), Z5, K7, Z0 // the numerator
+	VCVTUQQ2PD Z0, Z1
+	VMULPD     Z6, Z1, Z1
+	VCVTPD2QQ  Z1, Z1           // the estimate
+	VPMULLQ    Z4, Z1, Z2
+	VPSUBQ     Z2, Z0, Z0       // the remainder
+	VPSRAQ     $63, Z0, Z0
+	VPADDQ     Z0, Z1, Z1
+	VPMOVQW    Z1, X1
+	VMOVDQU16  X1, K7, (DI)
+	ADDQ       $64, SI
+	ADDQ       $16, DI
+	SUBQ       $8, CX
+	JG         loop
+	VZEROUPPER
+	RET
+
+// DESCEND moves each node in Z1 to one of its children, by comparing the label in Z0 with the node's entry in Z2.
+#define DESCEND \
+	VPCMPUW $5, Z2, Z0, K1 \
+	VPADDW  Z1, Z1, Z1     \
+	VPADDW  Z24, Z1, K1, Z1
+
+// func compactAVX512(dst, labels []byte, tree *[256]uint16, highest int64)
+TEXT ·compactAVX512(SB), NOSPLIT, $0-64
+	MOVQ         dst_base+0(FP), DI
+	MOVQ         dst_len+8(FP), CX
+	MOVQ         labels_base+24(FP), SI
+	MOVQ         tree+48(FP), DX
+	LOAD_TABLE
+	MOVQ         $1, AX
+	VPBROADCASTW AX, Z24
+	MOVQ         $64, AX
+	VPBROADCASTW AX, Z25
+	MOVQ         highest+56(FP), AX
+	VPBROADCASTB AX, Y26
+	FIRST_LANES
+
+loop:
+	LANES(32)
+	VMOVDQU16.Z (SI), K7, Z0
+	VMOVDQA64   Z24, Z1
+
+	// The first five levels are nodes 1 to 31.
+	VPERMW Z16, Z1, Z2
+	DESCEND
+	VPERMW Z16, Z1, Z2
+	DESCEND
+	VPERMW Z16, Z1, Z2
+	DESCEND
+	VPERMW Z16, Z1, Z2
+	DESCEND
+	VPERMW Z16, Z1, Z2
+	DESCEND
+
+	// Nodes 32 to 63.
+	VPERMW Z17, Z1, Z2
+	DESCEND
+
+	// Nodes 64 to 127.
+	VMOVDQA64 Z1, Z2
+	VPERMI2W  Z19, Z18, Z2
+	DESCEND
+
+	// Nodes 128 to 255.
+	VMOVDQA64 Z1, Z2
+	VMOVDQA64 Z1, Z3
+	VPERMI2W  Z21, Z20, Z2
+	VPERMI2W  Z23, Z22, Z3
+	VPTESTMW  Z25, Z1, K2
+	VMOVDQU16 Z3, K2, Z2
+	DESCEND
+
+	VPMOVWB  Z1, Y1
+	VPMINUB  Y26, Y1, Y1
+	VMOVDQU8 Y1, K7, (DI)
+	ADDQ     $64, SI
+	ADDQ     $32, DI
+	SUBQ     $32, CX
+	JG       loop
+	VZEROUPPER
+	RET
+
+// func orderAVX512(low, high []byte)
+TEXT ·orderAVX512(SB), NOSPLIT, $0-48
+	MOVQ low_base+0(FP), DI
+	MOVQ low_len+8(FP), CX
+	MOVQ high_base+24(FP), SI
+	FIRST_LANES
+
+loop:
+	LANES(64)
+	VMOVDQU8.Z (DI), K7, Z0
+	VMOVDQU8.Z (SI), K7, Z1
+	VPMINUB    Z0, Z1, Z2
+	VPMAXUB    Z0, Z1, Z3
+	VMOVDQU8   Z2, K7, (DI)
+	VMOVDQU8   Z3, K7, (SI)
+	ADDQ       $64, SI
+	ADDQ       $64, DI
+	SUBQ       $64, CX
+	JG         loop
+	VZEROUPPER
+	RET
+
+// func distanceAVX512(values, lower, upper []byte) uint64
+TEXT ·distanceAVX512(SB), NOSPLIT, $0-80
+	MOVQ   values_base+0(FP), SI
+	MOVQ   values_len+8(FP), CX
+	MOVQ   lower_base+24(FP), R8
+	MOVQ   upper_base+48(FP), R9
+	VPXORQ Z4, Z4, Z4
+	FIRST_LANES
+
+loop:
+	LANES(64)
+	VMOVDQU8.Z (SI), K7, Z0
+	VMOVDQU8.Z (R8), K7, Z1
+	VMOVDQU8.Z (R9), K7, Z2
+	VPSADBW    Z0, Z1, Z1
+	VPSADBW    Z0, Z2, Z2
+	VPADDQ     Z1, Z4, Z4
+	VPADDQ     Z2, Z4, Z4
+	ADDQ       $64, SI
+	ADDQ       $64, R8
+	ADDQ       $64, R9
+	SUBQ       $64, CX
+	JG         loop
+
+	// Add up the eight lanes.
+	VEXTRACTI64X4 $1, Z4, Y0
+	VPADDQ        Y0, Y4, Y4
+	VEXTRACTI128  $1, Y4, X0
+	VPADDQ        X0, X4, X4
+	VPSRLDQ       $8, X4, X0
+	VPADDQ        X0, X4, X4
+	VMOVQ         X4, AX
+	MOVQ          AX, ret+72(FP)
+	VZEROUPPER
+	RET
+
+// func clampAVX512(dst, values, lower, upper []byte, width int64)
+TEXT ·clampAVX512(SB), NOSPLIT, $0-104
+	MOVQ         dst_base+0(FP), DI
+	MOVQ         values_base+24(FP), SI
+	MOVQ         values_len+32(FP), CX
+	MOVQ         lower_base+48(FP), R8
+	MOVQ         upper_base+72(FP), R9
+	MOVQ         width+96(FP), AX
+	VPBROADCASTB AX, Z4
+	FIRST_LANES
+
+loop:
+	LANES(64)
+	VMOVDQU8.Z (SI), K7, Z0
+	VMOVDQU8.Z (R8), K7, Z1
+	VMOVDQU8.Z (R9), K7, Z2
+	VPSUBUSB   Z4, Z1, Z1
+	VPADDUSB   Z4, Z2, Z2
+	VPMAXUB    Z1, Z0, Z0
+	VPMINUB    Z2, Z0, Z0
+	VMOVDQU8   Z0, K7, (DI)
+	ADDQ       $64, SI
+	ADDQ       $64, R8
+	ADDQ       $64, R9
+	ADDQ       $64, DI
+	SUBQ       $64, CX
+	JG         loop
+	VZEROUPPER
+	RET

@@ -1,0 +1,191 @@
+package blend
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// This file follows docs/consensus.md step by step, in big integers and with tables made from their formulas.
+
+var naiveS = sync.OnceValue(func() (table [256]int) {
+	for i := range table {
+		table[i] = int(math.Floor(65535/(1+math.Exp(-float64(i-128)/8)) + 0.5))
+	}
+	return table
+})
+
+func naiveSigmoid(z int) int { return naiveS()[z+128] }
+
+func abs(x int) int { return max(x, -x) }
+
+var naiveCompactTable = sync.OnceValue(func() []int {
+	s := naiveS()
+	table := make([]int, 1<<16)
+	for label := range table {
+		best := -128
+		for z := -127; z <= 127; z++ {
+			if cmp.Or(abs(s[z+128]-label)-abs(s[best+128]-label), abs(z)-abs(best)) < 0 {
+				best = z
+			}
+		}
+		table[label] = best
+	}
+	return table
+})
+
+func naiveCompact(label int) int { return naiveCompactTable()[label] }
+
+func naiveCalibrate(z, scale, offset int) int {
+	return min(max(int(math.Floor(float64(scale*z+8)/16))+offset, -128), 127)
+}
+
+// A weighted is a receipt or a voice, for one class.
+type weighted struct {
+	weight  *big.Int
+	values  []int
+	skilled bool
+}
+
+func naiveMean(of []weighted, item int) int {
+	var numerator, denominator, term big.Int
+	for _, x := range of {
+		term.SetInt64(int64(naiveSigmoid(x.values[item])))
+		numerator.Add(&numerator, term.Mul(&term, x.weight))
+		denominator.Add(&denominator, x.weight)
+	}
+	numerator.Add(&numerator, term.Rsh(&denominator, 1))
+	return int(numerator.Div(&numerator, &denominator).Int64())
+}
+
+func (w *world) naiveReceipt(u Upload, class int) weighted {
+	r := weighted{skilled: u.Quality[class] > 0}
+	r.weight = big.NewInt(int64(wire.Positives(u.Positives[class])) * int64(max(u.Quality[class], 1)))
+	if w.halfLife != 0 {
+		step := 16 * uint64(u.Generation) / uint64(w.halfLife)
+		d := big.NewInt(int64(math.Round(64 * math.Exp2(float64(step%16)/16))))
+		r.weight.Mul(r.weight, d.Lsh(d, uint(step/16)))
+	}
+	scale, offset := u.Calibration.Class(class)
+	for _, z := range w.valuesOf(u)[class*w.shape.Items:][:w.shape.Items] {
+		r.values = append(r.values, naiveCalibrate(int(int8(z)), int(scale), int(offset)))
+	}
+	return r
+}
+
+func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []weighted) {
+	hospitals := len(slices.DeleteFunc(slices.Clone(uploads), func(u Upload) bool { return u.Pool != 0 }))
+	byVoice := map[string][]weighted{}
+	for i, u := range uploads {
+		r := w.naiveReceipt(u, class)
+		if r.weight.Sign() == 0 {
+			continue
+		}
+		name := fmt.Sprint("pool ", u.Pool)
+		if u.Pool == 0 && hospitals > 16 {
+			name = fmt.Sprint("group ", u.Group)
+		} else if u.Pool == 0 {
+			name = fmt.Sprint("hospital ", i)
+		}
+		byVoice[name] = append(byVoice[name], r)
+		receipts = append(receipts, r)
+	}
+
+	var skilled []weighted
+	for _, members := range byVoice {
+		v := weighted{weight: new(big.Int)}
+		for _, r := range members {
+			v.weight.Add(v.weight, r.weight)
+			v.skilled = v.skilled || r.skilled
+		}
+		for i := range w.shape.Items {
+			v.values = append(v.values, naiveCompact(naiveMean(members, i)))
+		}
+		voices = append(voices, v)
+		if v.skilled {
+			skilled = append(skilled, v)
+		}
+	}
+	if len(skilled) >= 3 {
+		return receipts, skilled
+	}
+	return receipts, voices
+}
+
+func naiveVote(voices []weighted, lo, hi []int) []int {
+	n := len(voices)
+	items := len(lo)
+	byWeight := slices.SortedFunc(slices.Values(voices), func(a, b weighted) int { return a.weight.Cmp(b.weight) })
+	heaviest := new(big.Int).Lsh(byWeight[n/2].weight, 1)
+
+	blockOf := func(item int) int { return min(item/100, max(items/100-1, 0)) }
+	distances := make([][]int, blockOf(items-1)+1)
+	for block := range distances {
+		distances[block] = make([]int, n)
+	}
+	for i := range items {
+		for k, v := range voices {
+			distances[blockOf(i)][k] += abs(2*v.values[i] - lo[i] - hi[i])
+		}
+	}
+
+	labels := make([]int, items)
+	for i := range labels {
+		d := distances[blockOf(i)]
+		usual := slices.Sorted(slices.Values(d))[n/2]
+		var kept []weighted
+		for k, v := range voices {
+			if 2*d[k] > 3*usual {
+				continue
+			}
+			clamped := weighted{weight: v.weight, values: []int{min(max(v.values[i], lo[i]-8), hi[i]+8)}}
+			if v.weight.Cmp(heaviest) > 0 {
+				clamped.weight = heaviest
+			}
+			kept = append(kept, clamped)
+		}
+		labels[i] = naiveMean(kept, 0)
+	}
+	return labels
+}
+
+func (w *world) naive(uploads []Upload) *Explanation {
+	e := &Explanation{Labels: &Labels{}}
+	items := w.shape.Items
+	for c := range w.shape.Classes {
+		receipts, voices := w.naiveVoices(uploads, c)
+		n := len(voices)
+		lo := make([]int, items)
+		hi := make([]int, items)
+		labels := make([]int, items)
+		for i := 0; i < items && n > 0; i++ {
+			var column []int
+			for _, v := range voices {
+				column = append(column, v.values[i])
+			}
+			slices.Sort(column)
+			lo[i], hi[i] = column[(n-1)/2], column[n/2]
+			if n < 3 {
+				labels[i] = naiveMean(receipts, i)
+			}
+		}
+		if n >= 3 {
+			labels = naiveVote(voices, lo, hi)
+		}
+
+		e.Voices = append(e.Voices, n)
+		e.Labels.Present = append(e.Labels.Present, byte(min(n, 1)))
+		for i, label := range labels {
+			e.Labels.Exact = binary.LittleEndian.AppendUint16(e.Labels.Exact, uint16(label))
+			e.Lower = append(e.Lower, byte(lo[i]))
+			e.Upper = append(e.Upper, byte(hi[i]))
+		}
+	}
+	return e
+}
