@@ -60,8 +60,8 @@ class Cluster:
         self.run("exchange", "create", name, "--classes", names, "--shards", shards, "--items-per-shard", items, *flags)
         return name
 
-    def enrol(self, exchange: str, out: Path, role: str = "site") -> Path:
-        self.run(role, "add", out.stem, "--exchange", exchange, "--out", out)
+    def enrol(self, exchange: str, out: Path, role: str = "site", *flags: object) -> Path:
+        self.run(role, "add", out.stem, "--exchange", exchange, "--out", out, *flags)
         return out
 
     def healthy_leader(self) -> str:

@@ -28,7 +28,10 @@ def test_extremes_saturate() -> None:
 
 def test_positives_is_the_nearest_power_of_two_on_a_log_scale() -> None:
     assert list(values.positives_codes([0, 0.2, 1, 2, 3, 5, 6, 724, 725, 1e9], 10)) == [0, 1, 1, 2, 3, 3, 4, 10, 11, 11]
-    assert list(values.positives_codes(None, 2)) == [1, 1]
+
+
+def test_a_site_that_declares_no_positives_asks_for_its_cap() -> None:
+    assert list(values.positives_codes(None, 2)) == [11, 11]
 
 
 def test_a_tensor_needs_no_torch() -> None:

@@ -26,7 +26,7 @@ def test_the_main_job(cluster: Cluster, exchange: str, file: Path, tmp_path: Pat
         assert len(answers) == 4
         assert site.flush(timeout_s=0) == []
         assert site.receipts() == answers
-        assert [(w.name, w.positives) for w in site.standing().weights] == [("c0", 128), ("c1", 0), ("c2", 4)]
+        assert [(w.name, w.positives) for w in site.standing().weights] == [("c0", 8), ("c1", 0), ("c2", 4)]
 
     with logitx.Reader(cluster.enrol(exchange, tmp_path / "student.json", "reader")) as reader:
         for shard, receipt in zip(shards, answers, strict=True):
@@ -90,17 +90,6 @@ def test_bad_input_is_not_spooled(file: Path, shard: Any, arrays: dict[str, Any]
         with pytest.raises(ValueError, match=complaint):
             site.submit(model, shard, **arrays)
         assert site.submitted(model) == set()
-
-
-def test_the_validation_predictions_go_before_the_uploads(cluster: Cluster, tmp_path: Path) -> None:
-    labels = np.random.default_rng(1).integers(0, 2, (200, 3)).astype(np.uint8)
-    np.save(tmp_path / "labels.npy", labels)
-    file = cluster.enrol(cluster.exchange("--validation-labels", tmp_path / "labels.npy"), tmp_path / "clinic.json")
-    with logitx.Site(file) as site:
-        submit(site, 1, [0], site.new_model(1, validation_logits=(labels - 0.5) * [6, 6, -6]))
-        drain(site)
-        assert site.version(0).receipts[0].quality_weight == (128, 128, 0)
-        assert "validation set" in site.standing().weights[2].why
 
 
 def test_a_single_label_exchange_takes_the_logits_of_a_softmax(cluster: Cluster, tmp_path: Path) -> None:

@@ -19,13 +19,14 @@ from ._reader import Reader
 from ._reference import Reference
 from ._site import Model, Site
 from ._values import COARSE, FINE
-from ._version import Listed, Version
+from ._version import Calibration, Listed, Version
 
 __all__ = [
     "COARSE",
     "FINE",
     "Answer",
     "BadInputError",
+    "Calibration",
     "CredentialsError",
     "Dataset",
     "Exchange",

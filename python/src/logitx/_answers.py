@@ -57,8 +57,10 @@ class Weight:
 
     name: str
     positives: int
+    """The count that the cluster uses: the declared one, lowered to the site's cap. It is 0 if the model abstains."""
     quality_weight: int
     why: str
+    """Plain advice, or nothing. A site is never told its loss, which would give the validation labels away."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,14 @@ class Standing:
     quota_bytes: int
     lost_receipts: int = 0
     """How many of its receipts the cluster has ever declared lost, because no node had the content."""
+    warnings: tuple[str, ...] = ()
+    """What seems wrong with the site's predictions, and what to check. The operator sees these too."""
+    validation_set: str | None = None
+    """The name of the exchange's present validation set, if it has one."""
+    scored_revision: int | None = None
+    """The model whose score the newest model has: its own revision, an earlier one that it inherits from, or none."""
+    scores_left: int = 0
+    """How many more of the site's models can be scored in this generation."""
 
 
 @dataclass(frozen=True)
@@ -103,4 +113,5 @@ def parse_standing(body: Mapping[str, Any]) -> Standing:
     weights = tuple(
         Weight(w["class"], w["positives"], w["quality_weight"], w.get("why", "")) for w in body["weights"] or ()
     )
-    return Standing(**{**known_fields(Standing, body), "weights": weights})
+    warnings = tuple(body.get("warnings") or ())
+    return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings})

@@ -52,7 +52,8 @@ class Backlog:
         """Those with pending uploads, oldest first."""
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, scored, validation IS NOT NULL AND scored <= raised AS unscored
+                """SELECT id, revision, fixed, generation, validation_set,
+                          validation IS NOT NULL AND NOT scored AS unscored
                    FROM models m
                    WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
                    ORDER BY id"""
@@ -82,7 +83,7 @@ class Backlog:
 
     def scored(self, model: int) -> None:
         with self._database.write() as db:
-            db.execute("UPDATE models SET scored = scored + 1 WHERE id = ?", (model,))
+            db.execute("UPDATE models SET scored = 1 WHERE id = ?", (model,))
 
     def take(self, model: int, limit: int, other_than_shards: Iterable[int]) -> list[Upload]:
         """The next uploads to send. From here until their answers are saved they are in doubt, crash or not."""
@@ -152,10 +153,11 @@ def _send_again(db: sqlite3.Connection, lost: Mapping[str, Any]) -> None:
     """The upload gets the revision just above the lost one, which is still below that of the site's next model.
 
     A revision above all of the site's would put these old values ahead of what a newer model has to say of the shard.
+    The new revision needs no score of its own, since it inherits that of its model.
     """
     revision = lost["revision"] + 1
     upload = db.execute(
-        """SELECT u.id, u.model, u.raised, m.revision FROM uploads u INDEXED BY by_shard JOIN models m ON m.id = u.model
+        """SELECT u.id, u.raised, m.revision FROM uploads u INDEXED BY by_shard JOIN models m ON m.id = u.model
            WHERE u.shard = :shard AND u.digest = :digest AND m.revision BETWEEN :new - :most AND :new - 1
            AND NOT EXISTS (SELECT 1 FROM models WHERE revision > m.revision AND revision <= :new)""",
         {"shard": lost["shard"], "digest": bytes.fromhex(lost["digest"]), "new": revision, "most": _MOST_RAISED},
@@ -171,7 +173,6 @@ def _send_again(db: sqlite3.Connection, lost: Mapping[str, Any]) -> None:
         "UPDATE uploads SET raised = ?, receipt = ?, answer = NULL, sent = 1, doubt = 0 WHERE id = ?",
         (raised, lost["id"], upload["id"]),
     )
-    db.execute("UPDATE models SET raised = max(raised, ?) WHERE id = ?", (raised, upload["model"]))
 
 
 def _save(db: sqlite3.Connection, upload: Upload, answer: dict[str, Any]) -> None:

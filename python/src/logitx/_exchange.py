@@ -12,6 +12,8 @@ from typing import Any, SupportsIndex
 from ._errors import BadInputError, CredentialsError
 
 FORMAT = 1
+INITIAL_VALIDATION_SET = "initial"
+"""The name of the validation set that an exchange is created with."""
 
 
 class Shard(int):
@@ -34,6 +36,8 @@ class Exchange:
     items_per_shard: int
     single_label: bool = False
     validation_items: int = 0
+    validation_set: str = INITIAL_VALIDATION_SET
+    """This name and the number of items are as they were at enrolment. The operator may have replaced the set since."""
 
     def shard(self, number: SupportsIndex) -> Shard:
         """The shard of this number, if the exchange has one."""
@@ -83,6 +87,7 @@ class Credentials:
                 x["items_per_shard"],
                 x["single_label"],
                 x["validation_items"],
+                x.get("validation_set", INITIAL_VALIDATION_SET),
             )
             clock = {key: x[key] for key in ("generation", "history")}
             return cls(

@@ -15,13 +15,13 @@ import numpy as np
 
 from ._answers import Fate, OnProgress, Progress, Receipt, known_fields
 from ._cache import Cache, Dataset
-from ._errors import UnreachableError
+from ._errors import RefusedError, UnreachableError
 from ._exchange import Credentials, Exchange, Shard
 from ._link import Link, side_by_side
 from ._progress import Meter
 from ._reference import Reference
 from ._values import Floats
-from ._version import MEDIA_VERSION, Listed, Version, parse_version, split_versions
+from ._version import MEDIA_VERSION, Calibration, Listed, Version, parse_version, split_versions
 
 log = logging.getLogger("logitx")
 
@@ -32,6 +32,10 @@ OFFLINE_S = 10.0
 """How long a call that can do without the cluster waits for it."""
 QUICK_S = 0.05
 """An answer within this leaves room for eight at once of four times its size."""
+_CALIBRATIONS_AT_ONCE = 256
+"""The most that the cluster gives in one answer."""
+_CALIBRATIONS_KEPT = 20_000
+"""A calibration never changes, so a reader keeps it. This bound is for one that stays open for months."""
 
 
 class Reader:
@@ -63,6 +67,7 @@ class Reader:
         self._progress = progress
         self.name: str = self._credentials.name
         self.exchange: Exchange = self._credentials.exchange
+        self._calibrations: dict[int, Calibration] = {}
 
     def __enter__(self: Self) -> Self:
         return self
@@ -84,6 +89,30 @@ class Reader:
         """
         path = f"/shards/{self.exchange.shard(shard)}" + ("" if number is None else f"/versions/{number}")
         return parse_version(self._fetch(path + "?labels=exact&list=true", timeout_s), self.exchange)
+
+    def calibrations(self, version: Version, *, timeout_s: float = 30.0) -> dict[int, Calibration]:
+        """The calibrations that a version's receipts name, by id. Only those not fetched before cost a request.
+
+        Nobody needs them to train on the labels. A site's credentials get `CredentialsError`, because a model's
+        calibration would tell its site about the validation labels.
+        """
+        ids = sorted({receipt.calibration for receipt in version.receipts})
+        if len(self._calibrations) > _CALIBRATIONS_KEPT:
+            self._calibrations = {}
+        known = self._calibrations
+        known[0] = Calibration.identity(len(self.exchange.classes))
+        unknown = [number for number in ids if number not in known]
+        for start in range(0, len(unknown), _CALIBRATIONS_AT_ONCE):
+            asked = ",".join(map(str, unknown[start : start + _CALIBRATIONS_AT_ONCE]))
+            answer = self._link.call("GET", f"/calibrations?ids={asked}", timeout_s=timeout_s).json()
+            for found in answer["calibrations"]:
+                known[found["id"]] = Calibration(found["id"], tuple(found["scale"]), tuple(found["offset"]))
+        if any(number not in known for number in ids):
+            detail = (
+                f"the cluster no longer keeps the calibrations of version {version.number} of shard {version.shard}"
+            )
+            raise RefusedError({"reason": "too_old", "detail": detail, "next": "read a newer version"})
+        return {number: known[number] for number in ids}
 
     def fate(self, receipt: Receipt | Listed | str, *, timeout_s: float = 30.0) -> Fate:
         """Whether a receipt is still listed, and if not, what ended it and in which version."""

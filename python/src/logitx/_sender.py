@@ -11,6 +11,8 @@ import time
 from typing import Any
 
 from . import _revisions as revisions
+from ._advice import Adviser
+from ._answers import parse_standing
 from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
@@ -41,7 +43,7 @@ _NOT_IN_SPOOL = {
 
 
 class Sender:
-    def __init__(self, spool: Spool, turn: Turn, link: Link, classes: int) -> None:
+    def __init__(self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, classes: int) -> None:
         self.wake = threading.Event()
         self._saved = threading.Event()
         self._hurry = threading.Event()
@@ -49,6 +51,9 @@ class Sender:
         self.fault: Exception | None = None
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
         self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
+        self._adviser = adviser
+        self._inherited_in: dict[int, int] = {}
+        """For each pending model that was not scored because it came too soon, the generation in which that was."""
         self._backlog = Backlog(spool.database)
         self._blocked = BlockedShards()
         self._lanes = Lanes(link, classes, self.wake, self._blocked)
@@ -98,7 +103,7 @@ class Sender:
         models = self._backlog.models()
         age_s = time.monotonic() - self._standing_at
         if age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S) or not all(m["fixed"] for m in models):
-            self._learn_standing()
+            self._learn_standing(idle=not models)
             return True
         if losses := self._backlog.unhandled_losses():
             if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
@@ -113,6 +118,7 @@ class Sender:
             return True
         if not models:
             self._failures = 0
+            self._inherited_in.clear()
         return False
 
     def _collect(self) -> None:
@@ -124,7 +130,7 @@ class Sender:
         if failures:
             raise failures[0]
 
-    def _learn_standing(self) -> None:
+    def _learn_standing(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
             standing = self._number(unfixed)
         else:
@@ -132,6 +138,11 @@ class Sender:
         self._spool.observe(standing)
         self._spool.remember("fault", None)
         self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
+        told = parse_standing(standing)
+        self._adviser.log_warnings(told)
+        # A model that is still on its way has no score yet, so advice about its weights would be wrong.
+        if idle and not unfixed and told.receipts:
+            self._adviser.log_weights(told)
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer is also a standing."""
@@ -186,7 +197,7 @@ class Sender:
     def _send(self, model: sqlite3.Row) -> bool:
         if self._is_hopeless(model):
             return False
-        if model["unscored"]:
+        if model["unscored"] and self._inherited_in.get(model["id"], 0) < self._standing["generation"]:
             self._send_validation(model)
             return True
         held_back = self._blocked.held_back(self._longest_pause_s())
@@ -196,14 +207,29 @@ class Sender:
         return bool(uploads)
 
     def _send_validation(self, model: sqlite3.Row) -> None:
-        revision = model["revision"] + model["scored"]  # the cluster scores each revision that an upload may have
+        """The model's uploads go ahead whatever the answer is: with its own score, an inherited one, or none."""
+        revision = model["revision"]
         content = frame(self._classes, 0, revision, model["generation"], self._backlog.validation(model["id"]))
         try:
-            path = f"/revisions/{revision}/validation"
-            self._link.ask("PUT", path, content=content, headers={"Content-Type": MEDIA_UPLOADS})
+            answer = self._link.ask(
+                "PUT",
+                f"/revisions/{revision}/validation",
+                params={"set": model["validation_set"]},
+                content=content,
+                headers={"Content-Type": MEDIA_UPLOADS},
+            )
         except RefusedError as error:
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
-        self._backlog.scored(model["id"])
+            self._backlog.scored(model["id"])
+            return
+        standing = parse_standing(answer.json())
+        self._adviser.log_weights(standing)
+        if standing.scored_revision == revision:
+            self._backlog.scored(model["id"])
+            return
+        # If some of its uploads are still waiting in a later generation, the model is offered again then.
+        self._inherited_in[model["id"]] = max(standing.generation, self._standing["generation"])
+        self._adviser.log_inherited(revision, standing)
 
     def _recover(self, error: Exception) -> None:
         """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""

@@ -13,10 +13,11 @@ from typing import Any, SupportsIndex
 from . import _errors as errors
 from . import _frames as frames
 from . import _values as values
+from ._advice import Adviser
 from ._answers import Answer, OnProgress, Progress, Receipt, Standing, parse_standing
 from ._database import Turn
 from ._errors import BadInputError, CredentialsError, UnreachableError
-from ._exchange import Shard
+from ._exchange import INITIAL_VALIDATION_SET, Shard
 from ._reader import OFFLINE_S, Reader, Shards
 from ._sender import Sender
 from ._spool import Spool
@@ -68,8 +69,9 @@ class Site(Reader):
         if self._credentials.role != "site":
             raise CredentialsError(f"{credentials} is a {self._credentials.role}'s; a site needs `logitx site add`")
         self._spool = Spool(self._directory, self._credentials)
+        self._adviser = Adviser()
         self._sender = Sender(
-            self._spool, Turn(self._directory / "sender.lock"), self._link, len(self.exchange.classes)
+            self._spool, Turn(self._directory / "sender.lock"), self._link, self._adviser, len(self.exchange.classes)
         )
 
     def close(self) -> None:
@@ -79,7 +81,7 @@ class Site(Reader):
     def generation(self, *, timeout_s: float = OFFLINE_S) -> int:
         """The generation to give `new_model`. Ask before training. Offline, it is the last one known."""
         try:
-            self._spool.observe(self._link.ask("GET", "/site", timeout_s=timeout_s).json())
+            self._take_in(self._link.ask("GET", "/site", timeout_s=timeout_s).json())
         except UnreachableError as error:
             log.info("using the last generation known: %s", error)
         return int(self._spool.note("generation"))
@@ -108,7 +110,14 @@ class Site(Reader):
             log.info("using the last assignments known: %s", error)
         return self._shards(known)
 
-    def new_model(self, generation: int, positives: Any = None, validation_logits: Any = None) -> Model:
+    def new_model(
+        self,
+        generation: int,
+        positives: Any = None,
+        validation_logits: Any = None,
+        *,
+        validation_set: str = INITIAL_VALIDATION_SET,
+    ) -> Model:
         """Declares a newly trained model. It needs no connection.
 
         Parameters
@@ -117,26 +126,28 @@ class Site(Reader):
             What `generation()` returned before training.
         positives
             The number of positive cases of each class that it was trained on; 0 abstains from a class.
-            Only the nearest power of two leaves the site.
+            Only the nearest power of two leaves the site. Leaving the counts out costs the site no weight.
         validation_logits
-            Its logits for the exchange's validation items, as items x classes.
+            Its logits for the exchange's validation items, as items x classes. The cluster calibrates and weighs
+            the model by them. Without them, it has the score of the site's last model that sent some.
+        validation_set
+            The name that came with the validation items, if the operator has ever replaced them.
         """
         x = self.exchange
         if not isinstance(generation, SupportsIndex) or not 1 <= operator.index(generation) < 2**32:
             raise BadInputError(f"generation is {generation!r}; give what site.generation() returned before training")
-        positives, validation = values.positives_codes(positives, len(x.classes)), None
+        codes = values.positives_codes(positives, len(x.classes))
+        validation = None
         if validation_logits is not None:
-            if not x.validation_items:
-                raise BadInputError(f"{x.name} has no validation set, so leave validation_logits out")
             # Always fine: ties between coarse values would lower the model's score.
-            shape = (x.validation_items, len(x.classes))
+            shape = (self._validation_items(validation_set), len(x.classes))
             scored = values.from_logits(
                 "validation_logits", validation_logits, shape, single_label=x.single_label, stride=1
             )
-            validation = frames.seal(positives, frames.pack(scored, 1))
-        return Model(
-            self._spool, self._spool.add_model(operator.index(generation), positives, self._stride, validation)
-        )
+            # The codes go with them, so that the model is not judged on the classes from which it abstains.
+            validation = frames.seal(codes, frames.pack(scored, 1))
+        row = self._spool.add_model(operator.index(generation), codes, self._stride, validation, validation_set)
+        return Model(self._spool, row)
 
     def last_model(self) -> Model | None:
         """The newest model in the spool, to go on with a pass after a restart."""
@@ -194,10 +205,33 @@ class Site(Reader):
         return self._spool.receipts()
 
     def standing(self, *, timeout_s: float = 30.0) -> Standing:
-        """What the cluster knows of this site, with its newest model's weight in each class."""
-        body = self._link.call("GET", "/site", timeout_s=timeout_s).json()
+        """What the cluster knows of this site, with its newest model's weight in each class, and any warnings."""
+        return self._take_in(self._link.call("GET", "/site", timeout_s=timeout_s).json())
+
+    def _take_in(self, body: Any) -> Standing:
         self._spool.observe(body)
-        return parse_standing(body)
+        standing = parse_standing(body)
+        self._adviser.log_warnings(standing)
+        return standing
+
+    def _validation_items(self, validation_set: str) -> int | None:
+        """How many items the set has, or None for one that came after the site's enrolment."""
+        x = self.exchange
+        if not isinstance(validation_set, str) or not validation_set:
+            raise BadInputError(f"validation_set is {validation_set!r}; give the name that came with the items")
+        if validation_set == x.validation_set:
+            if not x.validation_items:
+                raise BadInputError(
+                    f"{x.name} has no validation set, so leave validation_logits out; "
+                    "if it has been given one since, pass its name as validation_set"
+                )
+            return x.validation_items
+        if validation_set == INITIAL_VALIDATION_SET:
+            raise BadInputError(
+                f"the first validation set of {x.name} has been replaced; pass the name that came with your "
+                f"validation items, such as validation_set={x.validation_set!r}"
+            )
+        return None
 
     def _own(self, model: Model) -> int:
         if not isinstance(model, Model) or model._spool.identity != self._spool.identity:

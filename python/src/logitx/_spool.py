@@ -15,7 +15,7 @@ from . import _revisions as revisions
 from ._answers import Answer, Receipt, Refusal, known_fields
 from ._database import Database
 from ._errors import BadInputError, SpoolError
-from ._exchange import Credentials
+from ._exchange import INITIAL_VALIDATION_SET, Credentials
 
 _FORMAT = 1
 _SCHEMA = """
@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS models (
     generation INTEGER NOT NULL,
     positives BLOB NOT NULL,
     stride INTEGER NOT NULL,
-    scored INTEGER NOT NULL DEFAULT 0,   -- how many revisions, from its own upwards, have had the validation predictions sent
+    scored INTEGER NOT NULL DEFAULT 0,   -- 1 once its validation predictions need not be sent again
     validation BLOB
 );
 CREATE TABLE IF NOT EXISTS uploads (
@@ -49,9 +49,13 @@ CREATE INDEX IF NOT EXISTS by_shard ON uploads (shard, model);
 CREATE INDEX IF NOT EXISTS pending ON uploads (model, doubt, id) WHERE answer IS NULL;
 CREATE INDEX IF NOT EXISTS unreturned ON uploads (id) WHERE answer IS NOT NULL AND NOT returned;
 """
-_ADD_RAISED = "ALTER TABLE {} ADD COLUMN raised INTEGER NOT NULL DEFAULT 0"
-"""How far an upload's revision is above its model's, because the cluster lost it; of a model, the most among its
-uploads. Earlier spools lack the columns, so they are added at the opening."""
+_LATER_COLUMNS = (
+    # How far an upload's revision is above its model's, because the cluster lost it.
+    ("uploads", "raised", "INTEGER NOT NULL DEFAULT 0"),
+    # The set whose items the model's validation predictions are for.
+    ("models", "validation_set", f"TEXT NOT NULL DEFAULT '{INITIAL_VALIDATION_SET}'"),
+)
+"""Earlier spools lack these, so they are added at the opening."""
 _ANSWERS = "SELECT u.shard, u.answer, m.revision + u.raised AS revision FROM uploads u JOIN models m ON m.id = u.model"
 
 _SUPERSEDED = {
@@ -77,9 +81,9 @@ class Spool:
             if (found := notes.get(db, "owner", owner)) != owner:
                 raise SpoolError(f"{directory} belongs to {found}, not to {owner}; move it away or pass spool=")
             notes.put(db, "owner", owner)
-            if not any(column["name"] == "raised" for column in db.execute("PRAGMA table_info(uploads)").fetchall()):
-                db.execute(_ADD_RAISED.format("uploads"))
-                db.execute(_ADD_RAISED.format("models"))
+            for table, name, definition in _LATER_COLUMNS:
+                if all(column["name"] != name for column in db.execute(f"PRAGMA table_info({table})").fetchall()):
+                    db.execute(f"ALTER TABLE {table} ADD COLUMN {name} {definition}")
             self.identity: int = notes.get(db, "identity", self.run)
             notes.put(db, "identity", self.identity)
             # Always a write, so a sync: a killed run may have left a commit that can be read but is not on disk.
@@ -117,13 +121,16 @@ class Spool:
                 db, "highest_revision", max(clock.get("highest_revision", 0), notes.get(db, "highest_revision", 0))
             )
 
-    def add_model(self, generation: int, positives: bytes, stride: int, validation: bytes | None) -> sqlite3.Row:
+    def add_model(
+        self, generation: int, positives: bytes, stride: int, validation: bytes | None, validation_set: str
+    ) -> sqlite3.Row:
         with self.database.write() as db:
             (own,) = db.execute("SELECT coalesce(max(revision), 0) FROM models").fetchone()
             revision = revisions.after(max(own, notes.get(db, "highest_revision")))
             cursor = db.execute(
-                "INSERT INTO models (revision, run, generation, positives, stride, validation) VALUES (?, ?, ?, ?, ?, ?)",
-                (revision, self.run, generation, positives, stride, validation),
+                """INSERT INTO models (revision, run, generation, positives, stride, validation, validation_set)
+                   VALUES (?, ?, ?, ?, ?, ?, ?)""",
+                (revision, self.run, generation, positives, stride, validation, validation_set),
             )
             return self.model(cursor.lastrowid or 0)
 

@@ -13,6 +13,8 @@ COARSE = 0.5
 """A step for slow links: two bits a value fewer."""
 
 MAX_POSITIVES_CODE = 11
+_UNDECLARED = MAX_POSITIVES_CODE
+"""The cluster lowers every count to the site's cap, so a site that keeps its counts to itself is given its cap."""
 
 Floats = NDArray[np.float32]
 Values = NDArray[np.int8]
@@ -26,7 +28,8 @@ def stride_of(step: float) -> int:
     return int(step / FINE)
 
 
-def from_logits(what: str, array: Any, shape: tuple[int, int], *, single_label: bool, stride: int) -> Values:
+def from_logits(what: str, array: Any, shape: tuple[int | None, int], *, single_label: bool, stride: int) -> Values:
+    """If the first of `shape` is None, the array may have any number of items."""
     logits = _checked(what, array, shape)
     if not single_label:
         return _quantise(logits, stride)
@@ -45,8 +48,8 @@ def from_probabilities(array: Any, shape: tuple[int, int], *, stride: int) -> Va
 
 def positives_codes(positives: Any, classes: int) -> bytes:
     """Rounds counts to powers of two, so that the exact counts never leave the site."""
-    if positives are None:
-        return bytes([1] * classes)
+    if positives is None:
+        return bytes([_UNDECLARED] * classes)
     counts = _checked("positives", positives, (classes,))
     if counts.min() < 0:
         raise BadInputError(f"positives counts cases, so it cannot hold {counts.min():g}")
@@ -54,7 +57,7 @@ def positives_codes(positives: Any, classes: int) -> bytes:
     return np.where(counts == 0, 0, codes).astype(np.uint8).tobytes()
 
 
-def _checked(what: str, array: Any, shape: tuple[int, ...]) -> NDArray[np.float64]:
+def _checked(what: str, array: Any, shape: tuple[int | None, ...]) -> NDArray[np.float64]:
     if hasattr(array, "detach"):  # a torch tensor, which may need a gradient, be on a GPU or be bfloat16
         array = array.detach().cpu().double().numpy()
     try:
@@ -63,6 +66,8 @@ def _checked(what: str, array: Any, shape: tuple[int, ...]) -> NDArray[np.float6
             raise TypeError(f"its type is {given.dtype}")
     except (TypeError, ValueError) as error:
         raise BadInputError(f"{what} must be an array of real numbers: {error}") from error
+    if shape[0] is None and given.ndim == len(shape) and len(given):
+        shape = (len(given), *shape[1:])
     if given.shape != shape:
         meaning = "items x classes" if len(shape) == 2 else "one for each class"
         raise BadInputError(f"{what} has shape {given.shape}; this exchange needs {shape}, {meaning}")

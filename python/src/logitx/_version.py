@@ -1,5 +1,7 @@
 """A consensus version of a shard, and its binary form."""
 
+from __future__ import annotations
+
 import struct
 import zlib
 from dataclasses import dataclass, field
@@ -14,8 +16,9 @@ from ._values import FINE, Floats
 MEDIA_VERSION = "application/vnd.logitx.version"
 
 _EXACT, _COMPACT = 1, 2
+_NO_LIST, _LIST_FOLLOWS = 0, 2
 _HEADER = struct.Struct("<BBBxIQIIIII")
-_LISTED = struct.Struct("<QQIB")
+_LISTED = struct.Struct("<QQIQBBB")
 _SIGMOID = 1 / (1 + np.exp(np.arange(256, dtype=np.uint8).view(np.int8) * -FINE))
 
 
@@ -30,6 +33,28 @@ class Listed:
     generation: int
     positives: tuple[int, ...]
     quality_weight: tuple[int, ...]
+    calibration: int
+    """The id of the model's calibration, which `Reader.calibrations` fetches. It is 0 for the identity."""
+    pool: int
+    """0 for a hospital. The clinics that have the same number are one voice."""
+    group: int
+    """On a shard with more than 16 hospitals, those that have the same number are one voice."""
+
+
+@dataclass(frozen=True)
+class Calibration:
+    """What the consensus does to one model's logits before the vote, with an element for each class."""
+
+    id: int
+    scale: tuple[int, ...]
+    """In sixteenths."""
+    offset: tuple[int, ...]
+    """In eighths of a logit."""
+
+    @classmethod
+    def identity(cls, classes: int) -> Calibration:
+        """The calibration of a model that has no score. The cluster never sends it."""
+        return cls(0, (16,) * classes, (0,) * classes)
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,6 +90,8 @@ def _parse(data: bytes, exchange: Exchange) -> Version:
     format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
     if format_ != FORMAT or form not in (_EXACT, _COMPACT):
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
+    if has_list not in (_NO_LIST, _LIST_FOLLOWS):
+        raise ValueError(f"a list of format {has_list} is unknown to this release")
     if (items, classes) != (exchange.items_per_shard, len(exchange.classes)):
         raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
     at = _HEADER.size + classes
@@ -81,14 +108,16 @@ def _parse(data: bytes, exchange: Exchange) -> Version:
     at += size
     receipts = []
     for _ in range(count if has_list else 0):
-        version, revision, trained, length = _LISTED.unpack_from(data, at)
+        version, revision, trained, calibration, pool, group, length = _LISTED.unpack_from(data, at)
         at += _LISTED.size + length
         site = data[at - length : at].decode()
         positives = tuple(1 << code >> 1 for code in data[at : at + classes])
         quality_weight = tuple(data[at + classes : at + 2 * classes])
         at += 2 * classes
         receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
-        receipts.append(Listed(receipt_id, site, version, revision, trained, positives, quality_weight))
+        receipts.append(
+            Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
+        )
     if at != len(data):
         raise ValueError("its length does not match its header")
     return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts)
