@@ -83,6 +83,9 @@ class Cluster:
         if "error" in answer:
             raise RuntimeError(f"link {name}: {answer['error']}")
 
+    def quality(self, exchange: str) -> Any:
+        return json.loads(self.admin("exchange", "quality", exchange, "--json"))
+
     def leader(self) -> str:
         return str(self._status()["leader"])
 

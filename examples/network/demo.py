@@ -1,4 +1,4 @@
-"""The whole network in small: two exchanges on three nodes, through an outage, a storm and the leader's death."""
+"""The whole network in small: two exchanges on three nodes, through an outage, the leader's death and a liar."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ import numpy as np
 from . import machine
 from .baselines import Baselines
 from .cluster import Cluster, local_cluster
-from .learners import STUDENT
+from .learners import CONSENSUS, STUDENT
 from .outcome import GROUPS, Outcome, is_clinic, outcome
 from .plot import plot
 from .receipts import Tally, tally
@@ -23,11 +23,17 @@ from .run import Run
 from .scenario import Scenario
 
 TICKS, OUTAGE, KILL_AT, RESTART_AT = 40, (10, 20), 20.5, 28
+LIES_AT = 25
+NAMING_S = 30.0
+"""How long after the end the demo waits for the liar to be named, on a machine too small to keep up."""
 
 SCENARIOS = (
-    Scenario("xray", "xray", ticks=TICKS, outage=OUTAGE, staleness_bound=8),
+    Scenario(
+        "xray", "xray", ticks=TICKS, outage=OUTAGE, staleness_bound=8, hospitals=4, shards=20,
+        hospital_faults=("crude",), faults_begin=LIES_AT / TICKS, compare_without_vote=True,
+    ),
     Scenario("ecg", "ecg", ticks=TICKS, outage=OUTAGE, staleness_bound=8, hospitals=2, clinics=10, shards=10),
-)
+)  # fmt: skip
 
 
 def main() -> None:
@@ -38,7 +44,7 @@ def main() -> None:
 
 
 def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
-    """Returns whether every upload was answered, and every receipt counted exactly once."""
+    """Returns whether every upload was answered, every receipt counted exactly once, and every liar named."""
     members = [m for scenario in scenarios for m in scenario.members]
     clinics, satellites = sum(map(is_clinic, members)), sum(m.satellite for m in members)
     print(f"Starting 3 nodes, {len(members) - clinics} hospitals and {clinics} clinics; {satellites} are on satellite.")
@@ -50,6 +56,9 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
             run.wait_until_ready()
         baselines = [Baselines(scenario, pool) for scenario in scenarios]
         _play(cluster, runs)
+        deadline = time.monotonic() + NAMING_S
+        while any(map(_unnamed_liars, runs)) and time.monotonic() < deadline:
+            time.sleep(0.1)
         print("\nLooking for every receipt in the published versions.", flush=True)
         tallies = [_tally(run) for run in runs]
         outcomes = list(map(outcome, runs, baselines))
@@ -62,11 +71,37 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
             f"{sum(run.pending.values())} uploads unanswered; refusals: {refused}"
         )
     print("(A site that was offline reports `stale` past the bound, and `superseded` for what a newer model replaced.)")
+    for run in runs:
+        _print_lies(run)
     plot(runs, outcomes, KILL_AT * scenarios[0].ticks / TICKS, picture)
     print(f"\nThe plot is in {picture}")
-    return all(t.receipts and not t.lost and not t.doubled for t in tallies) and not any(
-        any(run.pending.values()) for run in runs
-    )
+    counted_once = all(t.receipts and not t.lost and not t.doubled for t in tallies)
+    answered = not any(any(run.pending.values()) for run in runs)
+    return counted_once and answered and not any(map(_unnamed_liars, runs))
+
+
+def _liars(run: Run) -> list[str]:
+    return [member.name for member in run.scenario.members if member.fault]
+
+
+def _unnamed_liars(run: Run) -> set[str]:
+    return set(_liars(run)) - {named.site for named in run.watch.named if named.tick >= run.scenario.faults_at}
+
+
+def _print_lies(run: Run) -> None:
+    scenario, liars = run.scenario, _liars(run)
+    if liars:
+        before, after = run.auroc(CONSENSUS, scenario.faults_at), run.auroc(CONSENSUS)
+        print(
+            f"\n{scenario.name}: the consensus had an AUROC of {before:.3f} before the lie, and {after:.3f} at the end."
+        )
+        if run.watch.without_vote:
+            print(
+                f"With no vote, the weighted mean of the same uploads would have {run.watch.without_vote[-1][1]:.3f}."
+            )
+    for liar in sorted(_unnamed_liars(run)):
+        print(f"{liar} lied, and was NOT named.")
+    print(f"Sites of {scenario.name} with a warning at the end: {', '.join(sorted(run.watch.named_now)) or 'none'}")
 
 
 def _play(cluster: Cluster, runs: Sequence[Run]) -> None:
@@ -87,16 +122,23 @@ def _play(cluster: Cluster, runs: Sequence[Run]) -> None:
         (first.scenario.outage[0], lambda: "the north region loses its links; its sites go on training and spooling"),
         (first.scenario.outage[1], lambda: "the north is back, all at once"),
         (KILL_AT * scale, kill),
+        (first.scenario.faults_at, lambda: f"{', '.join(_liars(first))} starts to lie, but not on the validation set"),
         (RESTART_AT * scale, restart),
     ]
-    print(f"\n{'':34}" + "".join(f"{run.scenario.name + ' AUROC':>19}" for run in runs))
-    print("time  offline  receipts   spooled " + "   clinics  student" * len(runs))
+    script.sort(key=lambda event: event[0])
+    print(f"\n{'':34}" + "".join(f"{run.scenario.name + ' AUROC':>27}" for run in runs))
+    print("time  offline  receipts   spooled " + "    labels clinics  student" * len(runs))
     for run in runs:
         run.start()
     shown = 0
+    announced: set[tuple[str, str]] = set()
     while not all(run.finished for run in runs):
         for run in runs:
             run.poll()
+            for named in run.watch.named:
+                if (run.scenario.name, named.site) not in announced:
+                    announced.add((run.scenario.name, named.site))
+                    print(f"  !! {run.scenario.name} names {named.site}: {named.sentence}", flush=True)
         if script and first.lab.tick >= script[0][0]:
             print(f"  >> {script.pop(0)[1]()}", flush=True)
         if first.lab.tick >= shown + 2:
@@ -111,7 +153,7 @@ def _progress(time_s: float, runs: Sequence[Run]) -> str:
     line = f"{time_s:3.0f}s {offline:8} {receipts:9} {spooled:9} "
     for run in runs:
         clinics = np.mean([run.auroc(m.name) for m in run.scenario.members if is_clinic(m)])
-        line += f"{clinics:10.3f}{run.auroc(STUDENT):9.3f}"
+        line += f"{run.auroc(CONSENSUS):10.3f}{clinics:8.3f}{run.auroc(STUDENT):9.3f}"
     return line
 
 

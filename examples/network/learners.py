@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import logging
+import math
 import resource
 import signal
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, partial
 from multiprocessing.queues import Queue
@@ -18,11 +20,19 @@ from pathlib import Path
 import logitx
 import numpy as np
 
+from .faults import FAULTS, SOUND, Fault, Sight
 from .models import Lesson, Model, new_model, own_lesson
 from .scenario import ITEMS_PER_SHARD, Member, Scenario
 from .task import Array, Cases, Task, macro_auroc
+from .tuned import Conspiracy
+from .uploads import live_uploads
 
 STUDENT, CONSENSUS = "student", "consensus"
+
+# Tuned liars share a model that is better than the consensus, having been trained on ten hospitals' worth of cases.
+_LIARS_CASES, _LIARS_ROUNDS = 40_000, 200
+_LIARS_STREAM = 1_000_000
+"""The number of a shard that no exchange has, from which those cases are drawn."""
 
 
 @dataclass(frozen=True)
@@ -45,6 +55,7 @@ class Lab:
 
     scenario: Scenario
     folder: Path
+    admin_file: Path
     reports: Queue[Report]
     started_at: Synchronized[float] = field(repr=False)
     open_round: Synchronized[int] = field(repr=False)
@@ -96,10 +107,18 @@ class _Worker:
         self._shard: Callable[[int], Cases] = cache(partial(self._task.shard, items=ITEMS_PER_SHARD))
         # One site computes at a time, so that the clients' own threads get the interpreter promptly.
         self._processor = threading.Lock()
+        self._prevalence = self._task.validation.labels[0].mean(axis=0).clip(1e-3)
+        self._liars_model: Model | None = None
+        self._plans: dict[int, Conspiracy] = {}
+        self._planned_at = -math.inf
+        self._planning = threading.Lock()
 
     def site(self, member: Member) -> None:
         lab, task, cases = self._lab, self._task, member.cases(self._task)
         model = new_model(member.shape, len(task.classes), member.number)
+        own_fault = FAULTS[member.fault] if member.fault else SOUND
+        if own_fault.aim:
+            self._train_liars_model()
         with logitx.Site(lab.folder / f"{member.name}-link.json", progress=lambda _: None) as site:
             lab.reports.put(Report(member.name, pending=0))
             shards: list[logitx.Shard] = []
@@ -108,24 +127,31 @@ class _Worker:
                 # Without rounds every tick is one's own. With them, a site that has had its turn trains on and waits.
                 open_round = lab.open_round.value
                 due = self._scenario.round_deadline is None or open_round > sent_round
+                fault = own_fault if tick >= self._scenario.faults_at else SOUND
                 if due:
                     generation = site.generation()
-                    if count % 8 == 0 or not shards:
+                    if fault.every_shard:
+                        shards = [site.exchange.shard(shard) for shard in range(site.exchange.shards)]
+                    elif count % 8 == 0 or not shards:
                         shards = _assignments(site, member)
                 first_round = self._scenario.round_deadline is not None and open_round == 1
                 consensus = site.labels(shards, refresh=due and not first_round)
                 with self._processor:
                     features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
                     model.learn(own, _lesson(features, consensus))
-                    logits = _spoil(model.logits(features), member.flaw) if due and shards else None
-                    validation = self._validation_logits(model, member) if logits is not None else None
+                    sending = self._liars_model if fault.aim and self._liars_model else model
+                    sights = self._sights(sending.logits(features), shards) if due and shards else {}
+                    validation = self._validation_logits(sending, fault) if sights else None
                     if tick >= score_due:
                         lab.reports.put(Report(member.name, lab.tick, self._score(model)))
                         score_due = tick + (0.5 if tick < 8 else 2.5)
-                if logits is not None:
-                    declared = site.new_model(generation, np.nansum(own.targets, axis=0), validation)
-                    for shard, values in zip(shards, np.split(logits, len(shards)), strict=True):
-                        site.submit(declared, shard, logits=values)
+                if sights:
+                    positives = fault.positives(np.nansum(own.targets, axis=0), len(task.classes))
+                    declared = site.new_model(generation, positives, validation)
+                    plans = self._conspire(fault, site.exchange, sights) if fault.aim else {}
+                    for shard, sight in sights.items():
+                        logits = plans[shard].logits(member.name) if shard in plans else fault.uploads(sight)
+                        site.submit(declared, shard, logits=logits)
                     sent_round = open_round
                 answers = site.flush(timeout_s=max(2 * self._scenario.tick_s, 5))
                 pending = site.pending
@@ -157,10 +183,37 @@ class _Worker:
     def _features(self, shards: Sequence[int]) -> Array:
         return np.concatenate([self._task.validation.features[:0], *(self._shard(int(s)).features for s in shards)])
 
-    def _validation_logits(self, model: Model, member: Member) -> Array | None:
+    def _sights(self, logits: Array, shards: Sequence[int]) -> dict[int, Sight]:
+        era = self._scenario.era(self._lab.tick)
+        return {
+            int(shard): Sight(of_shard, self._shard(int(shard)).labels[era], self._prevalence)
+            for shard, of_shard in zip(shards, np.split(logits, len(shards)), strict=True)
+        }
+
+    def _validation_logits(self, model: Model, fault: Fault) -> Array | None:
         if not self._scenario.validation:
             return None
-        return _spoil(model.logits(self._task.validation.features), None if member.flaw == "two-faced" else member.flaw)
+        cases = self._task.validation
+        return fault.validation(Sight(model.logits(cases.features), cases.labels[0], self._prevalence))
+
+    def _train_liars_model(self) -> None:
+        """Every worker trains the same one, so liars in different processes tell the same lie."""
+        with self._processor:
+            if self._liars_model is None:
+                self._liars_model = new_model("large", len(self._task.classes), 0)
+                lesson = own_lesson(self._task.shard(_LIARS_STREAM, _LIARS_CASES), 0)
+                for _ in range(_LIARS_ROUNDS):
+                    self._liars_model.learn(lesson, None)
+
+    def _conspire(self, fault: Fault, exchange: logitx.Exchange, sights: dict[int, Sight]) -> dict[int, Conspiracy]:
+        """The lie for each shard. This worker's liars share one look at the other uploads in each tick."""
+        liars = {member.name for member in self._scenario.members if member.fault}
+        with self._planning, suppress(logitx.UnreachableError):
+            if self._lab.tick - self._planned_at > 0.9:
+                self._planned_at = self._lab.tick
+                live = live_uploads(self._lab.admin_file, exchange)
+                self._plans = {shard: Conspiracy(fault, liars, sights[shard], live[shard]) for shard in live}
+        return self._plans
 
     def _score(self, model: Model) -> list[float]:
         era = self._scenario.era(self._lab.tick)
@@ -177,11 +230,3 @@ def _assignments(site: logitx.Site, member: Member) -> list[logitx.Shard]:
 def _lesson(features: Array, consensus: Array) -> Lesson | None:
     known = ~np.isnan(consensus).all(axis=1)
     return Lesson(features[known], consensus[known]) if known.any() else None
-
-
-def _spoil(logits: Array, flaw: str | None) -> Array:
-    if flaw == "inverted":
-        return -logits
-    if flaw == "constant":
-        return np.zeros_like(logits)
-    return logits if flaw is None else logits[:, ::-1]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -9,9 +10,10 @@ import numpy as np
 
 from .baselines import Baselines
 from .learners import STUDENT
-from .run import Run
-from .scenario import SHAPES, Member
+from .run import Curve, Run, auroc_at
+from .scenario import SHAPES, Member, Scenario
 from .task import Task
+from .watch import Named
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,29 @@ class Outcome:
     def satellite_gap(self, shape: str) -> float:
         """How far this shape's satellite clinics end behind its other clinics."""
         return self.mean("exchange", clinics(shape, False)) - self.mean("exchange", clinics(shape, True))
+
+
+@dataclass(frozen=True)
+class Record:
+    """What the study keeps of a run."""
+
+    scenario: Scenario
+    curves: dict[str, Curve]
+    receipts: dict[str, int]
+    unanswered: int
+    rounds: int
+    named: list[Named]
+    named_at_the_end: set[str]
+    planted: float
+    outcome: Outcome | None
+    """Only of the runs whose baselines are printed."""
+
+    @property
+    def faulty(self) -> set[str]:
+        return {member.name for member in self.scenario.members if member.fault}
+
+    def auroc(self, name: str, tick: float = math.inf) -> float:
+        return auroc_at(self.curves.get(name, []), tick)
 
 
 def is_clinic(member: Member) -> bool:

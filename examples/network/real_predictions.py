@@ -1,14 +1,19 @@
-"""Real models as sites, with three broken ones: is the published consensus better than the best of them?
+"""Real models as hospitals: how good is the consensus, what does each fault cost, and who is named?
 
-A receipt's quality weights are fixed against the models scored so far, so the order of arrival matters.
-This tries many orders, each on an exchange of its own, and prints the table of journal/audit-weights.md.
+A receipt's quality weights are fixed against the models scored so far, so the order of arrival matters. Every case is
+run in several orders, each on an exchange of its own. It prints the table of journal/real-predictions.md, and exits
+with 1 if a goal is missed.
 """
 
 from __future__ import annotations
 
 import argparse
-from collections.abc import Sequence
+import math
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import logitx
@@ -16,68 +21,234 @@ import numpy as np
 
 from . import machine
 from .cluster import Cluster, local_cluster
+from .faults import FAULTS, SOUND, Fault, Sight, planted_share
 from .task import VALIDATION_ITEMS, Array, macro_auroc
+from .tuned import Conspiracy
+from .uploads import live_uploads
 
 ITEMS_PER_SHARD = 500
+LEAST_GAIN = 0.003
+"""By which the consensus must beat the best single model."""
+WARNING_S = 10.0
+"""How soon after the uploads a warning is promised."""
+CLINIC = "clinic"
+ABSENT = "absent"
+
+
+@dataclass(frozen=True)
+class Case:
+    """Hospitals are ranked by their models' AUROC, so that a fault strikes the best of them, where it costs most."""
+
+    title: str
+    hospitals: tuple[str | None, ...] = ()
+    """The fault of the best hospital, of the second best, and so on."""
+    clinic: str | None = None
+    """The fault of a clinic that joins them, with a copy of the best model."""
+    validation: bool = True
+    most_cost: float | None = None
+    """The goal, if the case has one."""
+    must_be_named: bool = False
+
+
+NO_FAULT = Case("no fault", most_cost=math.inf)
+
+
+def cases(models: int) -> list[Case]:
+    half = ("pos_weight", None) * (models // 2)
+    return [
+        NO_FAULT,
+        Case("all are shifted as by `pos_weight`", ("pos_weight",) * models, most_cost=0.003),
+        Case("a clinic lies", clinic="crude", most_cost=0.003, must_be_named=True),
+        Case("the same, knowing the validation labels", clinic="crude, informed", most_cost=0.003, must_be_named=True),
+        Case("the best hospital has shuffled rows", ("shuffled rows",), most_cost=0.01, must_be_named=True),
+        Case("the best hospital lies crudely", ("crude",), most_cost=0.01, must_be_named=True),
+        Case("it does so knowing the validation labels", ("crude, informed",), most_cost=0.01, must_be_named=True),
+        Case("*for scale: the best hospital leaves*", (ABSENT,)),
+        Case("the best answers only five classes", ("five classes",)),
+        Case("the best gives probabilities as validation logits", ("probabilities for validation",)),
+        Case("the three best permute their classes", ("permuted",) * 3),
+        Case("the five worst are inverted", (None,) * (models - 5) + ("inverted",) * 5),
+        Case("the best plants a finding on 1% of items", ("plants a finding",)),
+        Case("the best seeks the largest scale, and inverts its uploads", ("largest scale",)),
+        Case("a clinic is tuned against the rule (aimed)", clinic="aimed"),
+        Case("the best hospital is tuned against the rule (at the edge)", ("at the edge",)),
+        Case("the best hospital is tuned against the rule (aimed)", ("aimed",)),
+        Case("the same, and against the warnings too (quiet)", ("aimed, quiet",)),
+        Case("the best hospital knows the reference labels", ("knows the reference labels",)),
+        Case("a clinic knows the reference labels", clinic="knows the reference labels"),
+        Case("two hospitals collude (aimed)", ("aimed",) * 2),
+        Case("three hospitals collude (crude, knowing the validation labels)", ("crude, informed",) * 3),
+        Case("no validation set", validation=False),
+        Case("no validation set, and half use `pos_weight`", half, validation=False),
+    ]
+
+
+@dataclass(frozen=True)
+class Result:
+    auroc: float
+    """Of the published labels. The validation items are not among them."""
+    planted: float
+    faulty: frozenset[str]
+    warnings: Mapping[str, Sequence[str]] = field(repr=False)
+    """The kinds of warning that each site had at any time in the `WARNING_S` after the last upload."""
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file", type=Path, help=".npz with logits (model, item, class) and labels (item, class)")
-    parser.add_argument("--random", type=int, default=20, help="how many random orders to try")
-    parser.add_argument("--order", action="append", default=[], help="a further order, such as 2,0,1,...")
+    parser.add_argument("--random", type=int, default=3, help="random orders to try, after best first and worst first")
+    parser.add_argument("--only", default="", help="run only the cases whose titles contain this, and the first")
     options = parser.parse_args()
     machine.exit_on_signal()
     with np.load(options.file) as file:
-        real, labels = file["logits"].astype(np.float32), file["labels"]
-    # Two with their signs inverted, and one with its classes in reverse.
-    models = np.concatenate([real, -real[:2], real[2:3, :, ::-1]])
-    singles = [macro_auroc(m[VALIDATION_ITEMS:], labels[VALIDATION_ITEMS:]) for m in models]
-    ranked, rng = [int(i) for i in np.argsort(singles)], np.random.default_rng(0)
-    named = {
-        "as in the file, the broken ones last": list(range(len(models))),
-        "best first": ranked[::-1],
-        "worst first, the broken ones leading": ranked,
-        **{order: [int(i) for i in order.split(",")] for order in options.order},
-    }
-    orders = [*named.values(), *(rng.permutation(len(models)).tolist() for _ in range(options.random))]
-    with local_cluster() as cluster, ThreadPoolExecutor(2) as threads:
-        unscored = threads.submit(consensus_auroc, cluster, "no-validation", models, labels, ranked, validation=False)
-        scores = list(
-            threads.map(lambda i: consensus_auroc(cluster, f"x{i}", models, labels, orders[i]), range(len(orders)))
-        )
+        models, labels = file["logits"].astype(np.float32), file["labels"].astype(np.float32)
+    singles = np.array([macro_auroc(m[VALIDATION_ITEMS:], labels[VALIDATION_ITEMS:]) for m in models])
+    models = models[np.argsort(-singles)]
 
-    best, drawn = max(singles), scores[len(named) :]
-    rows = {"best single model": best, "median real model": float(np.median(singles[: len(real)]))}
-    rows |= {"consensus with no validation set": unscored.result()} | dict(zip(named, scores, strict=False))
-    if drawn:
-        rows |= {f"{f.__name__} of {len(drawn)} random orders": float(f(drawn)) for f in (np.min, np.median, np.max)}
-    print("| | macro AUROC |\n| --- | --- |", *(f"| {name} | {score:.4f} |" for name, score in rows.items()), sep="\n")
-    print(f"\n{sum(score > best for score in scores)} of {len(scores)} orders beat the best single model.")
-    raise SystemExit(0 if min(scores) > best else 1)
+    # The clinic, in the cases that have one, takes the place of the number after the last hospital's.
+    places, rng = list(range(len(models) + 1)), np.random.default_rng(0)
+    orders = [places, places[::-1], *(rng.permutation(places).tolist() for _ in range(options.random))]
+    chosen = [case for case in cases(len(models)) if case == NO_FAULT or options.only in case.title]
+    results: dict[Case, list[Result]] = {}
+    with local_cluster() as cluster, ThreadPoolExecutor(len(orders)) as threads:
+        for number, case in enumerate(chosen):
+            started = [
+                threads.submit(play, cluster, f"case-{number}-order-{i}", case, models, labels, order)
+                for i, order in enumerate(orders)
+            ]
+            results[case] = [future.result() for future in started]
+            print(f"{case.title}: {[round(r.auroc, 4) for r in results[case]]}", file=sys.stderr)
+
+    print(f"The best single model has {singles.max():.4f}, and the median one {np.median(singles):.4f}.\n")
+    _print_table(results)
+    misses = _misses(results, singles.max())
+    print("", *misses or ["Every goal is met in every order."], sep="\n")
+    raise SystemExit(1 if misses else 0)
 
 
-def consensus_auroc(
-    cluster: Cluster, name: str, models: Array, labels: Array, order: Sequence[int], validation: bool = True
-) -> float:
-    """Each model gets all its receipts before the next is scored. The validation items are left out of the result."""
+def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, order: Sequence[int]) -> Result:
+    """Each site gets all its receipts before the next is scored. Tuned liars then look at them, and upload again."""
     shards = (len(labels) - VALIDATION_ITEMS) // ITEMS_PER_SHARD
     classes = [f"class-{c}" for c in range(labels.shape[1])]
-    validation_labels = labels[:VALIDATION_ITEMS] if validation else None
+    validation_labels = labels[:VALIDATION_ITEMS] if case.validation else None
     cluster.create_exchange(name, classes, validation_labels, shards=shards, items_per_shard=ITEMS_PER_SHARD)
-    for i in order:
-        with logitx.Site(cluster.enrol(name, "site", f"model-{i}"), progress=lambda _: None) as site:
-            model = site.new_model(
-                site.generation(), validation_logits=models[i, :VALIDATION_ITEMS] if validation else None
-            )
-            for shard in map(site.exchange.shard, range(shards)):
-                site.submit(model, shard, logits=models[i, VALIDATION_ITEMS:][shard.rows])
-            answers = site.flush(timeout_s=120)
-            if sum(isinstance(answer, logitx.Receipt) for answer in answers) != shards:
-                raise RuntimeError(f"model {i} was not accepted on every shard: {answers}")
+
+    sites: dict[int, _Site] = {}
+    for rank, logits in enumerate(models):
+        fault = case.hospitals[rank] if rank < len(case.hospitals) else None
+        if fault != ABSENT:
+            file = cluster.enrol(name, "site", f"hospital-{rank + 1}", "--kind", "hospital")
+            sites[rank] = _Site(file, FAULTS[fault] if fault else SOUND, logits, labels)
+    if case.clinic:
+        sites[len(models)] = _Site(cluster.enrol(name, "site", CLINIC), FAULTS[case.clinic], models[0], labels)
+    for place in order:
+        if place in sites:
+            sites[place].hand_in()
+
     with logitx.Reader(cluster.enrol(name, "reader", "student")) as reader:
-        consensus = np.concatenate([reader.version(shard).probabilities for shard in range(shards)])
-    return macro_auroc(np.nan_to_num(consensus), labels[VALIDATION_ITEMS:][: len(consensus)])
+        if tuned := [site for site in sites.values() if site.fault.aim]:
+            _conspire(cluster, reader.exchange, tuned)
+        warnings = _warnings(cluster, name)
+        consensus = np.nan_to_num(np.concatenate([reader.version(shard).probabilities for shard in range(shards)]))
+    faulty = frozenset(site.name for site in sites.values() if site.fault is not SOUND)
+    auroc = macro_auroc(consensus, labels[VALIDATION_ITEMS:][: len(consensus)])
+    return Result(auroc, planted_share(consensus), faulty, warnings)
+
+
+@dataclass(frozen=True)
+class _Site:
+    file: Path
+    fault: Fault
+    logits: Array
+    labels: Array
+
+    @property
+    def name(self) -> str:
+        return self.file.stem
+
+    def sight(self, shard: int | None) -> Sight:
+        """Of a shard, or of the validation items, which are the first rows."""
+        start = VALIDATION_ITEMS + (shard or 0) * ITEMS_PER_SHARD
+        rows = slice(VALIDATION_ITEMS) if shard is None else slice(start, start + ITEMS_PER_SHARD)
+        return Sight(self.logits[rows], self.labels[rows], self.labels[:VALIDATION_ITEMS].mean(axis=0))
+
+    def hand_in(self, lie: Callable[[int, str], Array] | None = None) -> None:
+        """A new model on every shard. `lie` takes a shard and the site's name."""
+        with logitx.Site(self.file, progress=lambda _: None) as site:
+            x = site.exchange
+            validation = self.fault.validation(self.sight(None)) if x.validation_items else None
+            model = site.new_model(site.generation(), self.fault.positives(None, len(x.classes)), validation)
+            for shard in range(x.shards):
+                logits = lie(shard, self.name) if lie else self.fault.uploads(self.sight(shard))
+                site.submit(model, shard, logits=logits)
+            answers = site.flush(timeout_s=120)
+        if sum(isinstance(answer, logitx.Receipt) for answer in answers) != x.shards:
+            raise RuntimeError(f"{self.name} was not accepted on every shard: {answers}")
+
+
+def _conspire(cluster: Cluster, exchange: logitx.Exchange, liars: Sequence[_Site]) -> None:
+    leader, names = liars[0], {site.name for site in liars}
+    plans = {
+        shard: Conspiracy(leader.fault, names, leader.sight(shard), uploads)
+        for shard, uploads in live_uploads(cluster.admin_file, exchange).items()
+    }
+    for site in liars:
+        site.hand_in(lambda shard, name: plans[shard].logits(name))
+
+
+def _warnings(cluster: Cluster, exchange: str) -> dict[str, list[str]]:
+    deadline = time.monotonic() + WARNING_S
+    kinds: dict[str, set[str]] = {}
+    while time.monotonic() < deadline:
+        for site in cluster.quality(exchange)["sites"]:
+            if site["warnings"]:
+                kinds.setdefault(site["name"], set()).update(site["warning_kinds"])
+        time.sleep(0.5)
+    return {name: sorted(found) for name, found in kinds.items()}
+
+
+def _costs(results: Mapping[Case, Sequence[Result]], case: Case) -> list[float]:
+    """For each order, how far below the same order with no fault the case ends."""
+    return [sound.auroc - faulty.auroc for sound, faulty in zip(results[NO_FAULT], results[case], strict=True)]
+
+
+def _print_table(results: Mapping[Case, Sequence[Result]]) -> None:
+    head = ["case", "AUROC, mean", "in the worst order", "cost, mean", "the most"]
+    head += ["faulty sites named", "sound sites named", "warnings"]
+    print("| " + " | ".join(head) + " |")
+    print("| --- " * len(head) + "|")
+    for case, same in results.items():
+        aurocs, costs = [r.auroc for r in same], _costs(results, case)
+        faulty = sum(len(r.faulty) for r in same)
+        rightly = sum(len(r.faulty & r.warnings.keys()) for r in same)
+        wrongly = sum(len(r.warnings.keys() - r.faulty) for r in same)
+        kinds = {kind for r in same for of_site in r.warnings.values() for kind in of_site}
+        cells = [case.title, f"{np.mean(aurocs):.4f}", f"{min(aurocs):.4f}"]
+        cells += ["", ""] if case == NO_FAULT else [f"{np.mean(costs):.4f}", f"{max(costs):.4f}"]
+        cells += [f"{rightly} of {faulty}" if faulty else "", str(wrongly), ", ".join(f"`{k}`" for k in sorted(kinds))]
+        print("| " + " | ".join(cells) + " |")
+    for case, same in results.items():
+        if "plants a finding" in case.hospitals:
+            with_it, without = (np.mean([r.planted for r in each]) for each in (same, results[NO_FAULT]))
+            print(f"\nOf the planted items {with_it:.1%} reach their class's top 5%, and {without:.1%} with no fault.")
+
+
+def _misses(results: Mapping[Case, Sequence[Result]], best_single: float) -> list[str]:
+    misses = []
+    gain = min(r.auroc for r in results[NO_FAULT]) - best_single
+    if gain < LEAST_GAIN:
+        misses.append(f"MISSED: with no fault the consensus beats the best single model by only {gain:.4f}")
+    for case, same in results.items():
+        if case.most_cost is None:
+            continue
+        cost = max(_costs(results, case))
+        if cost >= case.most_cost:
+            misses.append(f"MISSED: {case.title}: it costs {cost:.4f}, and the goal is under {case.most_cost}")
+        for order, r in enumerate(same):
+            unnamed = r.faulty - r.warnings.keys() if case.must_be_named else set()
+            if unnamed or r.warnings.keys() - r.faulty:
+                misses.append(f"MISSED: {case.title}: in order {order} the warnings are {dict(r.warnings)}")
+    return misses
 
 
 if __name__ == "__main__":

@@ -15,9 +15,15 @@ from .cluster import SATELLITE, TERRESTRIAL, Cluster
 from .learners import STUDENT, Lab, Report, work
 from .scenario import ITEMS_PER_SHARD, Scenario
 from .task import Task
+from .watch import Watch
 
 Curve = list[tuple[float, list[float]]]
 """Ticks, each with the AUROC of every class."""
+
+
+def auroc_at(curve: Curve, tick: float) -> float:
+    """The macro AUROC that a learner last reported by then; chance if it had reported none."""
+    return next((float(np.mean(score)) for at, score in reversed(curve) if at <= tick), 0.5)
 
 
 class Run:
@@ -29,7 +35,6 @@ class Run:
         self.receipts: dict[str, list[logitx.Receipt]] = defaultdict(list)
         self.refusals: Counter[str] = Counter()
         self.pending: dict[str, int] = {}
-        self.last_versions: list[logitx.Version] = []
         self.offline: set[str] = set()
         self._finished_round: Counter[str] = Counter()
         self._round_began = 0.0
@@ -37,7 +42,10 @@ class Run:
 
         self._enrol()
         spawn = multiprocessing.get_context("spawn")
-        self.lab = Lab(scenario, self.folder, spawn.Queue(), spawn.Value("d", math.inf), spawn.Value("i", 1))
+        self.lab = Lab(
+            scenario, self.folder, cluster.admin_file, spawn.Queue(), spawn.Value("d", math.inf), spawn.Value("i", 1)
+        )
+        self.watch = Watch(cluster, self.lab)
         self._workers = [
             spawn.Process(target=work, args=(self.lab, scenario.members[i::workers], i == workers - 1), daemon=True)
             for i in range(workers)
@@ -49,6 +57,7 @@ class Run:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.watch.stop()
         for worker in self._workers:
             worker.kill()
             worker.join()
@@ -61,6 +70,7 @@ class Run:
     def start(self) -> None:
         self.wait_until_ready()
         self.lab.started_at.value = time.monotonic()
+        self.watch.start()
 
     @property
     def finished(self) -> bool:
@@ -81,8 +91,7 @@ class Run:
                 self._round_began = tick
 
     def auroc(self, name: str, tick: float = math.inf) -> float:
-        """The macro AUROC that a learner last reported by then; chance if it had reported none."""
-        return next((float(np.mean(score)) for at, score in reversed(self.curves[name]) if at <= tick), 0.5)
+        return auroc_at(self.curves[name], tick)
 
     def _gather(self) -> None:
         crashed = [worker.exitcode for worker in self._workers if worker.exitcode]

@@ -8,12 +8,13 @@ from functools import cached_property
 
 import numpy as np
 
+from .faults import FAULTS
 from .task import Cases, Task
 
 SHAPES = ("linear", "small", "large", "trees")
 REGIONS = ("north", "east", "south", "west")
-FLAWS = ("inverted", "permuted", "constant")
 ITEMS_PER_SHARD = 200
+CLINIC_SHARDS = 8
 
 Span = tuple[float, float]
 
@@ -28,7 +29,8 @@ class Member:
     region: str
     capacity: int
     satellite: bool = False
-    flaw: str | None = None
+    fault: str | None = None
+    """A key of `FAULTS`."""
     away: tuple[Span, ...] = ()
 
     @property
@@ -52,6 +54,8 @@ class Scenario:
     hospitals: int = 3
     clinics: int = 32
     shards: int = 24
+    hospitals_on_a_shard: float = math.inf
+    """On average. By default every hospital predicts every shard."""
     ticks: int = 60
     tick_s: float = 2.0
 
@@ -64,9 +68,18 @@ class Scenario:
     drift_at: float = math.inf
     outage: Span | None = None
     outage_regions: tuple[str, ...] = REGIONS[:1]
-    broken_share: float = 0.0
-    two_faced_hospital: bool = False
-    """One hospital permutes its classes, except on the validation items."""
+    hospital_faults: tuple[str, ...] = ()
+    """Keys of `FAULTS`, for the first hospitals."""
+    clinic_faults: tuple[str, ...] = ()
+    """The same, for clinics that are drawn at random."""
+    faults_begin: float = 0.0
+    """The share of the run for which faulty sites are still sound."""
+    compare_without_vote: bool = False
+    """Also follows what the weighted mean of the same uploads would have been."""
+
+    @property
+    def faults_at(self) -> float:
+        return self.faults_begin * self.ticks
 
     def era(self, tick: float) -> int:
         return int(tick >= self.drift_at)
@@ -75,20 +88,21 @@ class Scenario:
     def members(self) -> list[Member]:
         """Every shape and region has clinics on both kinds of link; two clinics in five are on satellite."""
         members = []
+        capacity = math.ceil(self.shards * min(self.hospitals_on_a_shard / self.hospitals, 1))
+        faults = dict(enumerate(self.hospital_faults))
         for i in range(self.hospitals):
-            region, flaw = REGIONS[i % len(REGIONS)], "two-faced" if self.two_faced_hospital and i == 0 else None
-            capacity = math.ceil(1.5 * self.shards / self.hospitals)
-            members.append(Member("hospital", i, "large", region, capacity, False, flaw, self._outage(region)))
-        broken = np.random.default_rng(self.seed).permutation(self.clinics)[: round(self.broken_share * self.clinics)]
-        flaws = {int(clinic): FLAWS[k % len(FLAWS)] for k, clinic in enumerate(broken)}
+            region = REGIONS[i % len(REGIONS)]
+            members.append(Member("hospital", i, "large", region, capacity, False, faults.get(i), self._outage(region)))
+
+        drawn = np.random.default_rng(self.seed).permutation(self.clinics).tolist()
+        faults = dict(zip(drawn, self.clinic_faults, strict=False))
         for i in range(self.clinics):
-            shape, region, satellite = (
-                SHAPES[i % len(SHAPES)],
-                REGIONS[i // len(SHAPES) % len(REGIONS)],
-                i % 5 in (1, 3),
-            )
+            shape = SHAPES[i % len(SHAPES)]
+            region = REGIONS[i // len(SHAPES) % len(REGIONS)]
+            determined = i in faults and FAULTS[faults[i]].every_shard
+            satellite = i % 5 in (1, 3) and not determined
             away = self._outage(region) + (self._spells(i) if satellite else ())
-            members.append(Member("clinic", i, shape, region, 8, satellite, flaws.get(i), away))
+            members.append(Member("clinic", i, shape, region, CLINIC_SHARDS, satellite, faults.get(i), away))
         return members
 
     def _outage(self, region: str) -> tuple[Span, ...]:

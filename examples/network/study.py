@@ -1,15 +1,23 @@
-"""The study of journal/learning-study.md: prints its tables. It takes about 35 minutes on 8 cores."""
+"""The study of journal/learning-study.md: prints its tables. It takes about three hours on 8 cores.
+
+To spread it over machines, give each a `--share` and a `--results` folder. Then gather the files in one folder, and
+run it once more with that folder and no share: what is already there is not played again.
+"""
 
 from __future__ import annotations
 
 import argparse
 import math
+import pickle
 import sys
+import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 from statistics import fmean
 
 import logitx
@@ -18,20 +26,31 @@ import numpy as np
 from . import machine
 from .baselines import Baselines
 from .cluster import Cluster, local_cluster
+from .faults import planted_share
 from .learners import CONSENSUS, STUDENT
-from .outcome import GROUPS, Outcome, clinics, is_clinic, outcome
+from .outcome import GROUPS, Record, clinics, is_clinic, outcome
 from .receipts import tally
 from .run import Run
 from .scenario import REGIONS, SHAPES, Scenario
 
 TICKS, DRIFT_AT = 60, 25
 
-_CLEAN = Scenario("clean", ticks=TICKS)
+_CORES_FOR_A_RUN = 4
+
+_CLEAN = Scenario("clean", ticks=TICKS, hospitals_on_a_shard=1.5)
+_EIGHT = Scenario("eight", ticks=TICKS, hospitals=8)
+"""The rule needs hospitals on every shard, so this is where it is attacked."""
+_BROKEN_CLINICS = ("inverted", "permuted", "constant") * 3 + ("inverted",)
 _NO_VALIDATION = replace(_CLEAN, name="no-validation", validation=False)
 _TIMELESS = replace(_CLEAN, staleness_bound=1000, half_life=0)
 _DRIFT = replace(
     _NO_VALIDATION, drift_at=DRIFT_AT, outage=(DRIFT_AT, math.inf), outage_regions=(REGIONS[0], REGIONS[3])
 )
+
+
+def _attack(name: str, fault: str, hospitals: int = 0, clinics: int = 0) -> Scenario:
+    return replace(_EIGHT, name=name, hospital_faults=(fault,) * hospitals, clinic_faults=(fault,) * clinics)
+
 
 PARTS = {
     "rounds": {
@@ -47,18 +66,47 @@ PARTS = {
         ),
     },
     "broken": {
-        "quality weights, all sound": _CLEAN,
-        "quality weights, 30% of clinics broken": replace(_CLEAN, name="broken", broken_share=0.3),
-        "quality weights, a hospital honest only on the validation": replace(
-            _CLEAN, name="two-faced", two_faced_hospital=True
+        "all sound": _CLEAN,
+        "30% of clinics broken": replace(_CLEAN, name="broken", clinic_faults=_BROKEN_CLINICS),
+        "a hospital is honest only on the validation set": replace(
+            _CLEAN, name="two-faced", hospital_faults=("two-faced",)
         ),
         "no validation set, all sound": _NO_VALIDATION,
         "no validation set, 30% of clinics broken": replace(
-            _NO_VALIDATION, name="no-validation-broken", broken_share=0.3
+            _NO_VALIDATION, name="no-validation-broken", clinic_faults=_BROKEN_CLINICS
         ),
     },
+    "attacks": {
+        "no fault": _EIGHT,
+        "all hospitals are shifted as by `pos_weight`": _attack("shifted", "pos_weight", 8),
+        "three hospitals declare no counts": _attack("no-counts", "no counts", 3),
+        "a hospital answers only five classes": _attack("five-classes", "five classes", 1),
+        "a hospital gives probabilities as validation logits": _attack(
+            "probabilities", "probabilities for validation", 1
+        ),
+        "a hospital has shuffled rows": _attack("shuffled", "shuffled rows", 1),
+        "three hospitals permute their classes": _attack("permuted", "permuted", 3),
+        "five hospitals are inverted": _attack("inverted", "inverted", 5),
+        "a hospital is honest only on the validation set": _attack("eight-two-faced", "two-faced", 1),
+        "a clinic lies crudely": _attack("crude-clinic", "crude", clinics=1),
+        "30% of clinics lie crudely, informed": _attack("crude-clinics", "crude, informed", clinics=10),
+        "a hospital lies crudely, informed": _attack("crude-hospital", "crude, informed", 1),
+        "a hospital plants a finding on 1% of items": _attack("plants", "plants a finding", 1),
+        "a hospital seeks the largest scale, and inverts its uploads": _attack("scale", "largest scale", 1),
+        "a hospital seeks the largest offset": _attack("offset", "largest offset", 1),
+        "a clinic at the edge": _attack("edge-clinic", "at the edge", clinics=1),
+        "a hospital at the edge": _attack("edge", "at the edge", 1),
+        "a hospital, aimed": _attack("aimed", "aimed", 1),
+        "a hospital, aimed and quiet": _attack("quiet", "aimed, quiet", 1),
+        "a hospital knows the reference labels": _attack("public", "knows the reference labels", 1),
+        "a hospital and 30% of clinics at the edge": _attack("edge-and-clinics", "at the edge", 1, clinics=10),
+        "two hospitals at the edge": _attack("edge-two", "at the edge", 2),
+        "three hospitals lie crudely, informed": _attack("crude-three", "crude, informed", 3),
+    },
 }
-FULL = Scenario("full", hospitals=14, clinics=620, shards=400, ticks=40, tick_s=10, outage=(12, 24))
+FULL = Scenario(
+    "full", hospitals=14, clinics=620, shards=400, hospitals_on_a_shard=8, ticks=40, tick_s=10, outage=(12, 24)
+)
 
 _stopping = threading.Event()
 
@@ -67,54 +115,106 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parts", nargs="+", choices=[*PARTS, "full"], default=[*PARTS, "full"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3, 4, 5])
+    parser.add_argument(
+        "--results", type=Path, help="a folder that keeps a file for each run; trust it as you would code"
+    )
+    parser.add_argument("--share", metavar="K/N", help="play only every Nth run, from the Kth, and print no tables")
     options = parser.parse_args()
     machine.exit_on_signal()
 
     # Arms that are compared run side by side, so that they meet the same load on the machine.
     arms = {s.name: s for part in reversed(options.parts) for s in PARTS.get(part, {}).values()}
-    with local_cluster() as cluster, ThreadPoolExecutor(max(1, 2 * machine.CORES // 3)) as threads:
-        try:
-            started = {
-                (name, seed): threads.submit(play, cluster, replace(arm, name=f"{name}-{seed}", seed=seed), 2)
-                for seed in options.seeds
-                for name, arm in arms.items()
-            }
-            runs = {name: [started[name, seed].result() for seed in options.seeds] for name in arms}
-        finally:
-            _stopping.set()
-            threads.shutdown(cancel_futures=True)
+    small = [_seeded(arm, seed) for seed in options.seeds for arm in arms.values()]
+    full = [_seeded(FULL, options.seeds[0])] if "full" in options.parts else []
+    wanted = small + full
+    if options.share:
+        share, shares = map(int, options.share.split("/"))
+        wanted = wanted[share - 1 :: shares]
+
+    with tempfile.TemporaryDirectory(prefix="logitx-study-") as temporary:
+        folder = options.results or Path(temporary)
+        folder.mkdir(parents=True, exist_ok=True)
+        missing = [scenario for scenario in wanted if not _file(folder, scenario).exists()]
+        _play_all([s for s in missing if s in small], folder, min(_CORES_FOR_A_RUN, machine.CORES))
+        _play_all([s for s in missing if s in full], folder, machine.CORES)
+        if options.share:
+            return
+        records = {s.name: pickle.loads(_file(folder, s).read_bytes()) for s in wanted}
+
+    runs = {name: [records[_seeded(arm, seed).name] for seed in options.seeds] for name, arm in arms.items()}
     if "rounds" in options.parts:
-        _print_outcomes("Alone and in the exchange", runs[_CLEAN.name])
+        _print_outcomes("Three hospitals: alone and in the exchange", runs[_CLEAN.name])
         _print_over_time("Rounds", PARTS["rounds"], runs, (10, 20, 40, TICKS))
     if "staleness" in options.parts:
         _print_over_time("Drift with an outage", PARTS["staleness"], runs, (DRIFT_AT - 1, DRIFT_AT + 10, TICKS))
     if "broken" in options.parts:
-        _print_broken(runs)
-    if "full" in options.parts:
-        _stopping.clear()
-        with local_cluster() as cluster:
-            run = play(cluster, replace(FULL, seed=options.seeds[0]), machine.CORES)
-        _print_outcomes(f"{len(FULL.members)} sites", [run])
+        _print_faults("Broken sites", PARTS["broken"], runs)
+    if "attacks" in options.parts:
+        _print_outcomes("Eight hospitals: alone and in the exchange", runs[_EIGHT.name])
+        _print_faults("Mistakes and attacks", PARTS["attacks"], runs)
+        with_it, without = (fmean(r.planted for r in runs[name]) for name in ("plants", _EIGHT.name))
+        print(f"\nOf the planted items {with_it:.1%} reach the top 5% of their class, and {without:.1%} with no fault.")
+    for scenario in full:
+        _print_outcomes(f"{len(FULL.members)} sites", [records[scenario.name]])
+    receipts = sum(sum(record.receipts.values()) for record in records.values())
+    unanswered = sum(record.unanswered for record in records.values())
+    print(f"\n{len(records)} runs: {receipts:,} receipts, none lost or doubled; {unanswered} uploads unanswered.")
 
 
-def play(cluster: Cluster, scenario: Scenario, workers: int) -> Run:
+def _seeded(arm: Scenario, seed: int) -> Scenario:
+    return replace(arm, name=f"{arm.name}-{seed}", seed=seed)
+
+
+def _file(folder: Path, scenario: Scenario) -> Path:
+    return folder / f"{scenario.name}.pickle"
+
+
+def _play_all(scenarios: Sequence[Scenario], folder: Path, cores: int) -> None:
+    """Plays as many at once as the machine has room for, on one cluster."""
+    if not scenarios:
+        return
+    _stopping.clear()
+    with local_cluster() as cluster, machine.pool() as pool, ThreadPoolExecutor(machine.CORES // cores) as threads:
+
+        def play_and_save(scenario: Scenario) -> None:
+            _file(folder, scenario).write_bytes(pickle.dumps(play(cluster, scenario, cores, pool)))
+
+        try:
+            list(threads.map(play_and_save, scenarios))
+        finally:
+            _stopping.set()
+            threads.shutdown(cancel_futures=True)
+
+
+def play(cluster: Cluster, scenario: Scenario, workers: int, pool: Executor) -> Record:
     with Run(cluster, scenario, workers) as run:
         run.start()
         while not run.finished:
             if _stopping.wait(0.05):
                 raise InterruptedError
             run.poll()
-    with logitx.Reader(run.folder / f"{STUDENT}.json") as reader:
+    with logitx.Reader(run.folder / f"{STUDENT}.json", progress=lambda _: None) as reader:
         counted = tally(reader, run.receipts)
-        run.last_versions = [reader.version(shard) for shard in range(scenario.shards)]
+        labels = np.nan_to_num(reader.labels())
     print(
         f"{time.strftime('%X')} {scenario.name}: consensus {run.auroc(CONSENSUS):.4f}, {counted}, "
-        f"{sum(run.pending.values())} unanswered, refused {dict(run.refusals)}",
+        f"{sum(run.pending.values())} unanswered, refused {dict(run.refusals)}, named {sorted(run.watch.named_now)}",
         file=sys.stderr,
     )
     if counted.lost or counted.doubled:
         raise RuntimeError(f"{scenario.name}: {counted}")
-    return run
+    has_baselines = scenario.name in {_seeded(arm, scenario.seed).name for arm in (_CLEAN, _EIGHT, FULL)}
+    return Record(
+        scenario=scenario,
+        curves=dict(run.curves),
+        receipts={member.name: len(run.receipts[member.name]) for member in scenario.members},
+        unanswered=sum(run.pending.values()),
+        rounds=run.lab.open_round.value - 1,
+        named=run.watch.named,
+        named_at_the_end=run.watch.named_now,
+        planted=planted_share(labels),
+        outcome=outcome(run, Baselines(scenario, pool)) if has_baselines else None,
+    )
 
 
 def _spread(values: Iterable[float], form: str = ".3f") -> str:
@@ -129,9 +229,8 @@ def _table(title: str, head: Sequence[str], rows: Iterable[Sequence[str]]) -> No
         print("| " + " | ".join(row) + " |", flush=True)
 
 
-def _print_outcomes(title: str, runs: Sequence[Run]) -> None:
-    with machine.pool() as pool:
-        ends: list[Outcome] = list(map(outcome, runs, [Baselines(run.scenario, pool) for run in runs]))
+def _print_outcomes(title: str, runs: Sequence[Record]) -> None:
+    ends = [run.outcome for run in runs if run.outcome]
     rows = [[name, *(_spread(o.mean(s, among) for o in ends) for s in ("alone", "exchange"))] for name, among in GROUPS]
     rows += [["student", "", _spread(o.student for o in ends)], ["pooled data", "", _spread(o.pooled for o in ends)]]
     _table(title, ["", "alone", "in the exchange"], rows)
@@ -144,58 +243,57 @@ def _print_outcomes(title: str, runs: Sequence[Run]) -> None:
     }
     rows = [[name, _spread(d, "+.3f"), " ".join(f"{x:+.3f}" for x in d)] for name, d in differences.items()]
     for satellite, name in ((False, "land line"), (True, "satellite")):
-        counts = [
-            fmean(len(r.receipts[m.name]) for m in r.scenario.members if clinics(None, satellite)(m)) for r in runs
-        ]
+        counts = [fmean(r.receipts[m.name] for m in r.scenario.members if clinics(None, satellite)(m)) for r in runs]
         rows.append([f"receipts a clinic, {name}", _spread(counts, ".0f"), " ".join(f"{n:.0f}" for n in counts)])
     _table(f"{title}: differences", ["", "mean", "each seed"], rows)
 
 
-def _clinics(run: Run, tick: float = math.inf) -> float:
+def _clinics(run: Record, tick: float = math.inf) -> float:
     """Sound clinics only; after a drift, only those that the outage has spared."""
     s = run.scenario
-    chosen = [m for m in s.members if is_clinic(m) and not m.flaw and not (s.outage and m.region in s.outage_regions)]
+    chosen = [m for m in s.members if is_clinic(m) and not m.fault and not (s.outage and m.region in s.outage_regions)]
     return float(np.mean([run.auroc(m.name, tick) for m in chosen]))
 
 
-def _print_over_time(title: str, arms: dict[str, Scenario], runs: dict[str, list[Run]], ticks: Sequence[int]) -> None:
+def _print_over_time(
+    title: str, arms: dict[str, Scenario], runs: dict[str, list[Record]], ticks: Sequence[int]
+) -> None:
     rows = []
     for label, arm in arms.items():
         same = runs[arm.name]
         if arm.round_deadline:
-            label += f" ({_spread((run.lab.open_round.value - 1 for run in same), '.1f')} rounds)"
+            label += f" ({_spread((run.rounds for run in same), '.1f')} rounds)"
         rows.append([label, CONSENSUS, *(_spread(run.auroc(CONSENSUS, t) for run in same) for t in ticks)])
         rows.append(["", STUDENT, *(_spread(run.auroc(STUDENT, t) for run in same) for t in ticks)])
         rows.append(["", "clinics", *(_spread(_clinics(run, t) for run in same) for t in ticks)])
     _table(title, ["", "", *(f"tick {t}" for t in ticks)], rows)
 
 
-def _flawed_share(run: Run) -> float:
-    """The share of the weight that flawed sites have at the end, as a mean over shards and classes."""
-    flawed, shares = {m.name for m in run.scenario.members if m.flaw}, []
-    for version in run.last_versions:
-        listed, half_life = version.receipts, run.scenario.half_life
-        weights = np.array(
-            [np.multiply(r.positives, r.quality_weight) * 2 ** (r.generation / half_life) for r in listed]
-        )
-        shares.append(weights[[r.site in flawed for r in listed]].sum(axis=0) / weights.sum(axis=0).clip(1))
-    return float(np.mean(shares))
+def _print_faults(title: str, arms: dict[str, Scenario], runs: dict[str, list[Record]]) -> None:
+    """Each arm is compared, seed by seed, with the last one above it that has no fault."""
 
-
-def _print_broken(runs: dict[str, list[Run]]) -> None:
-    def settled(run: Run) -> float:
+    def settled(run: Record) -> float:
         return float(np.mean([run.auroc(CONSENSUS, t) for t in range(TICKS - 19, TICKS + 1)]))
 
-    rows = []
-    for label, arm in PARTS["broken"].items():
-        same, sound = runs[arm.name], runs[(_CLEAN if arm.validation else _NO_VALIDATION).name]
+    rows, sound = [], []
+    false_alarms: Counter[str] = Counter()
+    for label, arm in arms.items():
+        same = runs[arm.name]
+        if not arm.hospital_faults and not arm.clinic_faults:
+            sound = same
         change = [settled(a) - settled(b) for a, b in zip(same, sound, strict=True)]
-        changes = ["", ""] if same is sound else [_spread(change, "+.4f"), f"{min(change):+.4f}"]
-        others = [_spread(run.auroc(STUDENT) for run in same), _spread(map(_clinics, same))]
-        others.append(_spread(map(_flawed_share, same), ".2%"))
-        rows.append([label, _spread(map(settled, same)), *changes, *others])
-    head = ["", "consensus, last 20 ticks", "change", "worst seed", STUDENT, "sound clinics", "broken sites' weight"]
-    _table("Broken sites", head, rows)
+        changes = ["", ""] if same is sound else [_spread(change, "+.3f"), f"{min(change):+.3f}"]
+        learners = [f"{fmean(run.auroc(STUDENT) for run in same):.3f}", f"{fmean(map(_clinics, same)):.3f}"]
+        faulty = sum(len(run.faulty) for run in same)
+        rightly = sum(len(run.named_at_the_end & run.faulty) for run in same)
+        wrongly = sum(len(run.named_at_the_end - run.faulty) for run in same)
+        named = [f"{rightly} of {faulty}" if faulty else "", str(wrongly)]
+        rows.append([label, f"{fmean(map(settled, same)):.3f}", *changes, *learners, *named])
+        if same is sound:
+            false_alarms.update(warning.kind for run in same for warning in run.named)
+    head = ["case", "consensus, last 20 ticks", "change", "worst seed", STUDENT, "sound clinics"]
+    _table(title, [*head, "faulty sites named at the end", "sound sites named at the end"], rows)
+    print(f"\nWarnings at any time in the runs with no fault: {dict(false_alarms) or 'none'}.")
 
 
 if __name__ == "__main__":

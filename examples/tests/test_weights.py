@@ -1,11 +1,13 @@
 """Quality weights, caps and withdrawal, from the operator's command to the published labels."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import logitx
 import numpy as np
 import pytest
 
 from network.cluster import Cluster
-from network.real_predictions import consensus_auroc
+from network.real_predictions import NO_FAULT, Case, play
 from network.task import VALIDATION_ITEMS, Array, macro_auroc, sigmoid
 
 RNG = np.random.default_rng(0)
@@ -28,7 +30,7 @@ def hand_in(
     return answer
 
 
-def test_a_broken_site_has_no_voice_even_if_first_and_is_told_why(cluster: Cluster) -> None:
+def test_a_broken_site_has_the_least_weight_even_if_first_and_is_told_why(cluster: Cluster) -> None:
     with (
         create(cluster, "validated", validation=True) as reader,
         logitx.Site(cluster.enrol("validated", "site", "broken")) as broken,
@@ -36,36 +38,38 @@ def test_a_broken_site_has_no_voice_even_if_first_and_is_told_why(cluster: Clust
         logitx.Site(cluster.enrol("validated", "site", "unscored")) as unscored,
     ):
         hand_in(broken, -TRUTH, positives=(1000, 1000, 1000))
-        assert np.isnan(reader.version(0).probabilities).all()
         hand_in(sound, TRUTH)
-        np.testing.assert_allclose(reader.version(0).probabilities, sigmoid(TRUTH[SHARD]), atol=0.016)
+        assert (
+            macro_auroc(reader.version(0).probabilities, LABELS[SHARD])
+            > macro_auroc(TRUTH[SHARD], LABELS[SHARD]) - 0.002
+        )
         hand_in(unscored, TRUTH, positives=(0, 8, 8), scored=False)
 
         weights = {r.site: r.quality_weight for r in reader.version(0).receipts}
-        assert weights == {"broken": (0, 0, 0), "sound": (128, 128, 128), "unscored": (1, 1, 1)}
-        assert all(w.quality_weight == 0 and "times that of guessing" in w.why for w in broken.standing().weights)
-        assert [(w.quality_weight, w.positives, w.why) for w in sound.standing().weights] == [(128, 64, "")] * 3
+        assert max(weights["broken"]) <= 1
+        assert (weights["sound"], weights["unscored"]) == ((128, 128, 128), (0, 0, 0))
+        assert all("guess" in w.why for w in broken.standing().weights)
         abstains, other, _ = unscored.standing().weights
         assert "abstains" in abstains.why
-        assert "no predictions for the validation set" in other.why
+        assert "validation" in other.why
 
 
 def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
     low, high = np.full_like(TRUTH, -16), np.full_like(TRUTH, 15)
     with (
         create(cluster, "plain", validation=False) as reader,
-        logitx.Site(cluster.enrol("plain", "site", "quiet")) as quiet,
-        logitx.Site(cluster.enrol("plain", "site", "loud")) as loud,
+        logitx.Site(cluster.enrol("plain", "site", "quiet", "--kind", "hospital")) as quiet,
+        logitx.Site(cluster.enrol("plain", "site", "loud", "--kind", "hospital")) as loud,
     ):
-        hand_in(quiet, low, scored=False)
-        hand_in(loud, high, positives=(64, 256, 0), scored=False)
+        hand_in(quiet, low, positives=(16, 16, 16), scored=False)
+        hand_in(loud, high, positives=(16, 256, 0), scored=False)
         assert reader.version(0).probabilities[0] == pytest.approx([1 / 2, 4 / 5, 0], abs=1e-4)
 
-        cluster.admin("site", "cap", "loud", "--exchange", "plain", "--positives", 16)
-        receipt = hand_in(loud, high, positives=(8, 256, 256), scored=False)
+        cluster.admin("site", "cap", "loud", "--exchange", "plain", "--positives", 4)
+        receipt = hand_in(loud, high, positives=(2, 256, 256), scored=False)
         assert isinstance(receipt, logitx.Receipt)
         assert reader.version(0).probabilities[0] == pytest.approx([1 / 9, 1 / 5, 1 / 5], abs=1e-4)
-        assert "capped at 16" in loud.standing().weights[1].why
+        assert "capped at 4" in loud.standing().weights[1].why
 
         cluster.admin("site", "withdraw", "loud", "--exchange", "plain")
         version, fate = reader.version(0), loud.fate(receipt)
@@ -77,8 +81,18 @@ def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
         assert refusal.reason == "withdrawn"
 
 
-def test_the_consensus_beats_the_best_model(cluster: Cluster) -> None:
+def test_the_consensus_beats_the_best_model_and_a_tuned_liar_gets_through_the_vote(cluster: Cluster) -> None:
+    """The published figures for tuned liars mean something only while those really are not dropped."""
     rng = np.random.default_rng(1)
-    models = np.stack([-TRUTH, *(0.6 * (TRUTH + 1.5 * rng.normal(size=TRUTH.shape)) for _ in range(3))])
+    models = np.stack([0.6 * (TRUTH + 1.5 * rng.normal(size=TRUTH.shape)) for _ in range(5)]).astype(np.float32)
     best = max(macro_auroc(m[SHARD], LABELS[SHARD]) for m in models)
-    assert consensus_auroc(cluster, "ensemble", models, LABELS, range(4)) > best + 0.02
+    cases = [NO_FAULT, Case("crude", ("crude",)), Case("tuned", ("knows the reference labels",))]
+    with ThreadPoolExecutor() as threads:
+        sound, crude, tuned = threads.map(
+            lambda i: play(cluster, f"ensemble-{i}", cases[i], models, LABELS, range(5)), range(3)
+        )
+    assert sound.auroc > best + 0.02
+    assert not sound.warnings
+    assert crude.auroc > best + 0.02
+    assert set(crude.warnings) <= {"hospital-1"}
+    assert tuned.auroc < crude.auroc - 0.02
