@@ -101,7 +101,8 @@ func Calibrate(dst, values []byte, classes int, calibration *wire.Calibration) {
 // An Explanation has a version's labels, and the median voice that the uploads can be compared with.
 type Explanation struct {
 	Labels *Labels
-	// Lower and Upper are the two medians of the voices, as class-major signed bytes. They are equal in a class with an odd
+	// Lower and Upper are the two medians of all voices that take part, as class-major signed bytes.
+	// They are equal in a class with an odd
 	// number of voices, and 0 in one that is missing.
 	Lower, Upper []byte
 	// Voices is as from CountVoices.
@@ -141,7 +142,7 @@ func Explain(shape wire.Shape, halfLife uint32, uploads []Upload, values [][]byt
 			continue
 		}
 		rows, _ := b.votersOf(c)
-		lower, upper := b.medians(rows)
+		lower, upper := medians(rows, &b.scratch.sorted)
 		copy(b.row(e.Lower, c), lower)
 		copy(b.row(e.Upper, c), upper)
 		unbias(b.row(e.Lower, c))

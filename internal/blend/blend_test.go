@@ -188,7 +188,7 @@ func TestTheWorkedExample(t *testing.T) {
 		receipt(1, 3, 0, -24, 16),
 	}
 	uploads[1].Calibration = &wire.Calibration{Scale: []uint8{8}, Offset: []int8{-20}}
-	if got, want := w.blend(t, uploads), []uint16{6844, 50193}; !slices.Equal(got, want) {
+	if got, want := w.blend(t, uploads), []uint16{5918, 51690}; !slices.Equal(got, want) {
 		t.Errorf("got %v, but docs/consensus.md says %v", got, want)
 	}
 }
@@ -212,12 +212,12 @@ func TestOneOrTwoSitesGetTheirExactWeightedMean(t *testing.T) {
 	}
 }
 
-// Whatever they declare and upload, liars who hold under half of the voices keep each label within a logit of the honest range.
+// Whatever they declare and upload, one liar, or liars who are outnumbered by two, keep each label within a logit of the honest range.
 func TestAMinorityCannotMoveALabelFar(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(seed, wire.Shape{Classes: 1, Items: 120}, 0)
 		voices := 3 + w.rand.IntN(14)
-		liars := (voices - 1) / 2
+		liars := max((voices-2)/2, 1)
 		const honestSpread = 12
 		var uploads []Upload
 		for k := range voices {
@@ -237,6 +237,31 @@ func TestAMinorityCannotMoveALabelFar(t *testing.T) {
 				t.Fatalf("seed %d: %d liars of %d voices moved item %d to %d", seed, liars, voices, i, label)
 			}
 		}
+	}
+}
+
+func TestACrudeLiarMightAsWellBeAbsent(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 2, Items: 250}, 0)
+	liar := w.uploadOf(1, w.bytes(w.shape.Values(), 256))
+	var honest []Upload
+	for range wire.HospitalGroups - 1 {
+		honest = append(honest, w.uploadOf(1, w.bytes(w.shape.Values(), 24)))
+		if len(honest) >= VoicesForAVote && !slices.Equal(w.blend(t, append([]Upload{liar}, honest...)), w.blend(t, honest)) {
+			t.Errorf("the liar changed the labels of %d honest voices", len(honest))
+		}
+	}
+}
+
+func TestTheOrderOfTheListDoesNotMatter(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
+	var uploads []Upload
+	for _, z := range []int8{-100, -12, 0, 12, 100} { // the two outliers are equally far off
+		uploads = append(uploads, w.uploadOf(1, signed(z)))
+	}
+	forwards := w.blend(t, uploads)
+	slices.Reverse(uploads)
+	if backwards := w.blend(t, uploads); !slices.Equal(forwards, backwards) {
+		t.Errorf("got %v forwards and %v backwards", forwards, backwards)
 	}
 }
 

@@ -118,41 +118,64 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 	return receipts, voices
 }
 
-func naiveVote(voices []weighted, lo, hi []int) []int {
+func naiveMedians(voices []weighted, item int) (lo, hi int) {
+	var column []int
+	for _, v := range voices {
+		column = append(column, v.values[item])
+	}
+	slices.Sort(column)
+	return column[(len(column)-1)/2], column[len(column)/2]
+}
+
+func naiveDistances(voices []weighted, block []int) (distances, sorted []int) {
+	distances = make([]int, len(voices))
+	for _, i := range block {
+		lo, hi := naiveMedians(voices, i)
+		for k, v := range voices {
+			distances[k] += abs(2*v.values[i] - lo - hi)
+		}
+	}
+	return distances, slices.Sorted(slices.Values(distances))
+}
+
+// naiveVote gives the labels of the items of one block.
+func naiveVote(voices []weighted, block []int) (labels []int) {
 	n := len(voices)
-	items := len(lo)
+	d, sorted := naiveDistances(voices, block)
+	if n >= 4 && sorted[n-1] > sorted[n-2] && sorted[n-1] > 3*sorted[n/2] {
+		outlier := slices.Index(d, sorted[n-1])
+		voices = slices.Concat(voices[:outlier], voices[outlier+1:])
+		n--
+		d, sorted = naiveDistances(voices, block)
+	}
 	byWeight := slices.SortedFunc(slices.Values(voices), func(a, b weighted) int { return a.weight.Cmp(b.weight) })
 	heaviest := new(big.Int).Lsh(byWeight[n/2].weight, 1)
 
-	blockOf := func(item int) int { return min(item/100, max(items/100-1, 0)) }
-	distances := make([][]int, blockOf(items-1)+1)
-	for block := range distances {
-		distances[block] = make([]int, n)
-	}
-	for i := range items {
-		for k, v := range voices {
-			distances[blockOf(i)][k] += abs(2*v.values[i] - lo[i] - hi[i])
-		}
-	}
-
-	labels := make([]int, items)
-	for i := range labels {
-		d := distances[blockOf(i)]
-		usual := slices.Sorted(slices.Values(d))[n/2]
+	for _, i := range block {
+		lo, hi := naiveMedians(voices, i)
 		var kept []weighted
 		for k, v := range voices {
-			if 2*d[k] > 3*usual {
+			if 2*d[k] > 3*sorted[n/2] {
 				continue
 			}
-			clamped := weighted{weight: v.weight, values: []int{min(max(v.values[i], lo[i]-8), hi[i]+8)}}
+			clamped := weighted{weight: v.weight, values: []int{min(max(v.values[i], lo-8), hi+8)}}
 			if v.weight.Cmp(heaviest) > 0 {
 				clamped.weight = heaviest
 			}
 			kept = append(kept, clamped)
 		}
-		labels[i] = naiveMean(kept, 0)
+		labels = append(labels, naiveMean(kept, 0))
 	}
 	return labels
+}
+
+func naiveBlocks(items int) [][]int {
+	blocks := make([][]int, max(items/100, 1))
+	for i := range items {
+		block := min(i/100, len(blocks)-1)
+		blocks[block] = append(blocks[block], i)
+	}
+	return blocks
 }
 
 func (w *world) naive(uploads []Upload) *Explanation {
@@ -165,18 +188,16 @@ func (w *world) naive(uploads []Upload) *Explanation {
 		hi := make([]int, items)
 		labels := make([]int, items)
 		for i := 0; i < items && n > 0; i++ {
-			var column []int
-			for _, v := range voices {
-				column = append(column, v.values[i])
-			}
-			slices.Sort(column)
-			lo[i], hi[i] = column[(n-1)/2], column[n/2]
+			lo[i], hi[i] = naiveMedians(voices, i)
 			if n < 3 {
 				labels[i] = naiveMean(receipts, i)
 			}
 		}
 		if n >= 3 {
-			labels = naiveVote(voices, lo, hi)
+			labels = nil
+			for _, block := range naiveBlocks(items) {
+				labels = append(labels, naiveVote(voices, block)...)
+			}
 		}
 
 		e.Voices = append(e.Voices, n)

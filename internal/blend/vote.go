@@ -12,6 +12,8 @@ const (
 	// A voice is kept while its distance from the medians is at most keptNumerator / keptDenominator times the usual distance.
 	keptNumerator   = 3
 	keptDenominator = 2
+	// outlierRatio is how many times the usual distance sets a voice aside.
+	outlierRatio = 3
 	// weightCap is how many times the median weight a voice can have.
 	weightCap = 2
 )
@@ -24,6 +26,7 @@ type scratch struct {
 	sorted  []byte   // a row of items for each voice
 	rows    [maxVoices][]byte
 	weights [maxVoices]uint64
+	block   block
 }
 
 func (s *scratch) fit(items int) {
@@ -91,41 +94,82 @@ func (b *blending) votersOf(class int) (rows [][]byte, weights []uint64) {
 // vote writes the labels of a class that has enough voices for a vote.
 func (b *blending) vote(out []byte, class int) {
 	rows, weights := b.votersOf(class)
-	lower, upper := b.medians(rows)
-	heaviest := weightCap * upperMedian(weights)
-	for i := range weights {
-		weights[i] = min(weights[i], heaviest)
-	}
-
+	// The medians are found for whole rows, which is faster than finding them block by block.
+	lower, upper := medians(rows, &b.scratch.sorted)
 	items := b.shape.Items
 	for start := 0; start < items; {
 		end := start + blockItems
 		if items-end < blockItems {
 			end = items // a remainder joins the last block
 		}
-		lo := lower[start:end]
-		hi := upper[start:end]
-
-		var distances [maxVoices]uint64
-		for i, row := range rows {
-			distances[i] = distance(row[start:end], lo, hi)
+		k := &b.scratch.block
+		k.rows = k.rows[:0]
+		for _, row := range rows {
+			k.rows = append(k.rows, row[start:end])
 		}
-		usual := upperMedian(distances[:len(rows)])
-
-		totals := b.scratch.totals[:end-start]
-		clamped := b.scratch.values[:end-start]
-		clear(totals)
-		var weight uint64
-		for i, row := range rows {
-			if keptDenominator*distances[i] <= keptNumerator*usual {
-				clampToBand(clamped, row[start:end], lo, hi)
-				accumulate(totals, clamped, weights[i])
-				weight += weights[i]
-			}
-		}
-		divide(out[2*start:2*end], totals, weight)
+		k.weights = append(k.weights[:0], weights...)
+		k.measure(lower[start:end], upper[start:end])
+		k.setAsideOutlier()
+		k.writeLabels(out[2*start:2*end], b.scratch.totals[:end-start], b.scratch.values[:end-start])
 		start = end
 	}
+}
+
+// A block is the vote on a run of items of one class.
+type block struct {
+	// These have an element for each voice.
+	rows      [][]byte
+	weights   []uint64
+	distances []uint64
+
+	lower, upper  []byte // the medians of each item
+	usualDistance uint64
+
+	sorted []byte // memory for finding the medians again
+}
+
+// measure finds how far each voice is from the given medians.
+func (k *block) measure(lower, upper []byte) {
+	k.lower = lower
+	k.upper = upper
+	k.distances = k.distances[:0]
+	for _, row := range k.rows {
+		k.distances = append(k.distances, distance(row, lower, upper))
+	}
+	k.usualDistance = upperMedian(k.distances)
+}
+
+// setAsideOutlier removes the one voice that is wildly far off, if there is one and there can be a vote without it.
+// Merely dropping that voice would leave it its share in the medians, to which the others are clamped.
+func (k *block) setAsideOutlier() {
+	farthest := slices.Max(k.distances)
+	if len(k.rows) <= VoicesForAVote || farthest <= outlierRatio*k.usualDistance {
+		return
+	}
+	outlier := slices.Index(k.distances, farthest)
+	if slices.Contains(k.distances[outlier+1:], farthest) {
+		return // choosing between equals would make the labels depend on the order of the list
+	}
+	k.rows = slices.Delete(k.rows, outlier, outlier+1)
+	k.weights = slices.Delete(k.weights, outlier, outlier+1)
+	k.measure(medians(k.rows, &k.sorted))
+}
+
+// writeLabels takes the mean of the voices that are kept. Totals and clamped are scratch space with an element for each item.
+func (k *block) writeLabels(out []byte, totals []uint64, clamped []byte) {
+	heaviest := weightCap * upperMedian(k.weights)
+	clear(totals)
+	var totalWeight uint64
+	for i, row := range k.rows {
+		if keptDenominator*k.distances[i] > keptNumerator*k.usualDistance {
+			continue
+		}
+		weight := min(k.weights[i], heaviest)
+		clampToBand(clamped, row, k.lower, k.upper)
+		accumulate(totals, clamped, weight)
+		totalWeight += weight
+	}
+	divide(out, totals, totalWeight)
 }
 
 func upperMedian(x []uint64) uint64 {
@@ -135,19 +179,20 @@ func upperMedian(x []uint64) uint64 {
 	return sorted[len(sorted)/2]
 }
 
-// medians returns the lower and upper median of the rows for each item. They last until the next call.
+// medians returns the lower and upper median of the rows for each item. They are in the buffer, which it resizes.
 // It runs a sorting network on whole rows, so that every item is sorted at once and without a branch.
-func (b *blending) medians(rows [][]byte) (lower, upper []byte) {
+func medians(rows [][]byte, buffer *[]byte) (lower, upper []byte) {
 	n := len(rows)
-	b.scratch.sorted = resize(b.scratch.sorted, n*b.shape.Items)
-	sorted := b.scratch.sorted
+	items := len(rows[0])
+	*buffer = resize(*buffer, n*items)
+	sorted := func(position int) []byte { return (*buffer)[position*items:][:items] }
 	for i, row := range rows {
-		copy(b.row(sorted, i), row)
+		copy(sorted(i), row)
 	}
 	for _, c := range medianNetworks[n] {
-		order(b.row(sorted, int(c.low)), b.row(sorted, int(c.high)))
+		order(sorted(int(c.low)), sorted(int(c.high)))
 	}
-	return b.row(sorted, (n-1)/2), b.row(sorted, n/2)
+	return sorted((n - 1) / 2), sorted(n / 2)
 }
 
 // A comparator puts the lesser of two values at position low, and the greater at position high.

@@ -11,6 +11,8 @@ const (
 	headStart = 5*lossPerDoubling + lossPerDoubling/2
 	// weakestBar keeps weak models that happen to be scored first, and so are their own bar, from a high weight.
 	weakestBar = 930
+	// weakestBarForSkill does the same for broken models, which would otherwise count as skilled and could outvote the sound ones.
+	weakestBarForSkill = 980
 
 	// fewestHospitalJudges is the number of hospitals from which clinics have no say in the bar.
 	fewestHospitalJudges = 3
@@ -76,8 +78,8 @@ func QualityWeight(loss, bar uint32) byte {
 		return 0
 	}
 	skill := GuessLoss - int64(loss)
-	barSkill := GuessLoss - int64(bar)
-	if barSkill > 0 && 2*skill < barSkill {
+	barSkill := GuessLoss - int64(min(bar, weakestBarForSkill))
+	if 2*skill < barSkill {
 		return 0
 	}
 	doublings := (int64(min(bar, weakestBar)) - int64(loss) + headStart) / lossPerDoubling
