@@ -682,13 +682,13 @@ paths:
       operationId: getActivity
       tags: [administration]
       x-roles: [admin]
-      summary: What the reachable nodes have lately done; like status, it needs no majority
+      summary: What the nodes have lately done; like status, it needs no majority
       parameters:
         - {name: span, in: query, schema: {type: string, enum: [minutes, hour, day], default: minutes}}
         - {name: exchange, in: query, description: Whose sites to list., schema: {type: string}}
       responses:
         "200":
-          description: Each node remembers only since its start.
+          description: The nodes keep copies of each other's counts, so these include nodes that have died. They are lost if all nodes stop at once.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Activity"}
@@ -976,9 +976,20 @@ components:
         history: {type: integer, minimum: 0, description: Rises when the cluster is restored from a backup.}
     Activity:
       type: object
-      required: [step_s, points, sites]
+      required: [step_s, end, points, events, sites]
       properties:
         step_s: {type: number}
+        end: {type: string, format: date-time, description: When the last point ends.}
+        events:
+          type: array
+          description: When nodes began or ceased to serve, or were last heard from. The oldest is first.
+          items:
+            type: object
+            required: [time, node, kind]
+            properties:
+              time: {type: string, format: date-time}
+              node: {type: string}
+              kind: {type: string, enum: [serving, not_serving, silent]}
         points:
           type: array
           description: For all exchanges, the oldest first. A wait runs from an upload's arrival to its receipt.
@@ -997,6 +1008,12 @@ components:
             properties:
               ago_s: {type: number, description: Since the site was last heard from.}
               refusals: {type: object, description: By reason., additionalProperties: {$ref: "#/components/schemas/Count"}}
+              last_refusal:
+                type: object
+                required: [reason, ago_s]
+                properties:
+                  reason: {type: string}
+                  ago_s: {type: number}
     Coverage:
       allOf:
         - $ref: "#/components/schemas/Generation"

@@ -1,9 +1,13 @@
-// Package activity remembers, in memory, what one node has lately done for its clients. It is for
-// people to look at: a restart loses it, and nothing depends on it.
+// Package activity remembers, in memory, what the nodes have lately done for their clients. It is for people to look
+// at, and nothing depends on it.
+//
+// A [Log] counts the work of one run: the life of one node's process. It also keeps copies of the other runs that it has
+// heard of, whether they go on or have ended. The nodes pass these to each other ([Log.Ask], [Log.Answer], [Log.Learn]),
+// so the past stays whole when a node dies, and a node that restarts gets it back. It is lost only if all stop together.
 package activity
 
 import (
-	"maps"
+	"crypto/rand"
 	"math"
 	"sync"
 	"time"
@@ -16,10 +20,19 @@ const (
 	Points = 180
 	// Waits are counted in buckets a quarter of a doubling wide, from 1 ms to 16 s.
 	buckets, bucketsPerDoubling = 57, 4
+
+	// silentAfter is how long a node must go unheard, or without a Tick, to be marked as silent.
+	silentAfter = 3 * time.Second
+	// maxEvents bounds the events of one run, such as one whose link comes and goes all day.
+	maxEvents = 64
 )
 
 // Steps are the resolutions kept: three minutes, an hour and a day.
 var Steps = [...]time.Duration{time.Second, 20 * time.Second, 8 * time.Minute}
+
+// A moment is a time on one run's clock, counted from 1970. That clock is set from the wall clock when the run begins and
+// is monotonic from then on. Steps are numbered from 1970 too, so nodes whose clocks agree cut time at the same places.
+type moment = time.Duration
 
 // Tally is what happened in one step.
 type Tally struct {
@@ -28,7 +41,9 @@ type Tally struct {
 }
 
 func (t *Tally) add(o *Tally) {
-	t.Receipts, t.Refusals, t.Reads = t.Receipts+o.Receipts, t.Refusals+o.Refusals, t.Reads+o.Reads
+	t.Receipts += o.Receipts
+	t.Refusals += o.Refusals
+	t.Reads += o.Reads
 	for i, n := range o.Waits {
 		t.Waits[i] += n
 	}
@@ -46,11 +61,13 @@ func (t *Tally) waitMs(quantile float64) float64 {
 	return 0
 }
 
+// series is a ring of the whole steps that are shown, and the one that is being filled.
 type series struct {
 	newest  int64 // the number of the step that is being filled
 	tallies [Points + 1]Tally
 }
 
+// at gives the tally of a step, which must not be before the newest.
 func (s *series) at(step int64) *Tally {
 	for s.newest = max(s.newest, step-Points-1); s.newest < step; s.newest++ {
 		s.tallies[(s.newest+1)%(Points+1)] = Tally{}
@@ -58,39 +75,69 @@ func (s *series) at(step int64) *Tally {
 	return &s.tallies[step%(Points+1)]
 }
 
-type siteKey struct{ exchange, name string }
+type siteKey struct{ Exchange, Name string }
 
-type site struct {
-	contact  time.Time
-	refusals map[wire.Reason]uint64
+// contact is what one run knows of one site.
+type contact struct {
+	Site      siteKey
+	HeardAt   moment
+	Refusals  map[wire.Reason]uint64 `json:",omitempty"`
+	Refusal   wire.Reason            `json:",omitempty"` // the latest
+	RefusedAt moment                 `json:",omitempty"`
 }
 
-// Log is one node's recent activity.
+type event struct {
+	At   moment
+	Kind wire.EventKind
+}
+
+// Log is one node's recent activity, and its copies of the other nodes'.
 type Log struct {
+	node  string
+	id    runID
 	began time.Time
 
-	mu     sync.Mutex
-	series [len(Steps)]series
-	sites  map[siteKey]*site
+	// mu guards this run's own counts. Every upload takes it, so the copies have a lock of their own.
+	mu       sync.Mutex
+	series   [len(Steps)]series
+	sites    map[siteKey]*contact
+	events   []event
+	serving  bool
+	tickedAt moment
+
+	copiesMu sync.Mutex
+	copies   map[runID]*runCopy
 }
 
-// NewLog starts a log.
-func NewLog() *Log { return &Log{began: time.Now(), sites: map[siteKey]*site{}} }
+// NewLog starts the log of a new run of a node.
+func NewLog(node string) *Log {
+	l := &Log{node: node, id: runID(rand.Text()), began: time.Now(), sites: map[siteKey]*contact{}, copies: map[runID]*runCopy{}}
+	l.tickedAt = l.now()
+	return l
+}
 
-func (l *Log) each(now time.Time, f func(*Tally)) {
+func (l *Log) now() moment { return moment(l.began.UnixNano()) + time.Since(l.began) }
+
+// each visits the tallies that count what happens now. The caller must have read the time while holding mu,
+// so that nothing is counted at a moment before one that another node has already been told of.
+func (l *Log) each(now moment, f func(*Tally)) {
 	for i, step := range Steps {
-		f(l.series[i].at(max(int64(now.Sub(l.began)/step), l.series[i].newest)))
+		f(l.series[i].at(int64(now / step)))
 	}
 }
 
 // Upload notes the answer to an upload.
 func (l *Log) Upload(exchange, name string, arrived time.Time, refusal *wire.Refusal) {
-	now := time.Now()
-	bucket := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(now.Sub(arrived).Seconds()*1000, 1)))), buckets-1)
+	bucket := min(int(math.Ceil(bucketsPerDoubling*math.Log2(max(time.Since(arrived).Seconds()*1000, 1)))), buckets-1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.contact(now, siteKey{exchange, name}, refusal); refusal == nil {
-		l.each(now, func(t *Tally) { t.Receipts++; t.Waits[bucket]++ })
+	now := l.now()
+	l.contact(now, siteKey{exchange, name}, refusal)
+	if refusal == nil {
+		l.each(now, func(t *Tally) {
+			t.Receipts++
+			t.Waits[bucket]++
+		})
 	}
 }
 
@@ -98,80 +145,48 @@ func (l *Log) Upload(exchange, name string, arrived time.Time, refusal *wire.Ref
 func (l *Log) Read() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.each(time.Now(), func(t *Tally) { t.Reads++ })
+	l.each(l.now(), func(t *Tally) { t.Reads++ })
 }
 
 // Contact notes that a site was heard from, and why it was refused, if it was.
 func (l *Log) Contact(exchange, name string, refusal *wire.Refusal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.contact(time.Now(), siteKey{exchange, name}, refusal)
+	l.contact(l.now(), siteKey{exchange, name}, refusal)
 }
 
-func (l *Log) contact(now time.Time, key siteKey, refusal *wire.Refusal) {
-	s := l.sites[key]
-	if s == nil {
-		s = &site{refusals: map[wire.Reason]uint64{}}
-		l.sites[key] = s
+func (l *Log) contact(now moment, key siteKey, refusal *wire.Refusal) {
+	c := l.sites[key]
+	if c == nil {
+		c = &contact{Site: key, Refusals: map[wire.Reason]uint64{}}
+		l.sites[key] = c
 	}
-	if s.contact = now; refusal != nil {
-		s.refusals[refusal.Reason]++
+	c.HeardAt = now
+	if refusal != nil {
+		c.Refusals[refusal.Reason]++
+		c.Refusal = refusal.Reason
+		c.RefusedAt = now
 		l.each(now, func(t *Tally) { t.Refusals++ })
 	}
 }
 
-// Report is a log as another node receives it. Times are ages, so clocks need not agree.
-type Report struct {
-	// Tallies are whole steps, the oldest first.
-	Tallies []Tally
-	Sites   map[string]wire.Contact
-}
-
-// Report gives the series of Steps[resolution], and the sites of one exchange.
-func (l *Log) Report(resolution int, exchange string) Report {
+// Tick notes whether the node is serving. It must be called about once a second: a longer gap is taken to mean
+// that the process was paused, which the other nodes will have seen as silence.
+func (l *Log) Tick(serving bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.each(time.Now(), func(*Tally) {})
-	s := &l.series[resolution]
-	r := Report{Tallies: make([]Tally, Points), Sites: map[string]wire.Contact{}}
-	for i := range r.Tallies {
-		r.Tallies[i] = s.tallies[(s.newest+1+int64(i))%(Points+1)]
+	now := l.now()
+	if now-l.tickedAt > silentAfter {
+		l.events = append(l.events, event{l.tickedAt, wire.EventSilent})
+		l.serving = false
 	}
-	for key, site := range l.sites {
-		if key.exchange == exchange {
-			r.Sites[key.name] = wire.Contact{AgoS: math.Round(time.Since(site.contact).Seconds()), Refusals: maps.Clone(site.refusals)}
-		}
+	switch {
+	case serving && !l.serving:
+		l.events = append(l.events, event{now, wire.EventServing})
+	case !serving && l.serving:
+		l.events = append(l.events, event{now, wire.EventNotServing})
 	}
-	return r
-}
-
-// Merge adds up the reports of several nodes.
-func Merge(resolution int, reports []Report) wire.Activity {
-	stepS := Steps[resolution].Seconds()
-	a := wire.Activity{StepS: stepS, Points: make([]wire.Point, Points), Sites: map[string]wire.Contact{}}
-	sums := make([]Tally, Points)
-	for _, r := range reports {
-		for i := range min(len(r.Tallies), Points) {
-			sums[i].add(&r.Tallies[i])
-		}
-		for name, c := range r.Sites {
-			sum, seen := a.Sites[name]
-			if !seen {
-				sum = wire.Contact{AgoS: c.AgoS, Refusals: map[wire.Reason]uint64{}}
-			}
-			sum.AgoS = min(sum.AgoS, c.AgoS)
-			for reason, n := range c.Refusals {
-				sum.Refusals[reason] += n
-			}
-			a.Sites[name] = sum
-		}
-	}
-	for i := range sums {
-		t := &sums[i]
-		a.Points[i] = wire.Point{ReceiptsPerS: float64(t.Receipts) / stepS, RefusalsPerS: float64(t.Refusals) / stepS, ReadsPerS: float64(t.Reads) / stepS}
-		if t.Receipts > 0 {
-			a.Points[i].P50Ms, a.Points[i].P99Ms = t.waitMs(0.5), t.waitMs(0.99)
-		}
-	}
-	return a
+	l.events = l.events[max(0, len(l.events)-maxEvents):]
+	l.serving = serving
+	l.tickedAt = now
 }

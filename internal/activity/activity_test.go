@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,10 +12,69 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// hear has one log ask another, through JSON as nodes do.
+func hear(t *testing.T, asker, asked *Log) {
+	t.Helper()
+	asker.Learn(throughJSON(t, asked.Answer(throughJSON(t, asker.Ask(true)))))
+}
+
+func throughJSON[T any](t *testing.T, sent T) (received T) {
+	t.Helper()
+	encoded, err := json.Marshal(sent)
+	if err == nil {
+		err = json.Unmarshal(encoded, &received)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return received
+}
+
+// work has each log issue a receipt a second, and hear from all the others.
+func work(t *testing.T, seconds int, logs ...*Log) {
+	t.Helper()
+	for range seconds {
+		for _, l := range logs {
+			l.Tick(true)
+			l.Upload("x", "ann", time.Now(), nil)
+		}
+		time.Sleep(time.Second)
+		for _, asker := range logs {
+			for _, asked := range logs {
+				hear(t, asker, asked)
+			}
+		}
+	}
+}
+
+// lastRates gives the receipts of the last few seconds.
+func lastRates(l *Log, seconds int) (rates []float64) {
+	for _, p := range l.Sum(0, "x", 0).Points[Points-seconds:] {
+		rates = append(rates, p.ReceiptsPerS)
+	}
+	return rates
+}
+
+// story gives the events of one node, each with its age.
+func story(l *Log, node string) (events []string) {
+	for _, e := range l.Sum(0, "x", 0).Events {
+		if e.Node == node {
+			events = append(events, fmt.Sprint(e.Kind, " ", time.Since(e.Time)))
+		}
+	}
+	return events
+}
+
+func expect(t *testing.T, what string, got, want any) {
+	t.Helper()
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Errorf("%s (-want +got):\n%s", what, diff)
+	}
+}
+
 func TestNodesAddUpAndOldStepsFallOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, b := NewLog(), NewLog()
-		merged := func() wire.Activity { return Merge(0, []Report{a.Report(0, "x"), b.Report(0, "x")}) }
+		a, b := NewLog("a"), NewLog("b")
 		for range 49 {
 			a.Upload("other", "bob", time.Now().Add(-4*time.Millisecond), nil)
 		}
@@ -23,17 +84,76 @@ func TestNodesAddUpAndOldStepsFallOut(t *testing.T) {
 		b.Read()
 		time.Sleep(time.Second)
 		b.Contact("x", "ann", wire.Refuse(wire.Stale, ""))
+		hear(t, a, b)
+		hear(t, a, b)
 
-		got := merged()
-		if diff := cmp.Diff(wire.Point{ReceiptsPerS: 50, RefusalsPerS: 1, ReadsPerS: 1, P50Ms: 4, P99Ms: 256}, got.Points[Points-1]); diff != "" {
-			t.Error(diff)
-		}
-		if diff := cmp.Diff(map[string]wire.Contact{"ann": {Refusals: map[wire.Reason]uint64{wire.Stale: 2}}}, got.Sites); diff != "" {
-			t.Error(diff)
-		}
+		got := a.Sum(0, "x", 0)
+		expect(t, "the last point", got.Points[Points-1], wire.Point{ReceiptsPerS: 50, RefusalsPerS: 1, ReadsPerS: 1, P50Ms: 4, P99Ms: 256})
+		ann := wire.Contact{Refusals: map[wire.Reason]uint64{wire.Stale: 2}, LastRefusal: &wire.LastRefusal{Reason: wire.Stale}}
+		expect(t, "the sites", got.Sites, map[string]wire.Contact{"ann": ann})
 		time.Sleep(1000 * time.Second)
-		if diff := cmp.Diff(make([]wire.Point, Points), merged().Points); diff != "" {
-			t.Error(diff)
+		expect(t, "the points, much later", a.Sum(0, "x", 0).Points, make([]wire.Point, Points))
+	})
+}
+
+func TestThePastOutlivesANodeAndReturnsToItAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := NewLog("a"), NewLog("b"), NewLog("c")
+		work(t, 2, a, b, c)
+		work(t, 4, a, b)
+		restarted := NewLog("c")
+		work(t, 1, a, b, restarted)
+		for _, l := range []*Log{a, b, restarted} {
+			expect(t, "the rates at "+l.node, lastRates(l, 8), []float64{0, 3, 3, 2, 2, 2, 2, 3})
+			expect(t, "the events at "+l.node, story(l, "c"), []string{"serving 7s", "silent 5s", "serving 1s"})
 		}
+	})
+}
+
+func TestAPauseAndALossOfTheMajorityAreMarked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := NewLog("a"), NewLog("b")
+		work(t, 1, a, b)
+		work(t, 5, a)
+		work(t, 1, a, b)
+		b.Tick(false)
+		time.Sleep(time.Second)
+		hear(t, a, b)
+		expect(t, "the events", story(a, "b"), []string{"serving 8s", "silent 8s", "serving 2s", "not_serving 1s"})
+	})
+}
+
+func TestAWrongClockDoesNotShiftANodesShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, late := NewLog("a"), NewLog("b"), NewLog("late")
+		b.Upload("x", "ann", time.Now(), nil)
+		time.Sleep(time.Second)
+		news := b.ownNews(0)
+		const wrongBy = 3600
+		news.Clock += wrongBy * time.Second
+		news.Until += wrongBy * time.Second
+		shifted := map[int64]Tally{}
+		for step, tally := range news.Tallies[0] {
+			shifted[step+wrongBy] = tally
+		}
+		news.Tallies[0] = shifted
+		a.Learn([]News{news})
+		hear(t, late, a)
+		expect(t, "the rates at first hand", lastRates(a, 2), []float64{0, 1})
+		expect(t, "the rates at second hand", lastRates(late, 2), []float64{0, 1})
+	})
+}
+
+func TestCopiesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := NewLog("a")
+		for range maxRuns + 10 {
+			hear(t, a, NewLog("restarts"))
+			time.Sleep(time.Second)
+		}
+		expect(t, "the runs beside a node that keeps restarting", len(a.copies), maxRuns)
+		time.Sleep(keptFor)
+		a.Learn(nil)
+		expect(t, "the runs a day later", len(a.copies), 0)
 	})
 }

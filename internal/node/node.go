@@ -71,7 +71,7 @@ type Node struct {
 	// Recent is filled by the API.
 	Recent     *activity.Log
 	statuses   poll[struct{}, wire.NodeStatus]
-	activities poll[activityQuery, activity.Report]
+	activities poll[activity.Question, []activity.News]
 	boards     sync.Map // a *board for each boardKey
 
 	backingUp atomic.Bool
@@ -86,13 +86,13 @@ type contact struct {
 
 // New makes a node. It answers nothing until Run.
 func New(p Parts) *Node {
-	n := &Node{Parts: p, Recent: activity.NewLog(), blends: blend.NewCache(blendCacheBytes)}
+	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes)}
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
 	n.delegates = delegate.New(p.Network, n.blendHere)
 	n.statuses = newPoll(n, statusService, func(struct{}) wire.NodeStatus { return n.OwnStatus() })
-	n.activities = newPoll(n, "activity", n.ownActivity)
+	n.activities = newPoll(n, "activity", n.Recent.Answer)
 	return n
 }
 
@@ -103,6 +103,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
 	wg.Go(func() { n.inquire(ctx) })
+	wg.Go(func() { n.shareActivity(ctx) })
 	wg.Go(func() { n.recordTurnedAway(ctx) })
 	wg.Wait()
 }

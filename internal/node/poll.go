@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/activity"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
@@ -86,24 +85,4 @@ func ServeStatus(network *peer.Network, own wire.NodeStatus) {
 // AskStatus asks a node how it is, by its port for other nodes. The context must have a deadline.
 func AskStatus(ctx context.Context, network *peer.Network, m ledger.Member) (wire.NodeStatus, error) {
 	return askPeer[wire.NodeStatus](ctx, network, m, statusService, struct{}{})
-}
-
-type activityQuery struct {
-	Resolution int
-	Exchange   string
-}
-
-func (n *Node) ownActivity(q activityQuery) activity.Report {
-	return n.Recent.Report(q.Resolution, q.Exchange)
-}
-
-// Activity adds up the recent activity of the nodes that answer, at one of activity.Steps.
-func (n *Node) Activity(ctx context.Context, resolution int, exchange string) wire.Activity {
-	var reports []activity.Report
-	for _, a := range n.activities.askAll(ctx, n.Ledger.Status().Members, activityQuery{resolution, exchange}) {
-		if a.err == nil {
-			reports = append(reports, a.answer)
-		}
-	}
-	return activity.Merge(resolution, reports)
 }

@@ -1,10 +1,16 @@
 package wire
 
-// Activity is what the nodes that could be reached have lately done. Each remembers only since its start.
+import "time"
+
+// Activity is what the nodes have lately done, including those that have since died. They keep it in memory,
+// so it is lost if all of them stop at once.
 type Activity struct {
-	// Points cover every exchange, StepS apart, the oldest first.
-	StepS  float64 `json:"step_s"`
-	Points []Point `json:"points"`
+	// Points cover every exchange, StepS apart, the oldest first. The last of them ends at End.
+	StepS  float64   `json:"step_s"`
+	End    time.Time `json:"end"`
+	Points []Point   `json:"points"`
+	// Events are those since the first point, the oldest first.
+	Events []Event `json:"events"`
 	// Sites has those of one exchange that have been heard from, by name.
 	Sites map[string]Contact `json:"sites"`
 }
@@ -20,9 +26,36 @@ type Point struct {
 
 // Contact is when a site was last heard from, and how often it has been refused.
 type Contact struct {
-	AgoS     float64           `json:"ago_s"`
-	Refusals map[Reason]uint64 `json:"refusals"`
+	AgoS        float64           `json:"ago_s"`
+	Refusals    map[Reason]uint64 `json:"refusals"`
+	LastRefusal *LastRefusal      `json:"last_refusal,omitempty"`
 }
+
+// LastRefusal is why and when a site was last refused.
+type LastRefusal struct {
+	Reason Reason  `json:"reason"`
+	AgoS   float64 `json:"ago_s"`
+}
+
+// Event is a change in a node that can explain a change in the rates.
+type Event struct {
+	Time time.Time `json:"time"`
+	Node string    `json:"node"`
+	Kind EventKind `json:"kind"`
+}
+
+// EventKind says what happened to a node.
+type EventKind string
+
+// The kinds of event.
+const (
+	// EventServing is for a node that began to serve, for the first time or again.
+	EventServing EventKind = "serving"
+	// EventNotServing is for a node that kept running but could not serve, usually for lack of a majority.
+	EventNotServing EventKind = "not_serving"
+	// EventSilent is the last that was heard of a node that died or was paused, or that is still cut off.
+	EventSilent EventKind = "silent"
+)
 
 // Coverage says who is on each shard of an exchange.
 type Coverage struct {

@@ -1,0 +1,104 @@
+package activity
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Sum adds up every run that this log knows of, at the resolution Steps[resolution], with the sites of one exchange.
+// It is as of a moment ago, when the caller had every node asked: a step that ended since then may lack some nodes' share.
+func (l *Log) Sum(resolution int, exchange string, ago time.Duration) wire.Activity {
+	now := l.now()
+	own := newRunCopy(l.node)
+	own.learn(l.ownNews(0), now)
+
+	length := Steps[resolution]
+	s := sum{now: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]wire.Contact{}, events: []wire.Event{}}
+	s.add(own, resolution, exchange)
+	l.copiesMu.Lock()
+	defer l.copiesMu.Unlock()
+	for _, c := range l.copies {
+		s.add(c, resolution, exchange)
+	}
+	return s.result()
+}
+
+// sum is an activity in the making. Its moments are on our clock.
+type sum struct {
+	now, asked moment
+	length     time.Duration
+	first      int64 // the step of tallies[0]
+	tallies    [Points]Tally
+	sites      map[string]wire.Contact
+	events     []wire.Event
+}
+
+func (s *sum) add(c *runCopy, resolution int, exchange string) {
+	shift := int64(c.behind.Round(s.length) / s.length)
+	for step, tally := range c.tallies[resolution] {
+		if i := step + shift - s.first; i >= 0 && i < Points {
+			s.tallies[i].add(&tally)
+		}
+	}
+	for key, contact := range c.contacts {
+		if key.Exchange == exchange {
+			s.addContact(contact, c.behind)
+		}
+	}
+	for _, e := range c.events {
+		s.addEvent(c.node, e.Kind, e.At+c.behind)
+	}
+	// A run cannot record its own death.
+	if s.asked-c.lastHeard() > silentAfter {
+		s.addEvent(c.node, wire.EventSilent, c.lastHeard())
+	}
+}
+
+func (s *sum) addContact(c contact, behind time.Duration) {
+	secondsSince := func(then moment) float64 { return math.Round(max(0, s.now-then-behind).Seconds()) }
+	total, seen := s.sites[c.Site.Name]
+	if !seen {
+		total = wire.Contact{AgoS: math.Inf(1), Refusals: map[wire.Reason]uint64{}}
+	}
+	total.AgoS = min(total.AgoS, secondsSince(c.HeardAt))
+	for reason, n := range c.Refusals {
+		total.Refusals[reason] += n
+	}
+	if c.Refusal != "" && (total.LastRefusal == nil || secondsSince(c.RefusedAt) < total.LastRefusal.AgoS) {
+		total.LastRefusal = &wire.LastRefusal{Reason: c.Refusal, AgoS: secondsSince(c.RefusedAt)}
+	}
+	s.sites[c.Site.Name] = total
+}
+
+func (s *sum) addEvent(node string, kind wire.EventKind, at moment) {
+	if at >= moment(s.first)*s.length {
+		s.events = append(s.events, wire.Event{Time: timeOf(at), Node: node, Kind: kind})
+	}
+}
+
+func timeOf(m moment) time.Time { return time.Unix(0, int64(m)).UTC().Truncate(time.Millisecond) }
+
+func (s *sum) result() wire.Activity {
+	slices.SortFunc(s.events, func(a, b wire.Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Node, b.Node)) })
+	stepS := s.length.Seconds()
+	a := wire.Activity{
+		StepS:  stepS,
+		End:    timeOf(moment(s.first+Points) * s.length),
+		Points: make([]wire.Point, Points),
+		Events: s.events,
+		Sites:  s.sites,
+	}
+	for i := range s.tallies {
+		t := &s.tallies[i]
+		a.Points[i] = wire.Point{ReceiptsPerS: float64(t.Receipts) / stepS, RefusalsPerS: float64(t.Refusals) / stepS, ReadsPerS: float64(t.Reads) / stepS}
+		if t.Receipts > 0 {
+			a.Points[i].P50Ms = t.waitMs(0.5)
+			a.Points[i].P99Ms = t.waitMs(0.99)
+		}
+	}
+	return a
+}

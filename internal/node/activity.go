@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// shareActivityEvery is about how much of a node's activity dies with it.
+	shareActivityEvery = time.Second
+	// activityPeers is how many nodes are asked each time. Each passes on what it knows of the others,
+	// so a large cluster needs no more connections than a small one.
+	activityPeers = 2
+)
+
+// shareActivity keeps this node's copies of the others' activity up to date, whether or not anyone is looking.
+func (n *Node) shareActivity(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for {
+		n.Recent.Tick(n.Ledger.Ready() == nil)
+		peers := n.otherMembers()
+		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		// A peer that does not answer must not delay the next tick, which would then look like a pause of this node.
+		asking.Go(func() { n.learnActivity(ctx, peers[:min(len(peers), activityPeers)], true) })
+		if !pace.Sleep(ctx, shareActivityEvery) {
+			return
+		}
+	}
+}
+
+func (n *Node) otherMembers() []ledger.Member {
+	return slices.DeleteFunc(slices.Clone(n.Ledger.Status().Members), func(m ledger.Member) bool { return m.Name == n.Self.Name })
+}
+
+func (n *Node) learnActivity(ctx context.Context, peers []ledger.Member, relay bool) {
+	for _, a := range n.activities.askAll(ctx, peers, n.Recent.Ask(relay)) {
+		if a.err == nil {
+			n.Recent.Learn(a.answer)
+		}
+	}
+}
+
+// Activity adds up the recent activity of every node, at one of activity.Steps. That includes nodes which no longer answer.
+func (n *Node) Activity(ctx context.Context, resolution int, exchange string) wire.Activity {
+	asked := time.Now()
+	n.learnActivity(ctx, n.otherMembers(), false)
+	return n.Recent.Sum(resolution, exchange, time.Since(asked))
+}
