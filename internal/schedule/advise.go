@@ -14,12 +14,15 @@ type Request struct {
 
 // What a shard is worth to a site. Meeting any part of a goal beats staying put, and one site more or less on
 // two short shards does not, so plans settle.
+//
+// A hospital that a shard lacks outweighs all the other terms together, which come to at most 29. So a hospital moves
+// to any short shard that has at least two hospitals fewer than one of its own, and the hospitals end up evenly spread.
 const (
-	worthHospital = 100 // the only hospital on it, which matters more than any number of clinics
-	worthRegion   = 4   // a further region, short of GoalRegions
-	worthShort    = 2   // short of GoalSites, and as much again for each site that it lacks
-	worthAdvised  = 3   // the site runs it now
-	worthAtHand   = 2   // the site has its images
+	worthHospital = 32 // to a hospital, for each hospital that the shard is short of GoalHospitals
+	worthRegion   = 4  // a further region, short of GoalRegions
+	worthShort    = 2  // short of GoalSites, and as much again for each site that it lacks
+	worthAdvised  = 3  // the site runs it now
+	worthAtHand   = 2  // the site has its images
 )
 
 // moveShare bounds the images that a settled site is asked to fetch in a generation, to one in so many of
@@ -106,15 +109,20 @@ func (b *Board) choose(site *Site, plan Plan, settled, asBefore bool) Set {
 // above all of the site's own kind and region, since those fail together; that alone never moves a site.
 func (b *Board) rank(site *Site, atHand Set, least int32) []candidate {
 	region := b.region(site.Region)
+	var spokenFor Set
+	if site.Hospital && atHand.Len() < int(b.shards) {
+		spokenFor = b.spokenFor(site)
+	}
 	var ranked []candidate
 	for shard := range b.shards {
 		c := b.companyOf(site, region, shard)
+		if spokenFor.Has(shard) && !atHand.Has(shard) {
+			c.hospitals++
+		}
 		worth, crowd := int32(0), c.sites+c.neighbours
 		if site.Hospital {
 			crowd += GoalSites * c.hospitals
-			if c.hospitals == 0 {
-				worth += worthHospital
-			}
+			worth += worthHospital * max(0, GoalHospitals-c.hospitals)
 		}
 		if c.sites < GoalSites {
 			worth += worthShort * (1 + GoalSites - c.sites)
@@ -128,11 +136,48 @@ func (b *Board) rank(site *Site, atHand Set, least int32) []candidate {
 			worth += worthAtHand
 		}
 		if worth >= least {
-			ranked = append(ranked, candidate{uint64(255-worth)<<56 | uint64(crowd)<<32 | uint64(draw(site.ID, shard)), shard})
+			ranked = append(ranked, candidate{rankKey(worth, crowd, draw(site.ID, shard)), shard})
 		}
 	}
 	sortCandidates(ranked)
 	return ranked
+}
+
+// spokenFor gives the shards to which some other hospital can move without fetching anything: it has their images,
+// and runs a shard with at least two hospitals more. The asking hospital leaves these to it. That matters when hospitals
+// return from an absence: those that covered for them go back, and nobody fetches.
+func (b *Board) spokenFor(asking *Site) Set {
+	shards := NewSet(b.shards)
+	for i := range b.counted {
+		other := &b.counted[i]
+		if !other.Hospital || !other.Present || other.ID == asking.ID {
+			continue
+		}
+		images := other.Plan.Past
+		if other.Plan.Held != nil {
+			images = other.Plan.Held
+		}
+		if bytes.Equal(images, other.Plan.Shards) {
+			continue
+		}
+		var fullest int32
+		for shard := range other.Plan.Shards.All() {
+			fullest = max(fullest, b.hospitals[shard])
+		}
+		for shard := range images.All() {
+			if !other.Plan.Shards.Has(shard) && b.hospitals[shard]+2 <= fullest {
+				shards.add(shard)
+			}
+		}
+	}
+	return shards
+}
+
+// rankKey orders shards by falling worth, then by rising crowd, and then by lot. A worth needs 9 bits,
+// and the crowd of the largest exchange needs 20.
+func rankKey(worth, crowd int32, lot uint32) uint64 {
+	const maxWorth = 1<<10 - 1
+	return uint64(maxWorth-worth)<<54 | uint64(crowd)<<32 | uint64(lot)
 }
 
 // candidate is a shard with its place in a list: the lowest key comes first.

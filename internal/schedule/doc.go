@@ -1,8 +1,11 @@
 // Package schedule advises each site which shards to run, and in what order.
 //
 // A shard's images are hundreds of times its predictions, so advice is sticky: a site has a [Plan], and
-// [Board.Advise] changes it only where that brings a shard nearer its goal, a hospital and [GoalSites] sites
-// from [GoalRegions] regions. [Order] then puts the plan's neediest shards first.
+// [Board.Advise] changes it only where that brings a shard nearer its goal: [GoalHospitals] hospitals, and
+// [GoalSites] sites from [GoalRegions] regions. [Board.Order] then puts the plan's neediest shards first.
+//
+// Hospitals come first, because each is a voice in the consensus, whereas the clinics share one. A hospital that can
+// run every shard is given every shard. If the hospitals' capacity falls short of the goal, they are spread evenly.
 //
 // Everything here is a function of its arguments. Plans are advice: an upload outside one counts too,
 // and a lost plan costs only the images that its site fetches anew.
@@ -10,8 +13,9 @@ package schedule
 
 // What each shard should have, where the network allows.
 const (
-	GoalSites   = 10
-	GoalRegions = 3
+	GoalHospitals = 8
+	GoalSites     = 10
+	GoalRegions   = 3
 )
 
 // DefaultClinicShards is the capacity of a clinic that has stated none: about 300 MB of images, and half an hour

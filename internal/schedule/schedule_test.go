@@ -106,8 +106,74 @@ func TestVanishedSitesShardsGoToOthers(t *testing.T) {
 		n.all[i].Present = true
 		n.Put(n.all[i])
 	}
+	// Hospitals are scarce here, so those that covered for others must now go back to the shards that they left thin.
+	before := slices.Clone(n.all)
+	n.settle(t)
+	n.checkGoal(t)
+	if fewest, most := n.hospitalRange(); fewest != most {
+		t.Errorf("after their return, shards have %d to %d hospitals", fewest, most)
+	}
+	for i, s := range n.all {
+		if fetched := s.Plan.Past.Len() - before[i].Plan.Past.Len(); fetched > 0 {
+			t.Errorf("their return made site %d fetch %d shards", i, fetched)
+		}
+		if !s.Hospital && !s.Plan.Equal(before[i].Plan) {
+			t.Errorf("their return moved clinic %d", i)
+		}
+	}
+}
+
+// hospitalRange gives the fewest and the most present hospitals that are advised to run any shard.
+func (n *network) hospitalRange() (fewest, most int) {
+	counts := make([]int, n.shards)
+	for _, s := range n.all {
+		if s.Present && s.Hospital {
+			for shard := range s.Plan.Shards.All() {
+				counts[shard]++
+			}
+		}
+	}
+	return slices.Min(counts), slices.Max(counts)
+}
+
+func TestHospitalsReachEightOnEveryShardOrAreSpreadEvenly(t *testing.T) {
+	const shards, hospitals, vanished = 400, 14, 4
+	for _, c := range []struct {
+		capacity     uint32
+		fewest, most int
+	}{
+		{capacity: 60, fewest: 1, most: 2},
+		{capacity: 120, fewest: 3, most: 3},
+		{capacity: 230, fewest: 5, most: 6},
+		{capacity: 320, fewest: 8, most: 8},
+		{capacity: 360, fewest: 8, most: 10},
+		{capacity: shards, fewest: 10, most: 10},
+	} {
+		n := newNetwork(shards, hospitals, 120, c.capacity, 40)
+		n.settle(t)
+		for i := range vanished {
+			n.all[i].Present = false
+			n.Put(n.all[i])
+		}
+		n.settle(t)
+		if fewest, most := n.hospitalRange(); fewest < c.fewest || most > c.most {
+			t.Errorf("at a capacity of %d, shards have %d to %d hospitals; want %d to %d", c.capacity, fewest, most, c.fewest, c.most)
+		}
+	}
+}
+
+func TestHospitalsStayPutOnceEveryShardHasEight(t *testing.T) {
+	n := newNetwork(400, 14, 120, 360, 40)
+	n.settle(t)
+	for i := range 2 {
+		n.all[i].Present = false
+		n.Put(n.all[i])
+	}
+	if fewest, most := n.hospitalRange(); fewest < GoalHospitals || most-fewest < 2 {
+		t.Fatalf("the test needs shards that meet the goal unevenly, and has %d to %d hospitals", fewest, most)
+	}
 	if rounds := n.settle(t); rounds != 0 {
-		t.Errorf("their return moved others for %d generations", rounds)
+		t.Errorf("sites were moved for %d generations, though no shard was short", rounds)
 	}
 }
 

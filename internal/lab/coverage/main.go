@@ -9,7 +9,11 @@ import (
 	"fmt"
 )
 
-const generationsPerDay = 48
+const (
+	generationsPerDay = 48
+	// smallHospital is a capacity at which the 14 hospitals can be on each shard about twice.
+	smallHospital = 600
+)
 
 // shown are the generations at whose end coverage is printed.
 var shown = []int{2, 12, 2 * generationsPerDay, 2*generationsPerDay + 18, 3 * generationsPerDay, 7 * generationsPerDay}
@@ -17,6 +21,11 @@ var shown = []int{2, 12, 2 * generationsPerDay, 2*generationsPerDay + 18, 3 * ge
 func main() {
 	seed := flag.Uint64("seed", 1, "seed of the outages and of the random policies")
 	flag.Parse()
+	comparePolicies(*seed)
+	compareHospitalCapacities(*seed)
+}
+
+func comparePolicies(seed uint64) {
 	for _, absence := range absences {
 		fmt.Printf("\n**%s**\n\n| policy |", absence.name)
 		for _, g := range shown {
@@ -24,7 +33,7 @@ func main() {
 		}
 		fmt.Println(" fewest live, at the end | image MB a clinic | most starts on one shard |\n| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |")
 		for _, p := range policies {
-			w := newWorld(*seed)
+			w := newWorld(seed, smallHospital)
 			assign := p.start(w)
 			fmt.Printf("| %s |", p.name)
 			var met, fewest int

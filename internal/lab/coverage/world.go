@@ -33,16 +33,17 @@ type site struct {
 func (s *site) hospital() bool { return s.id < hospitals }
 
 type world struct {
-	sites         []*site
-	generation    uint32
-	outages       *rand.Rand // apart from choices, so that every policy meets the same outages
-	choices       *rand.Rand
-	live          [shards]int
-	clinicFetches int
-	mostStarts    int
+	sites           []*site
+	generation      uint32
+	outages         *rand.Rand // apart from choices, so that every policy meets the same outages
+	choices         *rand.Rand
+	live            [shards]int
+	clinicFetches   int
+	hospitalFetches int
+	mostStarts      int
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64, hospitalCapacity int) *world {
 	w := &world{outages: rand.New(rand.NewPCG(seed, 1)), choices: rand.New(rand.NewPCG(seed, 2))}
 	for id := range hospitals + clinics {
 		s := &site{id: id, region: w.outages.IntN(regions), capacity: 150, runS: 17, fetchS: 2.4, online: true}
@@ -53,7 +54,7 @@ func newWorld(seed uint64) *world {
 			s.fetchS = 94 // 256 kbit/s
 		}
 		if s.hospital() {
-			s.region, s.capacity, s.runS, s.fetchS = id%regions, 600, 0.2, 0.3
+			s.region, s.capacity, s.runS, s.fetchS = id%regions, hospitalCapacity, 0.2, 0.3
 		}
 		w.sites = append(w.sites, s)
 	}
@@ -118,7 +119,11 @@ func (w *world) step(absence func(*world), assign func(*site) []uint32) {
 			if left < 0 {
 				break
 			}
-			if !s.images[shard] && !s.hospital() {
+			switch {
+			case s.images[shard]:
+			case s.hospital():
+				w.hospitalFetches++
+			default:
 				w.clinicFetches++
 			}
 			s.images[shard], s.uploaded[shard], s.model = true, w.generation, w.generation
@@ -127,7 +132,8 @@ func (w *world) step(absence func(*world), assign func(*site) []uint32) {
 	w.mostStarts = max(w.mostStarts, slices.Max(starts[:]))
 }
 
-// coverage recounts the live uploads, and gives the number of shards that meet the goal, and the fewest on any.
+// coverage recounts the live uploads. It gives the number of shards that have a hospital and their goal of sites and
+// regions, and the fewest live uploads on any shard.
 func (w *world) coverage() (met, fewest int) {
 	var hospital [shards]bool
 	var from [shards]uint
