@@ -151,6 +151,9 @@ paths:
       tags: [uploading]
       x-roles: [site]
       summary: Score a model on the validation set, before its uploads
+      description: Three models of a site are scored in a generation, and later ones inherit its last score. See "Scores" in docs/api.md.
+      parameters:
+        - {name: set, in: query, description: The name of the validation set that was predicted., schema: {type: string, default: initial}}
       requestBody:
         required: true
         description: One frame for shard 0, whose values cover the exchange's `validation_items`.
@@ -159,7 +162,7 @@ paths:
             schema: {$ref: "#/components/schemas/Frames"}
       responses:
         "200":
-          description: The site's standing, with the weights that the model has earned.
+          description: The site's standing, with the weights that the model has earned or inherited.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Standing"}
@@ -241,6 +244,68 @@ paths:
             example: {digest: "5d41402abc4b2a76b9719d911017c5925d41402abc4b2a76b9719d911017c592"}
       responses:
         "204": {description: "Pinned, now or before."}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/validation:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    put:
+      operationId: replaceValidationSet
+      tags: [administration]
+      x-roles: [admin]
+      summary: Replace the validation set, or give the exchange its first
+      description: See "Replacing the validation set" in docs/api.md. Repeating the request is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, labels]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                labels: {type: string, format: byte, description: "A byte, 0 or 1, for each class and validation item, class-major."}
+            example: {name: initial, labels: AQAAAQABAAEAAAEA}
+      responses:
+        "200": {$ref: "#/components/responses/Exchange"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/NotNow"}
+
+  /v1/exchanges/{exchange}/calibrations:
+    parameters: [$ref: "#/components/parameters/exchange"]
+    get:
+      operationId: getCalibrations
+      tags: [reading]
+      x-roles: [reader, admin]
+      summary: The calibrations that lists name
+      description: An id never changes its meaning, so a client may keep the answer for good. Ids that the exchange does not have are left out.
+      parameters:
+        - name: ids
+          in: query
+          explode: false
+          required: true
+          example: [1, 2]
+          schema: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: The calibrations. They are JSON unless `Accept` asks for the binary form.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [calibrations]
+                properties:
+                  calibrations:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, scale, offset]
+                      properties:
+                        id: {$ref: "#/components/schemas/Count"}
+                        scale: {type: array, description: "By class, in sixteenths.", items: {type: integer, minimum: 2, maximum: 32}}
+                        offset: {type: array, description: "By class, in eighths of a logit.", items: {type: integer, minimum: -128, maximum: 127}}
+            application/vnd.logitx.calibrations:
+              schema: {type: string, format: binary, description: See "Calibrations" in docs/api.md.}
         4XX: {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/NotNow"}
 
@@ -1115,13 +1180,16 @@ components:
           type: array
           items:
             type: object
-            required: [id, site, version, revision, generation, positives, quality_weight]
+            required: [id, site, version, revision, generation, calibration, pool, group, positives, quality_weight]
             properties:
               id: {$ref: "#/components/schemas/ReceiptID"}
               site: {$ref: "#/components/schemas/Name"}
               version: {$ref: "#/components/schemas/Count"}
               revision: {$ref: "#/components/schemas/Revision"}
               generation: {$ref: "#/components/schemas/Uint32"}
+              calibration: {allOf: [$ref: "#/components/schemas/Count"], description: The id of the model's calibration; 0 for the identity.}
+              pool: {type: integer, minimum: 0, maximum: 16, description: "0 for a hospital, and otherwise the clinic's pool."}
+              group: {type: integer, minimum: 0, maximum: 15, description: A hospital's group; 0 for a clinic.}
               positives: {type: array, description: "By class, after caps.", items: {type: integer, minimum: 0, maximum: 1024}}
               quality_weight: {type: array, description: By class., items: {type: integer, minimum: 0, maximum: 255}}
 
@@ -1138,7 +1206,7 @@ components:
         staleness_bound: {type: integer, minimum: 0, maximum: 1048576, default: 16, description: In generations; at most 8 half-lives.}
         half_life: {type: integer, minimum: 0, maximum: 1048576, description: "In generations; 0 for no decay. By default 4, or an eighth of the bound if that is more."}
         participation_percent: {type: integer, minimum: 0, maximum: 100, default: 5, description: "Of the sites (or half of the hospitals) must upload in a generation before it can end, unless it turns a site away for lack of room."}
-        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: By default 1024.}
+        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: A limit on every site's own cap. By default 1024.}
         horizon: {allOf: [$ref: "#/components/schemas/Duration"], description: How long ended receipts and earlier lists are kept; by default 168h.}
         window: {allOf: [$ref: "#/components/schemas/Duration"], description: How long the content of an ended receipt is kept; by default one generation.}
         site_quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: 'The quota of each site that has none of its own. For the default, see "Quotas" in docs/api.md.'}
@@ -1156,6 +1224,7 @@ components:
           required: [single_label, generation_period, staleness_bound, half_life, participation_percent, positives_cap, horizon, window, site_quota_bytes, validation_items]
           properties:
             validation_items: {type: integer, minimum: 0, description: 0 if there is no validation set.}
+            validation_set: {allOf: [$ref: "#/components/schemas/Name"], description: "The name of the validation set, if there is one."}
             manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
 
     Enrolments:
@@ -1176,7 +1245,7 @@ components:
       properties:
         revoke: {type: boolean, description: Ends the token. A site's uploads stay.}
         token_hash: {allOf: [$ref: "#/components/schemas/Digest"], description: "Replaces the token, revoked or not."}
-        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: Sites only. Bounds the positives of later uploads; 0 makes them abstain.}
+        positives_cap: {allOf: [$ref: "#/components/schemas/PositivesCap"], description: "Sites only. Bounds the positives of later uploads; 0 makes them abstain. It starts at 64 for a hospital and 8 for a clinic, and a site with a lower one does not count towards the bar."}
         quota_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: "Sites only. Gives it a quota of its own; 0 gives it the exchange's again."}
         withdraw: {type: boolean, description: Sites only. True takes its uploads out of every shard and refuses new ones; false admits new ones again.}
     Site:
@@ -1222,8 +1291,11 @@ components:
         - $ref: "#/components/schemas/Site"
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [weights, addresses]
+          required: [weights, scores_left, addresses]
           properties:
+            validation_set: {allOf: [$ref: "#/components/schemas/Name"], description: "The name of the validation set, if there is one."}
+            scored_revision: {allOf: [$ref: "#/components/schemas/Revision"], description: "The model whose score this one has: its own, or one that it inherits. Absent if there is none."}
+            scores_left: {type: integer, minimum: 0, description: How many more of the site's models can be scored in this generation.}
             warnings: {$ref: "#/components/schemas/Sentences"}
             addresses: {$ref: "#/components/schemas/Addresses"}
             weights:

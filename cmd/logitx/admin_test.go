@@ -42,14 +42,19 @@ func TestHelpIsOnStdout(t *testing.T) {
 const validationLabels = "\x93NUMPY\x01\x00\x3b\x00{'descr': '|b1', 'fortran_order': False, 'shape': (4, 3), }" +
 	"\x01\x00\x00" + "\x00\x01\x00" + "\x00\x00\x01" + "\x01\x01\x00"
 
+// validationClasses is a .npy file with the class of each of four items, for a single-label exchange.
+const validationClasses = "\x93NUMPY\x01\x00\x39\x00{'descr': '|u1', 'fortran_order': False, 'shape': (4,), }" + "\x00\x01\x02\x01"
+
 func (d desk) write(name, text string) { ensure(os.WriteFile(d.file("%s", name), []byte(text), 0o600)) }
 
 func TestExchanges(t *testing.T) {
 	d := newDesk(t)
 	d.dev("")
 	d.write("labels.npy", validationLabels)
+	d.write("classes.npy", validationClasses)
 	const create = "exchange create xray --classes a,b,c --shards 51 --items-per-shard 500 --generation 90s --staleness-bound 0 " +
-		"--half-life 0 --participation 0 --positives-cap 64 --horizon 48h --window 1h --site-quota 1.5GB --single-label --validation-labels labels.npy"
+		"--half-life 0 --participation 0 --positives-cap 64 --horizon 48h --window 1h --site-quota 1.5GB --single-label --validation-labels classes.npy"
+	d.fails(create+" --validation-labels labels.npy", "item 3 is of 2 classes")
 	d.run(create)
 	d.run(create)
 	d.fails(create+" --shards 52", "exists", "Next:")

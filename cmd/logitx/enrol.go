@@ -153,7 +153,11 @@ func (r role) rotateCommand() *cobra.Command {
 func (r role) revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME --exchange X", Short: fmt.Sprintf("End a %s's token, on every node at once", r.name)}
 	return r.amendCommand(cmd, func() (wire.Amendment, string) {
-		return wire.Amendment{Revoke: true}, `is revoked; "rotate" would give it a new token`
+		outcome := `is revoked; "rotate" would give it a new token`
+		if r.name == wire.RoleSite {
+			outcome += "\n" + uploadsStay
+		}
+		return wire.Amendment{Revoke: true}, outcome
 	})
 }
 

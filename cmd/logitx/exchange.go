@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/npy"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -21,6 +19,7 @@ func exchangeCommand() *cobra.Command {
 		exchangeListCommand(),
 		exchangeShowCommand(),
 		exchangeSetCommand(),
+		exchangeReplaceValidationCommand(),
 		exchangeLostCommand(),
 	)
 }
@@ -29,7 +28,7 @@ func exchangeCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: arguments(1),
 		Short:   "Create an exchange",
-		Long:    "Create an exchange. Of its settings, only the sites' quota can be changed later. Repeating the same command is harmless.",
+		Long:    "Create an exchange. Of its settings, only the sites' quota and the validation set can be changed later. Repeating the same command is harmless.",
 		Example: "  logitx exchange create xray --classes effusion,nodule,pneumonia --shards 51 --items-per-shard 500",
 	}
 	var x wire.NewExchange
@@ -54,11 +53,11 @@ func exchangeCreateCommand() *cobra.Command {
 	bound := optional("staleness-bound", "how many generations behind a model may be (default 16)")
 	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
 	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
-	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "the most positive cases that a site may claim in a class: a power of two up to 1024 (default 1024)")
+	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "a limit on the cap of every site, which starts at 64 positive cases for a hospital and 8 for a clinic: a power of two up to 1024 (default 1024)")
 	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
 	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
-	labels := f.String("validation-labels", "", "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored")
+	labels := f.String("validation-labels", "", validationLabelsHelp)
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"classes", "shards", "items-per-shard"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -69,18 +68,17 @@ func exchangeCreateCommand() *cobra.Command {
 			x.Classes[i] = strings.TrimSpace(class)
 		}
 		if *labels != "" {
-			file, err := os.ReadFile(*labels)
+			var err error
+			x.ValidationLabels, err = readValidationLabels(*labels, x.Settings)
 			if err != nil {
 				return err
-			}
-			if x.ValidationLabels, err = npy.Labels(file, len(x.Classes)); err != nil {
-				return fmt.Errorf("%s: %w", *labels, err)
 			}
 		}
 		created, err := c.CreateExchange(ctx, x)
 		if err != nil {
 			return err
 		}
+		warnOfRareClasses(cmd, x.Classes, x.ValidationLabels)
 		return printExchange(cmd.OutOrStdout(), created, *asJSON)
 	})
 }
@@ -157,6 +155,9 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"window", time.Duration(x.Window)},
 		{"site quota", formatBytes(int64(x.SiteQuotaBytes))},
 		{"validation items", x.ValidationItems},
+	}
+	if x.ValidationSet != "" {
+		rows = append(rows, []any{"validation set", x.ValidationSet})
 	}
 	if x.Manifest != (wire.Digest{}) {
 		rows = append(rows, []any{"manifest", x.Manifest})

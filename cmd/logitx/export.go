@@ -20,6 +20,7 @@ administrator's credentials.
 
   probabilities.npy  float32, a row for each item of the reference set and a column for each class; NaN for no label
   versions.jsonl     a line for each version, with its receipts and their weights
+  calibrations.json  the scales and offsets of the calibrations that those receipts name
   manifest.json      the exchange, each shard's version number, and the other files' checksums
   uploads.npy        with --uploads: a row of bytes for each receipt, whose SHA-256 is the receipt's digest
 

@@ -69,12 +69,22 @@ func standing(revoked, withdrawn bool) string {
 	return "enrolled"
 }
 
+// uploadsStay is for the commands that an operator may reach for against a site that lies.
+const uploadsStay = `The uploads that it has already made still count, until they are replaced or stale. To take them out now, run "logitx site withdraw".`
+
 func siteCapCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cap NAME --exchange X --positives N", Short: "Limit the positives that a site's later uploads may claim"}
+	cmd := &cobra.Command{
+		Use: "cap NAME --exchange X --positives N", Short: "Limit the positives that a site's later uploads may claim",
+		Long: `Limit the positives that a site's later uploads may claim. The cap starts at 64 for a hospital and 8 for a clinic.
+A site whose cap is lower than that no longer helps to set the bar against which models are weighed.
+
+A cap is for a site that claims too much, and not for one that lies. Uploads that are already accepted keep their
+weight, and a hospital with any cap above 0 still has its vote. "logitx site withdraw" takes a site's uploads out.`,
+	}
 	limit := cmd.Flags().Uint32("positives", 0, "a power of two up to 1024; 0 makes it abstain")
 	cobra.CheckErr(cmd.MarkFlagRequired("positives"))
 	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
-		return wire.Amendment{PositivesCap: limit}, fmt.Sprintf("may claim positives of at most %d in later uploads", *limit)
+		return wire.Amendment{PositivesCap: limit}, fmt.Sprintf("may claim positives of at most %d in later uploads\n%s", *limit, uploadsStay)
 	})
 }
 

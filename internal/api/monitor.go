@@ -70,6 +70,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("repair_lag_seconds", "How long the oldest missing payload has been missing.", own.RepairLagS)
 
 	r.Gauge("buffered_bytes", "Memory that is reserved for answers and request bodies.", float64(a.memory.Used()))
+	r.Counter("fits_total", "Models that this node has fitted to a validation set. One that inherits its score costs no fit.", float64(a.node.Fits()))
 	streams, waiting := a.gate.Load()
 	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
 	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 only under overload.", float64(waiting))
@@ -79,11 +80,12 @@ func (a *API) report(r metrics.Report) {
 		generation, sites int
 		nearQuota         int
 		archived          uint64
+		calibrations      int
 	}
 	var exchanges []summary
 	a.node.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Exchanges {
-			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites), len(e.SitesNearQuota()), e.ArchivedReceipts()})
+			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites), len(e.SitesNearQuota()), e.ArchivedReceipts(), e.KeptCalibrations()})
 		}
 	})
 	for _, e := range exchanges {
@@ -92,5 +94,6 @@ func (a *API) report(r metrics.Report) {
 		r.Gauge("sites", "Sites ever enrolled.", float64(e.sites))
 		r.Gauge("sites_near_quota", "Sites that have used 90% of their quota or more.", float64(e.nearQuota))
 		r.Gauge("archived_receipts", "Replaced receipts that are still remembered.", float64(e.archived))
+		r.Gauge("calibrations", "Calibrations that are kept, because a score or a list that can be read names them.", float64(e.calibrations))
 	}
 }

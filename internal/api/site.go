@@ -63,37 +63,3 @@ func (a *API) revisionReceipts(w http.ResponseWriter, r *http.Request, c node.Ca
 	answers, err := a.node.RevisionReceipts(c, revision)
 	return reply(w, wire.Answers{Answers: answers}, err)
 }
-
-func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	revision, err := pathNumber(r, "revision", 53)
-	if err != nil {
-		return err
-	}
-	charter, err := a.node.Charter(c)
-	if err != nil {
-		return err
-	}
-	shape := charter.ValidationShape()
-	if shape.Items == 0 {
-		return wire.Refuse(wire.NotFound, "exchange %s has no validation set", c.Of)
-	}
-	frames := wire.NewFrameReader(patiently(w, r), shape)
-	if !frames.Next() {
-		return wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
-	}
-	_, frameBytes := frames.Announced()
-	if err := reserve(w, frameBytes); err != nil {
-		return err
-	}
-	f, refusal := frames.Read(make([]byte, shape.ContentBytes()))
-	if refusal != nil {
-		return refusal
-	}
-	if frames.Next() || f.Shard != 0 || f.Revision != revision {
-		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
-	}
-	if err := a.node.Score(c, charter, f); err != nil {
-		return err
-	}
-	return a.standing(w, r, c)
-}

@@ -43,6 +43,8 @@ type Client struct {
 	layout      atomic.Pointer[layout]
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
+
+	calibrations calibrationCache
 }
 
 // New makes a client. It connects when it is first used.
@@ -167,10 +169,5 @@ func (c *Client) callAt(ctx context.Context, node int, method, path string, in a
 	if in != nil {
 		r.Header.Set("Content-Type", "application/json")
 	}
-	resp, err := c.Send(r)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
+	return c.answerTo(r)
 }

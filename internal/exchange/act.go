@@ -22,14 +22,15 @@ type Act struct {
 	ActID
 	By   Principal
 	Time time.Time
-	// Exchange is the one that Change, Enrol, Amend and Manifest are for.
+	// Exchange is the one that Change, Enrol, Amend, Manifest and Validation are for.
 	Exchange string `json:",omitempty"`
 
-	Create   *wire.NewExchange    `json:",omitempty"`
-	Change   *wire.ExchangeChange `json:",omitempty"`
-	Enrol    *Enrol               `json:",omitempty"`
-	Amend    *Amend               `json:",omitempty"`
-	Manifest *wire.Digest         `json:",omitempty"`
+	Create     *wire.NewExchange    `json:",omitempty"`
+	Change     *wire.ExchangeChange `json:",omitempty"`
+	Enrol      *Enrol               `json:",omitempty"`
+	Amend      *Amend               `json:",omitempty"`
+	Manifest   *wire.Digest         `json:",omitempty"`
+	Validation *wire.ValidationSet  `json:",omitempty"`
 	// AdminTokenHash replaces the administrator's own token.
 	AdminTokenHash *wire.Digest `json:",omitempty"`
 	// Note logs an act that takes effect elsewhere, such as a change of nodes.
@@ -115,23 +116,32 @@ func (s *State) carryOut(a *Act) (what string, refusal *wire.Refusal) {
 		return e.amend(a.Amend)
 	case a.Manifest != nil:
 		return e.pin(*a.Manifest)
+	case a.Validation != nil:
+		return e.replaceValidation(a.Validation)
 	}
 	return "", wire.Refuse(wire.Malformed, "the command asks for nothing")
 }
 
 func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 	n.Settings = WithDefaults(n.Settings)
-	if refusal := checkCharter(n); refusal != nil {
+	if refusal := checkCharter(n.Settings); refusal != nil {
 		return "", refusal
 	}
+	if len(n.ValidationLabels) > 0 {
+		if refusal := checkValidationLabels(&n.Settings, n.ValidationLabels); refusal != nil {
+			return "", refusal
+		}
+	}
 	if e := s.byName[n.Name]; e != nil {
-		if reflect.DeepEqual(e.Settings, n.Settings) && slices.Equal(e.ValidationLabels, n.ValidationLabels) {
+		if reflect.DeepEqual(e.Settings, n.Settings) && slices.Equal(e.Validation.Labels, n.ValidationLabels) {
 			return "", nil
 		}
 		return "", wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
 	}
-	e := s.addExchange(Charter{uint32(len(s.Exchanges)), n})
-	e.rescore()
+	e := s.addExchange(Charter{uint32(len(s.Exchanges)), n.Settings})
+	if len(n.ValidationLabels) > 0 {
+		e.setValidation(wire.InitialValidationSet, n.ValidationLabels)
+	}
 	s.changes.Charters = append(s.changes.Charters, e.Charter)
 	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil
 }

@@ -7,11 +7,16 @@ import (
 // Changes is what commands have changed, as rows to save. A later row replaces an earlier one with the
 // same key. Loading the saved rows gives back the same State.
 type Changes struct {
-	Meta      Meta
-	Charters  []Charter
-	Progress  []Keyed[Progress]
-	Sites     []Keyed[Profile]
-	Readers   []Keyed[Account]
+	Meta        Meta
+	Charters    []Charter
+	Progress    []Keyed[Progress]
+	Sites       []Keyed[Profile]
+	Readers     []Keyed[Account]
+	Validations []Keyed[ValidationSet]
+	// Calibrations adds or replaces rows, and DroppedCalibrations then deletes some.
+	Calibrations        []CalibrationRow
+	DroppedCalibrations []DroppedCalibration
+
 	Slots     Rows[Row]
 	Archived  Rows[Archived]
 	Forgotten []Forgotten

@@ -16,12 +16,12 @@ import (
 type Command struct {
 	Record  *Record  `json:"-"`
 	Step    *Step    `json:",omitempty"`
-	Scored  *Scored  `json:",omitempty"`
 	Planned *Planned `json:",omitempty"`
 	Made    *Made    `json:",omitempty"`
 	Act     *Act     `json:",omitempty"`
 	Genesis *Genesis `json:",omitempty"`
 
+	RecordScore      *RecordScore      `json:",omitempty"`
 	OpenInquiry      *OpenInquiry      `json:",omitempty"`
 	DeclareLost      *DeclareLost      `json:",omitempty"`
 	RecordTurnedAway *RecordTurnedAway `json:",omitempty"`
@@ -39,12 +39,6 @@ type Record struct {
 
 // Step is the argument of Advance.
 type Step struct{ FromMs, StepMs uint64 }
-
-// Scored is the argument of AddScore.
-type Scored struct {
-	By    Principal
-	Score Score
-}
 
 // Planned is the argument of SetPlan.
 type Planned struct {
@@ -90,8 +84,8 @@ func (s *State) Apply(c Command) (o Outcome) {
 	case c.Step != nil:
 		s.Advance(c.Step.FromMs, c.Step.StepMs)
 		s.check()
-	case c.Scored != nil:
-		o.Refusal = s.AddScore(c.Scored.By, c.Scored.Score)
+	case c.RecordScore != nil:
+		o.Refusal = s.RecordScore(c.RecordScore)
 	case c.Planned != nil:
 		o.Refusal = s.SetPlan(*c.Planned)
 	case c.Made != nil:

@@ -32,7 +32,8 @@ func (e *Exchange) enrol(en *Enrol) (string, *wire.Refusal) {
 		if en.Role == wire.RoleReader {
 			e.saveReader(e.addReader(a))
 		} else {
-			e.saveSite(e.addSite(Profile{Account: a, Kind: cmp.Or(n.Kind, wire.Clinic), Region: n.Region, PositivesCap: maxPositives}))
+			kind := cmp.Or(n.Kind, wire.Clinic)
+			e.saveSite(e.addSite(Profile{Account: a, Kind: kind, Region: n.Region, PositivesCap: defaultPositivesCap(kind)}))
 		}
 	}
 	return fmt.Sprintf("enrolled as %s: %s", en.Role, strings.Join(names, ", ")), nil
@@ -104,8 +105,9 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 		} else {
 			parts = append(parts, "admitted again")
 		}
-		e.rescore()
 	}
+	e.pools.recount(e.Sites)
+	e.setBar()
 	e.saveSite(p.ID)
 	return joinActs("site "+a.Name, parts), nil
 }

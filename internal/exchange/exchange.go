@@ -27,19 +27,23 @@ type Exchange struct {
 	// Sites and Readers are indexed by ID, and only grow.
 	Sites   []*Site
 	Readers []Account
+	// Validation is never nil.
+	Validation *ValidationSet
 
-	state     *State
-	siteIDs   map[string]uint32
-	readerIDs map[string]uint32
-	shards    []shard
-	windows   []Window // by UntilMs
-	best      []uint32 // see rescore
+	state        *State
+	siteIDs      map[string]uint32
+	readerIDs    map[string]uint32
+	shards       []shard
+	windows      []Window          // by UntilMs
+	calibrations []keptCalibration // by id
+	bar          bar
+	pools        pools
 }
 
 // Charter is what is fixed when an exchange is created. Its settings have every default filled in.
 type Charter struct {
 	ID uint32
-	wire.NewExchange
+	wire.Settings
 }
 
 // Progress is the part of an exchange that changes without an upload.
@@ -55,6 +59,8 @@ type Progress struct {
 	// CrowdedIn is the last generation that turned a site away for lack of room, and
 	// CrowdedFor is how many in a row had done so by then.
 	CrowdedIn, CrowdedFor uint32 `json:",omitempty"`
+	// LastCalibration is the highest id that a calibration has been given.
+	LastCalibration wire.CalibrationID `json:",omitempty"`
 }
 
 // Shape is that of one upload.
@@ -62,16 +68,14 @@ func (c *Charter) Shape() wire.Shape {
 	return wire.Shape{Classes: len(c.Classes), Items: int(c.ItemsPerShard)}
 }
 
-// ValidationShape is that of a model's predictions for the validation set; it has no items if there is none.
-func (c *Charter) ValidationShape() wire.Shape {
-	return wire.Shape{Classes: len(c.Classes), Items: len(c.ValidationLabels) / len(c.Classes)}
-}
-
 // Describe gives what any participant may know. The validation labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
 	settings := e.Settings
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
-	return wire.Exchange{Settings: settings, Generation: e.Clock(), ValidationItems: uint32(e.ValidationShape().Items), Manifest: e.Manifest}
+	return wire.Exchange{
+		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
+		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+	}
 }
 
 // CheckShard refuses a shard that the exchange does not have.
@@ -86,6 +90,7 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 func (s *State) addExchange(c Charter) *Exchange {
 	e := &Exchange{
 		Charter: c, Progress: Progress{Generation: 1}, state: s,
+		Validation: new(ValidationSet), pools: pools{regions: map[string]int{}},
 		siteIDs: map[string]uint32{}, readerIDs: map[string]uint32{}, shards: make([]shard, c.Shards),
 	}
 	s.Exchanges, s.byName[c.Name] = append(s.Exchanges, e), e
@@ -121,7 +126,7 @@ func WithDefaults(s wire.Settings) wire.Settings {
 }
 
 // checkCharter expects the defaults to have been filled in.
-func checkCharter(n wire.NewExchange) *wire.Refusal {
+func checkCharter(n wire.Settings) *wire.Refusal {
 	if refusal := wire.CheckName("exchange", n.Name); refusal != nil {
 		return refusal
 	}
@@ -148,10 +153,6 @@ func checkCharter(n wire.NewExchange) *wire.Refusal {
 		problem = "participation is at most 100 percent"
 	case !validCap(n.PositivesCap):
 		problem = "the positives cap is a power of two, at most 1,024"
-	case len(n.ValidationLabels)%classes != 0 || len(n.ValidationLabels) > maxValues:
-		problem = "the validation labels are one for each class and item, and at most 1,048,576"
-	case len(n.ValidationLabels) > 0 && (slices.Max(n.ValidationLabels) != 1 || slices.Min(n.ValidationLabels) != 0):
-		problem = "the validation labels are 0 or 1, with some of each"
 	default:
 		return checkQuota(n.SiteQuotaBytes)
 	}

@@ -85,7 +85,7 @@ func (e *Exchange) enoughTookPart() bool {
 func (e *Exchange) tick() {
 	e.Generation++
 	e.StartedMs = e.state.ClockMs
-	e.rescore()
+	e.setBar()
 	var expiring, allStale []uint32
 	var receipts int
 	for number := range e.Shards {
@@ -121,6 +121,7 @@ func (e *Exchange) forget() {
 	if first > e.FirstEra {
 		e.FirstEra = first
 		e.refundForgotten()
+		e.dropCalibrations()
 		e.state.Hashes.forgot(e.ID, first)
 		e.state.changes.Forgotten = append(e.state.changes.Forgotten, Forgotten{e.ID, first})
 	}

@@ -78,6 +78,19 @@ func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
 	s.Meta, s.Charters, s.Acts = c.Meta, append(s.Charters, c.Charters...), append(s.Acts, c.Acts...)
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
+	s.Validations = upsert(s.Validations, c.Validations)
+	for _, row := range c.Calibrations {
+		i, found := h.findCalibration(row.Exchange, row.Calibration.ID)
+		if found {
+			s.Calibrations[i] = row
+		} else {
+			s.Calibrations = slices.Insert(s.Calibrations, i, row)
+		}
+	}
+	for _, dropped := range c.DroppedCalibrations {
+		i, _ := h.findCalibration(dropped.Exchange, dropped.ID)
+		s.Calibrations = slices.Delete(s.Calibrations, i, i+1)
+	}
 	for i := range c.Slots.Len() {
 		r := *c.Slots.At(i)
 		h.slots[[3]uint32{r.Exchange, r.Shard, r.Site}] = r
@@ -93,6 +106,12 @@ func (h *harness) save(c *exchange.Changes) {
 	for _, f := range c.Forgotten {
 		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Era < f.FirstEra })
 	}
+}
+
+func (h *harness) findCalibration(ex uint32, id wire.CalibrationID) (int, bool) {
+	return slices.BinarySearchFunc(h.saved.Calibrations, id, func(row exchange.CalibrationRow, id wire.CalibrationID) int {
+		return cmp.Or(cmp.Compare(row.Exchange, ex), cmp.Compare(row.Calibration.ID, id))
+	})
 }
 
 func upsert[T any](rows, changed []exchange.Keyed[T]) []exchange.Keyed[T] {

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/lanternway/logitx/internal/canonical"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Everything in this file is part of the definition of the state hash, which nodes of different releases compare.
@@ -47,7 +48,8 @@ type BucketHash struct {
 type Cursor struct {
 	Exchange uint32
 	Part     part
-	// ID is that of a site, reader or shard. Within a shard, Site is the first whose slot is still to come.
+	// ID is that of a site, reader or shard, or the position of a calibration among those that are kept.
+	// Within a shard, Site is the first whose slot is still to come.
 	ID, Site uint32
 }
 
@@ -59,6 +61,7 @@ const (
 	partSites
 	partReaders
 	partShards
+	partCalibrations
 )
 
 // check hashes Meta, which has the previous hash, and then the next portion of the state.
@@ -84,6 +87,9 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 	case at.Part == partSettings:
 		b = canonical.Append(b, &e.Charter)
 		b = canonical.Append(b, &e.Progress)
+		if e.hasValidationSet() {
+			b = canonical.Append(b, e.Validation)
+		}
 		b = e.appendWindows(b)
 		at.Part = partSites
 	case at.Part == partSites && int(at.ID) < len(e.Sites):
@@ -94,7 +100,10 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 		at.ID++
 	case at.Part == partShards && at.ID < e.Shards:
 		b = e.appendShard(b, at, limit)
-	case at.Part == partShards:
+	case at.Part == partCalibrations && int(at.ID) < len(e.calibrations):
+		b = canonical.Append(b, &e.calibrations[at.ID].row)
+		at.ID++
+	case at.Part == partCalibrations:
 		*at = Cursor{Exchange: at.Exchange + 1}
 	default:
 		*at = Cursor{Exchange: at.Exchange, Part: at.Part + 1}
@@ -150,7 +159,12 @@ func (r *Row) appendCanonical(b []byte) []byte {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
 	b = append(b, r.Digest[:]...)
-	return canonical.AppendBytes(b, r.Weights)
+	b = canonical.AppendBytes(b, r.Weights)
+	if r.Calibration != wire.Identity || r.Pool != 0 || r.Group != 0 {
+		b = binary.LittleEndian.AppendUint64(b, uint64(r.Calibration))
+		b = append(b, r.Pool, r.Group)
+	}
+	return b
 }
 
 // Hash is the row's term in the sum of its bucket of the archive.

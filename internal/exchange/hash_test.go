@@ -66,7 +66,7 @@ func TestTheStateHashIsTheSameInEveryRelease(t *testing.T) {
 	large := hashedState(700, 3) // a portion ends in the middle of a shard
 	checks := passOver(large)
 	got := fmt.Sprintf("%016x %016x %016x %d", small.Hashes.State, small.Hashes.Archive[0].Sum, large.Hashes.State, checks)
-	if want := "3782cbd95f59e762 333cdc8b3eab2cbf f7c196ce6cd018dc 3"; got != want {
+	if want := "a10bee897b30085d 0880eeac2e26d6a6 6d416e24dcbb5818 4"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -144,7 +144,11 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
 	latest := e.windows[len(e.windows)-1].Payloads
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
-	wantAllDifferent(t, &e.ValidationLabels, hash)
+	e.setValidation("set", []byte{0, 1})
+	wantAllDifferent(t, e.Validation, hash)
+	calibration := e.findCalibration(e.internCalibration(1, []uint8{2, 3}, []int8{4, 5}))
+	wantAllDifferent(t, calibration.row.Calibration, hash)
+	wantAllDifferent(t, &calibration.row, hash)
 	// A change to these two could lead a check out of bounds, so only their encodings are looked at.
 	wantAllDifferent(t, &e.Charter, func() string { return string(canonical.Append(nil, &e.Charter)) })
 	wantAllDifferent(t, &s.Meta, func() string { return string(canonical.Append(nil, &s.Meta)) })
@@ -166,7 +170,10 @@ func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 
 // A new field of a row is hashed without being listed, but a new kind of row is not.
 func TestEveryKindOfRowIsHashed(t *testing.T) {
-	hashed := []string{"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed"}
+	hashed := []string{
+		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed",
+		"Validations", "Calibrations", "DroppedCalibrations",
+	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
 	leftOut := []string{"Acts", "Uses"}
 	for field := range reflect.TypeFor[Changes]().Fields() {

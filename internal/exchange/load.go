@@ -22,6 +22,12 @@ func Load(saved *Changes) *State {
 	for _, p := range saved.Sites {
 		s.Exchanges[p.Exchange].addSite(p.Value)
 	}
+	for _, v := range saved.Validations {
+		s.Exchanges[v.Exchange].Validation = &v.Value
+	}
+	for _, row := range saved.Calibrations {
+		s.Exchanges[row.Exchange].addCalibration(row)
+	}
 	for _, a := range saved.Readers {
 		s.Exchanges[a.Exchange].addReader(a.Value)
 	}
@@ -35,7 +41,12 @@ func Load(saved *Changes) *State {
 		w.First = uint32(len(w.Payloads))
 	}
 	for _, e := range s.Exchanges {
-		e.rescore()
+		for _, site := range e.Sites {
+			for _, score := range site.Scores {
+				e.useCalibration(score.Calibration)
+			}
+		}
+		e.setBar()
 	}
 	return s
 }
@@ -49,6 +60,10 @@ func (s *State) LoadSlot(r Row) error {
 	if r.Shard >= e.Shards || int(r.Site) >= len(e.Sites) || len(r.Weights) != 2*len(e.Classes) {
 		return fmt.Errorf("the slot of site %d on shard %d does not fit exchange %s", r.Site, r.Shard, e.Name)
 	}
+	if r.Calibration != wire.Identity && e.Calibration(r.Calibration) == nil {
+		return fmt.Errorf("the slot of site %d on shard %d names calibration %d, which exchange %s lacks", r.Site, r.Shard, r.Calibration, e.Name)
+	}
+	e.useCalibration(r.Calibration)
 	sh := &e.shards[r.Shard]
 	i, _ := sh.find(r.Site)
 	e.addSeat(sh, i, r.Site)

@@ -39,12 +39,14 @@ const (
 	shortestQuotaWait, longestQuotaWait = time.Second, 10 * time.Second
 )
 
-// Usage counts what the nodes keep of one site. It follows from the slots and the windows, so it is not saved apart.
+// Usage counts what the nodes keep of one site. It follows from the slots, the windows and the calibrations, so it is not saved apart.
 type Usage struct {
 	// Live counts the site's live receipts, and Retained its payloads in the exchange's windows.
 	Live, Retained uint64
 	// Archived counts the rows that the site has ever given to the archive, forgotten ones too.
 	Archived uint64
+	// Calibrations counts those that were fitted to the site's models and are still kept.
+	Calibrations uint64
 }
 
 // ArchiveTotal is what Usage.Archived was when an era ended. The archive is forgotten an era at a time, so a few of

@@ -32,13 +32,16 @@ type Receipt struct {
 	// FirstRevision and FirstVersion are those of the site's first receipt on this shard. They tell
 	// "never accepted" from "forgotten".
 	FirstRevision, FirstVersion uint64
-	Site                        uint32
+	// Calibration, Pool and Group are as in wire.Listed.
+	Calibration wire.CalibrationID
+	Site        uint32
 	// Ordinal counts the site's receipts on this shard, this one included.
 	Ordinal uint32
 	// Generation is the model's; AcceptedIn and EndedIn are the exchange's.
 	Generation, AcceptedIn, EndedIn uint32
 	AcceptedAtS, EndedAtS           uint32
 	Fate                            Fate
+	Pool, Group                     uint8
 }
 
 // Row is a receipt that stands alone.

@@ -9,6 +9,11 @@ type Site struct {
 	Profile
 	Activity
 	Usage
+
+	// group is a hospital's, and regionPool is a clinic's pool while clinics are pooled by region: see pools.place.
+	// A hospital's regionPool is wire.HospitalPool.
+	group, regionPool uint8
+	weighed           weighed
 }
 
 // Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.
@@ -19,6 +24,8 @@ type Profile struct {
 	PositivesCap uint32
 	// Scores holds the validation results of its latest models, by rising revision.
 	Scores []Score
+	// ScoredCount is how many of its models were scored in the generation LastScoredIn, on the current validation set.
+	LastScoredIn, ScoredCount uint32 `json:",omitempty"`
 	// Plan is the advice that it was last given, and Plans counts them: see SetPlan.
 	Plan   []byte
 	Plans  uint64
@@ -91,6 +98,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 func (e *Exchange) addSite(p Profile) uint32 {
 	id := uint32(len(e.Sites))
 	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
+	e.pools.place(e.Sites[id])
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }

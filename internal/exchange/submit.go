@@ -135,10 +135,15 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	} else {
 		e.addSeat(sh, i, u.Site)
 	}
-	*sh.receipt(i), sh.seats[i].liveGeneration = r, r.Generation
-	row := e.row(u.Shard, i)
-	e.weigh(row.Weights, site, u)
-	c.Slots.Add(c.keep(row))
+	e.weigh(&r, sh.weights(i, 2*len(e.Classes)), site, u)
+	slot := sh.receipt(i)
+	if slot.Calibration != r.Calibration {
+		e.useCalibration(r.Calibration)
+		e.releaseCalibration(slot.Calibration)
+	}
+	*slot = r
+	sh.seats[i].liveGeneration = r.Generation
+	c.Slots.Add(c.keep(e.row(u.Shard, i)))
 	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
 	site.note(&r)
 	site.Receipts++

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (s *script) run() string {
 	case "enrol":
 		en := &exchange.Enrol{Role: wire.RoleSite}
 		for _, n := range arg(s, "sites", []string{}) {
-			en.List = append(en.List, wire.Enrolment{Name: n, Kind: arg(s, "kind", ""), TokenHash: wire.HashToken(name + arg(s, "token", n))})
+			en.List = append(en.List, wire.Enrolment{Name: n, Kind: arg(s, "kind", ""), Region: arg(s, "region", ""), TokenHash: wire.HashToken(name + arg(s, "token", n))})
 		}
 		return s.administer(name, exchange.Act{Enrol: en})
 	case "amend":
@@ -120,11 +121,14 @@ func (s *script) run() string {
 	case "submit":
 		return s.submitLine(e, shard)
 	case "score":
-		score := exchange.Score{Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation))}
-		for _, loss := range arg(s, "losses", []int{}) {
-			score.Losses = append(score.Losses, uint32(loss))
-		}
-		return outcome(s.apply(exchange.Command{Scored: &exchange.Scored{By: s.principal(e), Score: score}}).Refusal)
+		return s.scoreLine(e)
+	case "replace-validation":
+		set := &wire.ValidationSet{Name: arg(s, "name", ""), Labels: labelsOf(arg(s, "labels", []int{1, 0, 0, 0, 1, 1}))}
+		return s.administer(name, exchange.Act{Validation: set})
+	case "bar":
+		return fmt.Sprint(e.Bar(0), e.Bar(1))
+	case "calibrations":
+		return fmt.Sprintf("%d kept", e.KeptCalibrations())
 	case "standing":
 		return lines(e.Standing(s.principal(e).ID).Weights, func(w wire.Weight) string {
 			return strings.TrimSpace(fmt.Sprintf("%s: positives %d, quality %d %s", w.Class, w.Positives, w.Quality, w.Why))
@@ -177,15 +181,58 @@ func (s *script) submitLine(e *exchange.Exchange, shard uint32) string {
 	return fmt.Sprintf("receipt %d", v.Version)
 }
 
+// scoreLine records a fit that has one offset for all classes. A loss of -1 stands for a class from which the model abstains.
+func (s *script) scoreLine(e *exchange.Exchange) string {
+	p, classes := s.principal(e), len(e.Classes)
+	record := &exchange.RecordScore{
+		ScoreRequest: exchange.ScoreRequest{
+			By: p, ValidationSerial: s.number("serial", int(e.Validation.Serial)),
+			Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation)),
+		},
+		Scale:  slices.Repeat([]uint8{wire.IdentityScale}, classes),
+		Offset: slices.Repeat([]int8{int8(arg(s, "offset", 0))}, classes),
+	}
+	for _, loss := range arg(s, "losses", []int{}) {
+		if loss < 0 {
+			record.Losses = append(record.Losses, scoring.NoLoss)
+		} else {
+			record.Losses = append(record.Losses, uint32(loss))
+		}
+	}
+	record.Digest = digestOf(record.Losses, record.Offset, arg(s, "values", ""))
+	if refusal := s.apply(exchange.Command{RecordScore: record}).Refusal; refusal != nil {
+		return outcome(refusal)
+	}
+	st := e.StandingOf(p.ID, record.Revision)
+	return fmt.Sprintf("has the score of revision %d; %d left", st.ScoredRevision, st.ScoresLeft)
+}
+
+func labelsOf(numbers []int) (labels []byte) {
+	for _, n := range numbers {
+		labels = append(labels, byte(n))
+	}
+	return labels
+}
+
 func (s *script) readLine(e *exchange.Exchange, shard uint32) string {
 	v, refusal := s.version(e, shard, arg(s, "version", uint64(0)))
+	if refusal == nil {
+		refusal = e.FindCalibrations(v)
+	}
 	if refusal != nil {
 		return outcome(refusal)
 	}
 	out := fmt.Sprintf("version %d of generation %d:", v.Number, v.Generation)
-	for _, r := range v.List {
+	for i, r := range v.List {
 		if out += fmt.Sprintf(" %s/%d", r.Site, r.Version); s.d.HasArg("weights") {
 			out += fmt.Sprint(r.Positives, r.Quality)
+		}
+		if s.d.HasArg("pools") {
+			out += fmt.Sprintf("(pool %d, group %d)", r.Pool, r.Group)
+		}
+		if s.d.HasArg("calibrations") {
+			scale, offset := v.Calibrations[i].Class(0)
+			out += fmt.Sprintf("(calibration %d: %d%+d)", r.Calibration, scale, offset)
 		}
 	}
 	if v.PastWindow {

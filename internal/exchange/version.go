@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Version is a set of receipts. It shares no memory with the state.
+// Version is a set of receipts. It shares with the state only its calibrations, which never change.
 type Version struct {
 	Shard      uint32
 	Number     uint64
@@ -14,6 +14,8 @@ type Version struct {
 	// List is ordered by when the sites were enrolled; Digests is in the same order.
 	List    []wire.Listed
 	Digests []wire.Digest
+	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
+	Calibrations []*wire.Calibration
 	// PastWindow means that the content of some receipt may have been collected.
 	PastWindow bool
 
@@ -25,6 +27,7 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
 	v.List = append(v.List, wire.Listed{
 		Site: site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
+		Calibration: r.Calibration, Pool: r.Pool, Group: r.Group,
 		Positives: w[:classes:classes], Quality: w[classes:],
 	})
 	v.Digests = append(v.Digests, r.Digest)
@@ -54,7 +57,7 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	}
 	live, _ := sh.census(1)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation,
+		Shard: shard, Number: sh.version, Generation: sh.generation, Calibrations: v.Calibrations[:0],
 		List: slices.Grow(v.List[:0], live), Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, s := range sh.seats {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -10,9 +11,11 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/npy"
@@ -24,10 +27,12 @@ const (
 	ManifestFile      = "manifest.json"
 	ProbabilitiesFile = "probabilities.npy"
 	VersionsFile      = "versions.jsonl"
+	CalibrationsFile  = "calibrations.json"
 	UploadsFile       = "uploads.npy"
 )
 
-const format = 1
+// format 1 had no calibrations or pools, and its labels followed another rule.
+const format = 2
 
 // Manifest says what an export holds.
 type Manifest struct {
@@ -95,10 +100,12 @@ func save(in *stream, dir string) (m Manifest, err error) {
 		}
 		return json.NewEncoder(files[VersionsFile]).Encode(listOf(x.Name, sh.Version))
 	})
-	if err == nil {
-		skipTo(x.Shards)
+	if err != nil {
+		return m, err
 	}
-	return m, err
+	skipTo(x.Shards)
+	byID := slices.SortedFunc(maps.Values(in.calibrations), func(a, b *wire.Calibration) int { return cmp.Compare(a.ID, b.ID) })
+	return m, json.NewEncoder(files[CalibrationsFile]).Encode(wire.DescribeCalibrations(byID))
 }
 
 // headers has the bytes that each file of an export begins with.
@@ -106,6 +113,7 @@ func headers(cut wire.Cut) map[string][]byte {
 	shape := shapeOf(cut.Exchange)
 	h := map[string][]byte{
 		VersionsFile:      nil,
+		CalibrationsFile:  nil,
 		ProbabilitiesFile: npy.Header("<f4", int(cut.Exchange.Shards)*shape.Items, shape.Classes),
 	}
 	if cut.Uploads {

@@ -58,6 +58,11 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		return r, nil
 	}
 
+	savedCalibrations, err := readCalibrations(files[CalibrationsFile])
+	if err != nil {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s cannot be read: %v", CalibrationsFile, err))
+		return r, nil
+	}
 	shape, lines := shapeOf(m.Exchange), json.NewDecoder(files[VersionsFile])
 	for i, number := range m.Versions {
 		saved := take(files[ProbabilitiesFile], 4*shape.Values())
@@ -72,7 +77,7 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			r.Problems = append(r.Problems, fmt.Sprintf("%s lacks version %d of shard %d", VersionsFile, number, i))
 			return r, nil
 		}
-		sh := shard{Version: versionOf(line)}
+		sh := shard{Version: versionOf(line), calibrations: savedCalibrations}
 		var problem error
 		if m.Uploads {
 			for range sh.List {
@@ -85,6 +90,8 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			return r, err
 		} else if sh.uploads = published.uploads; err != nil || !reflect.DeepEqual(line, listOf(m.Exchange.Name, published.Version)) {
 			problem = errors.New("the cluster has no such version with this list")
+		} else if !sameCalibrations(sh, published) {
+			problem = errors.New("the cluster has other calibrations for this list")
 		}
 		if problem == nil {
 			problem = agrees(m.Exchange, sh, saved)
@@ -92,6 +99,35 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		r.note(s.Exchange, sh.Version, problem)
 	}
 	return r, nil
+}
+
+func readCalibrations(r io.Reader) (calibrations, error) {
+	var saved wire.CalibrationsJSON
+	if err := json.NewDecoder(r).Decode(&saved); err != nil {
+		return nil, err
+	}
+	read := calibrations{}
+	for _, j := range saved.Calibrations {
+		calibration := &wire.Calibration{ID: j.ID, Offset: j.Offset}
+		for _, scale := range j.Scale {
+			if scale < wire.MinScale || scale > wire.MaxScale {
+				return nil, fmt.Errorf("calibration %d has the impossible scale %d", j.ID, scale)
+			}
+			calibration.Scale = append(calibration.Scale, uint8(scale))
+		}
+		read[j.ID] = calibration
+	}
+	return read, nil
+}
+
+// sameCalibrations compares those that two shards with the same list name.
+func sameCalibrations(saved, published shard) bool {
+	for _, id := range wire.CalibrationsOf(saved.List) {
+		if ours := saved.calibrations[id]; ours == nil || !ours.SameMap(published.calibrations[id]) {
+			return false
+		}
+	}
+	return true
 }
 
 func agrees(x wire.Exchange, sh shard, saved []byte) error {
@@ -116,7 +152,10 @@ func (s Source) version(ctx context.Context, number uint32, version uint64) (fou
 func versionOf(line wire.VersionJSON) *wire.Version {
 	v := &wire.Version{Shard: line.Shard, Number: line.Number, Generation: line.Generation}
 	for _, j := range line.Receipts {
-		l := wire.Listed{Site: j.Site, Version: j.Version, Revision: j.Revision, Generation: j.Generation}
+		l := wire.Listed{
+			Site: j.Site, Version: j.Version, Revision: j.Revision, Generation: j.Generation,
+			Calibration: j.Calibration, Pool: j.Pool, Group: j.Group,
+		}
 		for _, positives := range j.Positives {
 			l.Positives = append(l.Positives, byte(bits.Len32(positives)))
 		}

@@ -35,12 +35,18 @@ type Selection struct {
 type shard struct {
 	*wire.Version
 	uploads []wire.Content
+	// calibrations has at least those that the list names.
+	calibrations calibrations
 }
+
+type calibrations map[wire.CalibrationID]*wire.Calibration
 
 // stream is one answer of the export route.
 type stream struct {
 	wire.Cut
 	parts *wire.PartReader
+	// calibrations has those that have come so far.
+	calibrations calibrations
 }
 
 // fetch calls read with a stream, again with a new cut if one breaks off.
@@ -53,7 +59,7 @@ func (s Source) fetch(ctx context.Context, what Selection, read func(*stream) er
 		path += fmt.Sprint("&version=", what.Version)
 	}
 	return s.Client.Download(ctx, path, s.Patience, func(body io.Reader) (err error) {
-		var in stream
+		in := stream{calibrations: calibrations{}}
 		if in.parts, err = wire.NewPartReader(body, wire.MediaExport, &in.Cut); err != nil {
 			return fmt.Errorf("reading the export: %w", err)
 		}
@@ -83,7 +89,8 @@ func (s *stream) each(use func(shard) error) error {
 var errGarbled = errors.New("the node's export does not hold what its head says")
 
 func (s *stream) next() (sh shard, err error) {
-	data, err := s.part(wire.PartVersion)
+	sh.calibrations = s.calibrations
+	data, err := s.versionPart()
 	if err != nil {
 		return sh, err
 	}
@@ -92,6 +99,11 @@ func (s *stream) next() (sh shard, err error) {
 	}
 	if sh.Shape != shapeOf(s.Exchange) || sh.Form != wire.ExactLabels || !sh.HasList {
 		return sh, errGarbled
+	}
+	for _, id := range wire.CalibrationsOf(sh.List) {
+		if s.calibrations[id] == nil {
+			return sh, errGarbled
+		}
 	}
 	for s.Uploads && len(sh.uploads) < len(sh.List) {
 		if data, err = s.part(wire.PartUpload); err != nil {
@@ -104,6 +116,28 @@ func (s *stream) next() (sh shard, err error) {
 		sh.uploads = append(sh.uploads, content)
 	}
 	return sh, nil
+}
+
+// versionPart gives the next version, and keeps the calibrations that come before it.
+func (s *stream) versionPart() ([]byte, error) {
+	for {
+		kind, data, err := s.parts.Next()
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == wire.PartVersion:
+			return slices.Clone(data), nil
+		case kind != wire.PartCalibrations:
+			return nil, errGarbled
+		}
+		parsed, err := wire.ParseCalibrations(data)
+		if err != nil {
+			return nil, err
+		}
+		for _, calibration := range parsed {
+			s.calibrations[calibration.ID] = calibration
+		}
+	}
 }
 
 func (s *stream) part(want byte) ([]byte, error) {

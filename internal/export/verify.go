@@ -73,6 +73,7 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 	voices, uploads, sites := make([]blend.Upload, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
 	for i, l := range sh.List {
 		content := sh.uploads[i]
+		calibration := sh.calibrations[l.Calibration]
 		switch {
 		case sites[l.Site]:
 			return nil, fmt.Errorf("it lists %s twice", l.Site)
@@ -82,13 +83,22 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 			return nil, fmt.Errorf("it lists %s with generation %d, and the upload says %d", l.Site, l.Generation, content.Generation())
 		case len(l.Positives) != len(x.Classes) || len(l.Quality) != len(x.Classes):
 			return nil, fmt.Errorf("it does not list %s with a weight for each class", l.Site)
+		case l.Pool > wire.MaxPools || l.Group >= wire.HospitalGroups:
+			return nil, fmt.Errorf("it lists %s with the impossible pool %d and group %d", l.Site, l.Pool, l.Group)
+		case l.Calibration == wire.Identity:
+			calibration = nil
+		case calibration == nil || len(calibration.Scale) != len(x.Classes) || len(calibration.Offset) != len(x.Classes):
+			return nil, fmt.Errorf("it lists %s with calibration %d, which is not given for each class", l.Site, l.Calibration)
 		}
 		for class, declared := range content.Positives(len(x.Classes)) {
 			if l.Positives[class] > declared {
 				return nil, fmt.Errorf("it gives %s more positives for %s than the upload declared", l.Site, x.Classes[class])
 			}
 		}
-		voices[i] = blend.Upload{Version: l.Version, Digest: content.Digest(), Generation: l.Generation, Positives: l.Positives, Quality: l.Quality}
+		voices[i] = blend.Upload{
+			Version: l.Version, Digest: content.Digest(), Generation: l.Generation,
+			Pool: l.Pool, Group: l.Group, Calibration: calibration, Positives: l.Positives, Quality: l.Quality,
+		}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}
 	return blend.Blend(shapeOf(x), *x.HalfLife, voices, func(digests []wire.Digest, use func(int, wire.Content)) error {

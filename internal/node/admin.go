@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"github.com/lanternway/logitx/internal/audit"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
@@ -26,13 +25,4 @@ func (n *Node) AuditLog(c Caller) (log wire.AuditLog, err error) {
 		n.Machine.Saved(func(s *state.Store) { log.Acts, err = s.Acts() })
 	}
 	return log, n.refusal(err)
-}
-
-// Score rates a model by its predictions for the validation set. Only the losses are kept.
-func (n *Node) Score(c Caller, charter *exchange.Charter, f wire.Frame) error {
-	classes := len(charter.Classes)
-	losses := audit.Losses(charter.ValidationLabels, f.Content.Values(classes), classes)
-	score := exchange.Score{Revision: f.Revision, Generation: f.Content.Generation(), Losses: losses}
-	_, err := n.decideFor(c, exchange.Command{Scored: &exchange.Scored{By: c.Principal, Score: score}})
-	return err
 }

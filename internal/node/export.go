@@ -34,14 +34,21 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	out, err := wire.NewPartWriter(w, wire.MediaExport, cut.head)
 	var r reading
 	var part []byte
+	sent := map[wire.CalibrationID]bool{wire.Identity: true}
 	for i := 0; i < len(cut.versions) && err == nil; i++ {
 		var v *exchange.Version
 		if v, err = n.rebuild(c, cut, i); err != nil {
 			break
 		}
+		if err = n.findCalibrations(c, v); err != nil {
+			break
+		}
 		v.PastWindow = false // its payloads are pinned
 		var exact *wire.Version
 		if exact, err = n.exact(cut.charter, v, &r); err != nil {
+			break
+		}
+		if err = writeCalibrations(out, cut.charter, v, sent); err != nil {
 			break
 		}
 		part = wire.AppendVersion(part[:0], exact)
@@ -146,6 +153,21 @@ func (n *Node) exact(charter *exchange.Charter, v *exchange.Version, r *reading)
 		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(), Receipts: len(v.List),
 		Present: labels.Present, Form: wire.ExactLabels, Labels: labels.Exact, HasList: true, List: v.List,
 	}, nil
+}
+
+// writeCalibrations writes those that a version names and that have not been sent yet, and notes them as sent.
+func writeCalibrations(out *wire.PartWriter, charter *exchange.Charter, v *exchange.Version, sent map[wire.CalibrationID]bool) error {
+	var fresh []*wire.Calibration
+	for i := range v.List {
+		if id := v.List[i].Calibration; !sent[id] {
+			sent[id] = true
+			fresh = append(fresh, v.Calibrations[i])
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	return out.Write(wire.PartCalibrations, wire.AppendCalibrations(nil, len(charter.Classes), fresh))
 }
 
 // writeUploads writes payloads in order. It copies each batch first, so that a slow client holds up no file.

@@ -64,6 +64,8 @@ type Node struct {
 	queue      uploadQueue
 	allowances allowances
 	crowdedOut crowdedOut
+	fitting    *fitting
+	fits       atomic.Uint64
 	contact    atomic.Pointer[contact]
 	// lastLoss is why the last contact ended.
 	lastLoss atomic.Pointer[error]
@@ -86,7 +88,7 @@ type contact struct {
 
 // New makes a node. It answers nothing until Run.
 func New(p Parts) *Node {
-	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes)}
+	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes), fitting: newFitting()}
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)

@@ -27,7 +27,7 @@ type Query struct {
 // reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
 type reading struct {
 	version exchange.Version
-	voices  []blend.Upload
+	uploads []blend.Upload
 }
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
@@ -60,13 +60,19 @@ func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
 		}
 		if wantsPast {
 			past, refusal = e.Past(q.Shard)
-		} else {
-			refusal = e.Newest(q.Shard, v)
+			return asError(refusal)
+		}
+		refusal = e.Newest(q.Shard, v)
+		if refusal == nil && q.Labels != wire.NoLabels {
+			refusal = e.FindCalibrations(v)
 		}
 		return asError(refusal)
 	})
 	if err == nil && past != nil {
 		v, err = past.Version(archive, q.Number)
+		if err == nil && q.Labels != wire.NoLabels {
+			err = n.findCalibrations(c, v)
+		}
 	}
 	if err != nil {
 		return n.refusal(err)
@@ -99,7 +105,7 @@ func present(v *exchange.Version, classes int) []byte {
 	p := make([]byte, classes)
 	for _, r := range v.List {
 		for c := range p {
-			if r.Positives[c] != 0 && r.Quality[c] != 0 {
+			if r.Positives[c] != 0 {
 				p[c] = 1
 			}
 		}
@@ -107,15 +113,19 @@ func present(v *exchange.Version, classes int) []byte {
 	return p
 }
 
+// labels expects the version's calibrations to have been found.
 func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, newest bool) (*blend.Labels, error) {
 	if v.PastWindow {
 		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
 	}
-	r.voices = r.voices[:0]
+	r.uploads = r.uploads[:0]
 	for i, l := range v.List {
-		r.voices = append(r.voices, blend.Upload{Version: l.Version, Digest: v.Digests[i], Generation: l.Generation, Positives: l.Positives, Quality: l.Quality})
+		r.uploads = append(r.uploads, blend.Upload{
+			Version: l.Version, Digest: v.Digests[i], Generation: l.Generation,
+			Pool: l.Pool, Group: l.Group, Calibration: v.Calibrations[i], Positives: l.Positives, Quality: l.Quality,
+		})
 	}
-	job := delegate.Job{Uploads: r.voices, Head: delegate.Head{
+	job := delegate.Job{Uploads: r.uploads, Head: delegate.Head{
 		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: newest,
 		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
 	}}

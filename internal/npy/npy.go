@@ -16,6 +16,7 @@ import (
 var (
 	dtypePattern   = regexp.MustCompile(`'descr': *'([<>|=])([biuf])([1248])'`)
 	shapePattern   = regexp.MustCompile(`'shape': *\((\d{1,9}), *(\d{1,9}),?\)`)
+	vectorPattern  = regexp.MustCompile(`'shape': *\((\d{1,9}),\)`)
 	fortranPattern = regexp.MustCompile(`'fortran_order': *True`)
 )
 
@@ -49,12 +50,7 @@ func Labels(file []byte, classes int) ([]byte, error) {
 		if fortran {
 			item, class = i%items, i/items
 		}
-		var word [8]byte
-		copy(word[:], data[i*width:][:width])
-		if dtype[1] == ">" {
-			slices.Reverse(word[:width])
-		}
-		switch binary.LittleEndian.Uint64(word[:]) {
+		switch bitsOf(data[i*width:][:width], dtype[1]) {
 		case 0, minusZero:
 		case one:
 			labels[class*items+item] = 1
@@ -63,6 +59,52 @@ func Labels(file []byte, classes int) ([]byte, error) {
 		}
 	}
 	return labels, nil
+}
+
+// IsVector says whether a file holds an array of one dimension.
+func IsVector(file []byte) bool {
+	header, _, err := split(file)
+	return err == nil && vectorPattern.MatchString(header)
+}
+
+// maxLabels is far above what an exchange takes. It keeps a mistaken file from being expanded into gigabytes.
+const maxLabels = 1 << 26
+
+// ClassNumbers decodes a vector of integers, each the class of an item and counted from 0. The result is as from Labels.
+func ClassNumbers(file []byte, classes int) ([]byte, error) {
+	header, data, err := split(file)
+	if err != nil {
+		return nil, err
+	}
+	dtype, shape := dtypePattern.FindStringSubmatch(header), vectorPattern.FindStringSubmatch(header)
+	if dtype == nil || shape == nil || dtype[2] != "i" && dtype[2] != "u" {
+		return nil, fmt.Errorf("want integers of shape (items,), the class of each item; the file has %.200s", header)
+	}
+	items, _ := strconv.Atoi(shape[1])
+	width, _ := strconv.Atoi(dtype[3])
+	if items == 0 || len(data) != items*width || items*classes > maxLabels {
+		return nil, fmt.Errorf("%d items in %d bytes: the array is empty, cut short or far too long", items, len(data))
+	}
+	labels := make([]byte, items*classes)
+	for item := range items {
+		class := bitsOf(data[item*width:][:width], dtype[1])
+		negative := dtype[2] == "i" && class>>(8*width-1) == 1
+		if negative || class >= uint64(classes) {
+			return nil, fmt.Errorf("the class of item %d is not from 0 to %d", item, classes-1)
+		}
+		labels[int(class)*items+item] = 1
+	}
+	return labels, nil
+}
+
+// bitsOf reads one element of an array in NumPy's byte order.
+func bitsOf(element []byte, order string) uint64 {
+	var word [8]byte
+	copy(word[:], element)
+	if order == ">" {
+		slices.Reverse(word[:len(element)])
+	}
+	return binary.LittleEndian.Uint64(word[:])
 }
 
 func split(file []byte) (header string, data []byte, err error) {

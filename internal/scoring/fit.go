@@ -55,7 +55,7 @@ func fitClass(labels, values []byte) classFit {
 		}
 	}
 	others := uint64(len(values)) - cases
-	if cases < fewestCases || others < fewestCases {
+	if cases < FewestCases || others < FewestCases {
 		return unfitted
 	}
 

@@ -14,8 +14,8 @@ const (
 	// NoLoss stands in for the loss of a class from which a model abstains, or of a model that has no score.
 	NoLoss = math.MaxUint32
 
-	// fewestCases is how many positive cases, and how many negative ones, a class needs in order to be fitted.
-	fewestCases = 5
+	// FewestCases is how many positive cases, and how many negative ones, a class needs in order to be fitted.
+	FewestCases = 5
 	// priorCases is the number of positive cases at which a class's own loss counts as much as the model's overall loss.
 	priorCases = 20
 )

@@ -49,7 +49,7 @@ func model(random *rand.Rand, items int, prevalence, negative, positive, noise f
 	for i := range items {
 		label := byte(0)
 		centre := negative
-		if i < fewestCases || (i >= 2*fewestCases && random.Float64() < prevalence) {
+		if i < FewestCases || (i >= 2*FewestCases && random.Float64() < prevalence) {
 			label = 1
 			centre = positive
 		}
@@ -80,7 +80,7 @@ func TestFitEqualsTheExhaustiveSearch(t *testing.T) {
 func FuzzFitEqualsTheExhaustiveSearch(f *testing.F) {
 	f.Add([]byte("negatives"), []byte("positives"))
 	f.Fuzz(func(t *testing.T, negatives, positives []byte) {
-		if min(len(negatives), len(positives)) < fewestCases {
+		if min(len(negatives), len(positives)) < FewestCases {
 			t.Skip()
 		}
 		labels := append(make([]byte, len(negatives)), bytes.Repeat([]byte{1}, len(positives))...)

@@ -34,11 +34,14 @@ func (j *Judges) Add(loss uint32, hospital bool) {
 	}
 }
 
+// HospitalsSuffice says whether the hospitals set the bar alone, so that no clinic's loss can move it.
+func (j *Judges) HospitalsSuffice() bool { return j.hospitals.count >= fewestHospitalJudges }
+
 // Bar returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
 // so a site that has learned the validation labels cannot make everybody else look bad.
 func (j *Judges) Bar() uint32 {
 	judges := &j.hospitals
-	if judges.count < fewestHospitalJudges {
+	if !j.HospitalsSuffice() {
 		judges = &j.sites
 	}
 	switch judges.count {

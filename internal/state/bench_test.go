@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type network struct {
 	revisions [634]uint64
 	positives [634][14]byte
 	applying  time.Duration
+	scoring   time.Duration
 }
 
 func newNetwork() *network {
@@ -129,6 +131,55 @@ func timed(f func()) time.Duration {
 	began := time.Now()
 	f()
 	return time.Since(began)
+}
+
+// scoreEverySite gives the exchange a validation set if it has none, and each site's next model a score with a new calibration.
+func (n *network) scoreEverySite() {
+	const classes = 14
+	e := n.Exchanges[0]
+	if e.Validation.Name == "" {
+		labels := slices.Repeat([]byte{0, 1}, classes)
+		act := exchange.Act{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: labels}}
+		act.By, _ = n.Principal(wire.HashToken("admin"))
+		act.StampMs = n.ClockMs
+		act.Nonce = n.random.Uint64()
+		n.Administer(&act)
+	}
+	for id, site := range e.Sites {
+		record := &exchange.RecordScore{ScoreRequest: exchange.ScoreRequest{ValidationSerial: e.Validation.Serial, Revision: n.revisions[id] + 1, Generation: e.Generation}}
+		record.By, _ = n.Principal(site.TokenHash)
+		for range classes {
+			record.Scale = append(record.Scale, uint8(8+n.random.IntN(16)))
+			record.Offset = append(record.Offset, int8(n.random.IntN(32)-16))
+			record.Losses = append(record.Losses, uint32(900+n.random.IntN(60)))
+		}
+		n.scoring += timed(func() {
+			if refusal := n.RecordScore(record); refusal != nil {
+				panic(refusal)
+			}
+		})
+	}
+}
+
+// BenchmarkApplyScored is BenchmarkApply with a new calibration for every site each second, so that nearly every upload
+// changes the calibration of its slot. All of the sites are clinics, so each score also has the bar worked out from all of them.
+func BenchmarkApplyScored(b *testing.B) {
+	n := newNetwork()
+	second := func() {
+		n.scoreEverySite()
+		n.playSecond(100_000)
+		n.TakeChanges()
+	}
+	for range 30 {
+		second()
+	}
+	n.applying = 0
+	n.scoring = 0
+	for b.Loop() {
+		second()
+	}
+	b.ReportMetric(float64(n.applying)/float64(b.N)/100_000, "ns/upload")
+	b.ReportMetric(float64(n.scoring.Microseconds())/float64(b.N)/float64(len(n.revisions)), "us/score")
 }
 
 // BenchmarkApply times the rules, which every node runs on one goroutine for every upload in the cluster.

@@ -8,6 +8,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// poolValues lets a receipt's pool and group share a number, which for a clinic is a single byte.
+const poolValues = wire.MaxPools + 1
+
 // appendRow leaves out what the key says. Every node writes a row several times for each upload
 // in the cluster, so numbers are given as their distance from a neighbour, which is small.
 func appendRow(b []byte, r *exchange.Row) []byte {
@@ -18,7 +21,8 @@ func appendRow(b []byte, r *exchange.Row) []byte {
 		b = appendNumbers(b, r.End-r.Version, uint64(r.EndedIn-r.AcceptedIn), uint64(r.EndedAtS-r.AcceptedAtS))
 	}
 	classes := len(r.Weights) / 2
-	return appendWeights(appendWeights(b, r.Weights[:classes]), r.Weights[classes:])
+	b = appendWeights(appendWeights(b, r.Weights[:classes]), r.Weights[classes:])
+	return appendNumbers(b, uint64(r.Group)*poolValues+uint64(r.Pool), uint64(r.Calibration))
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
@@ -83,6 +87,10 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	}
 	p.readWeights()
 	p.readWeights()
+	placing := p.number()
+	r.Pool = uint8(placing % poolValues)
+	r.Group = uint8(placing / poolValues)
+	r.Calibration = wire.CalibrationID(p.number())
 	if r.Weights = p.weights; p.damaged || len(p.rest) > 0 {
 		return r, errMalformed
 	}

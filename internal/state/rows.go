@@ -18,20 +18,25 @@ const format = 3
 
 // A key is a kind and then big-endian numbers.
 const (
-	kindAct      = 'a' // number
-	kindCharter  = 'c' // exchange
-	kindWindow   = 'e' // exchange, until, first
-	kindHead     = 'h'
-	kindProgress = 'p' // exchange
-	kindSite     = 'q' // exchange, site
-	kindReader   = 'r' // exchange, reader
-	kindSlot     = 's' // exchange, shard, site
+	kindAct         = 'a' // number
+	kindCharter     = 'c' // exchange
+	kindWindow      = 'e' // exchange, until, first
+	kindHead        = 'h'
+	kindCalibration = 'k' // exchange, id
+	kindValidation  = 'l' // exchange
+	kindProgress    = 'p' // exchange
+	kindSite        = 'q' // exchange, site
+	kindReader      = 'r' // exchange, reader
+	kindSlot        = 's' // exchange, shard, site
 	// Eras, volumes and revisions are inverted, so that going back in time is a forward scan.
 	kindArchived = 't' // exchange, ^era, ^volume, shard, site, ^revision
 )
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
-var knownKinds = []byte{kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived}
+var knownKinds = []byte{
+	kindCalibration, kindValidation,
+	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
+}
 
 var be = binary.BigEndian
 
@@ -57,6 +62,10 @@ func key(dst []byte, kind byte, numbers ...uint32) []byte {
 		dst = be.AppendUint32(dst, n)
 	}
 	return dst
+}
+
+func calibrationKey(dst []byte, ex uint32, id wire.CalibrationID) []byte {
+	return be.AppendUint64(key(dst, kindCalibration, ex), uint64(id))
 }
 
 // Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
@@ -91,6 +100,15 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	for _, r := range c.Readers {
 		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
+	}
+	for _, r := range c.Validations {
+		setJSON(key(k, kindValidation, r.Exchange), r)
+	}
+	for _, r := range c.Calibrations {
+		setJSON(calibrationKey(k, r.Exchange, r.Calibration.ID), r)
+	}
+	for _, r := range c.DroppedCalibrations {
+		note(b.Delete(calibrationKey(k, r.Exchange, r.ID), nil))
 	}
 	note(saveWindows(b, c))
 	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
@@ -204,7 +222,8 @@ func (d *database) load() (*exchange.State, Position, error) {
 	d.archived = h.Archived
 	c := exchange.Changes{Meta: h.Meta}
 	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
-		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows))
+		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows),
+		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations))
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}

@@ -14,15 +14,22 @@ import (
 type archiveUse struct{ onDisk, inSnapshot, charged float64 }
 
 // fillArchive has 14 hospitals go over all 4,000 shards again and again, a pass every 400 s, as on an ordinary day.
-// With varied, every class has another quality weight, as it may in an exchange with a validation set.
+// With varied, the exchange has a validation set: each pass is of a model with a new calibration and unequal quality weights.
 func fillArchive(s *Store, n *network, passes int, varied bool) archiveUse {
 	const hospitals, passSeconds = 14, 400
 	record := make([]exchange.Upload, 4000)
 	for pass := 1; pass <= passes; pass++ {
+		revision := uint64(pass)*1_000_000 + 123_456 // as the Python client numbers them
+		if varied {
+			for site := range n.revisions {
+				n.revisions[site] = revision - 1
+			}
+			n.scoreEverySite()
+		}
 		for site := range hospitals {
 			for shard := range record {
 				record[shard] = n.upload(site, uint32(shard))
-				record[shard].Revision = uint64(pass)*1_000_000 + 123_456 // as the Python client numbers them
+				record[shard].Revision = revision
 			}
 			n.Submit(n.ClockMs, record)
 		}
@@ -30,12 +37,7 @@ func fillArchive(s *Store, n *network, passes int, varied bool) archiveUse {
 			n.Advance(n.ClockMs, 1000)
 		}
 		n.TakeUses()
-		changes := n.TakeChanges()
-		for i := 0; varied && i < changes.Archived.Len(); i++ {
-			weights := changes.Archived.At(i).Weights
-			weights[len(weights)-1]--
-		}
-		check(s.Save(changes, Position{Index: uint64(pass)}))
+		check(s.Save(n.TakeChanges(), Position{Index: uint64(pass)}))
 	}
 	check(s.Flush())
 

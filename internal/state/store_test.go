@@ -60,7 +60,7 @@ func saveAt(s *Store, index uint64) {
 	var slots exchange.Rows[exchange.Row]
 	slots.Add(row(0, 1, 0, index))
 	check(s.Save(&exchange.Changes{
-		Charters: []exchange.Charter{{NewExchange: wire.NewExchange{Settings: settings}}},
+		Charters: []exchange.Charter{{Settings: settings}},
 		Sites:    []exchange.Keyed[exchange.Profile]{{Value: exchange.Profile{Account: exchange.Account{Name: "ann"}}}},
 		Slots:    slots,
 	}, Position{Index: index, Opaque: []byte("mark")}))

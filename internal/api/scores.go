@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	revision, err := pathNumber(r, "revision", 53)
+	if err != nil {
+		return err
+	}
+	set, shape, err := a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
+	if err != nil {
+		return err
+	}
+	frames := wire.NewFrameReader(patiently(w, r), shape)
+	if !frames.Next() {
+		return wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
+	}
+	_, frameBytes := frames.Announced()
+	if err := reserve(w, frameBytes); err != nil {
+		return err
+	}
+	f, refusal := frames.Read(make([]byte, shape.ContentBytes()))
+	if refusal != nil {
+		return refusal
+	}
+	if frames.Next() || f.Shard != 0 || f.Revision != revision {
+		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
+	}
+	standing, err := a.node.Score(c, set, shape, f)
+	return reply(w, standing, err)
+}
+
+func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var set wire.ValidationSet
+	if err := readJSON(w, r, maxAdminBody, &set); err != nil {
+		return err
+	}
+	if err := a.node.Administer(c, exchange.Act{Validation: &set}); err != nil {
+		return err
+	}
+	return a.exchange(w, r, c)
+}
+
+func (a *API) calibrations(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var ids []wire.CalibrationID
+	for field := range strings.SplitSeq(r.URL.Query().Get("ids"), ",") {
+		id, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			return wire.Refuse(wire.Malformed, "ids must be numbers with commas between them, unlike %.40q", field)
+		}
+		ids = append(ids, wire.CalibrationID(id))
+	}
+	if len(ids) > wire.MaxCalibrations {
+		return wire.Refuse(wire.TooLarge, "%d ids; the limit is %d", len(ids), wire.MaxCalibrations).With("limit", wire.MaxCalibrations)
+	}
+	// The calibrations are the state's own, so nothing large has been made when the memory is reserved.
+	found, classes, err := a.node.Calibrations(c, ids)
+	if err != nil {
+		return err
+	}
+	const bytesPerClass = 32 // a scale and an offset, as values and as JSON
+	if err := reserve(w, len(found)*classes*bytesPerClass); err != nil {
+		return err
+	}
+	w.Header()["Vary"] = []string{"Accept"}
+	if strings.Contains(r.Header.Get("Accept"), wire.MediaCalibrations) {
+		return send(w, wire.MediaCalibrations, wire.AppendCalibrations(nil, classes, found))
+	}
+	return reply(w, wire.DescribeCalibrations(found), nil)
+}

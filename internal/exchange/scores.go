@@ -1,0 +1,175 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// ScoresPerGeneration is how many of a site's models are scored in one generation. Each score tells the site a
+	// little about the validation labels, so this sets how fast they can leak (journal/protecting-validation-labels.md).
+	// More than one lets a site mend a mistake without waiting for the next generation.
+	ScoresPerGeneration = 3
+	// keptScores bounds a site's scores. A client drops the queued uploads of older models long before.
+	keptScores = 8
+)
+
+// Score is how one model did on the validation set. It also serves the site's later models, up to the next that has one.
+type Score struct {
+	Revision uint64
+	// Generation is the model's. ScoredIn is the exchange's when the score was recorded, from which it ages:
+	// a model that inherits in the same generation is then stale before its score lapses.
+	Generation, ScoredIn uint32
+	// Digest is that of the predictions. It tells a retry from a conflict. Comparing the losses instead would let a site
+	// ask any number of times whether two sets of predictions have the same loss.
+	Digest      wire.Digest
+	Calibration wire.CalibrationID `json:",omitempty"`
+	// Losses has, for each class, the loss in thousandths of a guess's, or scoring.NoLoss.
+	Losses []uint32 `json:",omitempty"`
+	// FrozenWeights takes the place of Losses once the validation set has been replaced: see freezeScores.
+	FrozenWeights []byte `json:",omitempty"`
+}
+
+func (s *Score) frozen() bool { return len(s.FrozenWeights) > 0 }
+
+// ScoreRequest is all that decides whether a model is scored, apart from the state. None of it needs a fit.
+type ScoreRequest struct {
+	By Principal
+	// ValidationSerial is that of the set which the predictions are for.
+	ValidationSerial uint32
+	Revision         uint64
+	Generation       uint32
+	Digest           wire.Digest
+}
+
+// RecordScore is the command that records a fit. The node that took the request has made the fit, outside the ledger.
+type RecordScore struct {
+	ScoreRequest
+	// Each of these has an element for each class.
+	Scale  []uint8
+	Offset []int8
+	Losses []uint32
+}
+
+// WouldScore says whether RecordScore would record anything now. If not, and there is no refusal, then the request is
+// a retry or the model inherits. A node asks first, so that it makes no fit and proposes no command in vain.
+func (s *State) WouldScore(r *ScoreRequest) (bool, *wire.Refusal) {
+	if refusal := s.Recognise(r.By); refusal != nil {
+		return false, refusal
+	}
+	e := s.Exchanges[r.By.Exchange]
+	site := e.Sites[r.By.ID]
+	if r.ValidationSerial != e.Validation.Serial {
+		return false, wire.Refuse(wire.WrongValidationSet, "the validation set of exchange %s has just been replaced by %q", e.Name, e.Validation.Name)
+	}
+	i, known := site.findScore(r.Revision)
+	if known && !site.Scores[i].frozen() {
+		if site.Scores[i].Digest != r.Digest {
+			return false, wire.Refuse(wire.Conflict, "revision %d was scored with other predictions", r.Revision).With("revision", r.Revision)
+		}
+		return false, nil
+	}
+	if refusal := e.checkLeap(r.By.ID, r.Revision); refusal != nil {
+		return false, refusal
+	}
+	if refusal := e.checkModel(site, r.Generation); refusal != nil {
+		return false, refusal
+	}
+	belowAllThatAreKept := !known && i == 0 && len(site.Scores) == keptScores
+	return !belowAllThatAreKept && e.scoresLeft(r.By.ID) > 0, nil
+}
+
+// scoresLeft is how many more of a site's models can be scored in this generation.
+func (e *Exchange) scoresLeft(id uint32) int {
+	site := e.Sites[id]
+	switch {
+	case !e.hasValidationSet() || !e.hasRoomForCalibration(id):
+		return 0
+	case site.LastScoredIn != e.Generation:
+		return ScoresPerGeneration
+	}
+	return ScoresPerGeneration - int(site.ScoredCount)
+}
+
+// RecordScore records a model's score, unless WouldScore says otherwise by now. A revision's first score on a set stands.
+func (s *State) RecordScore(c *RecordScore) *wire.Refusal {
+	wanted, refusal := s.WouldScore(&c.ScoreRequest)
+	if !wanted {
+		return refusal
+	}
+	id := c.By.ID
+	e := s.Exchanges[c.By.Exchange]
+	site := e.Sites[id]
+	if classes := len(e.Classes); len(c.Scale) != classes || len(c.Offset) != classes || len(c.Losses) != classes {
+		return wire.Refuse(wire.WrongShape, "a score needs a scale, an offset and a loss for each of the %d classes", classes)
+	}
+	e.keepScore(site, Score{
+		Revision: c.Revision, Generation: c.Generation, ScoredIn: e.Generation, Digest: c.Digest,
+		Calibration: e.internCalibration(id, c.Scale, c.Offset), Losses: c.Losses,
+	})
+	if site.LastScoredIn != e.Generation {
+		site.LastScoredIn = e.Generation
+		site.ScoredCount = 0
+	}
+	site.ScoredCount++
+	e.saveSite(id)
+	site.weighed.forget()
+	if site.Kind == wire.Hospital || e.bar.needsClinics {
+		e.setBar()
+	}
+	return nil
+}
+
+// keepScore adds a score to a site's, in place of a frozen one of the same revision or, if there are too many, the lowest.
+func (e *Exchange) keepScore(site *Site, score Score) {
+	e.useCalibration(score.Calibration)
+	scores := slices.Clone(site.Scores) // Changes may share the old list
+	i, known := site.findScore(score.Revision)
+	if known {
+		e.releaseCalibration(scores[i].Calibration)
+		scores[i] = score
+	} else {
+		scores = slices.Insert(scores, i, score)
+	}
+	if len(scores) > keptScores {
+		e.releaseCalibration(scores[0].Calibration)
+		scores = scores[1:]
+	}
+	site.Scores = scores
+}
+
+func (s *Site) findScore(revision uint64) (int, bool) {
+	for i := len(s.Scores); i > 0; i-- { // nearly every upload is of the newest model
+		switch cmp.Compare(revision, s.Scores[i-1].Revision) {
+		case 0:
+			return i - 1, true
+		case 1:
+			return i, false
+		}
+	}
+	return 0, false
+}
+
+// scoreOf gives the score that a site's model has, its own or inherited. It is nil if there is none, or it has lapsed.
+func (e *Exchange) scoreOf(site *Site, revision uint64) *Score {
+	i, known := site.findScore(revision)
+	if !known {
+		i--
+	}
+	if i < 0 || site.Scores[i].ScoredIn < e.oldestAccepted() {
+		return nil
+	}
+	return &site.Scores[i]
+}
+
+// NewestScore gives a site's score of its highest scored revision. It is nil if there is none, if it has lapsed,
+// or if it is from an earlier validation set. The result must not be modified.
+func (e *Exchange) NewestScore(site uint32) *Score {
+	score := e.scoreOf(e.Sites[site], wire.MaxRevision)
+	if score == nil || score.frozen() {
+		return nil
+	}
+	return score
+}

@@ -1,0 +1,83 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// lowWeight is the quality weight at or below which a site is given advice.
+const lowWeight = scoring.FullQuality / 16
+
+// Standing tells a site the weights of its newest model, and why any is low.
+func (e *Exchange) Standing(id uint32) wire.Standing {
+	return e.StandingOf(id, e.DescribeSite(id).HighestRevision)
+}
+
+// StandingOf is Standing for any of the site's models.
+//
+// Of all that follows from the validation labels, it gives only the quality weights. A loss, the bar, a calibration or
+// advice that depended on them would each let a site read the labels out faster.
+func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
+	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
+	score := e.scoreOf(e.Sites[id], revision)
+	if score != nil {
+		st.ScoredRevision = score.Revision
+	}
+	positives := e.uploadedPositives(id, revision)
+	for class, quality := range e.appendQualityWeights(nil, score) {
+		w := wire.Weight{Class: e.Classes[class], Quality: quality}
+		if positives != nil {
+			w.Positives = min(wire.Positives(positives[class]), st.PositivesCap)
+		}
+		switch {
+		case st.Withdrawn:
+			w.Why = "an operator has withdrawn this site"
+		case st.PositivesCap == 0:
+			w.Why = "an operator has capped this site's positives at 0"
+		case positives != nil && w.Positives == 0:
+			w.Why = "the model declared no positive cases of this class, so it abstains"
+		default:
+			w.Why = e.adviceOnScore(score, revision, class, quality)
+		}
+		st.Weights = append(st.Weights, w)
+	}
+	return st
+}
+
+// adviceOnScore is empty if there is nothing for the site to do.
+func (e *Exchange) adviceOnScore(score *Score, revision uint64, class int, quality byte) string {
+	switch {
+	case !e.hasValidationSet():
+		return ""
+	case score == nil:
+		return "the model has no score: send its predictions for the validation set before its uploads"
+	case score.frozen():
+		return fmt.Sprintf("the validation set has been replaced, and this weight will lapse: get the items of %q, and send predictions for those", e.Validation.Name)
+	case score.Losses[class] == scoring.NoLoss:
+		return "the model that was scored abstained from this class on the validation set"
+	case quality > lowWeight:
+		return ""
+	case score.Revision != revision:
+		return fmt.Sprintf("the weight is inherited from revision %d, which did poorly on the validation set; %d models of a site are scored in each generation", score.Revision, ScoresPerGeneration)
+	case quality == 0:
+		return "the model has far less skill on the validation set than the best sites: check the order of its classes and items, and that it sends logits"
+	}
+	return "the model has little skill on the validation set, or less than the best sites: training on the consensus should raise its weight"
+}
+
+// uploadedPositives gives the positives of one of the site's uploads of a revision, or nil if no slot has one.
+func (e *Exchange) uploadedPositives(site uint32, revision uint64) []byte {
+	if revision > e.Sites[site].HighestRevision {
+		return nil
+	}
+	for number := range e.Shards {
+		if i, ok := e.shards[number].find(site); ok {
+			if row := e.row(number, i); row.Revision == revision {
+				return row.Weights[:len(e.Classes)]
+			}
+		}
+	}
+	return nil
+}

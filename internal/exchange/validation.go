@@ -1,0 +1,110 @@
+package exchange
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ValidationSet is what an exchange's models are scored against. It is replaced as a whole and never modified,
+// so a fit can go on reading it after the state's lock has been released.
+type ValidationSet struct {
+	// Name is empty if the exchange has no validation set.
+	Name string `json:",omitempty"`
+	// Serial counts the sets that the exchange has had. A name can come back, and a serial cannot.
+	Serial uint32 `json:",omitempty"`
+	// Labels is class-major, a 0 or 1 for each class and item. Only the nodes ever see it.
+	Labels []byte `json:",omitempty"`
+}
+
+// ValidationShape is that of a model's predictions for the validation set; it has no items if there is none.
+func (e *Exchange) ValidationShape() wire.Shape {
+	return wire.Shape{Classes: len(e.Classes), Items: len(e.Validation.Labels) / len(e.Classes)}
+}
+
+func (e *Exchange) hasValidationSet() bool { return len(e.Validation.Labels) > 0 }
+
+// CheckValidationSet refuses predictions that were made for a set of another name.
+func (e *Exchange) CheckValidationSet(name string) *wire.Refusal {
+	if !e.hasValidationSet() {
+		return wire.Refuse(wire.NotFound, "exchange %s has no validation set", e.Name)
+	}
+	if name != e.Validation.Name {
+		return wire.Refuse(wire.WrongValidationSet, "the predictions are for the validation set %.80q, and exchange %s now has %q", name, e.Name, e.Validation.Name)
+	}
+	return nil
+}
+
+// checkValidationLabels refuses labels that could not rank the models of an exchange with these settings.
+func checkValidationLabels(settings *wire.Settings, labels []byte) *wire.Refusal {
+	classes := len(settings.Classes)
+	if len(labels) == 0 || len(labels)%classes != 0 || len(labels) > maxValues {
+		return wire.Refuse(wire.Malformed, "the validation labels are one for each class and item, and at most 1,048,576")
+	}
+	if slices.Max(labels) != 1 || slices.Min(labels) != 0 {
+		return wire.Refuse(wire.Malformed, "the validation labels are 0 or 1, with some of each")
+	}
+	if !settings.SingleLabel {
+		return nil
+	}
+	items := len(labels) / classes
+	for item := range items {
+		ones := 0
+		for class := range classes {
+			ones += int(labels[class*items+item])
+		}
+		if ones != 1 {
+			return wire.Refuse(wire.Malformed, "validation item %d is of %d classes; in a single-label exchange each is of exactly one", item, ones)
+		}
+	}
+	return nil
+}
+
+// setValidation makes labels the exchange's validation set.
+func (e *Exchange) setValidation(name string, labels []byte) {
+	e.Validation = &ValidationSet{Name: name, Serial: e.Validation.Serial + 1, Labels: labels}
+	changes := e.state.changes
+	changes.Validations = append(changes.Validations, Keyed[ValidationSet]{Exchange: e.ID, Value: *e.Validation})
+	e.setBar()
+}
+
+// replaceValidation carries out an administrator's replacement of the validation set. It returns words for the audit log.
+func (e *Exchange) replaceValidation(set *wire.ValidationSet) (string, *wire.Refusal) {
+	if refusal := wire.CheckName("validation set", set.Name); refusal != nil {
+		return "", refusal
+	}
+	if refusal := checkValidationLabels(&e.Settings, set.Labels); refusal != nil {
+		return "", refusal
+	}
+	if set.Name == e.Validation.Name {
+		if slices.Equal(set.Labels, e.Validation.Labels) {
+			return "", nil
+		}
+		return "", wire.Refuse(wire.Exists, "exchange %s has a validation set %s, with other labels", e.Name, set.Name)
+	}
+	for id := range e.Sites {
+		e.freezeScores(uint32(id))
+	}
+	e.setValidation(set.Name, set.Labels)
+	return fmt.Sprintf("set the validation set to %s, of %d items", set.Name, e.ValidationShape().Items), nil
+}
+
+// freezeScores gives a site's scores the quality weights that they have now, for the rest of their time. Losses on two
+// sets cannot be compared. Dropping the scores instead would leave every model uncalibrated and without weight until
+// its site had received the new items, which on a poor link takes hours.
+func (e *Exchange) freezeScores(id uint32) {
+	site := e.Sites[id]
+	if len(site.Scores) == 0 {
+		return
+	}
+	frozen := slices.Clone(site.Scores) // Changes may share the old list
+	for i := range frozen {
+		score := &frozen[i]
+		score.FrozenWeights = e.appendQualityWeights(nil, score)
+		score.Losses = nil
+	}
+	site.Scores = frozen
+	site.ScoredCount = 0
+	e.saveSite(id)
+}

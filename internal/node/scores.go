@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// coresPerFit leaves most of a node to the uploads, even when every site asks to be scored as a generation begins.
+const coresPerFit = 4
+
+// fitting bounds the work that a node spends on fits. Both kinds of turn are channels, so that a wait can end with its request.
+type fitting struct {
+	// slots has an element for each fit under way.
+	slots chan struct{}
+	// sites has a channel for each siteKey, with an element while one of the site's models is being fitted and recorded.
+	// Without it, a thousand requests that arrived together would all find that the site had a score left.
+	sites sync.Map
+}
+
+func newFitting() *fitting {
+	return &fitting{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerFit))}
+}
+
+func (f *fitting) turnsOf(site Caller) chan struct{} {
+	turns, _ := f.sites.LoadOrStore(siteKey{site.Exchange, site.ID}, make(chan struct{}, 1))
+	return turns.(chan struct{})
+}
+
+// takeTurn waits for room in turns. The caller takes an element out when it has finished.
+func takeTurn(ctx context.Context, turns chan struct{}) error {
+	select {
+	case turns <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return wire.Refuse(wire.Overloaded, "too many models are waiting to be scored")
+	}
+	return ctx.Err()
+}
+
+// ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
+func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
+	err = n.Read(c, func(e *exchange.Exchange) error {
+		set = e.Validation
+		shape = e.ValidationShape()
+		return asError(e.CheckValidationSet(name))
+	})
+	return set, shape, err
+}
+
+// Score has a model scored by its predictions for a validation set, and gives its standing.
+// A retry, and a model that inherits its site's last score, cost one read and no fit.
+func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
+	request := exchange.ScoreRequest{
+		By: c.Principal, ValidationSerial: set.Serial,
+		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),
+	}
+	var wanted bool
+	var standing wire.Standing
+	read := func(s *exchange.State) error {
+		e, refusal := c.enter(s)
+		if refusal == nil {
+			standing = e.StandingOf(c.ID, f.Revision)
+			wanted, refusal = s.WouldScore(&request)
+		}
+		return asError(refusal)
+	}
+	err := n.current(read)
+	if err == nil && wanted {
+		err = n.fitAndRecord(c, request, set, shape, f.Content)
+		if err == nil {
+			err = n.Read(c, func(e *exchange.Exchange) error { standing = e.StandingOf(c.ID, f.Revision); return nil })
+		}
+	}
+	standing.Addresses = n.addresses()
+	return standing, n.refusal(err)
+}
+
+// fitAndRecord makes the fit outside the ledger and the state's lock, and has the ledger record its integers.
+func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchange.ValidationSet, shape wire.Shape, content wire.Content) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	siteTurns := n.fitting.turnsOf(c)
+	if err := takeTurn(ctx, siteTurns); err != nil {
+		return err
+	}
+	defer func() { <-siteTurns }()
+
+	// The request that had the turn before may have used the site's last score. The site is charged ahead of the fit,
+	// since one that is refused afterwards would use up no score, and could be repeated without end.
+	var wanted bool
+	var refusal *wire.Refusal
+	n.Machine.View(func(s *exchange.State) {
+		wanted, refusal = s.WouldScore(&request)
+		if wanted {
+			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
+		}
+	})
+	if !wanted || refusal != nil {
+		return asError(refusal)
+	}
+
+	if err := takeTurn(ctx, n.fitting.slots); err != nil {
+		return err
+	}
+	fit := scoring.Fit(set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+	<-n.fitting.slots
+	n.fits.Add(1)
+
+	record := &exchange.RecordScore{ScoreRequest: request, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses}
+	return n.command(exchange.Command{RecordScore: record})
+}
+
+// Fits counts the fits that this node has made since it started.
+func (n *Node) Fits() uint64 { return n.fits.Load() }
+
+// Calibrations gives those of the ids that the exchange has, and its number of classes.
+func (n *Node) Calibrations(c Caller, ids []wire.CalibrationID) (found []*wire.Calibration, classes int, err error) {
+	err = n.Read(c, func(e *exchange.Exchange) error {
+		classes = len(e.Classes)
+		for _, id := range ids {
+			if calibration := e.Calibration(id); calibration != nil {
+				found = append(found, calibration)
+			}
+		}
+		return nil
+	})
+	return found, classes, err
+}
+
+// findCalibrations is Exchange.FindCalibrations for a version that was rebuilt outside the state's lock.
+func (n *Node) findCalibrations(c Caller, v *exchange.Version) (err error) {
+	n.Machine.View(func(s *exchange.State) {
+		e, refusal := c.enter(s)
+		if refusal == nil {
+			refusal = e.FindCalibrations(v)
+		}
+		err = asError(refusal)
+	})
+	return err
+}
