@@ -1,8 +1,22 @@
-# Audit weights, and the order of arrival
+# Audit weights, and the order of arrival (superseded)
+
+The first consensus rule was a weighted mean, in which each model's weight came from its uncalibrated loss, measured against the best model so far.
+It was replaced by [calibration and a vote](consensus-rule.md), because one site could ruin it.
+
+This entry is kept as it was written, in the words of that time: the audit set is now the validation set, an audit weight is a quality weight, and evidence is positives.
+Its figures are those of the old rule, and its command has changed. [real-predictions.md](real-predictions.md) has the same models under the present rule.
+
+| what this entry left open | what became of it |
+| --- | --- |
+| a heavy site that is honest only on the audit items | it is outvoted and named, given enough hospitals on each shard |
+| audit labels that have gone out of date | the operator can replace the validation set |
+| probing | a site is no longer told its loss, three of its models are scored in a generation, and no one site sets the bar |
+| not being scored | such a model inherits its site's last score, or else has a quality weight of 0 |
+| the order of arrival | it still matters a little until each site's second model; the cure below lives on as a bar of 950 at worst |
 
 ## The problem
 
-A model's audit weight is `128 * exp(-50 * (loss - bar))`, with losses as a share of a guess's ([consensus.md](../docs/consensus.md)).
+A model's audit weight is `128 * exp(-50 * (loss - bar))`, with losses as a share of a guess's.
 It is fixed when a receipt is issued, because a version's labels must follow from its list for ever. At first the bar was
 the best loss seen so far. So whoever came first was the best, and kept 128 beside a far better model that came later and also got 128.
 In the worst order every sound model has the same weight.
@@ -57,7 +71,7 @@ until each site's next model, which is weighed against the settled bar.
 
 ## What audit weights do not stop
 
-[The study](learning-study.md) has the figures for the first two.
+In the learning study of that time, the first two cost 0.058 and 0.055.
 
 - **A heavy site that is honest only on the audit items.** Unsolved. The operator's remedies are `logitx site cap` and `withdraw`, once somebody notices.
 - **Audit labels that have gone out of date.** They favour models that have not adapted. An exchange's audit labels cannot be replaced; that takes a new exchange.

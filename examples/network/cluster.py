@@ -67,6 +67,11 @@ class Cluster:
         self.admin("exchange", "create", name, "--classes", ",".join(classes), *flags)
         return folder
 
+    def replace_validation_set(self, exchange: str, name: str, labels: NDArray[Any]) -> None:
+        file = self.directory / exchange / f"{name}.npy"
+        np.save(file, labels.astype(np.uint8))
+        self.admin("exchange", "replace-validation", exchange, "--set", name, "--validation-labels", file)
+
     def enrol(self, exchange: str, role: str, name: str, *flags: str) -> Path:
         """Returns the new site's or reader's credentials file."""
         out = self.directory / exchange / f"{name}.json"

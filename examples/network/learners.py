@@ -147,7 +147,8 @@ class _Worker:
                         score_due = tick + (0.5 if tick < 8 else 2.5)
                 if sights:
                     positives = fault.positives(np.nansum(own.targets, axis=0), len(task.classes))
-                    declared = site.new_model(generation, positives, validation)
+                    validation_set = self._scenario.validation_set(tick)
+                    declared = site.new_model(generation, positives, validation, validation_set=validation_set)
                     plans = self._conspire(fault, site.exchange, sights) if fault.aim else {}
                     for shard, sight in sights.items():
                         logits = plans[shard].logits(member.name) if shard in plans else fault.uploads(sight)

@@ -38,6 +38,7 @@ class Run:
         self.offline: set[str] = set()
         self._finished_round: Counter[str] = Counter()
         self._round_began = 0.0
+        self._validation_set = scenario.validation_set(0)
         self._running = len(scenario.members) + 1
 
         self._enrol()
@@ -84,6 +85,9 @@ class Run:
             if online == (member.name in self.offline):
                 self._cluster.link("up" if online else "down", f"{scenario.name}/{member.name}")
                 self.offline ^= {member.name}
+        if scenario.validation_set(tick) != self._validation_set:
+            self._validation_set = scenario.validation_set(tick)
+            self._cluster.replace_validation_set(scenario.name, self._validation_set, self._validation_labels[1])
         if scenario.round_deadline is not None:
             everyone = all(self._finished_round[m.name] >= self.lab.open_round.value for m in scenario.members)
             if tick < scenario.ticks and (everyone or tick >= self._round_began + scenario.round_deadline):
@@ -122,6 +126,7 @@ class Run:
     def _enrol(self) -> None:
         s, cluster = self.scenario, self._cluster
         task = Task(s.task, s.seed)
+        self._validation_labels = task.validation.labels
         self.folder = cluster.create_exchange(
             s.name, task.classes, task.validation.labels[0] if s.validation else None,
             shards=s.shards, items_per_shard=ITEMS_PER_SHARD, generation=f"{s.tick_s}s",

@@ -66,6 +66,8 @@ class Scenario:
     """Makes sites work in rounds, which end when all have uploaded or after so many ticks (`math.inf`: never)."""
 
     drift_at: float = math.inf
+    relabels: bool = False
+    """At the drift, the operator replaces the validation set with the same items under their new labels."""
     outage: Span | None = None
     outage_regions: tuple[str, ...] = REGIONS[:1]
     hospital_faults: tuple[str, ...] = ()
@@ -83,6 +85,9 @@ class Scenario:
 
     def era(self, tick: float) -> int:
         return int(tick >= self.drift_at)
+
+    def validation_set(self, tick: float) -> str:
+        return "relabelled" if self.relabels and self.era(tick) else "initial"
 
     @cached_property
     def members(self) -> list[Member]:

@@ -64,6 +64,9 @@ PARTS = {
         "the same, with validation labels from before the drift": replace(
             _DRIFT, name="drift-validation", validation=True
         ),
+        "the same, with the validation set replaced at the drift": replace(
+            _DRIFT, name="drift-replaced", validation=True, relabels=True
+        ),
     },
     "broken": {
         "all sound": _CLEAN,

@@ -115,7 +115,8 @@ def test_spooled_predictions_for_a_replaced_validation_set_hold_back_no_upload(
         drain(site)
         link.do("down")
         submit(site, 2, [1], site.new_model(1, validation_logits=TRUTH + 2))
-    cluster.run("exchange", "validation", exchange, "--name", "spring", "--labels", save(tmp_path, LABELS[300:]))
+    labels = save(tmp_path, LABELS[300:])
+    cluster.run("exchange", "replace-validation", exchange, "--set", "spring", "--validation-labels", labels)
     link.do("up")
 
     with logitx.Site(file) as site:
