@@ -24,12 +24,20 @@ func aged(o *op) bool     { return is(record.Instant, "")(o) && o.Clock > 1 }
 func numbered(o *op) bool { return o.Kind == record.Model && o.Reason == "" && o.Generation == o.Clock }
 func listed(o *op) bool   { return is(record.Newest, "")(o) && o.Form == "none" }
 
+func calibrated(o *op) bool { return is(record.Line, "")(o) && o.Calibration != 0 }
+func scored(o *op) bool     { return is(record.Score, "")(o) && o.Given == o.Revision }
+
 func afterwards(like func(*op) bool) func(*op) bool {
 	return func(o *op) bool { return o.Sequel > 0 && like(o) }
 }
 
 func refuse(reason string, status int, final bool) func(*op) {
 	return func(o *op) { o.Reason, o.Status, o.Final = reason, status, final }
+}
+
+func otherMap(o *op) {
+	o.Map = slices.Clone(o.Map)
+	o.Map[0]++
 }
 
 // Each plant repeats an operation of a real run, after all the others, with a wrong answer.
@@ -49,6 +57,15 @@ var plants = []struct {
 	{"P2 a version lists exactly its receipts", labelled, func(o *op) { o.List = "other" }},
 	{"P2 no version lists an upload past the bound of its own generation", labelled, func(o *op) { o.Oldest, o.Clock = 1, 1e5 }},
 	{"P2 labels follow from the list, bit for bit", labelled, func(o *op) { o.Labels = "other" }},
+	{"P2 a calibration's id always means the same, in every history", is(record.Calibration, ""), otherMap},
+	{"P2 a calibration lasts as long as a list that names it", is(record.Calibration, ""), func(o *op) { o.Map = nil }},
+	{"P2 a receipt's calibration and quality weights never change", calibrated, func(o *op) { o.Quality = make([]byte, 2) }},
+	{"P2 a receipt has the calibration of the score that was due to it", calibrated, func(o *op) { o.Calibration = 0; o.Quality = []byte{1, 1, 1} }},
+	{"P2 a receipt has the calibration of the score that was due to it", calibrated, func(o *op) { o.Quality = []byte{3, 3, 3} }},
+	{"P2 with no validation set, every receipt has the identity and the full weight", func(o *op) bool { return o.Kind == record.Line && o.Exchange == record.Pulse },
+		func(o *op) { o.Calibration = 1 }},
+	{"API a model inherits only if it comes too soon, and from an earlier one", scored, func(o *op) { o.Revision, o.Given = 1e8, 1e8+1 }},
+	{"afterwards: P2 a calibration lasts as long as a list that names it", afterwards(is(record.Calibration, "")), func(o *op) { o.Map = nil }},
 	{"P3 a version with no new receipt is an expiry or a withdrawal", labelled, nil},
 	{"P1 no receipt is lost while a disk has its content", ended, func(o *op) { o.Fate = "lost" }},
 	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.Fate, o.EndVersion = "live", 0 }},
@@ -105,6 +122,22 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 		o.Start, o.End = now, now+0.1
 		expect(p.rule, append(slices.Clone(real.Ops), &o))
 	}
+	// These are wrong in the same way every time, so only the written rule can show it.
+	everywhere := func(like func(*op) bool, change func(*op)) (ops []*op) {
+		for _, was := range real.Ops {
+			o := *was
+			if like(&o) {
+				change(&o)
+			}
+			ops = append(ops, &o)
+		}
+		return ops
+	}
+	const dueScore = "P2 a receipt has the calibration of the score that was due to it"
+	expect(dueScore, everywhere(is(record.Calibration, ""), otherMap))
+	expect(dueScore, everywhere(calibrated, func(o *op) { o.Calibration, o.Quality = 0, make([]byte, len(o.Quality)) }))
+	expect("API only three of a site's models are scored in a generation", slices.Concat(real.Ops, real.Ops, real.Ops, real.Ops))
+
 	cut := record.Fault{Begin: real.Begin, End: now + 10, CutOff: []int{0}}
 	hung := &op{Kind: record.Newest, Start: now, End: now + 5.1, Reason: record.Silent}
 	expect("P4 a cut-off node gives no receipt and no newest version", real.Ops, cut)

@@ -140,7 +140,15 @@ func (c *Client) Insist(ctx context.Context, node int, call func(node int) error
 func (c *Client) Enrol(node int, exchange, role string, names ...string) error {
 	var all []Object
 	for _, name := range names {
-		all = append(all, Object{"name": name, "token_hash": Digest([]byte(c.TokenOf(exchange, name)))})
+		all = append(all, Object{"name": name})
+	}
+	return c.EnrolAs(node, exchange, role, all)
+}
+
+// EnrolAs is Enrol for those who have more than a name, such as a kind or a region.
+func (c *Client) EnrolAs(node int, exchange, role string, all []Object) error {
+	for _, one := range all {
+		one["token_hash"] = Digest([]byte(c.TokenOf(exchange, one["name"].(string))))
 	}
 	return c.JSON(node, "POST", Path(exchange, "/%ss", role), Object{"enrol": all}, nil)
 }

@@ -26,10 +26,19 @@ func (c *Client) stream(node int, path string) (Stream, error) {
 
 // Read takes an export to its end.
 func (s Stream) Read() (versions []Version, err error) {
+	calibrations := map[int][]byte{}
 	err = s.parts("export", io.Discard, func(kind int, part reader) error {
 		switch kind {
+		case 'c':
+			return decodeCalibrations(part, calibrations)
 		case 'v':
 			v, err := decodeVersion(part)
+			for _, e := range v.List {
+				if e.Calibration != 0 && calibrations[e.Calibration] == nil {
+					return fmt.Errorf("%w: shard %d names calibration %d, which the export has not had", ErrGarbled, v.Shard, e.Calibration)
+				}
+			}
+			v.Calibrations = calibrations
 			versions = append(versions, v)
 			return err
 		case 'u':

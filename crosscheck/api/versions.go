@@ -17,6 +17,7 @@ var ErrNotModified = errors.New("not modified")
 type Entry struct {
 	Site                          string
 	Version, Revision, Generation int
+	Calibration, Pool, Group      int
 	Positives, Quality            []byte
 }
 
@@ -25,6 +26,7 @@ type Version struct {
 	Shard, Number, Generation, Count int
 	Labels                           [][]int
 	List                             []Entry
+	Calibrations                     map[int][]byte // in an export, all that it has had so far
 	ETag                             string
 	Digests                          []string // of the content of each receipt, in an export with uploads
 }
@@ -87,8 +89,9 @@ func decodeVersion(data []byte) (v Version, err error) {
 	if labels := r.take(length); head[1] != 0 {
 		v.Labels = decodeLabels(labels, head[1] == 2, present, items)
 	}
-	for range v.Count * int(head[2]) {
-		e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4)}
+	const listFollows = 2
+	for head[2] == listFollows && len(v.List) < v.Count {
+		e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4), Calibration: r.number(8), Pool: r.number(1), Group: r.number(1)}
 		e.Site, e.Positives, e.Quality = string(r.take(r.number(1))), r.take(classes), r.take(classes)
 		v.List = append(v.List, e)
 	}

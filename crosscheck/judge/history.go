@@ -17,8 +17,9 @@ type receipt struct {
 	version int // its place in the shard's replay, which in a sequel is not the number that it is listed with
 	entry   api.Entry
 	digest  string
-	sent    float64 // it cannot have counted before this
-	known   float64 // and had by this
+	sent    float64    // it cannot have counted before this
+	known   float64    // and had by this
+	line    *record.Op // the first that showed its calibration and quality weights
 	fate    string
 	end     int
 }
@@ -53,14 +54,16 @@ type withdrawal struct{ asked, done, undoing, undone float64 }
 // A history is all that the record shows of one exchange.
 type history struct {
 	*Verdict
-	x           record.Exchange
-	ops         []*record.Op // by their ends
-	receipts    map[identity]*receipt
-	shards      []shard
-	clock       floor
-	lastSeen    map[int]float64 // the start of the last read that found each generation current
-	withdrawals map[int]*withdrawal
-	faults      []record.Fault
+	x            record.Exchange
+	ops          []*record.Op // by their ends
+	receipts     map[identity]*receipt
+	shards       []shard
+	clock        floor
+	lastSeen     map[int]float64 // the start of the last read that found each generation current
+	withdrawals  map[int]*withdrawal
+	faults       []record.Fault
+	calibrations *calibrations
+	scores       []*record.Op // those that were recorded or may have been, by their ends
 }
 
 func newHistory(v *Verdict, x record.Exchange) *history {
@@ -83,6 +86,9 @@ func (h *history) absorb(ops []*record.Op) {
 	}
 	for _, op := range ops {
 		h.noteWithdrawal(op)
+		if op.Kind == record.Score && mayBeScored(op) {
+			h.scores = append(h.scores, op)
+		}
 		if op.Reason != "" {
 			continue
 		}
@@ -109,6 +115,9 @@ func (h *history) absorb(ops []*record.Op) {
 func (h *history) check() {
 	h.replay()
 	h.checkUploads()
+	h.checkLines()
+	h.checkCalibrationsKept()
+	h.checkScores()
 	h.checkReads()
 	h.checkClock()
 	h.checkModels()

@@ -60,6 +60,7 @@ func Judge(r *record.Record) *Verdict {
 	for i, x := range r.Exchanges {
 		h := newHistory(v, x)
 		h.faults = r.Faults
+		h.calibrations = v.gatherCalibrations(i, ops)
 		h.absorb(byExchange[i])
 		h.check()
 		for _, s := range sequels {

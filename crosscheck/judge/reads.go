@@ -119,16 +119,26 @@ func (h *history) checkLabels(ops []*record.Op) {
 	}
 	work.Wait()
 	for i, op := range ops {
+		if want[i] == "" {
+			// An exchange that forgets may have done so before anybody asked.
+			h.expect(h.x.HorizonS < longHorizonS, lastsWithList, op, "its list or a calibration of it was never given")
+			continue
+		}
 		h.expect(op.Labels == want[i], "P2 labels follow from the list, bit for bit", op, "")
 	}
 }
 
+// labelSum is empty if the record lacks a line or a calibration of the version.
 func (h *history) labelSum(op *record.Op) string {
-	var voices []rule.Voice
+	var list []rule.Receipt
 	for _, r := range h.shards[op.Shard].versions[op.Version].list {
-		voices = append(voices, rule.Voice{Generation: r.Generation, Positives: r.entry.Positives, Quality: r.entry.Quality, Values: h.x.Frame(r.Upload).Values})
+		if r.line == nil || h.calibrations.maps[r.line.Calibration] == nil {
+			return ""
+		}
+		list = append(list, rule.Receipt{Generation: r.Generation, Pool: r.entry.Pool, Group: r.entry.Group, Positives: r.entry.Positives,
+			Quality: r.line.Quality, Calibration: h.calibrations.maps[r.line.Calibration], Values: h.x.Frame(r.Upload).Values})
 	}
-	labels := rule.Labels(voices, h.x.Classes, h.x.Items, h.x.HalfLife)
+	labels := rule.Labels(list, h.x.Classes, h.x.Items, h.x.HalfLife)
 	if op.Form == "compact" {
 		labels = rule.Compact(labels)
 	}

@@ -102,6 +102,17 @@ func atMost(a, b []int) bool {
 // inherit gives the old history as far as it is kept.
 func (s *sequel) inherit(old *history, kept []int) *history {
 	h := newHistory(s.Verdict, old.x)
+	h.calibrations = old.calibrations
+	for _, was := range old.scores {
+		// As with withdrawals below, one that was under way may have been kept.
+		op := *was
+		if op.End > s.From {
+			op.Reason = record.Silent
+		}
+		if op.Start < s.To {
+			h.scores = append(h.scores, &op)
+		}
+	}
 	for i, number := range kept {
 		shard := &h.shards[i]
 		shard.kept, shard.base = number, s.History*record.HistorySpan

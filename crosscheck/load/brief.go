@@ -31,6 +31,7 @@ func (l *Load) playBrief(ctx context.Context, shard int) {
 		}
 		given[site], models, sites = max(given[site], numbered.Given), append(models, model), append(sites, site)
 		u := []record.Upload{{Site: site, Shard: shard, Revision: numbered.Given, Generation: model.Generation}}
+		l.scoreFirst(record.Brief, node, u[0])
 		sent := l.race(node+1, func(node int) *record.Op { return l.post(record.Brief, node, u, "")[0] })
 		if sent == nil {
 			return

@@ -131,12 +131,13 @@ func (l *Load) fetch(exchange, node, shard, number int, form string, held api.Ve
 	}
 	v, err := l.readers[exchange].Version(node, l.Record.Exchanges[exchange].Name, shard, number, form, held.ETag)
 	if err == nil {
-		describe(op, v)
+		l.describe(op, v)
 	}
 	return op, v, l.finish(op, err)
 }
 
-func describe(op *record.Op, v api.Version) {
+func (l *Load) describe(op *record.Op, v api.Version) {
+	l.noteLines(op, v)
 	op.Shard, op.Version, op.Clock, op.List = v.Shard, v.Number, v.Generation, record.ListSum(v.List)
 	for _, entry := range v.List {
 		if op.Oldest == 0 || entry.Generation < op.Oldest {
@@ -160,7 +161,7 @@ func (l *Load) readMany(node int, shards []int) {
 		case len(versions) == 0 || versions[0].Shard != shard:
 			l.finish(op, &api.Refusal{Status: 404, Reason: "no_version", Final: true})
 		default:
-			describe(op, versions[0])
+			l.describe(op, versions[0])
 			op.List, versions = "", versions[1:]
 			l.finish(op, nil)
 		}

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -31,6 +33,9 @@ func (l *Load) export(caller *api.Client, node int, query string, dawdle func())
 		l.exported(&record.Op{Kind: record.Newest, Node: node, Start: all.Start, Form: "exact"}, v, query != "")
 		all.Versions[v.Shard] = v.Number
 	}
+	if len(versions) > 0 {
+		l.noteCalibrations(*all, slices.Collect(maps.Keys(versions[0].Calibrations)), versions[0].Calibrations)
+	}
 	l.finish(all, err)
 }
 
@@ -58,7 +63,7 @@ func (l *Load) exported(read *record.Op, v api.Version, uploads bool) {
 		l.finish(read, fmt.Errorf("%w: %d uploads for %d receipts of shard %d", api.ErrGarbled, len(v.Digests), len(v.List), v.Shard))
 		return
 	}
-	describe(read, v)
+	l.describe(read, v)
 	l.finish(read, nil)
 	for i, digest := range v.Digests {
 		e := v.List[i]

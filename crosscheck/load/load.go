@@ -34,6 +34,7 @@ type Load struct {
 	readers [3]*api.Client
 	clocks  [3]atomic.Int64 // the generations, as last heard
 	kept    [3][]int        // in a sequel, each shard's last version of the first history
+	listed  [3]*listed      // what the present history's lists have shown
 	work    sync.WaitGroup
 }
 
@@ -47,11 +48,12 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
 	l := &Load{options: o, admin: admin, founder: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
+			Hospitals: []int{20, 6, 20, 1}[o.Seed%4], ValidationItems: 120,
 			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds(), HorizonS: week},
 		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
 			Bound: 4, PeriodS: 86400, WindowS: 5, HorizonS: week},
 		record.Brief: {Name: name + "-brief", Classes: 3, Items: 40, Shards: 6, Sites: 6 * briefSites,
-			Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, HorizonS: 20},
+			ValidationItems: 60, Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, HorizonS: 20},
 	}}}
 	for i := range l.Record.Exchanges {
 		l.Record.Exchanges[i].QuotaBytes = ampleQuotaBytes
@@ -60,6 +62,7 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
 		}
 		l.clocks[i].Store(1)
+		l.listed[i] = newListed(x.Shards)
 		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"), i == record.Brief)
 		for site := range x.Sites {
 			token := admin.TokenOf(x.Name, record.SiteName(site))
@@ -74,25 +77,30 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 }
 
 func (l *Load) create(node int, x record.Exchange) error {
-	var classes, sites []string
+	var classes []string
 	for c := range x.Classes {
 		classes = append(classes, fmt.Sprint("class-", c))
 	}
+	var sites []api.Object
 	for site := range x.Sites {
-		sites = append(sites, record.SiteName(site))
+		kind := "clinic"
+		if x.IsHospital(site) {
+			kind = "hospital"
+		}
+		sites = append(sites, api.Object{"name": record.SiteName(site), "kind": kind, "region": fmt.Sprint("region-", record.Region(site))})
 	}
 	err := l.admin.JSON(node, "POST", "/v1/exchanges", api.Object{
 		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
 		"staleness_bound": x.Bound, "half_life": x.HalfLife, "positives_cap": 1 << (record.ExchangeCap - 1),
 		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"), "horizon": fmt.Sprint(x.HorizonS, "s"),
-		"site_quota_bytes": x.QuotaBytes,
+		"site_quota_bytes": x.QuotaBytes, "validation_labels": x.ValidationLabels(),
 	}, nil)
 	if err == nil {
-		err = errors.Join(l.admin.Enrol(node, x.Name, "site", sites...), l.admin.Enrol(node, x.Name, "reader", "reader"))
+		err = errors.Join(l.admin.EnrolAs(node, x.Name, "site", sites), l.admin.Enrol(node, x.Name, "reader", "reader"))
 	}
-	for site, name := range sites {
-		if code := record.Cap(site); err == nil && code != record.ExchangeCap {
-			err = l.admin.JSON(node, "PATCH", api.Path(x.Name, "/sites/%s", name), api.Object{"positives_cap": 1 << (code - 1)}, nil)
+	for site := range sites {
+		if code := record.OwnCap(site); err == nil && code != 0 {
+			err = l.admin.JSON(node, "PATCH", api.Path(x.Name, "/sites/%s", record.SiteName(site)), api.Object{"positives_cap": 1 << (code - 1)}, nil)
 		}
 	}
 	return err
@@ -110,6 +118,7 @@ func (l *Load) Run(ctx context.Context) {
 		l.work.Go(func() { l.playClock(ctx, record.Brief, node, 200*time.Millisecond) })
 		l.work.Go(func() { l.playStatus(ctx, node) })
 		l.work.Go(func() { l.playLateReader(ctx, node) })
+		l.work.Go(func() { l.playCalibrations(ctx, node) })
 		for reader := range 4 {
 			l.work.Go(func() { l.playReader(ctx, node, reader) })
 		}

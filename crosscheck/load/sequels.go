@@ -49,7 +49,10 @@ func (l *Load) Resume(ctx context.Context, admin *api.Client, sequel record.Sequ
 	}
 	sequel.History, l.admin = now.History, admin
 	l.Record.Sequels = append(l.Record.Sequels, sequel)
-	for _, step := range []func(*questions, []*record.Op, record.Sequel){l.findKept, l.askAgain, l.sendAgain} {
+	for i, x := range l.Record.Exchanges {
+		l.listed[i] = newListed(x.Shards)
+	}
+	for _, step := range []func(*questions, []*record.Op, record.Sequel){l.findKept, l.askAgain, l.sendAgain, l.scoreAnew} {
 		q := l.questions(ctx)
 		if step(q, past, sequel); q.Wait() != nil {
 			return q.Wait()
@@ -115,6 +118,23 @@ func (l *Load) sendAgain(q *questions, past []*record.Op, sequel record.Sequel) 
 				q.ask(func(node int) error { l.send(exchange, node, chunk, ""); return nil })
 			}
 		}
+	}
+}
+
+// scoreAnew has a new model of each site scored and listed. Its calibration must not get an id that the old history gave to another.
+func (l *Load) scoreAnew(q *questions, _ []*record.Op, _ record.Sequel) {
+	const aboveAllBefore = 10_000_000
+	for site := range l.options.Sites {
+		q.ask(func(node int) error {
+			now, err := l.instant(record.Busy, node)
+			if err != nil {
+				return err
+			}
+			u := record.Upload{Site: site, Shard: site % l.options.Shards, Revision: aboveAllBefore + len(l.Record.Sequels), Generation: now.Clock}
+			l.score(record.Busy, node, u)
+			l.send(record.Busy, node, []record.Upload{u}, "")
+			return nil
+		})
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 )
 
 // Settle completes the record once the load and the faults are over. It looks up every upload that was ever
-// sent, fetches every version that there ever was, and has every node give every shard's newest labels and uploads.
+// sent, fetches every version that there ever was, and has every node give every shard's newest labels and uploads,
+// and every calibration.
 func (l *Load) Settle(ctx context.Context) error {
 	q := l.questions(ctx)
 	for _, exchange := range l.lasting() {
@@ -47,6 +48,16 @@ func (l *Load) Settle(ctx context.Context) error {
 					_, err := l.read(exchange, node, shard, number, "none", api.Version{})
 					return err
 				})
+			}
+		}
+	}
+	if err := q.Wait(); err != nil {
+		return err
+	}
+	for _, exchange := range l.lasting() {
+		for ids := range slices.Chunk(l.listed[exchange].calibrations(), calibrationsAtOnce) {
+			for node := range l.Record.Nodes {
+				q.ask(func(int) error { return l.fetchCalibrations(exchange, node, ids) })
 			}
 		}
 	}

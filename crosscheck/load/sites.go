@@ -45,7 +45,13 @@ func (l *Load) playSite(ctx context.Context, site int) {
 			l.work.Go(func() { l.lookUp(record.Busy, other, slices.Concat(old, batch)) })
 		}
 		room <- struct{}{}
-		l.work.Go(func() { l.deliver(ctx, node, batch, damage); <-room })
+		l.work.Go(func() {
+			if revision%10 != 0 { // the others send no predictions, and inherit
+				l.scoreFirst(record.Busy, other, batch[0])
+			}
+			l.deliver(ctx, node, batch, damage)
+			<-room
+		})
 		if mischief != nil {
 			l.work.Go(func() { l.send(record.Busy, other, mischief, "") })
 		}

@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"slices"
@@ -92,14 +91,7 @@ func (t *trial) score(site *api.Client, f api.Frame, z int) {
 	for _, positive := range validationTruth() {
 		f.Values = append(f.Values, byte((2*int(positive)-1)*z))
 	}
-	t.must(t.call(func(node int) error {
-		response, err := site.Do(node, "PUT", api.Path(t.name, "/revisions/%d/validation", f.Revision), bytes.NewReader(f.Plain()),
-			"Content-Type", "application/vnd.logitx.uploads")
-		if err == nil {
-			response.Body.Close()
-		}
-		return err
-	}))
+	t.want("scoring", t.predict(site, "initial", f), fmt.Sprint("scored ", f.Revision))
 }
 
 func weights(t *trial) {
@@ -113,12 +105,8 @@ func weights(t *trial) {
 		t.send(site, frames[name])
 	}
 	v := t.newest(0)
-	var voices []rule.Voice
-	for _, e := range v.List {
-		voices = append(voices, rule.Voice{Generation: e.Generation, Positives: e.Positives, Quality: e.Quality, Values: frames[e.Site].Values})
-	}
-	t.want("the voices", len(voices), 2)
-	t.want("the labels", v.Labels, rule.Labels(voices, classes, items, 1))
+	t.want("the receipts", len(v.List), 2)
+	t.want("the labels", v.Labels, t.labelsOf(v, frames, 1))
 	t.amend("a", api.Object{"positives_cap": 1})
 	t.want("the list after a cap", t.newest(0).List, v.List)
 	var exact, compact struct{ Labels [][]int }

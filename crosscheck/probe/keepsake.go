@@ -7,16 +7,18 @@ import (
 
 	"github.com/lanternway/logitx/crosscheck/api"
 	"github.com/lanternway/logitx/crosscheck/record"
+	"github.com/lanternway/logitx/crosscheck/rule"
 )
 
-// A Keepsake is an exchange with all that the load has not: a validation set, scored models, assignments and a manifest.
+// A Keepsake is an exchange with scored models, assignments and a manifest.
 // It is made before the faults and left alone, so that afterwards only disks, snapshots and backups can have carried it.
 type Keepsake struct {
-	t       *trial
-	answers map[string]any
-	acts    []any // the audit log
-	weights []byte
-	shard   int
+	t           *trial
+	answers     map[string]any
+	acts        []any // the audit log
+	weights     []byte
+	calibration rule.Calibration
+	shard       int
 }
 
 // NewKeepsake makes one. What goes wrong in that is reported by Check.
@@ -32,7 +34,10 @@ func NewKeepsake(ctx context.Context, admin *api.Client) *Keepsake {
 		t.send(t.b, frame(0, 7, 1))
 		t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{"shards": 5, "held": []int{3, 14, 15, 26, 53, 58, 97}}, nil), "yes")
 		k.answers, k.acts, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Quality
-		t.want("the weaker model has the least or the full weight", slices.Contains(k.weights, 1) || slices.Contains(k.weights, 128), false)
+		k.calibration = t.calibration(t.newest(0).List[1].Calibration)
+		// Otherwise a score that was lost could pass for one that was kept.
+		t.want("the weaker model has no weight or the full one", slices.Contains(k.weights, 0) || slices.Contains(k.weights, 128), false)
+		t.want("its calibration is the identity", slices.Equal(k.calibration, rule.Identity(classes)), false)
 	})
 	return k
 }
@@ -52,6 +57,7 @@ func (k *Keepsake) Check(ctx context.Context, admin *api.Client, r *record.Recor
 		t.send(t.b, frame(k.shard, 7, 1))
 		for _, e := range t.newest(k.shard).List {
 			t.want("the weights of a model that was scored before", e.Quality, k.weights)
+			t.want("its calibration", t.calibration(e.Calibration), k.calibration)
 		}
 	})
 }

@@ -32,6 +32,7 @@ var probes = map[string]func(*trial){
 	"malformed frames are refused and change nothing":       malformedFrames,
 	"a half-sent upload delays nobody and never counts":     halfSent,
 	"labels are right with quality weights, caps, and JSON": weights,
+	"calibrations and weights are exactly as written":       exactScores,
 	"each role may do only its own part":                    roles,
 	"models are numbered by the written rules":              numbering,
 	"two exports may be slow, and stay whole":               slowExports,

@@ -17,7 +17,8 @@ func roles(t *trial) {
 	for route, allowed := range map[string]string{
 		"/shards/0": "owner site reader admin", "/shards/0/versions/1": "owner site reader admin",
 		receipt: "owner reader admin", receipt + "/content": "owner admin", "/site": "owner site",
-		"/lost":   "owner site admin",
+		"/lost":               "owner site admin",
+		"/calibrations?ids=1": "reader admin", "/quality": "admin",
 		"/export": "reader admin", "/export?uploads=true": "admin",
 		"/sites": "admin", "/coverage": "admin", "/v1/status": "admin", "/v1/audit-log": "admin", "/v1/exchanges": "admin",
 	} {

@@ -25,6 +25,8 @@ type Exchange struct {
 	Bound, HalfLife               int
 	PeriodS, WindowS, HorizonS    float64
 	QuotaBytes                    int // of each site
+	Hospitals                     int // at most; they are the first sites with even numbers, and none of those is ever withdrawn
+	ValidationItems               int
 }
 
 // An Upload stands for its content, which Frame makes again whenever it is needed.
@@ -45,12 +47,44 @@ func SiteNumber(name string) int {
 // ExchangeCap is the positives code at which every exchange is capped.
 const ExchangeCap = 10
 
-// Cap is the highest positives code that counts for a site.
-func Cap(site int) byte {
-	if site%7 == 3 {
-		return 4
+// OwnCap is the positives code at which an administrator caps a site; 0 for the default of its kind.
+func OwnCap(site int) byte {
+	return map[int]byte{3: 2, 5: ExchangeCap + 1}[site%7]
+}
+
+// cap is the highest positives code that counts for a site.
+func (x Exchange) cap(site int) byte {
+	const hospitalCap, clinicCap = 7, 4
+	switch {
+	case OwnCap(site) != 0:
+		return min(OwnCap(site), ExchangeCap)
+	case x.IsHospital(site):
+		return hospitalCap
 	}
-	return ExchangeCap
+	return clinicCap
+}
+
+// IsHospital says how a site is enrolled.
+func (x Exchange) IsHospital(site int) bool { return site%2 == 0 && site/2 < x.Hospitals }
+
+// Region is a site's. There are more regions than pools.
+func Region(site int) int { return site * 7 % 19 }
+
+// poolAndGroup follows "What a receipt fixes" in docs/api.md.
+func (x Exchange) poolAndGroup(site int) (pool, group int) {
+	if x.IsHospital(site) {
+		return 0, site / 2 % 16
+	}
+	if x.IsHospital(2) && x.Sites > 2 {
+		return 1, 0
+	}
+	var regions []int
+	for earlier := 0; !slices.Contains(regions, Region(site)); earlier++ {
+		if !x.IsHospital(earlier) && !slices.Contains(regions, Region(earlier)) {
+			regions = append(regions, Region(earlier))
+		}
+	}
+	return 1 + (len(regions)-1)%16, 0
 }
 
 // ReceiptID is the id that the docs give a receipt.
@@ -58,13 +92,16 @@ func (x Exchange) ReceiptID(u Upload, version int) string {
 	return fmt.Sprintf("%s:%d:%d:%s", x.Name, u.Shard, version, SiteName(u.Site))
 }
 
-// Frame gives an upload's content. Values cover the whole range of a byte.
+// Frame gives an upload's content. Values cover the whole range of a byte. Sites agree on their high bits, some on
+// more than others and some on none, so that the vote has voices to drop and values to clamp.
 func (x Exchange) Frame(u Upload) api.Frame {
+	ownBits := []uint64{0x0f, 0x0f, 0x07, 0x1f, 0x0f, 0x0f, 0xff}[u.Site%7] * 0x0101010101010101
+	shared := rand.NewPCG(uint64(u.Shard), 0)
 	random := rand.NewPCG(uint64(u.Site)<<32|uint64(u.Shard), uint64(u.Revision))
 	size := x.Classes * x.Items
 	values := make([]byte, 0, size+8)
 	for len(values) < size {
-		values = binary.LittleEndian.AppendUint64(values, random.Uint64())
+		values = binary.LittleEndian.AppendUint64(values, random.Uint64()&ownBits|shared.Uint64()&^ownBits)
 	}
 	if u.Variant == 1 {
 		values[size-1]++
@@ -88,21 +125,57 @@ func (x Exchange) positives(u Upload) []byte {
 	return codes
 }
 
-// Entry is how a list must show the receipt that an upload got.
-func (x Exchange) Entry(u Upload, version int) api.Entry {
-	codes := x.positives(u)
-	for c := range codes {
-		codes[c] = min(codes[c], Cap(u.Site))
+// ValidationLabels is class-major. The second class has too few positive cases to be fitted.
+func (x Exchange) ValidationLabels() []byte {
+	random := rand.NewPCG(0, 0)
+	labels := make([]byte, x.Classes*x.ValidationItems)
+	for i := range labels {
+		positive := random.Uint64()%4 == 0
+		if i/x.ValidationItems == 1 {
+			positive = i%x.ValidationItems < 4
+		}
+		if positive {
+			labels[i] = 1
+		}
 	}
-	return api.Entry{Site: SiteName(u.Site), Version: version, Revision: u.Revision, Generation: u.Generation,
-		Positives: codes, Quality: slices.Repeat([]byte{128}, x.Classes)}
+	return labels
 }
 
-// ListSum stands for a list in the record: its length and a hash.
+// Designs is how many different predictions a site's models make in turn. With so few, the judge can fit them all.
+const Designs = 7
+
+// Predictions gives what an upload's model says of the validation set. Sites differ in skill, and some have none.
+func (x Exchange) Predictions(u Upload) api.Frame {
+	random := rand.New(rand.NewPCG(uint64(u.Site), uint64(u.Revision%Designs)))
+	f := api.Frame{Revision: u.Revision, Generation: u.Generation}
+	for range x.Classes {
+		f.Positives = append(f.Positives, byte(random.IntN(12)))
+	}
+	skill := []int{12, 11, 13, 12, 0, 10, 12, 8, 14}[u.Site%9]
+	shift := random.IntN(41) - 30
+	for _, label := range x.ValidationLabels() {
+		f.Values = append(f.Values, byte(shift+skill*int(label)+random.IntN(21)+random.IntN(21)-20))
+	}
+	return f
+}
+
+// Entry is how a list must show the receipt that an upload got, but for its calibration and quality weights.
+// Those depend on what had been scored by then, and a Line records them.
+func (x Exchange) Entry(u Upload, version int) api.Entry {
+	e := api.Entry{Site: SiteName(u.Site), Version: version, Revision: u.Revision, Generation: u.Generation, Positives: x.positives(u)}
+	for c, code := range e.Positives {
+		e.Positives[c] = min(code, x.cap(u.Site))
+	}
+	e.Pool, e.Group = x.poolAndGroup(u.Site)
+	return e
+}
+
+// ListSum stands for a list in the record: its length, and a hash of what Entry gives.
 func ListSum(list []api.Entry) string {
 	var b []byte
 	for _, e := range list {
-		b = append(append(append(appendNumbers(b, e.Version, e.Revision, e.Generation), e.Site...), e.Positives...), e.Quality...)
+		b = appendNumbers(b, e.Version, e.Revision, e.Generation, e.Pool, e.Group)
+		b = append(append(b, e.Site...), e.Positives...)
 	}
 	return fmt.Sprintf("%d/%.16s", len(list), api.Digest(b))
 }

@@ -29,6 +29,10 @@ const (
 	Revoked  = "revoked token"
 	Probe    = "probe"
 	Backup   = "backup"
+	Score    = "score"
+	// A Line is no question. It is what some list showed of a receipt, the first time and whenever that differed.
+	Line        = "line of a list"
+	Calibration = "calibration"
 )
 
 // The forms of a backup.
@@ -61,24 +65,27 @@ type Op struct {
 	Resent    bool `json:",omitempty"` // a kept connection closed with no byte of an answer, so it was sent once more, on a new one
 	Unreached bool `json:",omitempty"` // there was no answer, because nothing listened at the node's address
 
-	Version    int    `json:",omitempty"` // of the receipt, or the one that was read
-	Clock      int    `json:",omitempty"` // the generation of the version, or of the instant
-	ID, Digest string `json:",omitempty"`
-	List       string `json:",omitempty"` // ListSum, unless no list was asked for
-	Oldest     int    `json:",omitempty"` // the oldest generation of an upload in that list
-	Labels     string `json:",omitempty"` // LabelSum
-	Fate       string `json:",omitempty"`
-	EndVersion int    `json:",omitempty"`
-	Versions   []int  `json:",omitempty"`
-	Addresses  []int  `json:",omitempty"` // as places in the credentials, or -1
-	Model      int    `json:",omitempty"` // its id
-	Given      int    `json:",omitempty"` // the revision that a model got
-	Known      bool   `json:",omitempty"`
-	Serving    bool   `json:",omitempty"`
-	Healthy    bool   `json:",omitempty"`
-	Survives   int    `json:",omitempty"`
-	Full       []int  `json:",omitempty"` // the nodes whose disks the status says are full
-	Lost       int    `json:",omitempty"` // payloads that the status says are on no node
+	Version     int    `json:",omitempty"` // of the receipt, or the one that was read
+	Clock       int    `json:",omitempty"` // the generation of the version, or of the instant
+	ID, Digest  string `json:",omitempty"`
+	List        string `json:",omitempty"` // ListSum, unless no list was asked for
+	Oldest      int    `json:",omitempty"` // the oldest generation of an upload in that list
+	Labels      string `json:",omitempty"` // LabelSum
+	Fate        string `json:",omitempty"`
+	EndVersion  int    `json:",omitempty"`
+	Versions    []int  `json:",omitempty"`
+	Addresses   []int  `json:",omitempty"` // as places in the credentials, or -1
+	Model       int    `json:",omitempty"` // its id
+	Given       int    `json:",omitempty"` // the revision that a model got, or the one whose score it has
+	Calibration int    `json:",omitempty"` // its id
+	Map         []byte `json:",omitempty"` // its scales and offsets, unless the answer left it out
+	Quality     []byte `json:",omitempty"`
+	Known       bool   `json:",omitempty"`
+	Serving     bool   `json:",omitempty"`
+	Healthy     bool   `json:",omitempty"`
+	Survives    int    `json:",omitempty"`
+	Full        []int  `json:",omitempty"` // the nodes whose disks the status says are full
+	Lost        int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
 // Answered says whether the operation got an answer that tells something about the exchange.

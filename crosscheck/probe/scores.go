@@ -1,0 +1,150 @@
+package probe
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/crosscheck/api"
+	"github.com/lanternway/logitx/crosscheck/record"
+	"github.com/lanternway/logitx/crosscheck/rule"
+)
+
+// predict gives the revision whose score the model has, as in "scored 7", or the reason of a refusal.
+func (t *trial) predict(site *api.Client, set string, f api.Frame) string {
+	var standing api.Standing
+	err := t.call(func(node int) (err error) {
+		standing, err = site.Score(node, t.name, set, f)
+		return err
+	})
+	if err != nil {
+		return reason(err)
+	}
+	return fmt.Sprint("scored ", standing.ScoredRevision)
+}
+
+func (t *trial) calibration(id int) rule.Calibration {
+	if id == 0 {
+		return rule.Identity(classes)
+	}
+	var given map[int][]byte
+	t.must(t.call(func(node int) (err error) {
+		given, err = t.reader.Calibrations(node, t.name, []int{id})
+		return err
+	}))
+	if given[id] == nil {
+		t.must(fmt.Errorf("calibration %d is named by a list, and cannot be had", id))
+	}
+	return given[id]
+}
+
+// labelsOf works out a version's labels from its list and the frames that were sent, by site.
+func (t *trial) labelsOf(v api.Version, frames map[string]api.Frame, halfLife int) [][]int {
+	var list []rule.Receipt
+	for _, e := range v.List {
+		list = append(list, rule.Receipt{Generation: e.Generation, Pool: e.Pool, Group: e.Group, Positives: e.Positives, Quality: e.Quality,
+			Calibration: t.calibration(e.Calibration), Values: frames[e.Site].Values})
+	}
+	return rule.Labels(list, classes, items, halfLife)
+}
+
+// A panel is a trial's sites, and what the written rule makes of the newest model of each.
+type panel struct {
+	*trial
+	x            record.Exchange
+	calibrations []rule.Calibration
+	losses       [][]int
+	judges       []int
+}
+
+func newPanel(t *trial) *panel {
+	p := &panel{trial: t, x: record.Exchange{Classes: classes, Items: items, Sites: 12, Hospitals: 6, ValidationItems: 200}}
+	t.create(api.Object{"validation_labels": p.x.ValidationLabels(), "shards": 40, "half_life": 0})
+	var sites []api.Object
+	for site := range p.x.Sites {
+		kind := map[bool]string{true: "hospital", false: "clinic"}[p.x.IsHospital(site)]
+		sites = append(sites, api.Object{"name": record.SiteName(site), "kind": kind})
+		p.calibrations = append(p.calibrations, rule.Identity(classes))
+		p.losses = append(p.losses, slices.Repeat([]int{rule.NoLoss}, classes))
+	}
+	t.must(t.call(func(node int) error { return t.admin.EnrolAs(node, t.name, "site", sites) }))
+	return p
+}
+
+func (p *panel) site(site int) *api.Client {
+	return p.a.Sharing(p.admin.TokenOf(p.name, record.SiteName(site)))
+}
+
+func (p *panel) predictions(site, revision int) api.Frame {
+	return p.x.Predictions(record.Upload{Site: site, Revision: revision, Generation: 1})
+}
+
+func (p *panel) score(site, revision int) {
+	f := p.predictions(site, revision)
+	p.want("scoring", p.predict(p.site(site), "initial", f), fmt.Sprint("scored ", revision))
+	p.calibrations[site], p.losses[site] = rule.Score(f.Positives, f.Values, p.x.ValidationLabels())
+	if !slices.Contains(p.judges, site) {
+		p.judges = append(p.judges, site)
+	}
+}
+
+func (p *panel) quality(site int) (weights []byte) {
+	for c := range classes {
+		var hospitals, clinics []int
+		for _, judge := range p.judges {
+			if p.x.IsHospital(judge) {
+				hospitals = append(hospitals, p.losses[judge][c])
+			} else {
+				clinics = append(clinics, p.losses[judge][c])
+			}
+		}
+		weights = append(weights, rule.Quality(p.losses[site][c], rule.Bar(hospitals, clinics)))
+	}
+	return weights
+}
+
+// check has every site upload to a new shard, and holds the version against the rule.
+func (p *panel) check(when string, shard, revision int) {
+	frames := map[string]api.Frame{}
+	for site := range p.x.Sites {
+		f := p.x.Frame(record.Upload{Site: site, Shard: shard, Revision: revision, Generation: 1})
+		frames[record.SiteName(site)] = f
+		p.send(p.site(site), f)
+	}
+	v := p.newest(shard)
+	p.want(when+", the receipts", len(v.List), p.x.Sites)
+	for _, e := range v.List {
+		site := record.SiteNumber(e.Site)
+		p.want(when+", the quality weights of "+e.Site, e.Quality, p.quality(site))
+		p.want(when+", the calibration of "+e.Site, p.calibration(e.Calibration), p.calibrations[site])
+	}
+	p.want(when+", the labels", v.Labels, p.labelsOf(v, frames, 0))
+}
+
+// exactScores goes through every number of judges, and then through all that changes a score or the bar.
+func exactScores(t *trial) {
+	p := newPanel(t)
+	p.check("with no scores", 0, 1)
+	for site := range p.x.Sites {
+		p.score(site, 1)
+		p.check(fmt.Sprint("with scores up to site ", site), 1+site, 1)
+	}
+
+	p.score(0, 2)
+	p.score(0, 3)
+	t.want("a fourth model in one generation", t.predict(p.site(0), "initial", p.predictions(0, 4)), "scored 3")
+	t.want("the third again", t.predict(p.site(0), "initial", p.predictions(0, 3)), "scored 3")
+	other := p.predictions(0, 3)
+	other.Values[0]++
+	t.want("the third with other values", t.predict(p.site(0), "initial", other), "conflict")
+	p.check("with a model that inherits", 20, 4)
+
+	t.amend(record.SiteName(8), api.Object{"positives_cap": 32})
+	t.amend(record.SiteName(2), api.Object{"positives_cap": 32})
+	p.judges = slices.DeleteFunc(p.judges, func(site int) bool { return site == 2 || site == 8 })
+	p.check("with two hospitals capped", 21, 4)
+
+	second := api.Object{"name": "second", "labels": validationTruth()}
+	t.want("a new validation set", t.ask(t.admin, "PUT", "/validation", second, nil), "yes")
+	t.want("predictions of the old set", t.predict(p.site(1), "initial", p.predictions(1, 5)), "wrong_validation_set")
+	p.check("with the scores frozen", 22, 5)
+}

@@ -1,0 +1,118 @@
+package rule
+
+import (
+	"math"
+	"slices"
+)
+
+// NoLoss is a model's loss in a class from which it abstains.
+const NoLoss = -1
+
+var softplus = func() (l [256]int) {
+	for i := range l {
+		l[i] = int(math.Floor(65536*math.Log(1+math.Exp(float64(i-128)/8)) + 0.5))
+	}
+	return l
+}()
+
+// A tally is how many validation items have one value, and how many of those are positive.
+type tally struct{ value, items, positives int }
+
+func cost(tallies []tally, scale, offset int) (sum int) {
+	for _, t := range tallies {
+		y := calibrate(t.value, scale, offset)
+		sum += t.items*softplus[y+128] - 8192*y*t.positives
+	}
+	return sum
+}
+
+// Score gives a model's calibration and its loss in each class. The values and the truth are class-major.
+func Score(positives, values, truth []byte) (Calibration, []int) {
+	classes := len(positives)
+	items := len(truth) / classes
+	calibration := Identity(classes)
+	fit, guess, cases := make([]int, classes), make([]int, classes), make([]int, classes)
+	var allFit, allGuess int
+	for c := range classes {
+		tallies, positive := count(values[c*items:(c+1)*items], truth[c*items:(c+1)*items])
+		if positives[c] == 0 || positive < 5 || items-positive < 5 {
+			continue
+		}
+		scale, offset := bestPair(tallies)
+		calibration[c] = byte(scale)
+		calibration[classes+c] = byte(offset)
+		cases[c] = positive
+		fit[c] = cost(tallies, scale, offset)
+		guess[c] = math.MaxInt
+		for constant := -128; constant <= 127; constant++ {
+			guess[c] = min(guess[c], cost([]tally{{constant, items, positive}}, 16, 0))
+		}
+		allFit += fit[c]
+		allGuess += guess[c]
+	}
+	overall := 1000
+	if allGuess > 0 {
+		overall = 1000 * allFit / allGuess
+	}
+	losses := make([]int, classes)
+	for c := range losses {
+		losses[c] = (cases[c]*(1000*fit[c]/max(guess[c], 1)) + 20*overall) / (cases[c] + 20)
+		if positives[c] == 0 {
+			losses[c] = NoLoss
+		}
+	}
+	return calibration, losses
+}
+
+func count(values, truth []byte) (tallies []tally, positives int) {
+	tallies = make([]tally, 256)
+	for i, z := range values {
+		tallies[z].value = int(int8(z))
+		tallies[z].items++
+		tallies[z].positives += int(truth[i])
+		positives += int(truth[i])
+	}
+	return slices.DeleteFunc(tallies, func(t tally) bool { return t.items == 0 }), positives
+}
+
+func bestPair(tallies []tally) (bestScale, bestOffset int) {
+	least := math.MaxInt
+	for scale := 2; scale <= 32; scale++ {
+		for offset := -128; offset <= 127; offset++ {
+			if total := cost(tallies, scale, offset) + 2560*(scale-16)*(scale-16); total < least {
+				least = total
+				bestScale, bestOffset = scale, offset
+			}
+		}
+	}
+	return bestScale, bestOffset
+}
+
+// Bar is that of one class. It takes the newest losses of the hospitals and of the clinics that can be judges.
+func Bar(hospitals, clinics []int) int {
+	answering := func(losses []int) []int {
+		return slices.DeleteFunc(slices.Sorted(slices.Values(losses)), func(loss int) bool { return loss == NoLoss })
+	}
+	judges := answering(hospitals)
+	if len(judges) < 3 {
+		judges = answering(slices.Concat(hospitals, clinics))
+	}
+	switch {
+	case len(judges) == 0:
+		return 1000
+	case len(judges) == 1:
+		return judges[0]
+	case len(judges) < 5:
+		return judges[1]
+	}
+	return judges[2]
+}
+
+// Quality is the quality weight of a loss.
+func Quality(loss, bar int) byte {
+	if loss == NoLoss || 2*(1000-loss) < 1000-min(bar, 980) {
+		return 0
+	}
+	// Go rounds a negative quotient up, but the clamp makes 0 of it either way.
+	return 1 << clamp((min(bar, 930)-loss+55)/10, 0, 7)
+}
