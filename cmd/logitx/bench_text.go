@@ -28,7 +28,7 @@ func printResult(w io.Writer, r *bench.Result) error {
 			figure(r.ServerCPUS, "s"), formatBytes(int64(r.DiskWrittenBytes)), formatBytes(int64(r.PeakRSSMB*1e6)))
 	}
 	line("generator", "%s of CPU", figure(r.GeneratorCPUS, "s"))
-	line("checked", "%d versions recomputed, %d violations", r.VersionsChecked, len(r.Violations))
+	line("checked", "%d versions recomputed, %d receipts' calibrations fitted again, %d violations", r.VersionsChecked, r.CalibrationsChecked, len(r.Violations))
 	for _, note := range r.Notes {
 		line("note", "%s", note)
 	}

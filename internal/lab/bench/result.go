@@ -61,10 +61,11 @@ type Result struct {
 	GeneratorCPUS    Figure `json:"generator_cpu_s"`
 	RepairLagS       Figure `json:"repair_lag_s"`
 
-	VersionsChecked   int               `json:"versions_checked"`
-	VersionsUnchecked int               `json:"versions_unchecked"`
-	Violations        []check.Violation `json:"violations"`
-	Notes             []string          `json:"notes,omitempty"`
+	CalibrationsChecked int               `json:"calibrations_checked"`
+	VersionsChecked     int               `json:"versions_checked"`
+	VersionsUnchecked   int               `json:"versions_unchecked"`
+	Violations          []check.Violation `json:"violations"`
+	Notes               []string          `json:"notes,omitempty"`
 	// Probes holds all the runs of FindMax.
 	Probes []Probe `json:"probes,omitempty"`
 

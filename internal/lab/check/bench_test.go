@@ -18,8 +18,10 @@ func BenchmarkHeadline(b *testing.B) {
 	const uploads, uploadsPerRead, shards, classes = 1_500_000, 10, 4000, 14
 	h := testHeader(3)
 	h.Exchange.Shards, h.Exchange.ItemsPerShard, h.Exchange.Classes = shards, 500, make([]string, classes)
+	const regions = 8
+	h.Sites, h.ValidationItems = nil, 0
 	for len(h.Sites) < 634 {
-		h.Sites = append(h.Sites, fmt.Sprint("site-", len(h.Sites)))
+		h.Sites = append(h.Sites, history.Site{Name: fmt.Sprint("site-", len(h.Sites)), Region: fmt.Sprint(len(h.Sites) % regions)})
 	}
 	rec, random := history.NewRecorder(h), rand.New(rand.NewPCG(1, 1))
 	zipf := rand.NewZipf(random, 1.1, 1, shards-1)
@@ -30,8 +32,12 @@ func BenchmarkHeadline(b *testing.B) {
 		u := history.Upload{Site: random.Uint32N(634), Shard: pick(), Revision: uint64(i + 1), Generation: 1}
 		v := &versions[u.Shard]
 		v.Number++
-		line := wire.Listed{Site: h.Sites[u.Site], Version: v.Number, Revision: u.Revision, Generation: 1, Positives: make([]byte, classes), Quality: quality}
-		history.Positives(line.Positives, h.Seed, u)
+		line := wire.Listed{Site: h.Sites[u.Site].Name, Version: v.Number, Revision: u.Revision, Generation: 1, Positives: make([]byte, classes), Quality: quality}
+		line.Pool = uint8(1 + u.Site%regions)
+		h.Positives(line.Positives, u.Site, u.Revision)
+		for c, code := range line.Positives {
+			line.Positives[c] = min(code, clinicCap)
+		}
 		v.List = append(slices.DeleteFunc(v.List, func(l wire.Listed) bool { return l.Site == line.Site }), line)
 		id := wire.ReceiptID{Exchange: "x", Shard: u.Shard, Version: v.Number, Site: line.Site}
 		rec.Upload(call, u, &wire.Answer{Receipt: &wire.Receipt{ID: id.String(), Version: v.Number}}, nil)

@@ -28,6 +28,8 @@ type Result struct {
 	VersionsChecked int `json:"versions_checked"`
 	// VersionsUnchecked counts those whose labels were read, but whose inputs the record cannot show.
 	VersionsUnchecked int `json:"versions_unchecked"`
+	// CalibrationsChecked counts the receipts whose calibration was fitted again from what was sent.
+	CalibrationsChecked int `json:"calibrations_checked"`
 	// Receipts counts the distinct uploads that got one.
 	Receipts int `json:"receipts"`
 	// Missed lists the valid uploads that were sent, and got neither a receipt nor a justified final refusal.
@@ -47,6 +49,7 @@ func Check(r *history.Record) Result {
 		total.violate(ruleGarbled, "node %d at %.3fs: %s", g.Node, g.At.Seconds(), g.What)
 	}
 	run.checkGenerations(&total)
+	run.gatherScores(&total)
 
 	// The hottest shard takes longest, so it starts first.
 	order := make([]int, len(r.Shards))
@@ -71,7 +74,7 @@ func Check(r *history.Record) Result {
 	return total.Result
 }
 
-// run is what holds for all shards of a record. It does not change once made.
+// run is what holds for all shards of a record. It does not change once the shards are being checked.
 type run struct {
 	*history.Record
 	shape           wire.Shape
@@ -80,6 +83,8 @@ type run struct {
 	horizon, window time.Duration
 	clock           *generations
 	outages         *outages
+	roster          *roster
+	scores          *scores
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
 	// majorityLosses holds the times in which more than a minority of the disks was lost.
@@ -96,7 +101,7 @@ func newRun(r *history.Record) (*run, error) {
 	c := &run{
 		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
 		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
-		positivesCap: wire.MaxPositivesCode, clock: newGenerations(r), outages: newOutages(r),
+		positivesCap: wire.MaxPositivesCode, clock: newGenerations(r), outages: newOutages(r), roster: newRoster(r),
 		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLosses: majorityLosses(r),
 	}
 	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
@@ -151,6 +156,8 @@ func (c *run) checkShard(number uint32) findings {
 	s.findings.prefix = fmt.Sprintf("shard %d: ", number)
 	s.gatherUploads()
 	s.gatherReceipts()
+	s.checkLines()
+	s.checkCalibrationsKept()
 	s.gatherVersions()
 	s.gatherLosses()
 	s.checkLists()

@@ -19,7 +19,7 @@ import (
 func TestACorrectClusterRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
 	seen := map[history.Outcome]bool{}
-	for seed := range uint64(60) {
+	for seed := range uint64(firstScored + 16) {
 		c := newClients(seed, "")
 		c.lossy = seed%5 > 0
 		record := c.run(2000, seed%7 == 1)

@@ -12,14 +12,28 @@ import (
 
 var errSilence = errors.New("no answer")
 
+// Seeds from firstScored on have a validation set, and some have more sites or more items.
+const firstScored = 60
+
 func testHeader(seed uint64) history.Header {
 	h := history.Header{Seed: seed, Nodes: 3, Start: time.Unix(1e9, 0), Exchange: wire.Settings{
 		Name: "x", Classes: []string{"a", "b", "c"}, Shards: 4, ItemsPerShard: 3,
 		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(3)), HalfLife: new(uint32(seed % 4)),
-		PositivesCap: 1024 >> (seed % 3), Horizon: wire.Duration(6 * time.Second), Window: wire.Duration(2 * time.Second),
+		SiteQuotaBytes: 1 << 30, PositivesCap: []uint32{1024, 4, 32}[seed%3], Horizon: wire.Duration(6 * time.Second), Window: wire.Duration(2 * time.Second),
 	}}
-	for i := range 6 {
-		h.Sites = append(h.Sites, fmt.Sprint("site-", i))
+	sites, hospitals := 6, []int{3, 0, 4, 1, 2}[seed%5]
+	h.Realistic = seed%2 == 0
+	if seed >= firstScored {
+		h.ValidationItems = 60
+		if seed%4 == 2 {
+			sites, hospitals = 22, 20 // so many that they are grouped
+		}
+		if seed%3 == 0 {
+			h.Exchange.ItemsPerShard = 211 // two blocks
+		}
+	}
+	for i := range sites {
+		h.Sites = append(h.Sites, history.Site{Name: fmt.Sprint("site-", i), Hospital: i < hospitals, Region: fmt.Sprint(i % 3)})
 	}
 	return h
 }
@@ -67,7 +81,9 @@ func (c *clients) run(steps int, withdrawals bool) *history.Record {
 			rec, call := c.call(0)
 			rec.Withdrawal(call, 0, nil)
 		case n < 20 || len(c.receipts) == 0:
-			c.upload(c.fresh())
+			u := c.fresh()
+			c.scoreOften(u)
+			c.upload(u)
 		case n < 22:
 			u := c.sent[len(c.sent)-1]
 			u.Flaw = history.OtherContent
@@ -146,5 +162,8 @@ func (c *clients) readSome() {
 		rec.ReadList(call, shard, asked, v, err)
 	} else {
 		rec.Read(call, shard, asked, v, err)
+	}
+	if err == nil {
+		c.fetchCalibrations(wire.CalibrationsOf(v.List))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/wire"
@@ -46,15 +47,31 @@ var compact = sync.OnceValue(func() *[1 << 16]byte {
 // maxDoublings is how far apart the decays of one version can be, as powers of two.
 const maxDoublings = 8
 
-// blender keeps the sums of one list, and moves to another by adding and taking away the difference.
+// blender keeps the voices of one list, and moves to another by adding and taking away the difference.
 type blender struct {
 	members []*upload
-	// sums (N) and weights (W) have 2^doublings divided out.
+	// voices is by voiceKey. Some may be empty.
+	voices map[uint32]*voice
+	// grouped is true if the list has so many hospitals that they share voices.
+	grouped bool
+	// doublings is the power of two that has been divided out of every weight.
+	doublings uint64
+	ballot    ballot
+	present   []byte
+	labels    []uint16
+	encoded   []byte
+}
+
+// A voice is the running sums of a hospital, a group of hospitals or a pool of clinics.
+type voice struct {
+	// sums has the weighted probabilities of each class and item, and weights the total weight of each class.
 	sums, weights []uint64
-	doublings     uint64
-	positives     []byte
-	present       []byte
-	labels        []byte
+	// skilled counts, for each class, the members that answer it with a quality weight above 0.
+	skilled []int
+	// says has the compact form of each mean, plus 128, and then room for reading a whole word at its end.
+	// It is out of date while changed is set.
+	says    []byte
+	changed bool
 }
 
 // checkLabels recomputes a version's labels from the values that were sent, and compares every read of them.
@@ -72,16 +89,25 @@ func (s *shard) checkLabels(v *version, b *blender, listed []*upload, known bool
 	if want[wire.ExactLabels] == nil && want[wire.CompactLabels] == nil {
 		return
 	}
-	if !known || slices.ContainsFunc(listed, func(u *upload) bool { return u.doubtful }) || !s.moveTo(b, v, listed) {
+	if !known || slices.ContainsFunc(listed, s.lacksInputs) || !s.moveTo(b, v, listed) {
 		s.VersionsUnchecked++
 		return
 	}
 	s.VersionsChecked++
+	b.makeLabels(s.shape)
 	for form, r := range want {
-		if r != nil && r.Labels != b.hash(s.shape, wire.LabelForm(form)) {
+		if r != nil && r.Labels != b.hash(wire.LabelForm(form)) {
 			s.violate(ruleLabels, "the %v labels of version %d %v do not follow from the %d uploads that it lists", r.Form, v.number, when(r.Call), len(listed))
 		}
 	}
+}
+
+// lacksInputs is true if the record cannot show an upload's content, its line in a list, or its calibration.
+func (s *shard) lacksInputs(u *upload) bool {
+	if u.doubtful || u.entry == 0 {
+		return true
+	}
+	return s.scores.mapOf(s.lineOf(u).Calibration) == nil
 }
 
 // decayOf splits a model's decay into a factor from the table and a power of two.
@@ -95,16 +121,17 @@ func (c *run) decayOf(generation uint32) (factor, doublings uint64) {
 
 // moveTo makes b hold the sums of listed. It fails only for a list that spans more than the bound, which breaks another rule.
 func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
-	least, most, staying := uint64(math.MaxUint64), uint64(0), 0
+	least, most := uint64(math.MaxUint64), uint64(0)
+	var staying, hospitals int
 	for _, u := range listed {
 		_, doublings := s.decayOf(u.Generation)
 		least, most = min(least, doublings), max(most, doublings)
+		if s.lineOf(u).Pool == hospitalPool {
+			hospitals++
+		}
 	}
 	if most > least && most-least > maxDoublings {
 		return false
-	}
-	if b.sums == nil {
-		b.sums, b.weights, b.positives = make([]uint64, s.shape.Values()), make([]uint64, s.shape.Classes), make([]byte, s.shape.Classes)
 	}
 	for _, u := range listed {
 		if u.blendMark != nil {
@@ -112,71 +139,201 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 			staying++
 		}
 	}
-	afresh := len(b.members)-staying >= staying
+	grouped := hospitals > hospitalGroups
+	afresh := len(b.members)-staying >= staying || grouped != b.grouped
 	for _, u := range b.members {
 		if afresh {
 			u.blendMark = nil
 		} else if u.blendMark != v {
 			u.blendMark = nil
-			s.accumulate(b, u, true)
+			s.accumulate(b, u, -1)
 		}
 	}
-	for _, sums := range [...][]uint64{b.sums, b.weights} {
-		switch {
-		case afresh:
-			clear(sums)
-		case least != b.doublings:
-			// Exact: every weight still in the sums has at least the larger of the two powers as a factor.
-			up, down := max(b.doublings, least)-least, max(b.doublings, least)-b.doublings
-			for i := range sums {
-				sums[i] = sums[i] << up >> down
-			}
+	for _, voice := range b.voices {
+		if afresh {
+			clear(voice.sums)
+			clear(voice.weights)
+			clear(voice.skilled)
+		} else if least != b.doublings {
+			voice.rescale(b.doublings, least)
 		}
 	}
-	b.doublings, b.members = least, append(b.members[:0], listed...)
+	b.grouped = grouped
+	b.doublings = least
+	b.members = append(b.members[:0], listed...)
 	for _, u := range listed {
 		if u.blendMark == nil {
 			u.blendMark = v
-			s.accumulate(b, u, false)
+			s.accumulate(b, u, +1)
 		}
 	}
 	return true
 }
 
-func (s *shard) accumulate(b *blender, u *upload, subtract bool) {
-	s.content = history.Content(s.content, s.Seed, s.shape, u.Upload)
-	s.cappedPositives(b.positives, u.Upload)
-	factor, doublings := s.decayOf(u.Generation)
-	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
-	for c, code := range b.positives {
-		if code == 0 {
-			continue
-		}
-		w := uint64(1) << (code - 1) * fullQuality * factor << (doublings - b.doublings)
-		if subtract {
-			w = -w
-		}
-		b.weights[c] += w
-		sums := b.sums[c*items:][:items]
-		for i, z := range values[c*items:][:items] {
-			sums[i] += w * sigmoid[z]
+// rescale changes the power of two that is divided out. That is exact, because every weight that is still in the sums
+// has the larger of the two powers as a factor.
+func (v *voice) rescale(from, to uint64) {
+	up, down := max(from, to)-to, max(from, to)-from
+	for _, sums := range [...][]uint64{v.sums, v.weights} {
+		for i := range sums {
+			sums[i] = sums[i] << up >> down
 		}
 	}
 }
 
-// hash is what a record holds for the labels of these sums.
-func (b *blender) hash(shape wire.Shape, form wire.LabelForm) uint64 {
-	b.present, b.labels = b.present[:0], b.labels[:0]
-	for c, w := range b.weights {
-		b.present = append(b.present, byte(min(w, 1)))
-		for _, n := range b.sums[c*shape.Items:][:shape.Items] {
-			label := (n + w/2) / max(w, 1)
-			if form == wire.CompactLabels {
-				b.labels = append(b.labels, compact()[label])
-			} else {
-				b.labels = binary.LittleEndian.AppendUint16(b.labels, uint16(label))
-			}
+// voiceKey is the same for two lines of a list exactly if they are of one voice.
+func voiceKey(line *history.Listed, grouped bool) uint32 {
+	const firstGroup, firstHospital = 1 << 8, 2 << 8
+	switch {
+	case line.Pool != hospitalPool:
+		return uint32(line.Pool)
+	case grouped:
+		return firstGroup + uint32(line.Group)
+	}
+	return firstHospital + line.Site
+}
+
+func (b *blender) voiceOf(line *history.Listed, shape wire.Shape) *voice {
+	if b.voices == nil {
+		b.voices = map[uint32]*voice{}
+	}
+	key := voiceKey(line, b.grouped)
+	if b.voices[key] == nil {
+		b.voices[key] = &voice{
+			sums: make([]uint64, shape.Values()), weights: make([]uint64, shape.Classes), skilled: make([]int, shape.Classes),
+			says: make([]byte, shape.Values()+wordBytes),
 		}
 	}
-	return history.HashLabels(b.present, b.labels)
+	return b.voices[key]
+}
+
+// accumulate adds an upload to its voice if sign is +1, and takes it away if sign is -1.
+func (s *shard) accumulate(b *blender, u *upload, sign int) {
+	line := s.lineOf(u)
+	positives, quality := s.WeightsOf(u.entry-1, s.shape.Classes)
+	calibration := s.scores.mapOf(line.Calibration)
+	voice := b.voiceOf(line, s.shape)
+	voice.changed = true
+	s.content = s.Content(s.content, u.Upload)
+	factor, doublings := s.decayOf(u.Generation)
+	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
+	for c, code := range positives {
+		if code == 0 {
+			continue
+		}
+		if quality[c] > 0 {
+			voice.skilled[c] += sign
+		}
+		w := uint64(1) << (code - 1) * uint64(max(quality[c], 1)) * factor << (doublings - b.doublings) * uint64(sign)
+		voice.weights[c] += w
+		probability := probabilities(calibration[c], calibration[s.shape.Classes+c])
+		sums := voice.sums[c*items:][:items]
+		for i, z := range values[c*items:][:items] {
+			sums[i] += w * uint64(probability[z])
+		}
+	}
+}
+
+// calibrate is step 2 of the rule.
+func calibrate(z int8, scale, offset int) int8 {
+	return int8(min(max((scale*int(z)+8)>>4+offset, math.MinInt8), math.MaxInt8))
+}
+
+// calibrated keeps the tables of probabilities, by the bytes of the scale and of the offset.
+var calibrated [256][256]atomic.Pointer[[256]uint16]
+
+// probabilities gives S of each calibrated value, by the byte that was uploaded.
+func probabilities(scale, offset byte) *[256]uint16 {
+	table := calibrated[scale][offset].Load()
+	if table == nil {
+		table = new([256]uint16)
+		for z := range table {
+			table[z] = uint16(sigmoid[byte(calibrate(int8(z), int(scale), int(int8(offset))))])
+		}
+		calibrated[scale][offset].Store(table)
+	}
+	return table
+}
+
+// makeLabels works out the labels of the voices as they are.
+func (b *blender) makeLabels(shape wire.Shape) {
+	b.present = b.present[:0]
+	b.labels = slices.Grow(b.labels[:0], shape.Values())[:shape.Values()]
+	var voters []*voice
+	for c := range shape.Classes {
+		voters = b.votersOf(c, voters[:0])
+		b.present = append(b.present, byte(min(len(voters), 1)))
+		labels := b.labels[c*shape.Items:][:shape.Items]
+		if len(voters) < fewestVoters {
+			weightedMean(labels, voters, c)
+			continue
+		}
+		b.ballot.voters = b.ballot.voters[:0]
+		for _, voice := range voters {
+			voice.speak(shape)
+			b.ballot.voters = append(b.ballot.voters, voter{weight: voice.weights[c], says: voice.says[c*shape.Items:]})
+		}
+		b.ballot.count(labels)
+	}
+}
+
+// votersOf appends the voices that answer a class and do not sit out.
+func (b *blender) votersOf(class int, voters []*voice) []*voice {
+	skilled := 0
+	for _, voice := range b.voices {
+		if voice.weights[class] > 0 {
+			voters = append(voters, voice)
+			skilled += min(voice.skilled[class], 1)
+		}
+	}
+	if skilled < fewestVoters {
+		return voters
+	}
+	return slices.DeleteFunc(voters, func(v *voice) bool { return v.skilled[class] == 0 })
+}
+
+// weightedMean is step 4 of the rule. With no voices every label is 0.
+func weightedMean(labels []uint16, voices []*voice, class int) {
+	var total uint64
+	for _, voice := range voices {
+		total += voice.weights[class]
+	}
+	for i := range labels {
+		sum := total / 2
+		for _, voice := range voices {
+			sum += voice.sums[class*len(labels)+i]
+		}
+		labels[i] = uint16(sum / max(total, 1))
+	}
+}
+
+// speak brings says up to date.
+func (v *voice) speak(shape wire.Shape) {
+	if !v.changed {
+		return
+	}
+	v.changed = false
+	nearest := compact()
+	for c, w := range v.weights {
+		if w == 0 {
+			continue
+		}
+		says := v.says[c*shape.Items:][:shape.Items]
+		for i, sum := range v.sums[c*shape.Items:][:shape.Items] {
+			says[i] = nearest[uint16((sum+w/2)/w)] + 128
+		}
+	}
+}
+
+// hash is what a record holds for the labels that were last made.
+func (b *blender) hash(form wire.LabelForm) uint64 {
+	b.encoded = b.encoded[:0]
+	for _, label := range b.labels {
+		if form == wire.CompactLabels {
+			b.encoded = append(b.encoded, compact()[label])
+		} else {
+			b.encoded = binary.LittleEndian.AppendUint16(b.encoded, label)
+		}
+	}
+	return history.HashLabels(b.present, b.encoded)
 }

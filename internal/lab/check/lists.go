@@ -71,11 +71,11 @@ func (s *shard) checkLists() {
 // agreedList returns a read that has the version's list, or nil, having checked that all of them agree.
 func (s *shard) agreedList(v *version) (first *history.Read) {
 	// Two machines' records hold the same line as different entries.
-	lines := func(r *history.Read) (all []history.Entry) {
+	lines := func(r *history.Read) (all []history.Listed) {
 		for _, i := range r.List.Append(nil) {
 			all = append(all, s.Entries[i])
 		}
-		slices.SortFunc(all, func(a, b history.Entry) int { return cmp.Compare(a.Version, b.Version) })
+		slices.SortFunc(all, func(a, b history.Listed) int { return cmp.Compare(a.Version, b.Version) })
 		return all
 	}
 	for i := range v.reads {

@@ -2,10 +2,10 @@ package check
 
 import (
 	"encoding/binary"
-	"math/big"
 	"slices"
 	"time"
 
+	plain "github.com/lanternway/logitx/crosscheck/rule"
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -25,6 +25,7 @@ type model struct {
 	withdrawn   map[uint32]bool
 	receipts    []*modelReceipt
 	versions    [][]modelVersion // by shard
+	scores      []*modelScore    // a calibration's id is its place here, from 1
 }
 
 type modelReceipt struct {
@@ -32,6 +33,7 @@ type modelReceipt struct {
 	version, endVersion uint64
 	fate                string
 	ended               time.Duration
+	line                wire.Listed
 }
 
 type modelVersion struct {
@@ -113,8 +115,8 @@ func (m *model) withdraw(site uint32) {
 func refused(reason wire.Reason) *wire.Answer { return &wire.Answer{Refusal: wire.Refuse(reason, "")} }
 
 func (m *model) receipt(r *modelReceipt) *wire.Receipt {
-	id := wire.ReceiptID{Exchange: m.Exchange.Name, Shard: r.Shard, Version: r.version, Site: m.Sites[r.Site]}
-	receipt := &wire.Receipt{ID: id.String(), Version: r.version, Digest: history.Content(nil, m.Seed, m.Shape(), r.Upload).Digest()}
+	id := wire.ReceiptID{Exchange: m.Exchange.Name, Shard: r.Shard, Version: r.version, Site: m.Sites[r.Site].Name}
+	receipt := &wire.Receipt{ID: id.String(), Version: r.version, Digest: m.Content(nil, r.Upload).Digest()}
 	if m.buggy("gives a wrong digest") {
 		receipt.Digest[3]++
 	}
@@ -173,7 +175,7 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 	case m.overQuota(u):
 		return refused(wire.OverQuota)
 	}
-	r := &modelReceipt{Upload: u, fate: "live"}
+	r := &modelReceipt{Upload: u, fate: "live", line: m.issue(u)}
 	m.publish(u.Shard, r, func(old *modelReceipt) string {
 		if old.Site == u.Site && !m.buggy("keeps two voices") {
 			return "replaced"
@@ -195,7 +197,7 @@ func (m *model) fate(r *modelReceipt) (*wire.Fate, error) {
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	f := &wire.Fate{
-		Receipt: *m.receipt(r), Site: m.Sites[r.Site], Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
+		Receipt: *m.receipt(r), Site: m.Sites[r.Site].Name, Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
 		Fate: r.fate, EndVersion: r.endVersion,
 	}
 	switch {
@@ -248,55 +250,47 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 	return v, nil
 }
 
-// fill is docs/consensus.md to the letter, in integers of any size.
+// fill has the labels from the crosscheck's plain form of the rule, so that each checker also checks the other.
 func (m *model) fill(v *wire.Version, members []*modelReceipt) {
-	classes, items := v.Shape.Classes, v.Shape.Items
-	weights, sums := make([]big.Int, classes), make([]big.Int, v.Shape.Values())
+	var list []plain.Receipt
 	for _, r := range members {
-		content := history.Content(nil, m.Seed, v.Shape, r.Upload)
-		line := wire.Listed{Site: m.Sites[r.Site], Version: r.version, Revision: r.Revision, Generation: r.Generation}
-		for c, code := range content.Positives(classes) {
-			for wire.Positives(code) > m.Exchange.PositivesCap {
-				code--
-			}
-			line.Positives, line.Quality = append(line.Positives, code), append(line.Quality, 128)
-			w := big.NewInt(int64(wire.Positives(code)) * 128)
-			if halfLife := *m.Exchange.HalfLife; halfLife != 0 {
-				step := 16 * r.Generation / halfLife
-				w.Lsh(w.Mul(w, big.NewInt(int64(decay[step%16]))), uint(step/16))
-			}
-			weights[c].Add(&weights[c], w)
-			for i := c * items; i < (c+1)*items; i++ {
-				sums[i].Add(&sums[i], new(big.Int).Mul(w, big.NewInt(int64(sigmoid[content.Values(classes)[i]]))))
-			}
-		}
+		line := r.line
+		line.Version = r.version
+		list = append(list, m.inputs(line, r.Upload))
 		if m.buggy("lists a wrong weight") {
+			line.Positives = slices.Clone(line.Positives)
 			line.Positives[0]++
 		}
 		if m.buggy("lists what nobody sent") {
 			line.Revision += 1000
 		}
+		if m.buggy("changes a receipt's weights") {
+			line.Quality = make([]byte, len(line.Quality))
+		}
 		if v.HasList {
 			v.List = append(v.List, line)
 		}
 	}
-	v.Present = make([]byte, classes)
-	for i := range sums {
-		var label uint16
-		if n, w := &sums[i], &weights[i/items]; w.Sign() > 0 {
-			v.Present[i/items] = 1
-			label = uint16(n.Div(n.Add(n.Lsh(n, 1), w), new(big.Int).Lsh(w, 1)).Uint64())
+	if v.Form == wire.NoLabels {
+		return
+	}
+	for c, class := range plain.Labels(list, v.Shape.Classes, v.Shape.Items, int(*m.Exchange.HalfLife)) {
+		v.Present = append(v.Present, byte(min(len(class), 1)))
+		if class == nil {
+			class = make([]int, v.Shape.Items)
 		}
-		if i == 3 && m.buggy("gets one label wrong") {
-			label ^= 1
+		if c == 1 && m.buggy("gets one label wrong") {
+			class[0] ^= 1
 		}
-		if v.Form == wire.CompactLabels {
-			v.Labels = append(v.Labels, compact()[label])
-		} else {
-			v.Labels = binary.LittleEndian.AppendUint16(v.Labels, label)
+		for _, label := range class {
+			if v.Form == wire.CompactLabels {
+				v.Labels = append(v.Labels, compact()[label])
+			} else {
+				v.Labels = binary.LittleEndian.AppendUint16(v.Labels, uint16(label))
+			}
 		}
 	}
 	if v.Form == wire.CompactLabels {
-		v.Labels = wire.AppendPacked(nil, v.Labels, classes)
+		v.Labels = wire.AppendPacked(nil, v.Labels, v.Shape.Classes)
 	}
 }

@@ -31,15 +31,19 @@ var (
 	ruleRefusedCounts = rule{"P1", "refused-never-counts"}
 	ruleTooOld        = rule{"P1", "too-old-past-horizon"}
 
-	ruleMonotonic     = rule{"P2", "versions-only-increase"}
-	ruleOneMeaning    = rule{"P2", "one-number-one-version"}
-	ruleExactList     = rule{"P2", "exact-list"}
-	ruleOneVoice      = rule{"P2", "one-voice"}
-	ruleRevisionOrder = rule{"P2", "revision-order"}
-	ruleWithinBound   = rule{"P2", "within-bound"}
-	ruleWeights       = rule{"P2", "weights"}
-	ruleLabels        = rule{"P2", "labels"}
-	ruleEarlier       = rule{"P2", "earlier-versions-kept"}
+	ruleMonotonic       = rule{"P2", "versions-only-increase"}
+	ruleOneMeaning      = rule{"P2", "one-number-one-version"}
+	ruleExactList       = rule{"P2", "exact-list"}
+	ruleOneVoice        = rule{"P2", "one-voice"}
+	ruleRevisionOrder   = rule{"P2", "revision-order"}
+	ruleWithinBound     = rule{"P2", "within-bound"}
+	ruleWeights         = rule{"P2", "weights"}
+	rulePools           = rule{"P2", "pools"}
+	ruleCalibration     = rule{"P2", "calibration"}
+	ruleOneCalibration  = rule{"P2", "one-id-one-calibration"}
+	ruleCalibrationKept = rule{"P2", "calibrations-kept"}
+	ruleLabels          = rule{"P2", "labels"}
+	ruleEarlier         = rule{"P2", "earlier-versions-kept"}
 
 	ruleStaleAccepted  = rule{"P3", "stale-refused"}
 	ruleFutureAccepted = rule{"P3", "future-not-accepted"}
@@ -57,6 +61,7 @@ var (
 	ruleCutOffHangs   = rule{"P4", "cut-off-does-not-hang"}
 	ruleNeedsMajority = rule{"P4", "needs-sound-majority"}
 
+	ruleScores  = rule{"API", "scores"}
 	ruleGarbled = rule{"API", "garbled-answer"}
 	ruleRecord  = rule{"record", "incomplete"}
 )
@@ -97,6 +102,7 @@ func (f *findings) add(part *findings) {
 	}
 	f.VersionsChecked += part.VersionsChecked
 	f.VersionsUnchecked += part.VersionsUnchecked
+	f.CalibrationsChecked += part.CalibrationsChecked
 	f.Receipts += part.Receipts
 	f.Missed = append(f.Missed, part.Missed...)
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -10,9 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/wire"
 )
-
-// fullQuality is every quality weight in an exchange with no validation set.
-const fullQuality = 128
 
 // upload is all that is known of one identity with one content.
 type upload struct {
@@ -31,6 +27,8 @@ type upload struct {
 	next *upload
 	// lastListed and absentFrom bound the version that ended it: above the first, and at most the second (0 if none is known).
 	lastListed, absentFrom uint64
+	// entry is 1 more than the index of its first line in the shard's Entries; 0 if no list that was read has it.
+	entry uint32
 	// doubtful is set if it counted without a receipt, and the record cannot tell with which of two contents.
 	doubtful bool
 	// mark is the last version whose list was found to have it, and blendMark the last whose sums did.
@@ -100,7 +98,7 @@ func (s *shard) gatherAttempts(u *upload) {
 			continue
 		}
 		if u.receipt == nil {
-			s.content = history.Content(s.content, s.Seed, s.shape, u.Upload)
+			s.content = s.Content(s.content, u.Upload)
 			digest = history.ShortDigest(wire.Content(s.content).Digest())
 			u.receipt, u.version = a, a.Version
 			s.Receipts++
@@ -122,15 +120,8 @@ func (s *shard) gatherAttempts(u *upload) {
 // gatherReceipts adds what lists and fates say has counted, and checks that the receipts can all be true at once.
 func (s *shard) gatherReceipts() {
 	s.entries = make([]*upload, len(s.Entries))
-	positives, quality := make([]byte, s.shape.Classes), bytes.Repeat([]byte{fullQuality}, s.shape.Classes)
-	for i, e := range s.Entries {
-		if s.entries[i] = s.claim(e); s.entries[i] == nil {
-			continue
-		}
-		s.cappedPositives(positives, s.entries[i].Upload)
-		if ev, au := s.WeightsOf(uint32(i), s.shape.Classes); !bytes.Equal(ev, positives) || !bytes.Equal(au, quality) {
-			s.violate(ruleWeights, "%v is listed with positives codes %v and quality weights %v, not %v and %v", s.entries[i], ev, au, positives, quality)
-		}
+	for i, line := range s.Entries {
+		s.entries[i] = s.claim(line.Entry)
 	}
 	for _, f := range s.Fates {
 		if f.Outcome == history.OK {
@@ -222,13 +213,6 @@ func (s *shard) receiptAt(version uint64) *upload {
 		return s.receipts[i]
 	}
 	return nil
-}
-
-func (c *run) cappedPositives(codes []byte, u history.Upload) {
-	history.Positives(codes, c.Seed, u)
-	for i, code := range codes {
-		codes[i] = min(code, c.positivesCap)
-	}
 }
 
 // runs yields the stretches of neighbours that are alike.

@@ -30,14 +30,17 @@ func newStream(keys ...uint64) stream {
 	return s
 }
 
-// Content derives an upload's content into buf, which it grows if need be. The values are incompressible
-// and differ for every seed, identity and flaw, so a record need not hold them.
-func Content(buf []byte, seed uint64, shape wire.Shape, u Upload) wire.Content {
-	c := wire.Content(slices.Grow(buf[:0], shape.ContentBytes())[:shape.ContentBytes()])
-	le.PutUint32(c, u.Generation)
-	Positives(c.Positives(shape.Classes), seed, u)
-	s := newStream(seed, uint64(u.Site), u.Revision, uint64(u.Shard), uint64(u.Flaw))
+// Content derives an upload's content into buf, which it grows if need be. The values differ for every seed,
+// identity and flaw, so a record need not hold them.
+func (h *Header) Content(buf []byte, u Upload) wire.Content {
+	shape := h.Shape()
+	c := h.newContent(buf, shape, u)
 	values := c.Values(shape.Classes)
+	if h.Realistic {
+		h.predict(values, u)
+		return c
+	}
+	s := h.streamOf(u)
 	for ; len(values) >= 8; values = values[8:] {
 		le.PutUint64(values, s.next())
 	}
@@ -47,11 +50,28 @@ func Content(buf []byte, seed uint64, shape wire.Shape, u Upload) wire.Content {
 	return c
 }
 
-// Positives derives the positives codes of an upload's model. One in twelve abstains.
-func Positives(codes []byte, seed uint64, u Upload) {
-	s := newStream(seed, uint64(u.Site), u.Revision)
+// newContent fills in all but the values.
+func (h *Header) newContent(buf []byte, shape wire.Shape, u Upload) wire.Content {
+	c := wire.Content(slices.Grow(buf[:0], shape.ContentBytes())[:shape.ContentBytes()])
+	le.PutUint32(c, u.Generation)
+	h.Positives(c.Positives(shape.Classes), u.Site, u.Revision)
+	return c
+}
+
+func (h *Header) streamOf(u Upload) stream {
+	return newStream(h.Seed, uint64(u.Site), u.Revision, uint64(u.Shard), uint64(u.Flaw))
+}
+
+// Positives derives the positives codes of a model. It abstains from one class in twelve, unless it is a realistic
+// hospital's, which declares nothing instead.
+func (h *Header) Positives(codes []byte, site uint32, revision uint64) {
+	s := newStream(h.Seed, uint64(site), revision)
+	answersAll := h.Realistic && h.Sites[site].Hospital
 	for c := range codes {
 		codes[c] = byte(s.next() % (wire.MaxPositivesCode + 1))
+		if codes[c] == 0 && answersAll {
+			codes[c] = wire.UndeclaredPositives
+		}
 	}
 }
 

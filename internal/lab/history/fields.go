@@ -39,6 +39,7 @@ func (f *fields) upTo(limit uint64) uint64 {
 	return n
 }
 
+func (f *fields) u8() uint8          { return uint8(f.upTo(math.MaxUint8)) }
 func (f *fields) u32() uint32        { return uint32(f.upTo(math.MaxUint32)) }
 func (f *fields) u64() uint64        { return f.upTo(math.MaxUint64) }
 func (f *fields) flag() bool         { return f.upTo(1) == 1 }

@@ -44,7 +44,7 @@ type entryIndex map[uint64]uint32
 
 // intern returns the index of an entry, adding it if it is new. Lines that disagree
 // about one receipt become separate entries, for the checker to find.
-func (x entryIndex) intern(s *Shard, e Entry, positives, quality []byte) uint32 {
+func (x entryIndex) intern(s *Shard, e Listed, positives, quality []byte) uint32 {
 	if i, ok := x[e.Version]; ok && s.Entries[i] == e {
 		if ev, au := s.WeightsOf(i, len(positives)); bytes.Equal(ev, positives) && bytes.Equal(au, quality) {
 			return i

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	maxLineBytes = 64 << 20
-	maxShards    = 1 << 24
+	maxLineBytes       = 64 << 20
+	maxShards          = 1 << 24
+	maxValidationItems = 1 << 24
 )
 
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
@@ -117,6 +118,17 @@ func (p *parser) line(kind string) {
 		r.Generations = append(r.Generations, GenerationRead{p.call(), p.u32(), p.u32()})
 	case "withdrawal":
 		r.Withdrawals = append(r.Withdrawals, Withdrawal{p.call(), p.index(len(r.Sites))})
+	case "score":
+		s := Score{Call: p.call()}
+		s.Model = Model{Site: p.index(len(r.Sites)), Revision: p.u64(), Generation: p.u32()}
+		s.ScoredRevision = p.u64()
+		r.Scores = append(r.Scores, s)
+	case "calibration":
+		c := CalibrationRead{Call: p.call(), ID: wire.CalibrationID(p.u64())}
+		if p.rest != "" {
+			c.Map = p.bytes(2 * len(r.Exchange.Classes))
+		}
+		r.Calibrations = append(r.Calibrations, c)
 	case "upload", "lookup":
 		a := Attempt{Call: p.call(), Lookup: kind == "lookup"}
 		a.Shard, a.Site, a.Revision, a.Generation = p.u32(), p.index(len(r.Sites)), p.u64(), p.u32()
@@ -125,7 +137,7 @@ func (p *parser) line(kind string) {
 		s.Attempts = append(s.Attempts, a)
 	case "entry":
 		s, classes := &r.Shards[p.index(len(r.Shards))], len(r.Exchange.Classes)
-		s.Entries = append(s.Entries, p.entry())
+		s.Entries = append(s.Entries, Listed{p.entry(), wire.CalibrationID(p.u64()), p.u8(), p.u8()})
 		s.Weights = append(append(s.Weights, p.bytes(classes)...), p.bytes(classes)...)
 	case "read":
 		p.read()
@@ -144,10 +156,13 @@ func (p *parser) header() {
 	switch {
 	case len(h.Sites) == 0 || len(x.Classes) == 0 || x.ItemsPerShard == 0 || x.Shards == 0 || x.Shards > maxShards:
 		p.fail("the header needs sites, and an exchange with classes, items and shards")
+	case h.ValidationItems < 0 || h.ValidationItems > maxValidationItems:
+		p.fail("a validation set cannot have %d items", h.ValidationItems)
 	case r.Machines == 0:
 		r.Header, r.Shards = h, make([]Shard, x.Shards)
-	case h.Seed != r.Seed || !slices.Equal(h.Sites, r.Sites) || !reflect.DeepEqual(x, r.Exchange):
-		p.fail("it is of another run than the first record: the seed, the sites or the exchange differ")
+	case h.Seed != r.Seed || h.Realistic != r.Realistic || h.ValidationItems != r.ValidationItems ||
+		!slices.Equal(h.Sites, r.Sites) || !reflect.DeepEqual(x, r.Exchange):
+		p.fail("it is of another run than the first record: the seed, the values, the sites or the exchange differ")
 	default:
 		r.ClockError = max(r.ClockError, h.ClockError)
 		r.Slack = 2 * time.Duration(r.ClockError)

@@ -15,7 +15,7 @@ import (
 
 func sample(t testing.TB) (*Record, string) {
 	rec := NewRecorder(Header{
-		Seed: 7, Sites: []string{"a", "b"}, Nodes: 3, Start: time.Unix(1e9, 5),
+		Seed: 7, Sites: []Site{{Name: "a", Hospital: true}, {Name: "b", Region: "r"}}, Realistic: true, ValidationItems: 9, Nodes: 3, Start: time.Unix(1e9, 5),
 		Exchange: wire.Settings{Name: "x", Classes: []string{"p", "q"}, Shards: 2, ItemsPerShard: 1},
 	})
 	c, u := Call{Sent: -5, Done: 9, Node: 2, Limited: true}, Upload{Site: 1, Shard: 1, Revision: 3, Generation: 4}
@@ -28,13 +28,15 @@ func sample(t testing.TB) (*Record, string) {
 		Present: []byte{1, 0}, Form: wire.ExactLabels, Labels: []byte{1, 2, 0, 0}, HasList: true,
 		List: []wire.Listed{
 			{Site: "a", Version: 2, Revision: 1, Generation: 3, Positives: []byte{1, 0}, Quality: []byte{128, 128}},
-			{Site: "b", Version: 6, Revision: 3, Generation: 4, Positives: []byte{11, 0}, Quality: []byte{128, 128}},
+			{Site: "b", Version: 6, Revision: 3, Generation: 4, Calibration: 70, Pool: 2, Group: 3, Positives: []byte{11, 0}, Quality: []byte{128, 128}},
 		},
 	}, nil)
 	rec.ReadList(c, 0, 4, nil, wire.Refuse(wire.TooOld, ""))
 	rec.Fate(c, 1, 1, 6, &wire.Fate{Receipt: receipt, Site: "b", Shard: 1, Revision: 3, Generation: 4, Fate: "expired", EndVersion: 8}, nil)
 	rec.Generation(c, wire.Generation{Generation: 4, OldestAccepted: 1}, nil)
 	rec.Withdrawal(c, 1, nil)
+	rec.Score(c, Model{Site: 1, Revision: 3, Generation: 4}, 2, nil)
+	rec.Calibrations(c, []wire.CalibrationID{69, 70}, []*wire.Calibration{{ID: 70, Scale: []uint8{2, 32}, Offset: []int8{-3, 4}}}, nil)
 	rec.Fault(Fault{Do: "cut", Node: 1, Note: "from all", From: 1, To: 2})
 	rec.Garbled(c, "two\nlines")
 	var file strings.Builder
@@ -71,13 +73,14 @@ func TestContentIsNewAndIncompressible(t *testing.T) {
 	shape, seen := wire.Shape{Classes: 14, Items: 501}, map[string]bool{}
 	for _, u := range []Upload{{}, {Site: 1}, {Shard: 1}, {Revision: 1}, {Flaw: OtherContent}} {
 		for seed := range uint64(2) {
-			content := Content(nil, seed, shape, u)
+			h := Header{Seed: seed, Exchange: wire.Settings{Classes: make([]string, shape.Classes), ItemsPerShard: uint32(shape.Items)}}
+			content := h.Content(nil, u)
 			values := content.Values(shape.Classes)
 			if seen[string(values[:8])] || len(wire.AppendPacked(nil, values, shape.Classes)) < len(values) {
 				t.Errorf("seed %d, %+v: the values repeat or compress", seed, u)
 			}
 			seen[string(values[:8])] = true
-			if !bytes.Equal(content, Content(bytes.Repeat([]byte{9}, 9000), seed, shape, u)) {
+			if !bytes.Equal(content, h.Content(bytes.Repeat([]byte{9}, 9000), u)) {
 				t.Errorf("seed %d, %+v: the content depends on the buffer", seed, u)
 			}
 		}

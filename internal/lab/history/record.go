@@ -14,9 +14,14 @@ type Header struct {
 	Seed uint64 `json:"seed"`
 	// Exchange is as the cluster described it, with every default filled in.
 	Exchange wire.Settings `json:"exchange"`
-	// Sites names every site of the run, on any load machine. Events refer to a site by its index here.
-	Sites []string `json:"sites"`
-	Nodes int      `json:"nodes"`
+	// Realistic is set if the values are like real predictions. Otherwise they are incompressible.
+	Realistic bool `json:"realistic,omitempty"`
+	// ValidationItems is the size of the exchange's validation set; 0 if it has none.
+	ValidationItems int `json:"validation_items,omitempty"`
+	// Sites has every site of the run, on any load machine. Events refer to a site by its index here.
+	// If there is one load machine, this is the order in which they were enrolled.
+	Sites []Site `json:"sites"`
+	Nodes int    `json:"nodes"`
 	// Zones is how many the cluster has, if any. Where the record has faults, the first so many nodes are the voters.
 	Zones int `json:"zones,omitempty"`
 	// Parts is how many load machines shared the run; 0 if that is not known.
@@ -25,6 +30,13 @@ type Header struct {
 	Start time.Time `json:"start"`
 	// ClockError bounds how far this machine's wall clock may be from true time. It matters only between load machines.
 	ClockError wire.Duration `json:"clock_error,omitzero"`
+}
+
+// Site is how a site was enrolled.
+type Site struct {
+	Name     string `json:"name"`
+	Hospital bool   `json:"hospital,omitempty"`
+	Region   string `json:"region,omitempty"`
 }
 
 // Shape is that of one upload.
@@ -38,12 +50,14 @@ type Record struct {
 	// Machines is how many load machines' records this one joins.
 	Machines int
 	// Slack bounds the error in comparing the times of two of them.
-	Slack       time.Duration
-	Shards      []Shard
-	Generations []GenerationRead
-	Withdrawals []Withdrawal
-	Faults      []Fault
-	Garbled     []Garbled
+	Slack        time.Duration
+	Shards       []Shard
+	Generations  []GenerationRead
+	Withdrawals  []Withdrawal
+	Scores       []Score
+	Calibrations []CalibrationRead
+	Faults       []Fault
+	Garbled      []Garbled
 }
 
 // Shard is the part of a record that concerns one shard. The bulky slices hold no pointers, to spare the collector.
@@ -52,7 +66,7 @@ type Shard struct {
 	Reads    []Read
 	Fates    []Fate
 	// Entries holds each distinct line of the lists that were read, once.
-	Entries []Entry
+	Entries []Listed
 	// Weights holds each entry's positives codes and then its quality weights.
 	Weights []byte
 }
@@ -121,10 +135,39 @@ type Read struct {
 	HasList bool
 }
 
-// Entry is one line of a version's list.
+// Entry says which upload a receipt is for.
 type Entry struct {
 	Site, Generation  uint32
 	Version, Revision uint64
+}
+
+// Listed is one line of a version's list, but for its weights.
+type Listed struct {
+	Entry
+	Calibration wire.CalibrationID
+	Pool, Group uint8
+}
+
+// Model determines, with the seed, what a site predicts for the validation set.
+type Model struct {
+	Site, Generation uint32
+	Revision         uint64
+}
+
+// Score is one sending of a model's predictions for the validation set.
+type Score struct {
+	Call
+	Model
+	// ScoredRevision is the model whose score it was said to have: its own, an earlier one, or 0 for none.
+	ScoredRevision uint64
+}
+
+// CalibrationRead is what one answer said of one calibration that was asked for.
+type CalibrationRead struct {
+	Call
+	ID wire.CalibrationID
+	// Map has the scales and then the offsets. It is nil if the answer left the calibration out.
+	Map []byte
 }
 
 // Fate is one question about the receipt that Site got with Version.

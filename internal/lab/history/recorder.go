@@ -20,6 +20,9 @@ type Recorder struct {
 
 	mu     sync.Mutex // guards what is not in a shard
 	record Record
+	// named has the calibrations that lists have named, in the order in which they were first seen.
+	named   []wire.CalibrationID
+	isNamed map[wire.CalibrationID]bool
 }
 
 type shardLock struct {
@@ -38,8 +41,9 @@ func NewRecorder(h Header) *Recorder {
 		start: h.Start, sites: map[string]uint32{}, locks: make([]shardLock, h.Exchange.Shards),
 		record: Record{Header: h, Machines: 1, Shards: make([]Shard, h.Exchange.Shards)},
 	}
-	for i, name := range h.Sites {
-		r.sites[name] = uint32(i)
+	r.isNamed = map[wire.CalibrationID]bool{}
+	for i, site := range h.Sites {
+		r.sites[site.Name] = uint32(i)
 	}
 	for i := range r.locks {
 		r.locks[i].index = entryIndex{}
@@ -130,7 +134,12 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 				continue
 			}
 			e := Entry{Site: site, Generation: line.Generation, Version: line.Version, Revision: line.Revision}
-			l.scratch = append(l.scratch, l.index.intern(s, e, line.Positives, line.Quality))
+			known := len(s.Entries)
+			index := l.index.intern(s, Listed{e, line.Calibration, line.Pool, line.Group}, line.Positives, line.Quality)
+			l.scratch = append(l.scratch, index)
+			if len(s.Entries) > known && line.Calibration != wire.Identity {
+				r.noteNamed(line.Calibration)
+			}
 		}
 		if list := NewList(l.scratch); list != l.last {
 			l.last = list
@@ -140,6 +149,65 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 	s.Reads = append(s.Reads, read)
 }
 
+func (r *Recorder) noteNamed(id wire.CalibrationID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.isNamed[id] {
+		r.isNamed[id] = true
+		r.named = append(r.named, id)
+	}
+}
+
+// NamedCalibrations gives those that the lists so far have named. A later call gives the same ones first.
+func (r *Recorder) NamedCalibrations() []wire.CalibrationID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.named
+}
+
+// Calibrations records the answer to a request for calibrations. A request with no answer shows nothing, and is left out.
+func (r *Recorder) Calibrations(c Call, asked []wire.CalibrationID, given []*wire.Calibration, err error) {
+	if err != nil {
+		if r.failure(c, err).Final() {
+			r.Garbled(c, "a request for calibrations was refused: %v", err)
+		}
+		return
+	}
+	c.Outcome = OK
+	reads := make([]CalibrationRead, len(asked))
+	for i, id := range asked {
+		reads[i] = CalibrationRead{Call: c, ID: id}
+		if len(given) > 0 && given[0].ID == id && len(given[0].Scale) == len(r.record.Exchange.Classes) {
+			reads[i].Map = slices.Clone(given[0].Scale)
+			for _, offset := range given[0].Offset {
+				reads[i].Map = append(reads[i].Map, byte(offset))
+			}
+			given = given[1:]
+		}
+	}
+	if len(given) > 0 {
+		r.Garbled(c, "calibration %d was not asked for, is out of order, or has the wrong size", given[0].ID)
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Calibrations = append(r.record.Calibrations, reads...)
+}
+
+// Score records one sending of a model's predictions for the validation set, and whose score it was said to have.
+func (r *Recorder) Score(c Call, m Model, scoredRevision uint64, err error) {
+	score := Score{Call: c, Model: m}
+	if err != nil {
+		score.Outcome = r.failure(c, err)
+	} else {
+		score.Outcome = OK
+		score.ScoredRevision = scoredRevision
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Scores = append(r.record.Scores, score)
+}
+
 // Fate records a question about the receipt that a site got on a shard with the given version.
 func (r *Recorder) Fate(c Call, site, shard uint32, version uint64, answer *wire.Fate, err error) {
 	f := Fate{Call: c, Entry: Entry{Site: site, Version: version}}
@@ -147,7 +215,7 @@ func (r *Recorder) Fate(c Call, site, shard uint32, version uint64, answer *wire
 	case err != nil || answer == nil:
 		f.Outcome = r.failure(c, err)
 	case answer.ID != r.receiptID(shard, version, site) || answer.Version != version || answer.Shard != shard ||
-		answer.Site != r.record.Sites[site] || !slices.Contains(ends, answer.Fate):
+		answer.Site != r.record.Sites[site].Name || !slices.Contains(ends, answer.Fate):
 		r.Garbled(c, "asked for the fate of %s and got %+v", r.receiptID(shard, version, site), answer)
 	default:
 		f.Outcome, f.Revision, f.Generation = OK, answer.Revision, answer.Generation
@@ -209,5 +277,5 @@ func (r *Recorder) failure(c Call, err error) Outcome {
 }
 
 func (r *Recorder) receiptID(shard uint32, version uint64, site uint32) string {
-	return wire.ReceiptID{Exchange: r.record.Exchange.Name, Shard: shard, Version: version, Site: r.record.Sites[site]}.String()
+	return wire.ReceiptID{Exchange: r.record.Exchange.Name, Shard: shard, Version: version, Site: r.record.Sites[site].Name}.String()
 }

@@ -17,7 +17,7 @@ import (
 // magic is the first word of a file; format follows it.
 const (
 	magic  = "logitx-history"
-	format = 1
+	format = 2
 )
 
 // Save writes one load machine's record to a file, compressed if its name ends in ".zst".
@@ -57,6 +57,16 @@ func Write(to io.Writer, r *Record) error {
 	for _, x := range r.Withdrawals {
 		w.call("withdrawal", x.Call).number(uint64(x.Site)).end()
 	}
+	for _, s := range r.Scores {
+		w.call("score", s.Call).number(uint64(s.Site), s.Revision, uint64(s.Generation), s.ScoredRevision).end()
+	}
+	for _, c := range r.Calibrations {
+		w.call("calibration", c.Call).number(uint64(c.ID))
+		if c.Map != nil {
+			w.bytes(c.Map)
+		}
+		w.end()
+	}
 	for i := range r.Shards {
 		w.shard(uint64(i), &r.Shards[i], len(r.Exchange.Classes))
 	}
@@ -75,7 +85,8 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 	}
 	for i, e := range s.Entries {
 		positives, quality := s.WeightsOf(uint32(i), classes)
-		w.word("entry").number(shard).entry(e).bytes(positives).bytes(quality).end()
+		w.word("entry").number(shard).entry(e.Entry).number(uint64(e.Calibration), uint64(e.Pool), uint64(e.Group)).
+			bytes(positives).bytes(quality).end()
 	}
 	var list []uint32
 	for _, r := range s.Reads {

@@ -26,6 +26,9 @@ type auditor struct {
 
 	mu      sync.Mutex
 	samples []*sample
+
+	// calibrationsFetched counts those of the recorder's NamedCalibrations that have been asked for and answered.
+	calibrationsFetched int
 }
 
 type receipt struct {
@@ -150,6 +153,7 @@ func (a *auditor) askAbout(ctx context.Context, r receipt) error {
 func (l *Load) Sweep(ctx context.Context) error {
 	const sampleSize = 300
 	a := l.auditor
+	whole := ctx
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(16)
 	do := func(task func(context.Context) error) {
@@ -180,5 +184,8 @@ func (l *Load) Sweep(ctx context.Context) error {
 		})
 	}
 	do(a.askGeneration)
-	return work.Wait()
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	return a.fetchNewCalibrations(whole)
 }

@@ -20,6 +20,8 @@ type group struct {
 	events  []workload.Event
 	// memory is the longest that a rollback of these sites goes back.
 	memory time.Duration
+	// scoreBytes bounds the request that has a model scored. It is 0 if there is no validation set.
+	scoreBytes int
 
 	// expected is about how many uploads this machine's sites will make.
 	expected float64
@@ -32,6 +34,7 @@ func (l *Load) newGroup(spec workload.Sites) *group {
 		Sites: spec, curve: newCurve(spec.Pick, len(l.ranks)),
 		path: client.Path{BytesPerS: spec.Link.Kbit * 1000 / 8, RTT: spec.Link.RTT + spec.Link.Jitter},
 	}
+	g.scoreBytes = l.header.ValidationShape().Values()
 	if g.stripes = 1; spec.Backlog > 0 || spec.Rate*float64(l.frameBytes()) > g.path.BytesPerS/2 {
 		g.stripes = g.path.Stripes()
 	}
@@ -57,7 +60,7 @@ func (g *group) sockets() (n int) {
 		g.Rate > 0 || g.Backlog > 0,
 		g.stripes > 1,
 		g.Resend > 0 || g.memory > 0,
-		g.Reads > 0 || g.limited() || g.Pick.Order == workload.Assigned,
+		g.Reads > 0 || g.limited() || g.scoreBytes > 0 || g.Pick.Order == workload.Assigned,
 	} {
 		if needed {
 			n++

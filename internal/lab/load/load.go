@@ -42,6 +42,8 @@ type Load struct {
 	admin    *client.Client
 	layout   wire.Layout
 	recorder *history.Recorder
+	// header is the record's. All content derives from it.
+	header history.Header
 
 	groups  []*group
 	sites   []*site // those of this machine, and any that exist only for the prefill
@@ -117,6 +119,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 		launch(l.withdraw)
 	}
 	clients.Go(func() { l.auditor.spotCheck(playing) })
+	clients.Go(func() { l.auditor.watchCalibrations(playing) })
 	for node := range l.admin.Nodes() {
 		clients.Go(func() { l.auditor.probe(playing, node, 50*time.Millisecond, l.auditor.readAt) })
 		clients.Go(func() { l.auditor.probe(playing, node, 250*time.Millisecond, l.auditor.resendAt) })

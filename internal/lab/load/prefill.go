@@ -65,9 +65,15 @@ func (s *site) prefill(ctx context.Context, shards []uint32) error {
 			return err
 		}
 		s.model.revision++
+		m := history.Model{Site: s.index, Revision: s.model.revision, Generation: s.l.auditor.generation.Load()}
+		if s.group.scoreBytes > 0 {
+			if err := s.direct(ctx, func(ctx context.Context, c *client.Client) error { return s.score(ctx, c, m) }); err != nil {
+				return err
+			}
+		}
 		uploads := make([]history.Upload, len(shards))
 		for i, shard := range shards {
-			uploads[i] = history.Upload{Site: s.index, Shard: shard, Revision: s.model.revision, Generation: s.l.auditor.generation.Load()}
+			uploads[i] = history.Upload{Site: s.index, Shard: shard, Revision: m.Revision, Generation: m.Generation}
 		}
 		answers, err := s.sendUntimed(ctx, uploads, int(s.index))
 		if err != nil {

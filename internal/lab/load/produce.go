@@ -89,7 +89,7 @@ func (s *site) make(due time.Duration, backlog bool) {
 		s.tally.made(u)
 	}
 	l.owed.Add(1)
-	u.submit(s.uploader)
+	s.sendOnceScored(u)
 }
 
 // nextIdentity picks a shard, and takes a new revision if the shard is a repeat or the generation is new.
@@ -113,7 +113,7 @@ func (s *site) spoil(u *upload) {
 		other := valid
 		other.Flaw = history.OtherContent
 		// With only a few values, they may be the same by chance.
-		if !bytes.Equal(history.Content(nil, l.seed, l.shape, valid), history.Content(nil, l.seed, l.shape, other)) {
+		if !bytes.Equal(l.header.Content(nil, valid), l.header.Content(nil, other)) {
 			u.Upload = other
 			return
 		}

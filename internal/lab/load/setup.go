@@ -34,8 +34,13 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	ctx, cancel := context.WithTimeout(ctx, 4*patienceUntimed)
 	defer cancel()
 	began := time.Now() // before the exchange exists, so the record holds the whole of its life
+	l.header = history.Header{
+		Seed: l.seed, Exchange: l.settings(), Realistic: w.Exchange.Values == workload.Realistic, ValidationItems: w.Exchange.ValidationItems,
+		Nodes: admin.Nodes(), Start: began, Parts: o.Parts, ClockError: wire.Duration(o.ClockError),
+	}
 	var err error
-	if l.exchange, err = admin.CreateExchange(ctx, l.charter()); err != nil {
+	l.exchange, err = admin.CreateExchange(ctx, wire.NewExchange{Settings: l.header.Exchange, ValidationLabels: l.header.ValidationLabels()})
+	if err != nil {
 		return nil, fmt.Errorf("creating the exchange: %w", err)
 	}
 	if l.layout, err = admin.LearnLayout(ctx, l.Exchange); err != nil {
@@ -44,21 +49,19 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	for _, shard := range l.random("ranks", 0).Perm(w.Exchange.Shards) {
 		l.ranks = append(l.ranks, uint32(shard))
 	}
-	names, err := l.enrolSites(ctx)
-	if err != nil {
+	if err := l.enrolSites(ctx); err != nil {
 		return nil, fmt.Errorf("enrolling the sites: %w", err)
 	}
-	l.recorder = history.NewRecorder(history.Header{
-		Seed: l.seed, Exchange: l.exchange.Settings, Sites: names, Nodes: admin.Nodes(), Zones: len(l.layout.Zones), Start: began,
-		Parts: o.Parts, ClockError: wire.Duration(o.ClockError),
-	})
+	l.header.Exchange = l.exchange.Settings // with the defaults filled in
+	l.header.Zones = len(l.layout.Zones)
+	l.recorder = history.NewRecorder(l.header)
 	if err := l.enrolReaders(ctx); err != nil {
 		return nil, fmt.Errorf("enrolling the readers: %w", err)
 	}
 	return l, nil
 }
 
-func (l *Load) charter() wire.NewExchange {
+func (l *Load) settings() wire.Settings {
 	x := l.w.Exchange
 	s := wire.Settings{
 		Name: l.Exchange, Shards: uint32(x.Shards), ItemsPerShard: uint32(x.ItemsPerShard),
@@ -68,7 +71,7 @@ func (l *Load) charter() wire.NewExchange {
 	for c := range x.Classes {
 		s.Classes = append(s.Classes, fmt.Sprintf("class%d", c+1))
 	}
-	return wire.NewExchange{Settings: s}
+	return s
 }
 
 // newClient spares the cluster the same question from every client.
@@ -82,20 +85,22 @@ func (l *Load) newClient(credentials wire.Credentials, o client.Options) (*clien
 
 func (l *Load) mine(index int) bool { return index%l.Parts == l.Part }
 
-// enrolSites makes this machine's sites, and returns the names of every machine's.
-func (l *Load) enrolSites(ctx context.Context) (names []string, err error) {
+// regions is how many the sites are dealt into. Where there are fewer than two hospitals, each region's clinics are a voice.
+const regions = 8
+
+// enrolSites makes this machine's sites, and puts every machine's into the header.
+func (l *Load) enrolSites(ctx context.Context) error {
 	var enrol []wire.Enrolment
 	sockets := socketBudget()
 	add := func(g *group, kind string) error {
-		index := len(names)
-		names = append(names, fmt.Sprintf("site-%d", index+1))
+		index := len(l.header.Sites)
+		site := history.Site{Name: fmt.Sprintf("site-%d", index+1), Hospital: kind == wire.Hospital, Region: fmt.Sprintf("region-%d", index%regions+1)}
+		l.header.Sites = append(l.header.Sites, site)
 		if !l.mine(index) {
 			return nil
 		}
-		credentials := l.admin.NewCredentials(wire.RoleSite, names[index], l.exchange)
-		enrol = append(enrol, wire.Enrolment{
-			Name: names[index], TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: fmt.Sprintf("region-%d", index%8+1),
-		})
+		credentials := l.admin.NewCredentials(wire.RoleSite, site.Name, l.exchange)
+		enrol = append(enrol, wire.Enrolment{Name: site.Name, TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: site.Region})
 		sockets -= g.sockets()
 		if zones := l.layout.Zones; len(zones) > 0 && g.path.BytesPerS == 0 {
 			sockets -= len(zones[0].Addresses) - 1
@@ -112,24 +117,24 @@ func (l *Load) enrolSites(ctx context.Context) (names []string, err error) {
 		l.groups = append(l.groups, g)
 		for range spec.Count {
 			if err := add(g, kind); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
 	if sockets < 0 {
 		slog.Warn("the limit on open files is too low for every site to stay connected, so some will hang up when idle; raise it or use more load machines")
 	}
-	for extras := l.newGroup(workload.Sites{}); len(names) < l.w.Exchange.Prefill; {
+	for extras := l.newGroup(workload.Sites{}); len(l.header.Sites) < l.w.Exchange.Prefill; {
 		if err := add(extras, wire.Clinic); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for batch := range slices.Chunk(enrol, 1000) {
 		if _, err := l.admin.EnrolSites(ctx, l.Exchange, batch); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return names, nil
+	return nil
 }
 
 // socketBudget is how many connections sites may keep open, leaving room for readers and for moves between nodes.

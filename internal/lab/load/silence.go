@@ -45,7 +45,10 @@ func (g *group) linkTime(frameBytes int, sentAgain bool, inFlight int) time.Dura
 		roundTrips++
 		frames += min(inFlight, g.path.Window(frameBytes))
 	}
-	return time.Duration(roundTrips)*g.path.RTT + g.path.Time(frames*frameBytes)
+	if g.scoreBytes > 0 {
+		roundTrips += 3 // a model is scored first, on a connection of its own
+	}
+	return time.Duration(roundTrips)*g.path.RTT + g.path.Time(frames*frameBytes+g.scoreBytes)
 }
 
 // lossLog remembers when one site's link was recovering from lost packets.

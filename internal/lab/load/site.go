@@ -43,15 +43,17 @@ type site struct {
 	// slots holds a token for each unanswered upload of a closed loop.
 	slots chan struct{}
 
-	tally tally
+	scoring scoring
+	tally   tally
 }
 
 func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal bool) (*site, error) {
 	s := &site{index: uint32(index), group: g, frugal: frugal, random: l.random("uploads", index)}
+	s.scoring.arrived = make(chan struct{}, 1)
 	s.link = link.New(link.Spec(g.Link), l.random("link", index).Uint64())
 	s.link.OnLoss = s.losses.add
 	// A request may wait behind a window of uploads, and its answer may be a version with a long list.
-	queued := g.path.Window(l.frameBytes())*l.frameBytes() + 2*l.shape.Values() + 32<<10
+	queued := g.path.Window(l.frameBytes())*l.frameBytes() + 2*l.shape.Values() + g.scoreBytes + 32<<10
 	c, err := l.newClient(credentials, client.Options{Dial: s.link.Dial, Patience: time.Second + 4*g.path.RTT + g.path.Time(queued)})
 	if err != nil {
 		return nil, err
@@ -149,6 +151,9 @@ func (s *site) goOnline(ctx context.Context, connected func()) (hangUp func()) {
 		}
 	}
 	work.Go(func() { send(s.uploader.Run, connected) })
+	if g.scoreBytes > 0 {
+		work.Go(func() { s.scoreModels(ctx) })
+	}
 	if g.Resend > 0 || g.memory > 0 {
 		work.Go(func() { send(s.repeater.Run, nil) })
 	}

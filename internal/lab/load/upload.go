@@ -40,7 +40,7 @@ const (
 	damages
 )
 
-// frameBytes is the size of one upload on the wire.
+// frameBytes is the size of one upload on the wire, if it is not packed.
 func (l *Load) frameBytes() int { return l.shape.ContentBytes() + 28 }
 
 func (u *upload) submit(to interface{ Submit(*client.Upload) }) {
@@ -52,14 +52,18 @@ var scratch = sync.Pool{New: func() any { return new(wire.Content) }}
 
 func (u *upload) withContent(use func(wire.Content)) {
 	c := scratch.Get().(*wire.Content)
-	*c = history.Content(*c, u.site.l.seed, u.site.l.shape, u.Upload)
+	*c = u.site.l.header.Content(*c, u.Upload)
 	use(*c)
 	scratch.Put(c)
 }
 
-// AppendFrame implements client.Body. The values are incompressible, so they go plain.
+// AppendFrame implements client.Body. Only realistic values are packed, since the others would not shrink.
 func (u *upload) AppendFrame(dst []byte) []byte {
 	classes := u.site.l.shape.Classes
+	encoding := wire.Plain
+	if u.site.l.header.Realistic && u.damage != extraValue { // packing takes whole rows
+		encoding = wire.Packed
+	}
 	u.withContent(func(c wire.Content) {
 		switch u.damage {
 		case extraValue:
@@ -67,7 +71,7 @@ func (u *upload) AppendFrame(dst []byte) []byte {
 		case tooManyPositives:
 			c.Positives(classes)[0] = wire.MaxPositivesCode + 1
 		}
-		dst = wire.AppendFrame(dst, wire.Frame{Shard: u.Shard, Revision: u.Revision, Content: c}, classes, wire.Plain)
+		dst = wire.AppendFrame(dst, wire.Frame{Shard: u.Shard, Revision: u.Revision, Content: c}, classes, encoding)
 	})
 	if u.damage == flippedBit {
 		dst[len(dst)-5] ^= 1 // in the last value

@@ -102,6 +102,7 @@ func NewSchedule(seed uint64) Schedule {
 	if s.script == nil {
 		s.addReadErrors(nodes)
 	}
+	s.addScoredModels()
 	if strings.Contains(s.Name, byLog) {
 		s.KeepLogBytes = 0
 	} else if strings.Contains(s.Name, bySnapshot) {

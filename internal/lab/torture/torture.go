@@ -33,13 +33,14 @@ type Options struct {
 
 // Outcome is how one schedule went. It passed if there are no violations.
 type Outcome struct {
-	Seed            uint64       `json:"seed"`
-	Name            string       `json:"name"`
-	Nodes           int          `json:"nodes"`
-	Faults          int          `json:"faults"`
-	Counted         int          `json:"counted"`
-	VersionsChecked int          `json:"versions_checked"`
-	LongestGapS     bench.Figure `json:"longest_gap_s"`
+	Seed                uint64       `json:"seed"`
+	Name                string       `json:"name"`
+	Nodes               int          `json:"nodes"`
+	Faults              int          `json:"faults"`
+	Counted             int          `json:"counted"`
+	VersionsChecked     int          `json:"versions_checked"`
+	CalibrationsChecked int          `json:"calibrations_checked"`
+	LongestGapS         bench.Figure `json:"longest_gap_s"`
 	// Challenges counts the claims of status that were put to the test, and those of them made beside other faults.
 	Challenges           int `json:"challenges"`
 	ChallengesAmidFaults int `json:"challenges_amid_faults"`
@@ -161,6 +162,7 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	o := &p.outcome
 	// The first span is the SyncDelay.
 	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans)-1, result.Counted, result.VersionsChecked, result.LongestGapS
+	o.CalibrationsChecked = result.CalibrationsChecked
 	o.Violations = result.Violations
 	o.Challenges = p.stage.challenges
 	o.ChallengesAmidFaults = p.stage.challengesAmidFaults

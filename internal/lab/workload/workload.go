@@ -58,7 +58,14 @@ type Exchange struct {
 	SiteQuotaBytes int64 `toml:"site_quota_bytes"`
 	// Prefill is how many live uploads each shard has before the clock starts.
 	Prefill int `toml:"prefill"`
+	// Values is Realistic, or empty for values that cannot be compressed.
+	Values string `toml:"values"`
+	// ValidationItems, unless 0, is the size of a validation set on which the sites have their models scored.
+	ValidationItems int `toml:"validation_items"`
 }
+
+// Realistic values compress, and agree between sites, as the predictions of real models do.
+const Realistic = "realistic"
 
 // Sites is a group of like sites. Its rates are for each site, a second.
 type Sites struct {

@@ -1,0 +1,220 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	plain "github.com/lanternway/logitx/crosscheck/rule"
+	"github.com/lanternway/logitx/internal/lab/history"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+type modelScore struct {
+	history.Model
+	id          wire.CalibrationID
+	recordedIn  uint32
+	calibration plain.Calibration
+	losses      []int
+}
+
+// scoreOf finds the highest scored revision of a site that is not above the given one, unless it has lapsed or been dropped.
+func (m *model) scoreOf(site uint32, revision uint64) *modelScore {
+	higher := 0
+	for _, s := range slices.Backward(m.scores) { // sites send their models in order
+		switch {
+		case s.Site != site:
+		case s.Revision > revision:
+			higher++
+		case higher >= scoresKept || m.pastBound(s.recordedIn):
+			return nil
+		case !m.buggy("passes over a score"):
+			return s
+		}
+	}
+	return nil
+}
+
+// score returns the revision whose score the model has.
+func (m *model) score(model history.Model) (uint64, error) {
+	switch {
+	case m.withdrawn[model.Site]:
+		return 0, wire.Refuse(wire.Withdrawn, "")
+	case m.pastBound(model.Generation) || m.buggy("refuses good predictions"):
+		return 0, wire.Refuse(wire.Stale, "")
+	case model.Generation > m.generation:
+		return 0, wire.Refuse(wire.FutureGeneration, "")
+	}
+	lately := 0
+	for _, s := range m.scores {
+		if s.Site == model.Site && s.recordedIn == m.generation {
+			lately++
+		}
+	}
+	if (lately < scoresPerGeneration || m.buggy("scores too many")) && !m.buggy("scores too few") {
+		s := &modelScore{Model: model, id: wire.CalibrationID(len(m.scores) + 1), recordedIn: m.generation}
+		predictions, classes := m.Predictions(nil, model), len(m.Exchange.Classes)
+		s.calibration, s.losses = plain.Score(predictions.Positives(classes), predictions.Values(classes), m.ValidationLabels())
+		if m.buggy("fits wrongly") {
+			s.calibration[classes]++
+		}
+		m.scores = append(m.scores, s)
+	}
+	if s := m.scoreOf(model.Site, model.Revision); s != nil {
+		return s.Revision, nil
+	}
+	return 0, nil
+}
+
+// issue fixes a receipt's numbers. The bar is a constant, since the checker leaves it open.
+func (m *model) issue(u history.Upload) wire.Listed {
+	const bar = 930
+	classes := len(m.Exchange.Classes)
+	line := wire.Listed{Site: m.Sites[u.Site].Name, Revision: u.Revision, Generation: u.Generation, Quality: make([]byte, classes)}
+	line.Pool, line.Group = m.poolAndGroup(u.Site)
+	limit := min(m.Exchange.PositivesCap, 8)
+	if m.Sites[u.Site].Hospital || m.buggy("caps a clinic as a hospital") {
+		limit = min(m.Exchange.PositivesCap, 64)
+	}
+	for _, code := range m.Content(nil, u).Positives(classes) {
+		for wire.Positives(code) > limit {
+			code--
+		}
+		line.Positives = append(line.Positives, code)
+	}
+	if m.ValidationItems == 0 {
+		line.Quality = bytes.Repeat([]byte{128}, classes)
+	} else if s := m.scoreOf(u.Site, u.Revision); s != nil && !m.buggy("forgets a score") {
+		line.Calibration = s.id
+		for c, loss := range s.losses {
+			line.Quality[c] = plain.Quality(loss, bar)
+		}
+	}
+	if m.buggy("gives an impossible quality weight") {
+		line.Quality[0] = 3
+	}
+	return line
+}
+
+func (m *model) poolAndGroup(site uint32) (pool, group uint8) {
+	var regions []string
+	hospitals := 0
+	for i, s := range m.Sites {
+		if s.Hospital && !m.withdrawn[uint32(i)] {
+			hospitals++
+		}
+		if !s.Hospital && !slices.Contains(regions, s.Region) {
+			regions = append(regions, s.Region)
+		}
+	}
+	switch {
+	case m.Sites[site].Hospital && m.buggy("puts a hospital in the wrong group"):
+		return 0, uint8(site+1) % 16
+	case m.Sites[site].Hospital: // the hospitals come first
+		return 0, uint8(site) % 16
+	case m.buggy("gives a clinic a voice of its own"):
+		return 0, 0
+	case hospitals >= 2 && !m.buggy("pools by region beside hospitals"):
+		return 1, 0
+	}
+	return uint8(1 + slices.Index(regions, m.Sites[site].Region)), 0
+}
+
+// inputs gives what the rule takes from one line of a list.
+func (m *model) inputs(line wire.Listed, u history.Upload) plain.Receipt {
+	classes := len(m.Exchange.Classes)
+	r := plain.Receipt{
+		Generation: int(line.Generation), Pool: int(line.Pool), Group: int(line.Group), Positives: line.Positives, Quality: line.Quality,
+		Calibration: plain.Identity(classes), Values: m.Content(nil, u).Values(classes),
+	}
+	if line.Calibration != wire.Identity && !m.buggy("does not calibrate") {
+		r.Calibration = m.scores[line.Calibration-1].calibration
+	}
+	if m.buggy("hears all as one voice") {
+		r.Pool, r.Group = 1, 0
+	}
+	return r
+}
+
+// scoreOften sends the predictions of most models. If the link is lossy, some answers are lost.
+func (c *clients) scoreOften(u history.Upload) {
+	if c.ValidationItems == 0 || c.IntN(4) == 0 {
+		return
+	}
+	model := history.Model{Site: u.Site, Revision: u.Revision, Generation: u.Generation}
+	rec, call := c.call(u.Site)
+	revision, err := c.score(model)
+	if c.lossy && c.IntN(10) == 0 {
+		err = errSilence
+	}
+	rec.Score(call, model, revision, err)
+}
+
+func (c *clients) fetchCalibrations(ids []wire.CalibrationID) {
+	if len(ids) == 0 {
+		return
+	}
+	var given []*wire.Calibration
+	classes := len(c.Exchange.Classes)
+	for _, id := range ids {
+		fitted := c.scores[id-1].calibration
+		calibration := &wire.Calibration{ID: id, Scale: fitted[:classes]}
+		for _, offset := range fitted[classes:] {
+			calibration.Offset = append(calibration.Offset, int8(offset))
+		}
+		if c.buggy("uses an id twice") {
+			calibration.Offset[0]++
+		}
+		if !c.buggy("drops a calibration early") {
+			given = append(given, calibration)
+		}
+	}
+	rec, call := c.call(c.Uint32())
+	rec.Calibrations(call, ids, given, nil)
+}
+
+func TestPlantedBugsInScoresAndVoicesAreFound(t *testing.T) {
+	// This seed has a validation set, three hospitals and three clinics.
+	const seed = firstScored + 20
+	for bug, want := range map[string]rule{
+		"":                                   {},
+		"fits wrongly":                       ruleCalibration,
+		"forgets a score":                    ruleCalibration,
+		"passes over a score":                ruleCalibration,
+		"uses an id twice":                   ruleOneCalibration,
+		"drops a calibration early":          ruleCalibrationKept,
+		"does not calibrate":                 ruleLabels,
+		"hears all as one voice":             ruleLabels,
+		"changes a receipt's weights":        ruleOneMeaning,
+		"gives an impossible quality weight": ruleWeights,
+		"caps a clinic as a hospital":        ruleWeights,
+		"puts a hospital in the wrong group": rulePools,
+		"gives a clinic a voice of its own":  rulePools,
+		"pools by region beside hospitals":   rulePools,
+		"scores too many":                    ruleScores,
+		"scores too few":                     ruleScores,
+		"refuses good predictions":           ruleJustified,
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			c := newClients(seed, bug)
+			result := Check(c.run(3000, false))
+			if bug == "" && (len(result.Violations) > 0 || result.CalibrationsChecked < 100) || bug != "" && result.Broken[want.name] == 0 {
+				t.Errorf("%d calibrations were checked, and the broken rules are %v; want %q", result.CalibrationsChecked, result.Broken, want.name)
+			}
+		})
+	}
+}
+
+func TestOrderBytes(t *testing.T) {
+	const eachByte = 0x0101010101010101
+	for a := range uint64(256) {
+		for b := range uint64(256) {
+			// Neighbouring bytes are in opposite orders, so that a borrow between them would show.
+			lower, higher := orderBytes((a<<8|b)*0x0001000100010001, (b<<8|a)*0x0001000100010001)
+			if lower != min(a, b)*eachByte || higher != max(a, b)*eachByte {
+				t.Fatalf("%d and %d give %x and %x", a, b, lower, higher)
+			}
+		}
+	}
+}
