@@ -64,6 +64,19 @@ func TestEveryKindOfClient(t *testing.T) {
 	}
 }
 
+func TestEveryKindOfClientWithScoredModelsAndRealisticValues(t *testing.T) {
+	w := loadFile(t, "mixed.toml")
+	w.Exchange.Values = workload.Realistic
+	w.Exchange.ValidationItems = 200
+	r, err := Run(t.Context(), w, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.Violations) > 0 || r.Missed > 0 || r.VersionsChecked == 0 || r.CalibrationsChecked == 0 {
+		t.Errorf("%d missed, %d versions and %d calibrations checked; violations: %v", r.Missed, r.VersionsChecked, r.CalibrationsChecked, r.Violations)
+	}
+}
+
 func TestSitesAtTheirQuotaWaitAndMissNothing(t *testing.T) {
 	if g := runClean(t, "quota.toml").Groups["eager"]; g.Retried[wire.OverQuota] == 0 || g.Counted == 0 {
 		t.Errorf("eager: %+v", g)

@@ -72,6 +72,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"keeps two voices":                  ruleOneVoice,
 		"accepts an older revision":         ruleRevisionOrder,
 		"lists a wrong weight":              ruleWeights,
+		"calibrates with no validation set": ruleCalibration,
 		"gets one label wrong":              ruleLabels,
 		"forgets a list":                    ruleEarlier,
 		"accepts a stale upload":            ruleStaleAccepted,

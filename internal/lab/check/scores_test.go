@@ -90,6 +90,9 @@ func (m *model) issue(u history.Upload) wire.Listed {
 			line.Quality[c] = plain.Quality(loss, bar)
 		}
 	}
+	if m.buggy("calibrates with no validation set") {
+		line.Calibration = 1
+	}
 	if m.buggy("gives an impossible quality weight") {
 		line.Quality[0] = 3
 	}
@@ -127,7 +130,7 @@ func (m *model) inputs(line wire.Listed, u history.Upload) plain.Receipt {
 		Generation: int(line.Generation), Pool: int(line.Pool), Group: int(line.Group), Positives: line.Positives, Quality: line.Quality,
 		Calibration: plain.Identity(classes), Values: m.Content(nil, u).Values(classes),
 	}
-	if line.Calibration != wire.Identity && !m.buggy("does not calibrate") {
+	if m.ValidationItems > 0 && line.Calibration != wire.Identity && !m.buggy("does not calibrate") {
 		r.Calibration = m.scores[line.Calibration-1].calibration
 	}
 	if m.buggy("hears all as one voice") {
@@ -151,7 +154,7 @@ func (c *clients) scoreOften(u history.Upload) {
 }
 
 func (c *clients) fetchCalibrations(ids []wire.CalibrationID) {
-	if len(ids) == 0 {
+	if len(ids) == 0 || c.ValidationItems == 0 {
 		return
 	}
 	var given []*wire.Calibration
