@@ -91,6 +91,27 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} sites of {{ $labels.exchange }} are at or near their quota. logitx status names them."}
+      # New clinics often have no skill for their first few generations, so that kind has an alert of its own.
+      - alert: LogitxSitePredictionsAreSuspect
+        expr: max by (exchange, kind) (logitx_site_warnings{kind!="no_skill"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} sites of {{ $labels.exchange }} have the warning {{ $labels.kind }}. logitx exchange quality names them, and says what to check."}
+      - alert: LogitxSiteHasNoSkill
+        expr: max by (exchange) (logitx_site_warnings{kind="no_skill"}) > 0
+        for: 6h
+        labels: {severity: info}
+        annotations: {summary: "The models of {{ $value }} sites of {{ $labels.exchange }} are no better than a guess. logitx exchange quality names them."}
+      - alert: LogitxConsensusIsWorse
+        expr: max by (exchange) (logitx_consensus_warnings) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The consensus of {{ $labels.exchange }} is worse than it was, or than one site alone. See logitx exchange quality."}
+      - alert: LogitxConsensusIsDrifting
+        expr: max by (exchange) (avg_over_time(logitx_validation_auroc[1d] offset 7d)) - max by (exchange) (avg_over_time(logitx_validation_auroc[1d])) > 0.02
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The AUROC of {{ $labels.exchange }} is {{ $value }} lower than a week ago. Ignore this if its validation set has been replaced since."}
       - alert: LogitxReceiptsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(logitx_receipt_wait_seconds_bucket[5m]))) > 1
         for: 10m

@@ -18,6 +18,7 @@ func exchangeCommand() *cobra.Command {
 		exchangeCreateCommand(),
 		exchangeListCommand(),
 		exchangeShowCommand(),
+		exchangeQualityCommand(),
 		exchangeSetCommand(),
 		exchangeReplaceValidationCommand(),
 		exchangeLostCommand(),

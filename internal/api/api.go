@@ -112,6 +112,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.gate = admit.New(admit.Limits{Bytes: room, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
+	a.Metrics.Watch(a.reportQuality)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}

@@ -23,6 +23,9 @@ type Changes struct {
 	// Closed ends windows, and Windows then adds to them.
 	Windows, Closed []Window
 	Acts            []wire.Act
+	// Predictions has a nil value for a site whose row is to be deleted.
+	Predictions []Keyed[*Predictions]
+	Trends      []Keyed[Trend]
 	// Uses is not saved: see TakeUses.
 	Uses []Use
 

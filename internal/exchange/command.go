@@ -25,6 +25,7 @@ type Command struct {
 	OpenInquiry      *OpenInquiry      `json:",omitempty"`
 	DeclareLost      *DeclareLost      `json:",omitempty"`
 	RecordTurnedAway *RecordTurnedAway `json:",omitempty"`
+	RecordQuality    *RecordQuality    `json:",omitempty"`
 }
 
 // Record is a batch of uploads whose payloads are already synced.
@@ -94,6 +95,8 @@ func (s *State) Apply(c Command) (o Outcome) {
 		o.Refusal = s.Administer(c.Act)
 	case c.RecordTurnedAway != nil:
 		s.RecordTurnedAway(*c.RecordTurnedAway)
+	case c.RecordQuality != nil:
+		o.Refusal = s.RecordQuality(c.RecordQuality)
 	case c.Genesis != nil:
 		s.Found(*c.Genesis)
 	case c.OpenInquiry != nil:

@@ -27,6 +27,7 @@ type Exchange struct {
 	// Sites and Readers are indexed by ID, and only grow.
 	Sites   []*Site
 	Readers []Account
+	Trend   Trend
 	// Validation is never nil.
 	Validation *ValidationSet
 
@@ -59,6 +60,8 @@ type Progress struct {
 	// CrowdedIn is the last generation that turned a site away for lack of room, and
 	// CrowdedFor is how many in a row had done so by then.
 	CrowdedIn, CrowdedFor uint32 `json:",omitempty"`
+	// QualityRecords rises whenever a report of quality is recorded, or one under way is made void.
+	QualityRecords uint64 `json:",omitempty"`
 	// LastCalibration is the highest id that a calibration has been given.
 	LastCalibration wire.CalibrationID `json:",omitempty"`
 }

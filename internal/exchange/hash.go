@@ -90,10 +90,17 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 		if e.hasValidationSet() {
 			b = canonical.Append(b, e.Validation)
 		}
+		if len(e.Trend.Points) > 0 {
+			b = canonical.Append(b, &e.Trend)
+		}
 		b = e.appendWindows(b)
 		at.Part = partSites
 	case at.Part == partSites && int(at.ID) < len(e.Sites):
-		b = canonical.Append(b, &e.Sites[at.ID].Profile)
+		site := e.Sites[at.ID]
+		b = canonical.Append(b, &site.Profile)
+		if site.predictions != nil {
+			b = canonical.Append(b, site.predictions)
+		}
 		at.ID++
 	case at.Part == partReaders && int(at.ID) < len(e.Readers):
 		b = canonical.Append(b, &e.Readers[at.ID])

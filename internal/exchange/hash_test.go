@@ -140,6 +140,10 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	}
 	wantAllDifferent(t, &e.Progress, hash)
 	wantAllDifferent(t, &e.Sites[1].Profile, hash)
+	e.Sites[1].predictions = &Predictions{Revision: 1}
+	wantAllDifferent(t, e.Sites[1].predictions, hash)
+	e.Trend.Points = []Figures{{Generation: 1}}
+	wantAllDifferent(t, &e.Trend, hash)
 	wantAllDifferent(t, &e.Readers[0], hash)
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
 	latest := e.windows[len(e.windows)-1].Payloads
@@ -171,7 +175,7 @@ func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 // A new field of a row is hashed without being listed, but a new kind of row is not.
 func TestEveryKindOfRowIsHashed(t *testing.T) {
 	hashed := []string{
-		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed",
+		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Trends",
 		"Validations", "Calibrations", "DroppedCalibrations",
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.

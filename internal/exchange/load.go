@@ -28,6 +28,12 @@ func Load(saved *Changes) *State {
 	for _, row := range saved.Calibrations {
 		s.Exchanges[row.Exchange].addCalibration(row)
 	}
+	for _, row := range saved.Predictions {
+		s.Exchanges[row.Exchange].Sites[row.ID].predictions = row.Value
+	}
+	for _, row := range saved.Trends {
+		s.Exchanges[row.Exchange].Trend = row.Value
+	}
 	for _, a := range saved.Readers {
 		s.Exchanges[a.Exchange].addReader(a.Value)
 	}
@@ -76,6 +82,7 @@ func (s *State) LoadSlot(r Row) error {
 	// The newest version either added or ended a receipt that is still in its slot.
 	sh.version, sh.generation = max(sh.version, r.Version, r.End), max(sh.generation, r.AcceptedIn, r.EndedIn)
 	e.Sites[r.Site].note(&r.Receipt)
+	e.Sites[r.Site].recent.note(r.Shard, &r.Receipt)
 	e.Sites[r.Site].Receipts += uint64(r.Ordinal)
 	e.Sites[r.Site].Archived += uint64(r.Ordinal - 1)
 	return nil

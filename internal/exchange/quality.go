@@ -1,28 +1,158 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// DescribeQuality tells an administrator how good the consensus is, and which sites need attention.
-func (e *Exchange) DescribeQuality() wire.Quality {
-	q := wire.Quality{
-		Generation:      e.Clock(),
-		ValidationItems: uint32(e.ValidationShape().Items),
-		Trend:           []wire.QualityPoint{},
-		Warnings:        []string{},
-		Sites:           []wire.SiteQuality{},
+// The rules do not measure quality. The leader does, with package quality, and the rules keep what it reports, so that
+// every node gives the same answer and none of it is lost with a node. No report has any effect on a receipt or a label.
+
+// Findings is what has been found about one site. It is part of the site's profile.
+type Findings struct {
+	// Fault is what is wrong with its uploads, if anything is.
+	Fault Fault `json:",omitzero"`
+	// Skill is what is wrong with its validation predictions, if anything is. It follows from the validation labels,
+	// so the site must never be told.
+	Skill wire.WarningKind `json:",omitempty"`
+	// DisagreementThousandths is 0 until it has been measured: see wire.SiteQuality.
+	DisagreementThousandths uint32 `json:",omitempty"`
+}
+
+// A Fault is something that is wrong with a site's uploads.
+type Fault struct {
+	// Kind is empty if there is no fault.
+	Kind wire.WarningKind
+	// Shard, Version and Revision are those of an upload that shows the fault. A new leader looks there first.
+	Shard             uint32
+	Version, Revision uint64
+	// Class is set for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
+	Class, Thousandths uint32
+}
+
+// Figures is the quality of the consensus in one generation.
+type Figures struct {
+	Generation uint32
+	// Consensus has the AUROC of each class, and Best that of the best single site in each.
+	Consensus, Best []AUROC
+	// BestOverall is the highest of the sites' means over classes.
+	BestOverall AUROC
+}
+
+// Trend is an exchange's figures over time. It is saved as one row, and is replaced as a whole and never modified.
+type Trend struct {
+	// Points is by rising generation.
+	Points []Figures
+	// BestSites are the sites that the last point's Best are of, followed by that of its BestOverall.
+	BestSites []uint32
+}
+
+// RecordQuality is the command with which the leader reports what it has measured.
+type RecordQuality struct {
+	Exchange uint32
+	// After is the exchange's QualityRecords when the measuring began. The command is ignored if that has changed,
+	// so neither a repeat nor a late report from a deposed leader can undo a newer one.
+	After uint64
+	// Figures is nil if they have not changed. BestSites is as in Trend.
+	Figures   *Figures       `json:",omitempty"`
+	BestSites []uint32       `json:",omitempty"`
+	Sites     []SiteFindings `json:",omitempty"`
+}
+
+// SiteFindings replaces the findings about one site.
+type SiteFindings struct {
+	Site uint32
+	Findings
+}
+
+// RecordQuality keeps what the leader has measured. It refuses a report that is out of date, or does not fit the exchange.
+func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
+	if int(c.Exchange) >= len(s.Exchanges) || !s.Exchanges[c.Exchange].awaits(c) {
+		return wire.Refuse(wire.Conflict, "the report of quality is out of date")
 	}
-	for _, class := range e.Classes {
-		q.Classes = append(q.Classes, wire.ClassQuality{Class: class})
+	e := s.Exchanges[c.Exchange]
+	e.voidQualityReports()
+	for _, f := range c.Sites {
+		e.setFindings(f.Site, f.Findings)
 	}
-	for _, site := range e.Sites {
-		if site.Active() {
-			q.Sites = append(q.Sites, wire.SiteQuality{
-				Name: site.Name, Kind: site.Kind, Region: site.Region,
-				Warnings: []string{}, WarningKinds: []wire.WarningKind{}, Advice: []string{},
-			})
+	if c.Figures != nil {
+		e.setTrend(Trend{Points: e.withPoint(*c.Figures), BestSites: c.BestSites})
+	}
+	return nil
+}
+
+func (e *Exchange) awaits(c *RecordQuality) bool {
+	unknown := func(site uint32) bool { return int(site) >= len(e.Sites) }
+	for _, f := range c.Sites {
+		if unknown(f.Site) || int(f.Fault.Class) >= len(e.Classes) || f.Fault.Shard >= e.Shards {
+			return false
 		}
 	}
-	return q
+	if f := c.Figures; f != nil {
+		classes := len(e.Classes)
+		if len(f.Consensus) != classes || len(f.Best) != classes || len(c.BestSites) != classes+1 || slices.ContainsFunc(c.BestSites, unknown) {
+			return false
+		}
+	}
+	return c.After == e.QualityRecords
+}
+
+// voidQualityReports makes the rules ignore every report whose measuring has begun.
+func (e *Exchange) voidQualityReports() {
+	e.QualityRecords++
+	e.saveProgress()
+}
+
+func (e *Exchange) setFindings(id uint32, findings Findings) {
+	if e.Sites[id].Findings != findings {
+		e.Sites[id].Findings = findings
+		e.saveSite(id)
+	}
+}
+
+func (e *Exchange) setTrend(trend Trend) {
+	e.Trend = trend
+	e.state.changes.Trends = append(e.state.changes.Trends, Keyed[Trend]{Exchange: e.ID, Value: trend})
+}
+
+// forgetQualityOf is for a site that has been withdrawn.
+func (e *Exchange) forgetQualityOf(id uint32) {
+	e.voidQualityReports()
+	e.setPredictions(id, nil)
+	e.setFindings(id, Findings{})
+}
+
+// forgetValidationQuality is for when the validation set is replaced. Predictions for the old set are of no use, and
+// figures from two sets cannot be compared. Faults of uploads stand until the uploads have been looked at again.
+func (e *Exchange) forgetValidationQuality() {
+	e.voidQualityReports()
+	e.setTrend(Trend{})
+	for id, site := range e.Sites {
+		e.setPredictions(uint32(id), nil)
+		e.setFindings(uint32(id), Findings{Fault: site.Findings.Fault})
+	}
+}
+
+// mostPoints bounds the trend to about 8,000 figures, or to 16 points if there are very many classes.
+func (e *Exchange) mostPoints() int { return min(max(4096/len(e.Classes), 16), 256) }
+
+// withPoint gives the trend's points with new figures, which take the place of any of the same generation.
+// If that makes too many, it drops the point that leaves the smallest gap for its age. The first point and the newest
+// ones therefore stay, and those between thin out evenly on a logarithmic scale.
+func (e *Exchange) withPoint(f Figures) []Figures {
+	points := slices.DeleteFunc(slices.Clone(e.Trend.Points), func(p Figures) bool { return p.Generation >= f.Generation })
+	points = append(points, f)
+	if len(points) <= e.mostPoints() {
+		return points
+	}
+	gap := func(i int) uint64 { return uint64(points[i+1].Generation - points[i-1].Generation) }
+	age := func(i int) uint64 { return uint64(f.Generation - points[i].Generation) }
+	drop := 1
+	for i := 2; i < len(points)-1; i++ {
+		if gap(i)*age(drop) < gap(drop)*age(i) {
+			drop = i
+		}
+	}
+	return slices.Delete(points, drop, drop+1)
 }

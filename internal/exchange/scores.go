@@ -51,6 +51,8 @@ type RecordScore struct {
 	Scale  []uint8
 	Offset []int8
 	Losses []uint32
+	// Predictions is what the site's row is to keep of the request.
+	Predictions *Predictions `json:",omitempty"`
 }
 
 // WouldScore says whether RecordScore would record anything now. If not, and there is no refusal, then the request is
@@ -114,6 +116,7 @@ func (s *State) RecordScore(c *RecordScore) *wire.Refusal {
 		site.ScoredCount = 0
 	}
 	site.ScoredCount++
+	e.keepPredictions(id, c.Predictions)
 	e.saveSite(id)
 	site.weighed.forget()
 	if site.Kind == wire.Hospital || e.bar.needsClinics {

@@ -10,6 +10,10 @@ type Site struct {
 	Activity
 	Usage
 
+	// predictions is nil if the site has none for the present validation set.
+	predictions *Predictions
+	recent      recentShards
+
 	// group is a hospital's, and regionPool is a clinic's pool while clinics are pooled by region: see pools.place.
 	// A hospital's regionPool is wire.HospitalPool.
 	group, regionPool uint8
@@ -42,6 +46,8 @@ type Profile struct {
 	ReleasedBeforeS uint32 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`
+
+	Findings Findings `json:",omitzero"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.
@@ -112,6 +118,7 @@ func (e *Exchange) addReader(a Account) uint32 {
 
 // withdraw takes a site's live receipts out, each in a new version of its shard.
 func (e *Exchange) withdraw(site uint32) {
+	e.forgetQualityOf(site)
 	for number := range e.Shards {
 		sh := &e.shards[number]
 		if i, ok := sh.find(site); ok && sh.seats[i].liveGeneration != 0 {

@@ -21,6 +21,7 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
+	st.Warnings = e.warningsForSite(id)
 	score := e.scoreOf(e.Sites[id], revision)
 	if score != nil {
 		st.ScoredRevision = score.Revision

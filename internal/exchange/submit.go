@@ -146,6 +146,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	c.Slots.Add(c.keep(e.row(u.Shard, i)))
 	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
 	site.note(&r)
+	site.recent.note(u.Shard, &r)
 	site.Receipts++
 	site.Live++
 	if sh.mayHoldStale {

@@ -86,6 +86,7 @@ func (e *Exchange) replaceValidation(set *wire.ValidationSet) (string, *wire.Ref
 	for id := range e.Sites {
 		e.freezeScores(uint32(id))
 	}
+	e.forgetValidationQuality()
 	e.setValidation(set.Name, set.Labels)
 	return fmt.Sprintf("set the validation set to %s, of %d items", set.Name, e.ValidationShape().Items), nil
 }

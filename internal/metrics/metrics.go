@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"bytes"
+	"maps"
 	"net/http"
 	"time"
 
@@ -134,9 +135,11 @@ type Report struct {
 	labels prometheus.Labels
 }
 
-// With labels the values that follow.
+// With adds a label to the values that follow.
 func (r Report) With(label, value string) Report {
-	return Report{r.out, prometheus.Labels{label: value}}
+	labels := prometheus.Labels{label: value}
+	maps.Copy(labels, r.labels)
+	return Report{r.out, labels}
 }
 
 // Gauge reports a value that can fall.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/quality"
 	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -98,9 +99,11 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	// since one that is refused afterwards would use up no score, and could be repeated without end.
 	var wanted bool
 	var refusal *wire.Refusal
+	var keptItems int
 	n.Machine.View(func(s *exchange.State) {
 		wanted, refusal = s.WouldScore(&request)
 		if wanted {
+			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
 		}
 	})
@@ -112,10 +115,12 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 		return err
 	}
 	fit := scoring.Fit(set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+	predictions := quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
 	<-n.fitting.slots
 	n.fits.Add(1)
 
 	record := &exchange.RecordScore{ScoreRequest: request, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses}
+	record.Predictions = predictions
 	return n.command(exchange.Command{RecordScore: record})
 }
 

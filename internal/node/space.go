@@ -18,13 +18,18 @@ func quotaNotes(s *exchange.State) (notes []string) {
 		if len(names) == 0 {
 			continue
 		}
-		list := strings.Join(names[:min(len(names), namedSites)], ", ")
-		if len(names) > namedSites {
-			list += fmt.Sprintf(" and %d more", len(names)-namedSites)
-		}
-		notes = append(notes, fmt.Sprintf("In exchange %s, these sites are at or near their quota: %s. See `logitx site list`.", e.Name, list))
+		notes = append(notes, fmt.Sprintf("In exchange %s, these sites are at or near their quota: %s. See `logitx site list`.", e.Name, firstNames(names)))
 	}
 	return notes
+}
+
+// firstNames lists as many sites as a line of status has room for.
+func firstNames(names []string) string {
+	list := strings.Join(names[:min(len(names), namedSites)], ", ")
+	if len(names) > namedSites {
+		list += fmt.Sprintf(" and %d more", len(names)-namedSites)
+	}
+	return list
 }
 
 // snapshotNotes warns of nodes that could not install a snapshot, which they must write beside the state that they have.

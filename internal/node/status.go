@@ -94,7 +94,7 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 	}
 	var notes []string
 	n.Machine.View(func(st *exchange.State) {
-		notes = quotaNotes(st)
+		notes = append(quotaNotes(st), qualityNotes(st)...)
 		for _, e := range st.Exchanges {
 			s.Exchanges = append(s.Exchanges, e.Describe())
 		}

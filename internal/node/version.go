@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
@@ -153,6 +154,11 @@ func (n *Node) blendHere(j *delegate.Job) (*blend.Labels, error) {
 func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
 	ctx, cancel := n.inContact()
 	defer cancel()
+	return n.contentsWithin(ctx, shard, digests, use)
+}
+
+// contentsWithin is contents for a caller that has a deadline of its own.
+func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
 	items := make([]payload.Item, len(digests))
 	for i, d := range digests {
 		items[i] = payload.Item{Digest: d, Group: shard}

@@ -24,6 +24,8 @@ const (
 	kindHead        = 'h'
 	kindCalibration = 'k' // exchange, id
 	kindValidation  = 'l' // exchange
+	kindTrend       = 'm' // exchange
+	kindPredictions = 'n' // exchange, site
 	kindProgress    = 'p' // exchange
 	kindSite        = 'q' // exchange, site
 	kindReader      = 'r' // exchange, reader
@@ -34,7 +36,7 @@ const (
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
-	kindCalibration, kindValidation,
+	kindCalibration, kindValidation, kindTrend, kindPredictions,
 	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
@@ -109,6 +111,16 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	for _, r := range c.DroppedCalibrations {
 		note(b.Delete(calibrationKey(k, r.Exchange, r.ID), nil))
+	}
+	for _, r := range c.Trends {
+		setJSON(key(k, kindTrend, r.Exchange), r)
+	}
+	for _, r := range c.Predictions {
+		if r.Value == nil {
+			note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID), nil))
+		} else {
+			setJSON(key(k, kindPredictions, r.Exchange, r.ID), r)
+		}
 	}
 	note(saveWindows(b, c))
 	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
@@ -223,7 +235,8 @@ func (d *database) load() (*exchange.State, Position, error) {
 	c := exchange.Changes{Meta: h.Meta}
 	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
 		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows),
-		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations))
+		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations),
+		scanJSON(d, kindTrend, &c.Trends), scanJSON(d, kindPredictions, &c.Predictions))
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}

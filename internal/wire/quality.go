@@ -78,3 +78,8 @@ const (
 	// WarnFarFromOthers is for uploads that are unlike the other sites', from a model with no validation predictions.
 	WarnFarFromOthers WarningKind = "far_from_others"
 )
+
+// WarningKinds lists every kind of warning.
+func WarningKinds() []WarningKind {
+	return []WarningKind{WarnDisagrees, WarnWildValues, WarnTooGood, WarnNoSkill, WarnOffset, WarnFarFromOthers}
+}

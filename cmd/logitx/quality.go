@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// trendShown is how many points of the trend the text has room for.
+const trendShown = 8
+
+func exchangeQualityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "quality NAME", Short: "Show how good the consensus is, and which sites need attention", Args: arguments(1),
+		Long: `Show the consensus's AUROC on the validation set beside the best single site's, how it has moved over the generations,
+and each site's warnings. A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
+The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/quality.md says what to do about each.`,
+		Example: "  logitx exchange quality xray\n  logitx exchange quality xray --json",
+	}
+	asJSON := jsonFlag(cmd)
+	everySite := cmd.Flags().Bool("sites", false, "also list the figures of every site")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		q, err := c.Quality(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), q)
+		}
+		return printQuality(cmd.OutOrStdout(), &q, *everySite)
+	})
+}
+
+func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
+	fmt.Fprintln(w, qualityHeadline(q))
+	if len(q.Trend) > 1 {
+		fmt.Fprintln(w, trendLine(q.Trend))
+	}
+	for _, warning := range q.Warnings {
+		fmt.Fprintln(w, "Warning:", warning)
+	}
+	printSiteWarnings(w, q.Sites)
+	if q.ValidationAUROC != nil {
+		fmt.Fprintln(w)
+		err := printTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH", q.Classes, func(c wire.ClassQuality) []any {
+			return []any{c.Class, c.ValidationPositives, formatFigure("%.3f", c.ValidationAUROC), formatFigure("%.3f", c.BestSiteAUROC), cmp.Or(c.BestSite, "-")}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !everySite {
+		return nil
+	}
+	fmt.Fprintln(w)
+	return printTable(w, "SITE,KIND,REGION,AUROC,DISAGREEMENT,WARNINGS", q.Sites, func(s wire.SiteQuality) []any {
+		return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), formatFigure("%.3f", s.ValidationAUROC), formatFigure("%.1f", s.Disagreement), len(s.Warnings)}
+	})
+}
+
+func qualityHeadline(q *wire.Quality) string {
+	switch {
+	case q.ValidationItems == 0:
+		return "This exchange has no validation set, so the consensus cannot be measured and models are not calibrated. Uploads are still compared with each other."
+	case q.ValidationAUROC == nil:
+		return "No site has recent predictions for the validation set, so the consensus cannot be measured yet."
+	}
+	headline := fmt.Sprintf("In generation %d the consensus has an AUROC of %.3f on the %d validation items.", q.Generation.Generation, *q.ValidationAUROC, q.ValidationItems)
+	if q.BestSiteAUROC != nil {
+		headline += fmt.Sprintf(" The best single site, %s, has %.3f.", q.BestSite, *q.BestSiteAUROC)
+	}
+	return headline
+}
+
+// trendLine shows points that are evenly spaced through the trend, from its first to its last.
+func trendLine(trend []wire.QualityPoint) string {
+	shown := min(len(trend), trendShown)
+	var points []string
+	for i := range shown {
+		point := trend[i*(len(trend)-1)/(shown-1)]
+		points = append(points, fmt.Sprintf("%d: %s", point.Generation, formatFigure("%.3f", point.ValidationAUROC)))
+	}
+	return "By generation: " + strings.Join(points, ", ") + "."
+}
+
+// printSiteWarnings puts warnings before advice, and hospitals before clinics.
+func printSiteWarnings(w io.Writer, sites []wire.SiteQuality) {
+	sites = slices.Clone(sites)
+	slices.SortStableFunc(sites, func(a, b wire.SiteQuality) int { return strings.Compare(b.Kind, a.Kind) })
+	warned := slices.DeleteFunc(slices.Clone(sites), func(s wire.SiteQuality) bool { return len(s.Warnings) == 0 })
+	if len(warned) == 0 {
+		fmt.Fprintf(w, "\nNone of the %d sites has a warning.\n", len(sites))
+	} else {
+		fmt.Fprintf(w, "\nSites that need attention (%d of %d):\n", len(warned), len(sites))
+	}
+	for _, site := range warned {
+		for _, warning := range site.Warnings {
+			fmt.Fprintf(w, "  %s (%s): %s\n", site.Name, site.Kind, warning)
+		}
+	}
+	heading := "\nAdvice:\n"
+	for _, site := range sites {
+		for _, advice := range site.Advice {
+			fmt.Fprintf(w, "%s  %s (%s): %s\n", heading, site.Name, site.Kind, advice)
+			heading = ""
+		}
+	}
+}
+
+func formatFigure(format string, figure *float64) string {
+	if figure == nil {
+		return "-"
+	}
+	return fmt.Sprintf(format, *figure)
+}

@@ -1,0 +1,104 @@
+package exchange
+
+import (
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// An AUROC is in ten-thousandths, or NoAUROC.
+type AUROC uint16
+
+// PerfectAUROC is that of predictions which rank every positive case above every negative one.
+const PerfectAUROC = 10_000
+
+// NoAUROC is for a class that a model does not answer, or whose validation labels are all alike.
+const NoAUROC AUROC = 1<<16 - 1
+
+// Every node holds every site's predictions in memory and in its snapshots, so their size is bounded. Hospitals keep
+// all of theirs. So do the sites that were enrolled first, up to wholePredictionsBytes in all: at 2,000 items and 14
+// classes, that is 1,198 sites. Later clinics keep thinnedPredictionsBytes each, which is enough to judge their uploads.
+const (
+	wholePredictionsBytes   = 32 << 20
+	thinnedPredictionsBytes = 4 << 10
+)
+
+// Predictions are what a site's newest scored model said of the validation set. They are saved as a row of their own,
+// because they are large and the profile changes often. They are replaced as a whole and never modified.
+type Predictions struct {
+	Revision uint64
+	// Positives has the code that the model declared for each class.
+	Positives []byte
+	// Values is class-major and not calibrated. It has KeptItems items, evenly spaced through the set.
+	Values []byte
+	// AUROCs has that of each class, on the whole set.
+	AUROCs []AUROC
+	// ShiftThousandths is how many logits the model's calibration moves its values, on average and in either direction.
+	ShiftThousandths uint32
+}
+
+// KeptItems is how many items of a site's validation predictions are kept.
+func (e *Exchange) KeptItems(site uint32) int {
+	shape := e.ValidationShape()
+	if e.Sites[site].Kind == wire.Hospital || (int(site)+1)*shape.Values() <= wholePredictionsBytes {
+		return shape.Items
+	}
+	return min(shape.Items, thinnedPredictionsBytes/shape.Classes)
+}
+
+// keepPredictions takes the predictions that came with a score, unless the site has those of a later model.
+func (e *Exchange) keepPredictions(id uint32, p *Predictions) {
+	old, classes := e.Sites[id].predictions, len(e.Classes)
+	if p == nil || old != nil && old.Revision > p.Revision {
+		return
+	}
+	if len(p.Values) == classes*e.KeptItems(id) && len(p.Positives) == classes && len(p.AUROCs) == classes {
+		e.setPredictions(id, p)
+	}
+}
+
+// setPredictions deletes the site's row if p is nil.
+func (e *Exchange) setPredictions(id uint32, p *Predictions) {
+	if e.Sites[id].predictions != p {
+		e.Sites[id].predictions = p
+		e.state.changes.Predictions = append(e.state.changes.Predictions, Keyed[*Predictions]{e.ID, id, p})
+	}
+}
+
+// A Scorecard has all that the consensus rule needs to treat a site's validation predictions as an upload.
+type Scorecard struct {
+	Site        uint32
+	Hospital    bool
+	Predictions *Predictions
+	// Listed is what an upload of the same model would be listed with now.
+	Listed      wire.Listed
+	Calibration *wire.Calibration
+}
+
+// Scorecards has one for each site that is active and has a score which has not lapsed, in order of enrolment.
+// They may be read after the state's lock has been released.
+func (e *Exchange) Scorecards() []Scorecard {
+	var cards []Scorecard
+	for id, site := range e.Sites {
+		p := e.currentPredictions(uint32(id))
+		if p == nil || !site.Active() {
+			continue
+		}
+		listed := e.Weigh(uint32(id), p.Revision)
+		for class, code := range p.Positives {
+			listed.Positives[class] = min(listed.Positives[class], code)
+		}
+		cards = append(cards, Scorecard{
+			Site: uint32(id), Hospital: site.Kind == wire.Hospital, Predictions: p,
+			Listed: listed, Calibration: e.Calibration(listed.Calibration),
+		})
+	}
+	return cards
+}
+
+// currentPredictions is nil unless the site's predictions are those of a score that still counts.
+func (e *Exchange) currentPredictions(id uint32) *Predictions {
+	p, score := e.Sites[id].predictions, e.NewestScore(id)
+	if p == nil || score == nil || score.Revision != p.Revision {
+		return nil
+	}
+	return p
+}

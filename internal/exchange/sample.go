@@ -1,0 +1,142 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// This file lets package quality pick uploads to look at, in a time that does not grow with the number of shards.
+
+const recentBits = 3
+
+// recentShards points at some of a site's latest uploads. Shards are divided among its places by a hash, and each place
+// has the latest upload of its shards. That does not depend on the order in which the uploads were noted, so a node
+// that has loaded its slots from disk has the same.
+type recentShards [1 << recentBits]recentShard
+
+type recentShard struct {
+	// revision is 0 in a place that has had no upload.
+	revision   uint64
+	atS, shard uint32
+}
+
+func (r recentShard) compare(other recentShard) int {
+	return cmp.Or(cmp.Compare(r.revision, other.revision), cmp.Compare(r.atS, other.atS), cmp.Compare(r.shard, other.shard))
+}
+
+func (r *recentShards) note(shard uint32, receipt *Receipt) {
+	const goldenRatio = 0x9E3779B9 // spreads shards over the places, whatever stride they have
+	place := &r[shard*goldenRatio>>(32-recentBits)]
+	upload := recentShard{receipt.Revision, receipt.AcceptedAtS, shard}
+	if upload.compare(*place) > 0 {
+		*place = upload
+	}
+}
+
+// RecentShards lists a few shards that a site has lately uploaded, the latest first.
+func (e *Exchange) RecentShards(site uint32) []uint32 {
+	recent := e.Sites[site].recent
+	slices.SortFunc(recent[:], func(a, b recentShard) int { return b.compare(a) })
+	var shards []uint32
+	for _, r := range recent {
+		if r.revision != 0 {
+			shards = append(shards, r.shard)
+		}
+	}
+	return shards
+}
+
+// NextShardOf looks for a shard on which a site has a live receipt, from a given shard on. It soon gives up.
+func (e *Exchange) NextShardOf(site, from uint32) (shard uint32, found bool) {
+	const mostTried = 128
+	for tried := range min(e.Shards, mostTried) {
+		shard = (from + tried) % e.Shards
+		if _, live := e.liveSeat(site, shard); live {
+			return shard, true
+		}
+	}
+	return 0, false
+}
+
+func (e *Exchange) liveSeat(site, shard uint32) (seat int, live bool) {
+	sh := &e.shards[shard]
+	seat, found := sh.find(site)
+	return seat, found && sh.seats[seat].liveGeneration != 0
+}
+
+// A Sample is one live upload, and others of the same shard to compare it with.
+// It may be read after the state's lock has been released.
+type Sample struct {
+	Shard uint32
+	Own   Sampled
+	// Peers are in order of how much they can tell.
+	Peers []Sampled
+}
+
+// Sampled is one upload of a Sample.
+type Sampled struct {
+	Hospital          bool
+	Version, Revision uint64
+	Digest            wire.Digest
+	Positives         []byte
+	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
+	Predictions *Predictions
+}
+
+// SameModel is true if the predictions are those of the model that made the upload.
+func (s *Sampled) SameModel() bool {
+	return s.Predictions != nil && s.Predictions.Revision == s.Revision
+}
+
+// Sample gives a site's live upload of a shard, if it has one, and at most so many peers. If two other hospitals are on
+// the shard then only hospitals are peers, so that no number of clinics can make an honest site look wrong.
+func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
+	own, live := e.liveSeat(site, shard)
+	if !live {
+		return Sample{}, false
+	}
+	sh := &e.shards[shard]
+	var hospitals, clinics []int
+	for k := range sh.seats {
+		i := (k + int(shard)) % len(sh.seats) // other shards get other peers
+		peer := e.Sites[sh.seats[i].site]
+		switch {
+		case i == own || sh.seats[i].liveGeneration == 0 || !peer.Active():
+		case peer.Kind == wire.Hospital:
+			hospitals = append(hospitals, i)
+		case len(clinics) < 4*mostPeers: // enough to choose from
+			clinics = append(clinics, i)
+		}
+	}
+	seats := hospitals
+	if len(hospitals) < 2 {
+		seats = append(seats, clinics...)
+	}
+	worth := func(seat int) int {
+		switch p := e.Sites[sh.seats[seat].site].predictions; {
+		case p == nil:
+			return 0
+		case p.Revision != sh.receipt(seat).Revision:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(seats, func(a, b int) int { return worth(b) - worth(a) })
+
+	sample := Sample{Shard: shard, Own: e.sampled(shard, own)}
+	for _, seat := range seats[:min(len(seats), mostPeers)] {
+		sample.Peers = append(sample.Peers, e.sampled(shard, seat))
+	}
+	return sample, true
+}
+
+func (e *Exchange) sampled(shard uint32, seat int) Sampled {
+	row := e.row(shard, seat)
+	site := e.Sites[row.Site]
+	return Sampled{
+		Hospital: site.Kind == wire.Hospital, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
+		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Predictions: site.predictions,
+	}
+}

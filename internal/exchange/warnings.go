@@ -1,0 +1,228 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// This file puts the quality of an exchange into words and figures. The words are not saved, so a release may change them.
+
+const (
+	// adviseShiftThousandths is the shift by a calibration, in thousandths of a logit, that is worth a word.
+	adviseShiftThousandths = 1200
+	// The consensus is warned about if it is fallAUROC below its best of the last fallPoints points of the trend,
+	// or trailAUROC below the best single site.
+	fallAUROC  = 0.02
+	fallPoints = 8
+	trailAUROC = 0.03
+)
+
+// DescribeQuality tells an administrator how good the consensus is, and which sites need attention.
+func (e *Exchange) DescribeQuality() wire.Quality {
+	q := e.DescribeFigures()
+	for _, point := range e.Trend.Points {
+		q.Trend = append(q.Trend, wire.QualityPoint{
+			Generation: point.Generation, ValidationAUROC: meanAUROC(point.Consensus), BestSiteAUROC: point.BestOverall.fraction(),
+			ClassAUROCs: fractions(point.Consensus), BestSiteClassAUROCs: fractions(point.Best),
+		})
+	}
+	items := int(q.ValidationItems)
+	for class := range q.Classes {
+		for _, label := range e.Validation.Labels[class*items:][:items] {
+			q.Classes[class].ValidationPositives += uint32(label)
+		}
+	}
+	for id, site := range e.Sites {
+		if site.Active() || len(site.warningKinds()) > 0 {
+			q.Sites = append(q.Sites, e.describeSiteQuality(uint32(id)))
+		}
+	}
+	return q
+}
+
+// DescribeFigures is the part of DescribeQuality that is cheap: the newest AUROCs, and the warnings that follow from them.
+func (e *Exchange) DescribeFigures() wire.Quality {
+	q := wire.Quality{
+		Generation: e.Clock(), ValidationItems: uint32(e.ValidationShape().Items),
+		Trend: []wire.QualityPoint{}, Warnings: []string{}, Sites: []wire.SiteQuality{},
+	}
+	for _, class := range e.Classes {
+		q.Classes = append(q.Classes, wire.ClassQuality{Class: class})
+	}
+	points := e.Trend.Points
+	if len(points) == 0 {
+		return q
+	}
+	newest := &points[len(points)-1]
+	best := func(auroc AUROC, place int) (*float64, string) {
+		if auroc == NoAUROC {
+			return nil, ""
+		}
+		return auroc.fraction(), e.Sites[e.Trend.BestSites[place]].Name
+	}
+	q.ValidationAUROC = meanAUROC(newest.Consensus)
+	q.BestSiteAUROC, q.BestSite = best(newest.BestOverall, len(e.Classes))
+	for i := range q.Classes {
+		class := &q.Classes[i]
+		class.ValidationAUROC = newest.Consensus[i].fraction()
+		class.BestSiteAUROC, class.BestSite = best(newest.Best[i], i)
+	}
+	if q.ValidationAUROC == nil {
+		return q
+	}
+	// Within a generation the figures are replaced, so a fall shows only against earlier generations.
+	for _, earlier := range points[max(len(points)-1-fallPoints, 0) : len(points)-1] {
+		if fall := fallSince(earlier.Consensus, newest.Consensus); fall > fallAUROC {
+			q.Warnings = append(q.Warnings, fmt.Sprintf("The consensus's AUROC on the validation set has fallen by %.3f since generation %d. "+
+				"Check whether a hospital has left, or has a warning.", fall, earlier.Generation))
+			break
+		}
+	}
+	if q.BestSiteAUROC != nil && *q.BestSiteAUROC > *q.ValidationAUROC+trailAUROC {
+		q.Warnings = append(q.Warnings, fmt.Sprintf("The consensus's AUROC on the validation set is %.3f, and site %s alone has %.3f. "+
+			"Most of the voices are weaker than that site: check their models, and that it has not trained on the validation items.",
+			*q.ValidationAUROC, q.BestSite, *q.BestSiteAUROC))
+	}
+	return q
+}
+
+// fallSince is the mean fall of the classes that have an AUROC both times.
+func fallSince(earlier, now []AUROC) float64 {
+	var fall, classes float64
+	for class := range now {
+		if earlier[class] != NoAUROC && now[class] != NoAUROC {
+			fall += (float64(earlier[class]) - float64(now[class])) / PerfectAUROC
+			classes++
+		}
+	}
+	return fall / max(classes, 1)
+}
+
+// WarnedSites gives the names of the sites that have warnings, and counts the warnings of each kind.
+func (e *Exchange) WarnedSites() (names []string, byKind map[wire.WarningKind]int) {
+	byKind = map[wire.WarningKind]int{}
+	for _, site := range e.Sites {
+		kinds := site.warningKinds()
+		for _, kind := range kinds {
+			byKind[kind]++
+		}
+		if len(kinds) > 0 {
+			names = append(names, site.Name)
+		}
+	}
+	return names, byKind
+}
+
+func (s *Site) warningKinds() []wire.WarningKind {
+	var kinds []wire.WarningKind
+	for _, kind := range [...]wire.WarningKind{s.Findings.Fault.Kind, s.Findings.Skill} {
+		if kind != "" {
+			kinds = append(kinds, kind)
+		}
+	}
+	return kinds
+}
+
+func (e *Exchange) describeSiteQuality(id uint32) wire.SiteQuality {
+	site := e.Sites[id]
+	q := wire.SiteQuality{
+		Name: site.Name, Kind: site.Kind, Region: site.Region,
+		Warnings: []string{}, WarningKinds: []wire.WarningKind{}, Advice: []string{},
+	}
+	for _, kind := range site.warningKinds() {
+		q.WarningKinds = append(q.WarningKinds, kind)
+		q.Warnings = append(q.Warnings, e.warningForOperator(kind, &site.Findings.Fault))
+	}
+	if thousandths := site.Findings.DisagreementThousandths; thousandths != 0 {
+		q.Disagreement = new(float64(thousandths) / 1000)
+	}
+	p := e.currentPredictions(id)
+	if p == nil {
+		return q
+	}
+	q.ValidationAUROC = meanAUROC(p.AUROCs)
+	// Clinics have few cases, so sound ones are often this far out.
+	if site.Kind == wire.Hospital && site.Findings.Skill == "" && p.ShiftThousandths > adviseShiftThousandths {
+		q.Advice = append(q.Advice, fmt.Sprintf("Its logits are about %.1f away from where the validation set puts them, as happens after training with "+
+			"pos_weight or balanced sampling. The coordinator corrects this, so nothing needs to be done.", float64(p.ShiftThousandths)/1000))
+	}
+	return q
+}
+
+func (e *Exchange) warningForOperator(kind wire.WarningKind, f *Fault) string {
+	amount := float64(f.Thousandths) / 1000
+	where := fmt.Sprintf("shard %d of revision %d", f.Shard, f.Revision)
+	switch kind {
+	case wire.WarnDisagrees:
+		return fmt.Sprintf("Its uploads disagree with the other sites' %.1f times as much as its validation predictions do, for instance %s: "+
+			"check the order of its rows and classes, and that it uploads the logits of the model that was scored. If nothing explains it, the site may be lying.", amount, where)
+	case wire.WarnWildValues:
+		return fmt.Sprintf("For %s, %.1f%% of its values are wildly different from the other sites', far more than on the validation set, for instance in %s: "+
+			"check that it reads those items correctly. If nothing explains it, the site may be planting or hiding findings.", e.Classes[f.Class], 100*amount, where)
+	case wire.WarnFarFromOthers:
+		return fmt.Sprintf("Its uploads have little or nothing in common with the other sites', which agree with each other, for instance %s: "+
+			"check the order of its rows and classes, and that its model has been trained. If nothing explains it, the site may be lying.", where)
+	case wire.WarnOffset:
+		return fmt.Sprintf("Its logits are about %.1f away from those of most other hospitals, for instance in %s, and without validation predictions "+
+			"the coordinator cannot correct that: check which hospitals train with pos_weight or balanced sampling, and have them undo the shift.", amount, where)
+	case wire.WarnTooGood:
+		return "Its validation predictions are too good to be true, far better than the other sites': check whether it has trained on the validation items. " +
+			"If it knows their labels, its quality weight means nothing, and the validation set should be replaced."
+	case wire.WarnNoSkill:
+		return "Its validation predictions are no better than a guess: check the order of its rows and classes, and that its model has been trained."
+	}
+	return fmt.Sprintf("It has a warning of the kind %q, which this release does not know.", kind)
+}
+
+// warningsForSite tells a site of a fault in its uploads, which is found without the validation labels. It gives no
+// figures, which would help a liar to stay just under a threshold. What follows from the labels is left out: of that,
+// a site learns its quality weights and nothing more.
+func (e *Exchange) warningsForSite(id uint32) []string {
+	f := &e.Sites[id].Findings.Fault
+	var what string
+	switch f.Kind {
+	case wire.WarnDisagrees:
+		what = "disagrees with the other sites' far more than its validation predictions do: check the order of its rows and classes, and that it has the logits of the model that was scored"
+	case wire.WarnWildValues:
+		what = fmt.Sprintf("has values for %s that are wildly different from the other sites': check that the items are read correctly", e.Classes[f.Class])
+	case wire.WarnFarFromOthers:
+		what = "has little or nothing in common with the other sites': check the order of its rows and classes, and that the model has been trained"
+	case wire.WarnOffset:
+		what = "has logits that are shifted from the other hospitals', which the coordinator cannot correct without validation predictions: if the model was trained with pos_weight, subtract its logarithm"
+	default:
+		return nil
+	}
+	return []string{fmt.Sprintf("This site's upload of shard %d, revision %d, %s. Its other uploads may have the same fault.", f.Shard, f.Revision, what)}
+}
+
+// fraction is nil for NoAUROC.
+func (a AUROC) fraction() *float64 {
+	if a == NoAUROC {
+		return nil
+	}
+	return new(float64(a) / PerfectAUROC)
+}
+
+func fractions(aurocs []AUROC) []*float64 {
+	all := make([]*float64, len(aurocs))
+	for class, auroc := range aurocs {
+		all[class] = auroc.fraction()
+	}
+	return all
+}
+
+// meanAUROC is over the classes that have one, and is nil if none has.
+func meanAUROC(aurocs []AUROC) *float64 {
+	var sum, classes int
+	for _, auroc := range aurocs {
+		if auroc != NoAUROC {
+			sum += int(auroc)
+			classes++
+		}
+	}
+	if classes == 0 {
+		return nil
+	}
+	return AUROC((sum + classes/2) / classes).fraction()
+}

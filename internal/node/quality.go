@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/quality"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// inspect measures quality while this node leads. Any node could: the rules ignore a report that another has overtaken.
+func (n *Node) inspect(ctx context.Context) {
+	var inspector *quality.Inspector
+	pace.Every(ctx, quality.RoundEvery, func() {
+		if !n.Ledger.Leads() || n.Ledger.Ready() != nil {
+			inspector = nil // what it remembers would be out of date by the next time that this node leads
+			return
+		}
+		if inspector == nil {
+			inspector = quality.NewInspector(inspected{n})
+		}
+		inContact, cancel := n.inContact()
+		defer cancel()
+		inspector.Round(inContact, time.Now())
+	})
+}
+
+// inspected is a node as a quality.Source.
+type inspected struct{ n *Node }
+
+func (s inspected) View(f func(*exchange.State)) { s.n.Machine.View(f) }
+
+func (s inspected) Contents(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	return s.n.contentsWithin(ctx, shard, digests, use)
+}
+
+func (s inspected) Record(ctx context.Context, report *exchange.RecordQuality) error {
+	_, err := s.n.propose(ctx, s.n.Ledger.Propose, exchange.Command{RecordQuality: report})
+	return err
+}
+
+// qualityNotes are the lines of status about exchanges whose quality needs attention.
+func qualityNotes(s *exchange.State) (notes []string) {
+	for _, e := range s.Exchanges {
+		if names, _ := e.WarnedSites(); len(names) > 0 {
+			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, firstNames(names), e.Name))
+		}
+		if len(e.DescribeFigures().Warnings) > 0 {
+			notes = append(notes, fmt.Sprintf("In exchange %s, the consensus is worse than it was, or than one site alone. See `logitx exchange quality %s`.", e.Name, e.Name))
+		}
+	}
+	return notes
+}

@@ -1,0 +1,64 @@
+// Package quality measures how good an exchange's consensus is, and finds the sites that need attention.
+// docs/quality.md says what an operator sees, and journal/quality.md why the thresholds are what they are.
+//
+// Nothing here changes a label or a weight. The package uses floating point and random samples, so it runs outside
+// the rules: the leader's Inspector does the work, and the ledger records the integers that come out.
+package quality
+
+import (
+	"math"
+
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// aurocOf is the chance that a positive case outranks a negative one, with a tie counting half. rank gives an
+// item's score, from 0 up to but not including ranks. The result is NaN if the labels are all alike.
+func aurocOf(labels []byte, ranks int, rank func(item int) int) float64 {
+	type cases struct{ negative, positive int32 }
+	histogram := make([]cases, ranks)
+	for item, label := range labels {
+		if label == 0 {
+			histogram[rank(item)].negative++
+		} else {
+			histogram[rank(item)].positive++
+		}
+	}
+	var negatives, positives, wins float64
+	for _, at := range histogram {
+		wins += float64(at.positive) * (negatives + float64(at.negative)/2)
+		negatives += float64(at.negative)
+		positives += float64(at.positive)
+	}
+	return wins / (negatives * positives)
+}
+
+// valuesAUROC is the AUROC of one class of a model's predictions.
+func valuesAUROC(labels, values []byte) exchange.AUROC {
+	const distinctValues = 256
+	return encodeAUROC(aurocOf(labels, distinctValues, func(item int) int { return int(int8(values[item])) - math.MinInt8 }))
+}
+
+// labelsAUROC is the AUROC of one class of the consensus, whose labels are little-endian 16-bit numbers.
+func labelsAUROC(labels, consensus []byte) exchange.AUROC {
+	const distinctLabels = 1 << 16
+	return encodeAUROC(aurocOf(labels, distinctLabels, func(item int) int { return int(consensus[2*item]) | int(consensus[2*item+1])<<8 }))
+}
+
+func encodeAUROC(auroc float64) exchange.AUROC {
+	if math.IsNaN(auroc) {
+		return exchange.NoAUROC
+	}
+	return exchange.AUROC(math.Round(auroc * exchange.PerfectAUROC))
+}
+
+// meanAUROC is the mean over the classes that have an AUROC both in aurocs and in among. It is NaN if there are none.
+func meanAUROC(aurocs, among []exchange.AUROC) float64 {
+	var sum, classes float64
+	for class, auroc := range aurocs {
+		if auroc != exchange.NoAUROC && among[class] != exchange.NoAUROC {
+			sum += float64(auroc) / exchange.PerfectAUROC
+			classes++
+		}
+	}
+	return sum / classes
+}

@@ -1,0 +1,446 @@
+package quality
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// This file compares one upload with other sites' uploads of the same shard, its peers.
+//
+// Nothing in it may depend on the validation labels, or on a calibration, which is fitted to them. A site is told of
+// the warnings that follow from these comparisons, and can make as many uploads as it likes to provoke them. Values
+// are therefore put on a common scale by the mean and spread of the site's own validation predictions.
+
+const (
+	// mostValues bounds the work of one comparison. Larger shards and validation sets are thinned to about this size.
+	mostValues = 32 << 10
+	// fewestItems is the size below which a shard or a validation set tells us nothing.
+	fewestItems = 16
+	// leastSpread, in the units of a value, keeps a nearly constant class from having its rounding errors magnified.
+	leastSpread = 2.0
+	// unit is one standard deviation in the fixed-point arithmetic of measure.
+	unit = 1 << 12
+	// wildDistance is how far apart two sites' values must be to count as wildly different.
+	wildDistance = 4 * unit
+	// mostWitnesses bounds the peers that are also compared with each other.
+	mostWitnesses = 5
+)
+
+// matrix is a model's values for some items, class-major.
+type matrix struct {
+	values  []byte
+	classes int
+}
+
+func (m matrix) items() int { return len(m.values) / m.classes }
+
+func (m matrix) row(class int) []byte { return m.values[class*m.items():][:m.items()] }
+
+// thinned keeps at most so many items, evenly spaced, since the items may be sorted by their labels.
+func (m matrix) thinned(items int) matrix {
+	all := m.items()
+	if all <= items {
+		return m
+	}
+	values := make([]byte, 0, items*m.classes)
+	for class := range m.classes {
+		row := m.row(class)
+		for i := range items {
+			values = append(values, row[i*all/items])
+		}
+	}
+	return matrix{values, m.classes}
+}
+
+// mostItems is what a matrix of so many classes is thinned to for a comparison.
+func mostItems(classes int) int { return max(mostValues/classes, 4*fewestItems) }
+
+// moments are the mean and the standard deviation of one class's values.
+type moments struct{ mean, spread float64 }
+
+func momentsOf(row []byte) moments {
+	var sum, squares int64
+	for _, value := range row {
+		z := int64(int8(value))
+		sum += z
+		squares += z * z
+	}
+	n := float64(len(row))
+	mean := float64(sum) / n
+	return moments{mean, math.Sqrt(max(float64(squares)/n-mean*mean, 0))}
+}
+
+// A party is one site's side of a comparison.
+type party struct {
+	exchange.Sampled
+	upload matrix
+	// validation and scales are set by standardise.
+	validation matrix
+	scales     []moments
+	// moments is the cache of uploadMoments.
+	moments []moments
+}
+
+func (p *party) uploadMoments(class int) moments {
+	for len(p.moments) <= class {
+		p.moments = append(p.moments, momentsOf(p.upload.row(len(p.moments))))
+	}
+	return p.moments[class]
+}
+
+// answers is false for a class from which the site abstains, or abstained when it was scored.
+func (p *party) answers(class int) bool {
+	return p.Positives[class] != 0 && (p.scales == nil || p.Predictions.Positives[class] != 0)
+}
+
+// standardise takes up the party's validation predictions, thinned to the items that all parties have.
+func (p *party) standardise(items int) {
+	classes := p.upload.classes
+	p.validation = matrix{p.Predictions.Values, classes}.thinned(items).thinned(mostItems(classes))
+	p.scales = make([]moments, classes)
+	for class := range p.scales {
+		m := momentsOf(p.validation.row(class))
+		p.scales[class] = moments{m.mean, max(m.spread, leastSpread)}
+	}
+}
+
+// sharedClasses lists the classes that both parties answer.
+func sharedClasses(a, b *party) []int {
+	var shared []int
+	for class := range a.upload.classes {
+		if a.answers(class) && b.answers(class) {
+			shared = append(shared, class)
+		}
+	}
+	return shared
+}
+
+// A distance says how far apart two parties are on one set of items.
+type distance struct {
+	// mean is in standard deviations. variation is the spread of the items' distances, over their mean.
+	mean, variation float64
+	// wild has, for each class, the share of the items on which the two are wildly different.
+	wild []float64
+}
+
+// measure finds the distance between a's values x and b's values y.
+func measure(a, b *party, x, y matrix, shared []int) distance {
+	d := distance{wild: make([]float64, x.classes)}
+	byItem := make([]int32, x.items()) // at most 1,024 classes of 256 standard deviations each, which is 2^30
+	for _, class := range shared {
+		sa, sb := a.scales[class], b.scales[class]
+		gainA, gainB := int32(unit/sa.spread), int32(unit/sb.spread)
+		shift := int32(float64(gainA)*sa.mean - float64(gainB)*sb.mean)
+		rowA, rowB := x.row(class)[:len(byItem)], y.row(class)[:len(byItem)]
+		var wild int32
+		for i := range byItem {
+			apart := gainA*int32(int8(rowA[i])) - gainB*int32(int8(rowB[i])) - shift
+			apart = max(apart, -apart)
+			byItem[i] += apart
+			if apart > wildDistance {
+				wild++
+			}
+		}
+		d.wild[class] = float64(wild) / float64(len(byItem))
+	}
+	var sum, squares float64
+	for _, total := range byItem {
+		apart := float64(total) / unit / float64(len(shared))
+		sum += apart
+		squares += apart * apart
+	}
+	// Two sites may run the very same model. The floor keeps their ratio at 1, and not at one rounding error over another.
+	const leastDistance = 0.05
+	n := float64(len(byItem))
+	d.mean = max(sum/n, leastDistance)
+	d.variation = math.Sqrt(max(squares/n-sum*sum/n/n, 0)) / d.mean
+	return d
+}
+
+// distances measures two parties on their shard and on the validation set. ok is false if they share no class.
+func distances(a, b *party) (uploads, validation distance, ok bool) {
+	shared := sharedClasses(a, b)
+	if len(shared) == 0 {
+		return distance{}, distance{}, false
+	}
+	return measure(a, b, a.upload, b.upload, shared), measure(a, b, a.validation, b.validation, shared), true
+}
+
+// correlation is that of two uploads, as a mean over the classes that both answer. A constant class counts as 0.
+func correlation(a, b *party) (mean float64, ok bool) {
+	shared := sharedClasses(a, b)
+	for _, class := range shared {
+		x, y := a.upload.row(class), b.upload.row(class)
+		var products int64
+		for i := range x {
+			products += int64(int8(x[i])) * int64(int8(y[i]))
+		}
+		mx, my := a.uploadMoments(class), b.uploadMoments(class)
+		if mx.spread > 0 && my.spread > 0 {
+			mean += (float64(products)/float64(len(x)) - mx.mean*my.mean) / (mx.spread * my.spread) / float64(len(shared))
+		}
+	}
+	return mean, len(shared) > 0
+}
+
+// probabilities has the probability that each value stands for, indexed by the value as a byte.
+var probabilities = func() (table [256]float64) {
+	for value := range table {
+		table[value] = 1 / (1 + math.Exp(-float64(int8(value))/valuesPerLogit))
+	}
+	return table
+}()
+
+const valuesPerLogit = 8
+
+// offset is how many logits apart the prevalences are that two uploads imply, as a mean over classes. The mean of the
+// logits themselves would also differ between a confident model and a cautious one.
+func offset(a, b *party) (mean float64, ok bool) {
+	logOdds := func(row []byte) float64 {
+		// Below this, a prevalence that is ten times as high makes no difference to anyone.
+		const negligible = 0.001
+		var p float64
+		for _, value := range row {
+			p += probabilities[value]
+		}
+		p = min(max(p/float64(len(row)), negligible), 1-negligible)
+		return math.Log(p / (1 - p))
+	}
+	shared := sharedClasses(a, b)
+	for _, class := range shared {
+		mean += math.Abs(logOdds(a.upload.row(class))-logOdds(b.upload.row(class))) / float64(len(shared))
+	}
+	return mean, len(shared) > 0
+}
+
+// A basis says how much a site's validation predictions tell us about one of its uploads.
+type basis int
+
+const (
+	// basisNone means that the site, or too many of its peers, have no validation predictions.
+	basisNone basis = iota
+	// basisLaterModel means that the predictions are of a later model than the upload. It may be a far better one.
+	basisLaterModel
+	// basisOtherModels means that the upload's model has inherited its score, or that the peers have moved on.
+	basisOtherModels
+	// basisSameModels means that every party's upload and predictions are from one model.
+	basisSameModels
+)
+
+// A comparison is what one upload, or several together, look like beside their peers. Each figure is the one that
+// more than half of the peers bear out, so a minority of broken or lying peers cannot raise it.
+type comparison struct {
+	basis   basis
+	uploads int
+	// items and classes count what was compared of the uploads, and validationItems of the predictions.
+	items, classes, validationItems int
+
+	// doubtful is true if the peers were few, or at odds with each other. More of them might show a fault that these hide.
+	doubtful bool
+
+	// ratio is the distance on the shard over the distance on the validation set, and variation is that of the latter.
+	// wild and expectedWild are the shares of wild values on each, by class. All are unset with basisNone.
+	ratio, variation   float64
+	wild, expectedWild []float64
+
+	// correlation is the upload's with its peers, and peerCorrelation theirs with each other. They are unset with
+	// basisSameModels, where the ratio shows all that they would, and the latter also if the former is plainly high enough.
+	correlation, peerCorrelation float64
+	// offset is that from the other hospitals. It is set only for a hospital that has no validation predictions.
+	offset float64
+}
+
+// fewestPeers is 2, because if two sites disagree, nothing says which of them is wrong.
+const fewestPeers = 2
+
+// compare compares an upload with its peers. ok is false if that cannot tell us anything.
+func compare(own *party, peers []*party) (c comparison, ok bool) {
+	c = comparison{uploads: 1, items: own.upload.items()}
+	for class := range own.upload.classes {
+		if own.answers(class) {
+			c.classes++
+		}
+	}
+	if c.items < fewestItems {
+		return c, false
+	}
+	if own.Hospital && own.Predictions == nil {
+		hospitals := slices.DeleteFunc(slices.Clone(peers), func(p *party) bool { return !p.Hospital || p.Predictions != nil })
+		offsets := against(own, hospitals, offset)
+		c.offset = lowerMedian(offsets)
+		ok = len(offsets) > 0
+	}
+	c.basis, peers = chooseBasis(own, peers)
+	c.doubtful = len(peers) <= fewestPeers
+	if c.basis != basisNone && !c.measureRatio(own, peers) {
+		return c, false
+	}
+	if c.basis == basisSameModels {
+		return c, true
+	}
+	correlations := against(own, peers, correlation)
+	if len(correlations) < fewestPeers {
+		return c, ok
+	}
+	c.correlation = upperMedian(correlations)
+	if c.correlation < unrelatedShare { // or else no agreement among the peers could make it a fault
+		c.peerCorrelation = upperQuartile(amongPeers(peers, correlation))
+		c.doubtful = true
+	}
+	return c, true
+}
+
+// chooseBasis finds the best basis for a comparison, and the peers that it can use.
+func chooseBasis(own *party, peers []*party) (basis, []*party) {
+	if own.Predictions == nil || len(own.Predictions.Values) < fewestItems*own.upload.classes {
+		return basisNone, peers
+	}
+	var scored, same []*party
+	for _, p := range peers {
+		// A peer's predictions can be thinned to match the site's, but not the other way round.
+		if p.Predictions != nil && len(p.Predictions.Values) >= len(own.Predictions.Values) {
+			scored = append(scored, p)
+			if p.SameModel() {
+				same = append(same, p)
+			}
+		}
+	}
+	switch {
+	case len(scored) < fewestPeers:
+		return basisNone, peers
+	case own.Revision < own.Predictions.Revision:
+		return basisLaterModel, scored
+	case own.SameModel() && len(same) >= fewestPeers:
+		return basisSameModels, same
+	}
+	return basisOtherModels, scored
+}
+
+// measureRatio fills in the figures that need validation predictions, unless too few peers share a class with own.
+func (c *comparison) measureRatio(own *party, peers []*party) bool {
+	classes := own.upload.classes
+	items := len(own.Predictions.Values) / classes
+	own.standardise(items)
+	c.validationItems = own.validation.items()
+
+	var ratios, variations []float64
+	wild, expectedWild := make([][]float64, classes), make([][]float64, classes)
+	for _, peer := range peers {
+		peer.standardise(items)
+		uploads, validation, ok := distances(own, peer)
+		if !ok {
+			continue
+		}
+		ratios = append(ratios, uploads.mean/validation.mean)
+		variations = append(variations, validation.variation)
+		for _, class := range sharedClasses(own, peer) {
+			wild[class] = append(wild[class], uploads.wild[class])
+			expectedWild[class] = append(expectedWild[class], validation.wild[class])
+		}
+	}
+	if len(ratios) < fewestPeers {
+		return false
+	}
+	c.ratio = lowerMedian(ratios)
+	c.variation = upperMedian(variations)
+	c.wild, c.expectedWild = make([]float64, classes), make([]float64, classes)
+	for class := range classes {
+		if len(wild[class]) >= fewestPeers {
+			c.wild[class] = lowerMedian(wild[class])
+			c.expectedWild[class] = upperMedian(expectedWild[class])
+		}
+	}
+	if len(c.faults(screening)) > 0 { // most uploads are plainly sound, and this would double their cost
+		c.discountForPeers(peers)
+		c.doubtful = true
+	}
+	return true
+}
+
+// discountForPeers allows for a shard on which even the peers that agree best are further apart than on the
+// validation set. Its items may be of another kind, or most of the peers may be broken. The site is to blame for neither.
+func (c *comparison) discountForPeers(peers []*party) {
+	wild := make([][]float64, len(c.wild))
+	ratios := amongPeers(peers, func(a, b *party) (float64, bool) {
+		uploads, validation, ok := distances(a, b)
+		if !ok {
+			return 0, false
+		}
+		for _, class := range sharedClasses(a, b) {
+			wild[class] = append(wild[class], uploads.wild[class])
+		}
+		return uploads.mean / validation.mean, true
+	})
+	c.ratio /= max(lowerQuartile(ratios), 1)
+	for class := range wild {
+		c.expectedWild[class] = max(c.expectedWild[class], lowerQuartile(wild[class]))
+	}
+}
+
+// A figure is a measure of two parties. ok is false if they share no class.
+type figure func(a, b *party) (value float64, ok bool)
+
+// against gives a figure of own with each peer.
+func against(own *party, peers []*party, of figure) []float64 {
+	var values []float64
+	for _, peer := range peers {
+		if value, ok := of(own, peer); ok {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// amongPeers gives a figure of each pair among the first few peers.
+func amongPeers(peers []*party, of figure) []float64 {
+	peers = peers[:min(len(peers), mostWitnesses)]
+	var values []float64
+	for i, peer := range peers {
+		values = append(values, against(peer, peers[:i], of)...)
+	}
+	return values
+}
+
+// These four sort their argument, and give 0 if it is empty.
+
+func lowerQuartile(values []float64) float64 { return ranked(values, (len(values)-1)/4) }
+func lowerMedian(values []float64) float64   { return ranked(values, (len(values)-1)/2) }
+func upperMedian(values []float64) float64   { return ranked(values, len(values)/2) }
+func upperQuartile(values []float64) float64 { return ranked(values, len(values)*3/4) }
+
+func ranked(values []float64, rank int) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[rank]
+}
+
+// pool combines comparisons that have the same basis, of which there must be one at least.
+func pool(comparisons []comparison) comparison {
+	first := comparisons[0]
+	pooled := comparison{
+		basis: first.basis, classes: first.classes, validationItems: first.validationItems,
+		wild: make([]float64, len(first.wild)), expectedWild: make([]float64, len(first.wild)),
+	}
+	n := float64(len(comparisons))
+	var offsets []float64
+	for _, c := range comparisons {
+		pooled.uploads++
+		pooled.doubtful = pooled.doubtful || c.doubtful
+		pooled.items += c.items
+		pooled.ratio += c.ratio / n
+		pooled.variation += c.variation / n
+		pooled.correlation += c.correlation / n
+		pooled.peerCorrelation = max(pooled.peerCorrelation, c.peerCorrelation)
+		offsets = append(offsets, c.offset)
+		for class := range c.wild {
+			pooled.wild[class] += c.wild[class] / n
+			pooled.expectedWild[class] += c.expectedWild[class] / n
+		}
+	}
+	pooled.offset = lowerMedian(offsets)
+	return pooled
+}

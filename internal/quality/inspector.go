@@ -1,0 +1,227 @@
+package quality
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// RoundEvery is how often Round is to be called.
+const RoundEvery = 200 * time.Millisecond
+
+const (
+	// A site is looked at again after busyInterval if it has uploaded since, or if it has a fault or could not be judged
+	// and anyone has uploaded since. Every other look is at its latest upload, so a fault shows within two intervals.
+	busyInterval = 2 * time.Second
+	// Otherwise it is looked at after idleInterval, or after idlePerSite for each site if that is longer.
+	idleInterval = 30 * time.Second
+	idlePerSite  = 50 * time.Millisecond
+	// hospitalsLead puts hospitals at the head of the queue when there is more to do than the budget allows.
+	hospitalsLead = time.Minute
+
+	// roundBudget is how many payloads a round may read before it begins no further look, however many sites there are
+	// and however fast they upload. It allows 500 screenings a second. A payload counts once for each mostValues bytes.
+	roundBudget = 400
+	// lookers is how many looks may be under way at once. With zones they mostly wait for other nodes.
+	lookers = 8
+	// roundTimeout keeps a node that does not answer from holding up the findings that do not need it.
+	roundTimeout = time.Second
+
+	// A site's disagreement is recorded again if it has moved by ratioStep, and at most once in ratioInterval
+	// unless its fault changes too.
+	ratioStep     = 0.1
+	ratioInterval = time.Minute
+)
+
+// Source is the node that an Inspector works for.
+type Source interface {
+	// View runs f on the state, under its lock.
+	View(f func(*exchange.State))
+	// Contents calls use serially for each payload of one shard. The content is valid only during the call.
+	Contents(ctx context.Context, shard uint32, digests []wire.Digest, use func(i int, content wire.Content)) error
+	// Record commits a report, and returns once it has been applied to the state.
+	Record(ctx context.Context, report *exchange.RecordQuality) error
+}
+
+// view runs f unless the node has replaced its whole state since e was found in it.
+func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
+	source.View(func(s *exchange.State) {
+		if int(e.ID) < len(s.Exchanges) && s.Exchanges[e.ID] == e {
+			f(e)
+		}
+	})
+}
+
+// An Inspector measures quality on the leader. It remembers only when it last looked at what. All that it has found
+// is in the ledger, so a new leader's Inspector carries on from there.
+type Inspector struct {
+	source  Source
+	watches map[*exchange.Exchange]*watch
+}
+
+// NewInspector makes an Inspector that has looked at nothing yet.
+func NewInspector(source Source) *Inspector { return &Inspector{source: source} }
+
+// watch is what an Inspector remembers of one exchange.
+type watch struct {
+	sites []siteWatch
+	// receipts counts all that the exchange's sites had at the start of this round.
+	receipts uint64
+	figures  figuresWatch
+
+	// report and changed gather what this round has found.
+	report  exchange.RecordQuality
+	changed map[uint32]exchange.Findings
+}
+
+type siteWatch struct {
+	lookedAt, ratioRecordedAt time.Time
+	// latestSeen is how many receipts the site had when its latest upload was last looked at, and latestLast says
+	// whether that was the last look.
+	latestSeen uint64
+	latestLast bool
+	// receipts and exchangeReceipts are how many the site and all sites had at the last look.
+	receipts, exchangeReceipts uint64
+	settled                    bool
+}
+
+// A task is a look that is due.
+type task struct {
+	look
+	dueAt    time.Time
+	watch    *watch
+	findings exchange.Findings
+	receipts uint64
+
+	// verdict is nil if the round had no budget or time left for the look.
+	verdict *verdict
+}
+
+// Round takes the looks that are due, measures the figures if they are due, and records what has changed.
+func (in *Inspector) Round(ctx context.Context, now time.Time) {
+	var tasks []*task
+	in.source.View(func(s *exchange.State) {
+		watches := map[*exchange.Exchange]*watch{}
+		for _, e := range s.Exchanges {
+			w := cmp.Or(in.watches[e], new(watch))
+			watches[e] = w
+			tasks = w.begin(tasks, in.source, e, now)
+		}
+		in.watches = watches
+	})
+	slices.SortFunc(tasks, func(a, b *task) int { return a.dueAt.Compare(b.dueAt) })
+	carryOut(ctx, tasks)
+	for _, t := range tasks {
+		if t.verdict != nil {
+			t.watch.note(t, now)
+		}
+	}
+	for e, w := range in.watches {
+		w.measureFigures(in.source, e, now)
+		for _, site := range slices.Sorted(maps.Keys(w.changed)) {
+			w.report.Sites = append(w.report.Sites, exchange.SiteFindings{Site: site, Findings: w.changed[site]})
+		}
+		if w.report.Figures == nil && len(w.report.Sites) == 0 {
+			continue
+		}
+		if err := in.source.Record(ctx, &w.report); err != nil {
+			delete(in.watches, e) // so that everything is measured again
+		}
+	}
+}
+
+// begin starts a round, and appends the exchange's looks that are due.
+func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now time.Time) []*task {
+	w.report = exchange.RecordQuality{Exchange: e.ID, After: e.QualityRecords}
+	w.changed = map[uint32]exchange.Findings{}
+	w.sites = append(w.sites, make([]siteWatch, len(e.Sites)-len(w.sites))...)
+	w.receipts = 0
+	for _, site := range e.Sites {
+		w.receipts += site.Receipts
+	}
+	idle := max(idleInterval, time.Duration(len(e.Sites))*idlePerSite)
+	for id, site := range e.Sites {
+		seen := &w.sites[id]
+		faulty := site.Findings.Fault.Kind != ""
+		if site.Live == 0 && !faulty {
+			continue
+		}
+		unseen := site.Receipts != seen.receipts || site.Receipts != seen.latestSeen
+		open := (faulty || !seen.settled) && w.receipts != seen.exchangeReceipts
+		dueAt := seen.lookedAt.Add(idle)
+		if unseen || open || site.Live == 0 {
+			dueAt = seen.lookedAt.Add(busyInterval)
+		}
+		if dueAt.After(now) {
+			continue
+		}
+		if site.Kind == wire.Hospital {
+			dueAt = dueAt.Add(-hospitalsLead)
+		}
+		tasks = append(tasks, &task{
+			look: look{
+				source: source, exchange: e, shape: e.Shape(), site: uint32(id), known: site.Findings.Fault,
+				latestFirst: site.Receipts != seen.latestSeen && !seen.latestLast,
+			},
+			dueAt: dueAt, watch: w, findings: site.Findings, receipts: site.Receipts,
+		})
+	}
+	return tasks
+}
+
+// carryOut takes as many of the looks, in order, as the round's budget and time allow.
+func carryOut(ctx context.Context, tasks []*task) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	var next, spent atomic.Int64
+	var working sync.WaitGroup
+	for range min(lookers, len(tasks)) {
+		working.Go(func() {
+			for spent.Load() < roundBudget && ctx.Err() == nil {
+				i := int(next.Add(1)) - 1
+				if i >= len(tasks) {
+					return
+				}
+				t := tasks[i]
+				t.verdict = new(t.run(ctx))
+				// Even a look that reads nothing has held the state's lock.
+				spent.Add(int64(1 + t.read*(1+t.shape.Values()/mostValues)))
+			}
+		})
+	}
+	working.Wait()
+}
+
+// note remembers a look, and adds to the report whatever it has changed.
+func (w *watch) note(t *task, now time.Time) {
+	seen := &w.sites[t.site]
+	seen.lookedAt = now
+	seen.receipts = t.receipts
+	seen.exchangeReceipts = w.receipts
+	seen.settled = t.verdict.settled
+	seen.latestLast = t.latestFirst
+	if t.latestFirst {
+		seen.latestSeen = t.receipts
+	}
+	if t.failed {
+		seen.receipts = 0 // try again soon, even if nothing more is uploaded
+	}
+
+	findings := t.findings
+	findings.Fault = t.verdict.fault
+	faultChanged := findings.Fault != t.known
+	moved := math.Abs(t.verdict.ratio-float64(findings.DisagreementThousandths)/1000) > ratioStep
+	if faultChanged || t.verdict.ratio != 0 && moved && now.Sub(seen.ratioRecordedAt) >= ratioInterval {
+		findings.DisagreementThousandths = thousandths(t.verdict.ratio)
+		seen.ratioRecordedAt = now
+		w.changed[t.site] = findings
+	}
+}

@@ -1,0 +1,183 @@
+package quality
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// journal/quality.md has the evidence for these thresholds.
+const (
+	// A ratio must be above leastRatio, and ratioErrors standard errors above ratioAllowed. The second condition is the
+	// one that counts when shards or validation sets are small.
+	leastRatio   = 1.2
+	ratioAllowed = 1.1
+	ratioErrors  = 5.0
+	// otherModelsRatio takes the place of leastRatio when the predictions are not of the models that made the uploads.
+	otherModelsRatio = 2.0
+
+	// A share of wild values must exceed twice the expected share by leastWild, and be unlikely by chance: wildEvidence
+	// is the natural logarithm of the odds against that.
+	leastWild    = 0.005
+	wildEvidence = 10.0
+
+	// An upload is unrelated to its peers' if its correlation with them is correlationErrors standard errors below a
+	// share of theirs with each other, provided that theirs is at least leastPeerCorrelation.
+	unrelatedShare       = 0.35
+	correlationErrors    = 3.0
+	leastPeerCorrelation = 0.3
+	// independentClasses bounds how many classes count as separate evidence, since a model's classes go together.
+	independentClasses = 4
+
+	// leastOffset is in logits.
+	leastOffset = 1.2
+
+	// A model with an AUROC under leastSkill is no better than a guess.
+	leastSkill = 0.55
+	// A model is too good if its odds of ranking two cases correctly are tooGoodOdds times those of the sites that it is
+	// held against, and its AUROC is tooGoodMargin above theirs.
+	tooGoodOdds   = 5.0
+	tooGoodMargin = 0.03
+)
+
+// A strictness scales how much evidence a fault needs.
+type strictness float64
+
+const (
+	// screening is enough to look at more of a site's uploads, or to let a warning stand that has been given.
+	screening strictness = 0.5
+	// severalUploads is enough to warn about uploads that are taken together.
+	severalUploads strictness = 1
+	// oneUpload is enough to warn about one. Thousands are looked at, so chance has that many more tries.
+	oneUpload strictness = 1.5
+)
+
+// faults lists what is wrong with the uploads that were compared, the most telling first. It leaves their place unset.
+func (c *comparison) faults(s strictness) []exchange.Fault {
+	var faults []exchange.Fault
+	add := func(kind wire.WarningKind, class int, amount float64) {
+		faults = append(faults, exchange.Fault{Kind: kind, Class: uint32(class), Thousandths: thousandths(amount)})
+	}
+	if c.disagrees(s) {
+		add(wire.WarnDisagrees, 0, c.ratio)
+	}
+	if class, ok := c.wildClass(s); ok {
+		add(wire.WarnWildValues, class, c.wild[class])
+	}
+	if c.basis == basisNone && c.unrelated(s) {
+		add(wire.WarnFarFromOthers, 0, 0)
+	}
+	// An offset is hardly noisy, so only a screening has a lower threshold, and only a little lower.
+	if c.offset > leastOffset*min(0.5+float64(s)/2, 1) {
+		add(wire.WarnOffset, 0, c.offset)
+	}
+	return faults
+}
+
+func thousandths(amount float64) uint32 { return uint32(math.Round(1000 * amount)) }
+
+func (c *comparison) disagrees(s strictness) bool {
+	if c.basis == basisNone {
+		return false
+	}
+	standardError := c.variation * math.Sqrt(1/float64(c.items)+1/float64(c.validationItems))
+	exceeds := func(least float64) bool {
+		return math.Log(c.ratio) > float64(s)*max(math.Log(least), math.Log(ratioAllowed)+ratioErrors*standardError)
+	}
+	switch c.basis {
+	case basisSameModels:
+		return exceeds(leastRatio)
+	case basisOtherModels:
+		return exceeds(otherModelsRatio) || exceeds(leastRatio) && c.unrelated(s)
+	}
+	return exceeds(leastRatio) && c.unrelated(s)
+}
+
+func (c *comparison) unrelated(s strictness) bool {
+	standardError := 1 / math.Sqrt(float64(c.items*min(c.classes, independentClasses)))
+	return c.peerCorrelation >= leastPeerCorrelation &&
+		c.correlation+float64(s)*correlationErrors*standardError < unrelatedShare*c.peerCorrelation
+}
+
+// wildClass finds the class with the largest share of wild values, among those that have too many.
+func (c *comparison) wildClass(s strictness) (worst int, found bool) {
+	switch c.basis {
+	case basisNone, basisLaterModel:
+		return 0, false
+	case basisOtherModels:
+		s *= 2
+	}
+	for class, share := range c.wild {
+		expected := c.expectedWild[class]
+		tooMany := share > 2*expected+float64(s)*leastWild &&
+			evidenceOfExcess(share, c.items, expected, c.validationItems) > float64(s)*wildEvidence
+		if tooMany && (!found || share > c.wild[worst]) {
+			worst = class
+			found = true
+		}
+	}
+	return worst, found
+}
+
+// evidenceOfExcess is the log-likelihood ratio of two samples having rates of their own, against their having one rate.
+func evidenceOfExcess(share float64, items int, otherShare float64, otherItems int) float64 {
+	count, otherCount := share*float64(items), otherShare*float64(otherItems)
+	common := (count + otherCount) / float64(items+otherItems)
+	evidence := count * math.Log(share/common)
+	if otherCount > 0 {
+		evidence += otherCount * math.Log(otherShare/common)
+	}
+	return evidence
+}
+
+// judgeSkill says which of some scored models are no better than a guess, and which are too good to be true.
+// The result has an entry for each, which is empty if nothing is wrong.
+func judgeSkill(models []exchange.Scorecard) []wire.WarningKind {
+	kinds := make([]wire.WarningKind, len(models))
+	means := make([]float64, len(models))
+	var skilled, hospitals []int
+	for i, m := range models {
+		means[i] = meanAUROC(m.Predictions.AUROCs, m.Predictions.AUROCs)
+		if means[i] < leastSkill {
+			kinds[i] = wire.WarnNoSkill
+		} else if !math.IsNaN(means[i]) {
+			skilled = append(skilled, i)
+		}
+	}
+	slices.SortStableFunc(skilled, func(a, b int) int { return int(math.Round((means[b] - means[a]) * exchange.PerfectAUROC)) })
+	for _, i := range skilled {
+		if models[i].Hospital {
+			hospitals = append(hospitals, i)
+		}
+	}
+	for _, i := range skilled {
+		// A hospital may well be far better than every clinic, so only hospitals can speak against it.
+		judges := hospitals
+		if !models[i].Hospital && len(hospitals) < fewestPeers {
+			judges = skilled
+		}
+		judge, ok := yardstick(judges, i)
+		if ok && tooGood(models[i].Predictions.AUROCs, models[judge].Predictions.AUROCs) {
+			kinds[i] = wire.WarnTooGood
+		}
+	}
+	return kinds
+}
+
+// yardstick picks the model to hold another against, from some that are ranked best first. It is the third best of the
+// others if there are five, so that two or three sites which know the labels cannot vouch for each other.
+func yardstick(best []int, except int) (model int, ok bool) {
+	const enough = 5
+	others := slices.DeleteFunc(slices.Clone(best[:min(len(best), enough+1)]), func(i int) bool { return i == except })
+	if len(others) < fewestPeers {
+		return 0, false
+	}
+	return others[(min(len(others), enough)-1)/2], true
+}
+
+func tooGood(own, yardstick []exchange.AUROC) bool {
+	a, b := meanAUROC(own, yardstick), meanAUROC(yardstick, own)
+	return a > b+tooGoodMargin && a*(1-b) > tooGoodOdds*b*(1-a)
+}
