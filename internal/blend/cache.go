@@ -11,37 +11,37 @@ import (
 const (
 	// fewestKeptMembers is the size from which a pool is worth keeping. Its totals are the size of eight payloads.
 	fewestKeptMembers = 8
-	// manyUploads cost so much to blend that their pools are kept before they have proved useful.
+	// manyUploads cost so much to blend that their voices are kept before they have proved useful.
 	manyUploads = 256
 )
 
-// Cache keeps the labels of the shards read most recently, and the sums of their large pools. A read of a shard that has changed
-// then fetches only the hospitals, the small pools, and the uploads that have joined or left a large pool.
+// Cache keeps the labels of the shards read most recently, and the voices of those that change little between two reads.
+// A read then fetches only the uploads that have come or gone, and those of small pools.
 // It compares lists, never version numbers, so nothing in it can go stale.
 //
-// Sixteen pools are fifty times the size of the labels that they lead to. So that they cannot crowd the labels out,
-// pools have half of the memory at most, and are evicted apart from their shards.
+// Sixteen pools are nearly fifty times the size of the labels that they lead to. So that they cannot crowd the labels out,
+// voices have half of the memory at most, and are evicted apart from their shards.
 type Cache struct {
 	maxBytes int64
 	seeds    [2]maphash.Seed
 
-	mu        sync.Mutex
-	shards    map[uint64]*list.Element // of *shard, in recent
-	recent    list.List                // of *shard; the most recently used is first
-	withPools list.List                // of *shard, in the same order: those that have pools
-	bytes     int64                    // of labels and pools together
-	poolBytes int64
+	mu         sync.Mutex
+	shards     map[uint64]*list.Element // of *shard, in recent
+	recent     list.List                // of *shard; the most recently used is first
+	withVoices list.List                // of *shard, in the same order: those that have voices
+	bytes      int64                    // of labels and voices together
+	voiceBytes int64
 }
 
 // shard is the last version that was blended under a key.
 type shard struct {
 	key uint64
 
-	// These are under the cache's lock. A read takes the pools away while it uses them, so eviction never has to wait for one.
-	labelBytes int64
-	poolBytes  int64
-	pools      [maxVoices]*voice // by seat
-	inPools    *list.Element     // in withPools; nil if there are no pools
+	// These are under the cache's lock. A read takes the voices away while it uses them, so eviction never has to wait for one.
+	labelBytes   int64
+	voiceBytes   int64
+	voices       [maxVoices]*voice // by seat
+	inWithVoices *list.Element     // in withVoices; nil if there are no voices
 
 	// mu makes the reads of this shard take turns, and guards the rest.
 	mu      sync.Mutex
@@ -95,23 +95,23 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, upl
 	}
 	defer s.mu.Unlock()
 
-	pools := c.takePools(s)
+	voices := c.takeVoices(s)
 	if sameRule {
-		b.voices = pools
+		b.voices = voices
 	}
 	b.formVoices()
 	if err := b.gather(fetch); err != nil {
 		return nil, err
 	}
-	keepsPools := len(uploads) >= manyUploads || s.changedLittle(uploads)
+	keepsVoices := len(uploads) >= manyUploads || s.changedLittle(uploads)
 	s.labels = b.labels()
 	s.inputs = wanted
 	s.number = number
 	s.uploads = len(uploads)
 
 	var kept [maxVoices]*voice
-	if keepsPools {
-		kept = b.takeLargePools()
+	if keepsVoices {
+		kept = b.takeVoicesToKeep()
 	}
 	c.store(s, kept)
 	return s.labels, nil
@@ -130,16 +130,17 @@ func (s *shard) changedLittle(uploads []Upload) bool {
 	return s.labels != nil && 2*(fresh+gone) <= len(uploads)
 }
 
-// takeLargePools removes the pools that are worth keeping from a blending that is finished.
-func (b *blending) takeLargePools() (pools [maxVoices]*voice) {
+// takeVoicesToKeep removes the voices that are worth keeping from a blending that is finished.
+// Those are the ones that take about as much memory as their payloads, or less.
+func (b *blending) takeVoicesToKeep() (voices [maxVoices]*voice) {
 	for s, members := range b.members {
-		if len(members) >= fewestKeptMembers {
-			pools[s] = b.voices[s]
-			pools[s].remember(b.list, members)
+		if len(members) == 1 || len(members) >= fewestKeptMembers {
+			voices[s] = b.voices[s]
+			voices[s].remember(b.list, members)
 			b.voices[s] = nil
 		}
 	}
-	return pools
+	return voices
 }
 
 // use returns the shard under key, which becomes the most recently used.
@@ -155,46 +156,46 @@ func (c *Cache) use(key uint64) *shard {
 	return e.Value.(*shard)
 }
 
-func (c *Cache) takePools(s *shard) [maxVoices]*voice {
+func (c *Cache) takeVoices(s *shard) [maxVoices]*voice {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.removePools(s)
+	return c.removeVoices(s)
 }
 
-// removePools needs the cache's lock.
-func (c *Cache) removePools(s *shard) [maxVoices]*voice {
-	pools := s.pools
-	if s.inPools != nil {
-		c.withPools.Remove(s.inPools)
+// removeVoices needs the cache's lock.
+func (c *Cache) removeVoices(s *shard) [maxVoices]*voice {
+	voices := s.voices
+	if s.inWithVoices != nil {
+		c.withVoices.Remove(s.inWithVoices)
 	}
-	c.bytes -= s.poolBytes
-	c.poolBytes -= s.poolBytes
-	s.pools = [maxVoices]*voice{}
-	s.poolBytes = 0
-	s.inPools = nil
-	return pools
+	c.bytes -= s.voiceBytes
+	c.voiceBytes -= s.voiceBytes
+	s.voices = [maxVoices]*voice{}
+	s.voiceBytes = 0
+	s.inWithVoices = nil
+	return voices
 }
 
-// evictPools needs the cache's lock.
-func (c *Cache) evictPools(s *shard) {
-	for _, pool := range c.removePools(s) {
-		if pool != nil {
-			pool.release()
+// evictVoices needs the cache's lock.
+func (c *Cache) evictVoices(s *shard) {
+	for _, v := range c.removeVoices(s) {
+		if v != nil {
+			v.release()
 		}
 	}
 }
 
-// store gives pools to s, whose lock is held and which has none. It records the size of s, and evicts what no longer fits.
-func (c *Cache) store(s *shard, pools [maxVoices]*voice) {
+// store gives voices to s, whose lock is held and which has none. It records the size of s, and evicts what no longer fits.
+func (c *Cache) store(s *shard, voices [maxVoices]*voice) {
 	const (
 		bytesPerLabel = 2 + 1 // an exact label and a compact one
 		overheadBytes = 768
 	)
 	labelBytes := int64(overheadBytes + bytesPerLabel*s.inputs.shape.Values())
-	var poolBytes int64
-	for _, pool := range pools {
-		if pool != nil {
-			poolBytes += pool.bytes()
+	var voiceBytes int64
+	for _, v := range voices {
+		if v != nil {
+			voiceBytes += v.bytes()
 		}
 	}
 
@@ -203,22 +204,22 @@ func (c *Cache) store(s *shard, pools [maxVoices]*voice) {
 	if e, ok := c.shards[s.key]; !ok || e.Value != s {
 		return // evicted while in use
 	}
-	c.bytes += labelBytes - s.labelBytes + poolBytes
-	c.poolBytes += poolBytes
+	c.bytes += labelBytes - s.labelBytes + voiceBytes
+	c.voiceBytes += voiceBytes
 	s.labelBytes = labelBytes
-	s.poolBytes = poolBytes
-	s.pools = pools
-	if poolBytes != 0 {
-		s.inPools = c.withPools.PushFront(s)
+	s.voiceBytes = voiceBytes
+	s.voices = voices
+	if voiceBytes != 0 {
+		s.inWithVoices = c.withVoices.PushFront(s)
 	}
 
-	for c.poolBytes > c.maxBytes/2 {
-		c.evictPools(c.withPools.Back().Value.(*shard))
+	for c.voiceBytes > c.maxBytes/2 {
+		c.evictVoices(c.withVoices.Back().Value.(*shard))
 	}
 	for c.bytes > c.maxBytes {
 		last := c.recent.Remove(c.recent.Back()).(*shard)
 		delete(c.shards, last.key)
-		c.evictPools(last)
+		c.evictVoices(last)
 		c.bytes -= last.labelBytes
 	}
 }

@@ -41,7 +41,7 @@ func TestCacheAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 		readsWithPools := 0
 		for newest := range history {
 			n := max(0, newest-w.rand.IntN(2)*w.rand.IntN(20))
-			if cache.poolBytes != 0 {
+			if cache.voiceBytes != 0 {
 				readsWithPools++
 			}
 			got, err := cache.Blend(1, uint64(n+1), w.shape, w.halfLife, history[n], w.fetch)
@@ -84,7 +84,15 @@ func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 	uploads = append(uploads, w.upload(30, 0, 0), w.upload(30, 0, 1))
 	expect("two hospitals join", 2)
 	uploads[4] = w.upload(30, 1, 0)
-	expect("one clinic replaced beside two hospitals", 2+2)
+	expect("one clinic replaced beside two hospitals", 2)
+	uploads[len(uploads)-1] = w.upload(30, 0, 1)
+	expect("one hospital replaced", 1)
+	uploads = append(uploads, w.upload(30, 2, 0))
+	expect("a second pool begins", 1)
+	uploads = append(uploads, w.upload(30, 2, 0))
+	expect("it gets a second member, and with that its totals", 2)
+	uploads = uploads[:len(uploads)-2]
+	expect("it ends", 0)
 	delete(w.payloads, uploads[0].Digest)
 	uploads = uploads[1:]
 	expect("what left is gone", 1+12)
@@ -160,13 +168,13 @@ func TestManyPoolsDoNotCrowdOutTheLabels(t *testing.T) {
 
 	var held int64
 	for _, e := range cache.shards {
-		for _, pool := range e.Value.(*shard).pools {
+		for _, pool := range e.Value.(*shard).voices {
 			if pool != nil {
 				held += pool.bytes()
 			}
 		}
 	}
-	if held == 0 || held != cache.poolBytes || held > cache.maxBytes/2 {
-		t.Errorf("pools hold %d bytes and are counted as %d, in a cache of %d", held, cache.poolBytes, cache.maxBytes)
+	if held == 0 || held != cache.voiceBytes || held > cache.maxBytes/2 {
+		t.Errorf("pools hold %d bytes and are counted as %d, in a cache of %d", held, cache.voiceBytes, cache.maxBytes)
 	}
 }

@@ -18,7 +18,7 @@ type blending struct {
 	members [maxVoices][]int // indices in the list
 	ballots []ballot         // by class
 
-	// voices is complete after gather. Before that it may hold pools that were kept from an earlier version.
+	// voices is complete after gather. Before that it may hold voices that were kept from an earlier version.
 	voices [maxVoices]*voice
 
 	unmatched map[uint64]int
@@ -91,7 +91,7 @@ type part struct {
 
 // gather fetches the payloads that the voices lack. After an error the voices are of no use.
 func (b *blending) gather(fetch Fetch) error {
-	leaving, joining := b.changesToKeptPools()
+	leaving, joining := b.changesToKeptVoices()
 	if err := b.fetchParts(leaving, fetch); err != nil {
 		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
 		for s := range b.voices {
@@ -107,14 +107,16 @@ func (b *blending) gather(fetch Fetch) error {
 	return b.fetchParts(b.startAnew(joining), fetch)
 }
 
-// changesToKeptPools returns what would bring the kept pools up to date. It drops those for which starting again is cheaper.
-func (b *blending) changesToKeptPools() (leaving, joining []part) {
+// changesToKeptVoices returns what would bring the kept voices up to date. It drops those for which starting again is cheaper,
+// and a voice of one upload after any change, since that has no totals to add to.
+func (b *blending) changesToKeptVoices() (leaving, joining []part) {
 	for s, v := range b.voices {
 		if v == nil {
 			continue
 		}
 		gone, fresh := v.difference(b.list, b.members[s], b.unmatched)
-		if len(gone)+len(fresh) >= len(b.members[s]) {
+		changes := len(gone) + len(fresh)
+		if changes >= len(b.members[s]) || (changes > 0 && !v.pooled()) {
 			b.dropVoice(seat(s))
 			continue
 		}

@@ -57,9 +57,15 @@ func (r record) fill(u *Upload) {
 	copy(r.quality(), u.Quality)
 	scales := r.scales()
 	offsets := r.offsets()
-	for c := range scales {
-		scale, offset := u.Calibration.Class(c)
-		scales[c] = scale
+	if u.Calibration == nil || len(u.Calibration.Scale) == 0 {
+		for c := range scales {
+			scales[c] = wire.IdentityScale
+		}
+		clear(offsets)
+		return
+	}
+	copy(scales, u.Calibration.Scale)
+	for c, offset := range u.Calibration.Offset {
 		offsets[c] = byte(offset)
 	}
 }

@@ -32,7 +32,7 @@ type voice struct {
 
 	// totals is the numerator of the weighted mean, class-major. It is empty for a voice of one upload.
 	totals []uint64
-	// members lists the uploads that are in the totals. It is set only while the voice is in a cache.
+	// members lists the voice's uploads. It is set only while the voice is in a cache.
 	members records
 }
 
@@ -126,7 +126,7 @@ func (v *voice) rebase(base uint32) {
 	v.base = base
 }
 
-// difference compares the pool's members with the wanted records of a list. It returns the indices of the members
+// difference compares the voice's members with the wanted records of a list. It returns the indices of the members
 // that must leave, and the indices in the list of the records that must join. Unmatched is scratch space.
 func (v *voice) difference(list records, wanted []int, unmatched map[uint64]int) (gone, fresh []int) {
 	clear(unmatched)
@@ -160,7 +160,7 @@ func (v *voice) difference(list records, wanted []int, unmatched map[uint64]int)
 	return slices.DeleteFunc(gone, func(i int) bool { return i == stays }), fresh
 }
 
-// remember records which uploads of the list the totals now hold.
+// remember records which uploads of the list the voice now holds.
 func (v *voice) remember(list records, members []int) {
 	v.members.each = list.each
 	v.members.data = resize(v.members.data, list.each*len(members))

@@ -71,26 +71,33 @@ func fitClass(labels, values []byte) classFit {
 // A histogram counts the cases that have the value z at index z+128.
 type histogram [256]uint32
 
-// A bin is a number of cases that have the same value after scaling.
+// A bin is a number of cases that have the same value.
 type bin struct {
 	value int32
 	cases uint32
 }
 
-// appendScaled appends the bins that are not empty once every value has been scaled.
-func (h *histogram) appendScaled(bins []bin, scale int) []bin {
+// appendBins appends the bins that are not empty, in ascending order.
+func (h *histogram) appendBins(bins []bin) []bin {
 	for i, cases := range h {
-		if cases == 0 {
-			continue
-		}
-		value := int32((scale*(i-128) + wire.IdentityScale/2) >> 4)
-		if last := len(bins) - 1; last >= 0 && bins[last].value == value {
-			bins[last].cases += cases
-		} else {
-			bins = append(bins, bin{value, cases})
+		if cases != 0 {
+			bins = append(bins, bin{int32(i - 128), cases})
 		}
 	}
 	return bins
+}
+
+// appendScaled appends the bins with their values scaled. Bins that get the same value are merged.
+func appendScaled(scaled, bins []bin, scale int) []bin {
+	for _, b := range bins {
+		b.value = (int32(scale)*b.value + wire.IdentityScale/2) >> 4
+		if last := len(scaled) - 1; last >= 0 && scaled[last].value == b.value {
+			scaled[last].cases += b.cases
+		} else {
+			scaled = append(scaled, b)
+		}
+	}
+	return scaled
 }
 
 func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
@@ -101,7 +108,7 @@ func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
 	return cost
 }
 
-// search finds the calibration that trying all 7,936 of them would find, and usually tries under a tenth.
+// search finds the calibration that trying all 7,936 of them would find, without trying most of them.
 //
 // It cannot simply walk downhill, because rounding and clamping leave the cost with small local minima. Instead it uses a bound.
 // A higher offset never makes the negative cases cheaper, nor the positive ones dearer. So no offset in a range can
@@ -119,7 +126,9 @@ type search struct {
 
 func bestCalibration(negatives, positives *histogram) classFit {
 	s := search{bestTotal: math.MaxUint64}
-	var negativeBins, positiveBins [len(histogram{})]bin
+	var room [4][len(histogram{})]bin
+	negativeBins := negatives.appendBins(room[0][:0])
+	positiveBins := positives.appendBins(room[1][:0])
 	// Most models are near the identity, and an early good result prunes more, so the scales are tried outwards from there.
 	for distance := 0; distance <= wire.MaxScale-wire.IdentityScale; distance++ {
 		for side, scale := range [2]int{wire.IdentityScale - distance, wire.IdentityScale + distance} {
@@ -128,8 +137,8 @@ func bestCalibration(negatives, positives *histogram) classFit {
 			}
 			s.scale = scale
 			s.penalty = uint64(ridge * distance * distance)
-			s.negatives = negatives.appendScaled(negativeBins[:0], scale)
-			s.positives = positives.appendScaled(positiveBins[:0], scale)
+			s.negatives = appendScaled(room[2][:0], negativeBins, scale)
+			s.positives = appendScaled(room[3][:0], positiveBins, scale)
 			s.tryOffsets(math.MinInt8, math.MaxInt8, 0, 0)
 		}
 	}
