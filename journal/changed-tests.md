@@ -137,7 +137,8 @@ and every commit in between that took lines out of a new test.
   limit on gaps, and only the canary shows that the healed cluster goes on.
 - **A node that is restored together with its rollback marker, while its leader stays in office, stops with a panic in Raft**
   ("tocommit is out of range") and not with a diagnosis. The simulation shows that at its first seed, 2 s after the node was killed. It breaks
-  an [assumption of the fence](../docs/fence.md), and the node answers nothing, but no test covers it.
+  an [assumption of the fence](../docs/fence.md), and the node answered nothing, but no test covered it.
+  The node now [fences itself and catches up](reading-ledger.md).
 
 ## Benchmarks
 

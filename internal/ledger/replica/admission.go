@@ -25,6 +25,23 @@ func (r *Replica) readmitted(term uint64) {
 	}
 }
 
+// hasForgotten says whether a message shows that this node has acknowledged entries which it no longer has.
+// A leader's heartbeat commits no further than the receiver has acknowledged, and Raft panics at one that does.
+func (r *Replica) hasForgotten(m *pb.Message) bool {
+	return m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.term() && m.GetCommit() > r.log.lastIndex()
+}
+
+// fenceAgain treats the disk as the old one that it has turned out to be, whatever the rollback marker said.
+// It counts as a mismatch, because the fence has been defeated, and the operator must hear of that.
+func (r *Replica) fenceAgain(leader string) {
+	r.noteMismatch(leader, "the ledger")
+	r.Log.Error("this node has lost entries that it had acknowledged; was its disk restored together with its rollback marker? "+
+		"It asks to be readmitted", "leader", leader, "last", r.log.lastIndex())
+	r.fence = fence.New(fence.Lost, r.nonce())
+	r.saveChanges()
+	r.stepDown()
+}
+
 func (r *Replica) callRoll() {
 	if r.fence.Question() == 0 || !r.member() {
 		return

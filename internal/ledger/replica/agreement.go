@@ -244,6 +244,9 @@ func (r *Replica) latestSpanInLog() Span {
 // report that echoes it, unless it has no log yet. A node without a leader also believes a stranger, from which no echo
 // would ever come, since it may be all that is left of the cluster.
 func (r *Replica) mayTeach(from roster.Address, report *Report) bool {
+	if report.Membership.At.Index <= r.log.processed {
+		return false // either this node has that membership in its own log, or it is from another log
+	}
 	sender, _ := r.known.Named(from.Name)
 	stranger := sender.Address() != from
 	return r.echoesThisProcess(report) || r.log.processed == 0 || stranger && !r.inContact()

@@ -119,3 +119,20 @@ func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) 
 		t.Errorf("it resets its machine: %t, and remembers %+v", out.ResetMachine, out.Divergence)
 	}
 }
+
+// A node that was added in another fork is a stranger here, so its log is not compared with this node's.
+func TestAStrangerCannotTeachAMembershipThatTheLogRulesOut(t *testing.T) {
+	stranger := roster.Member{Name: "d", Peer: "d"}
+	grown, err := roster.Change{Verb: roster.Add, Node: stranger}.Apply(trio)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, wantEpoch := range map[uint64]uint64{3: trio.Epoch, 4: grown.Epoch} {
+		grown.At = roster.Position{Term: 2, Index: index}
+		r := startWith("a", 3, Divergence{}, commandAt(2, 3, 7))
+		r.Receive(stranger.Address(), Message{Report: &Report{Epoch: grown.Epoch, Membership: grown}})
+		if r.known.Epoch != wantEpoch {
+			t.Errorf("with entry 3 committed, a membership of entry %d has left it at epoch %d", index, r.known.Epoch)
+		}
+	}
+}

@@ -99,6 +99,10 @@ func (r *Replica) Receive(from roster.Address, m Message) {
 	if !r.admits(from, m) {
 		return
 	}
+	if r.hasForgotten(m.Raft) {
+		r.fenceAgain(from.Name)
+		return
+	}
 	switch m.Raft.GetType() {
 	case pb.MsgProp:
 		if r.leads() {

@@ -229,8 +229,7 @@ func TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto(t *
 				founder.kill()
 				heal := w.isolate(founder)
 				w.awaitAnswers(5*time.Second, others...)
-				// The leader must have forgotten how far the founder's log went, or Raft would stop the founder.
-				restart(others...)
+				restart(others...) // so that no leader remembers how far the founder's log went
 				w.awaitAnswers(5*time.Second, others...)
 
 				w.divergent = true
@@ -336,5 +335,30 @@ func TestAContestedNodeThatCanNoLongerBeComparedKeepsItsStateAndAsksForAnOperato
 			w.fail("diverged", "the state of %s has been replaced, though it may have been the wrong one", away.Name)
 		}
 		w.wantOperator(true, away)
+	})
+}
+
+// The marker vouches for the old disk, but the leader still knows how far the node's log went.
+func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, _ *node, others []*node) {
+		w.divergent = true
+		n := others[0]
+		disk, witness := n.disk.clone(), n.witness
+		w.run(time.Second)
+		n.replaceDisk(disk)
+		n.witness = witness
+		n.start()
+		fenced := func() bool {
+			_, sound := n.process.replica.Sound()
+			return !sound
+		}
+		if !w.runUntil(time.Second, fenced) {
+			w.fail("answered", "%s has not noticed that its disk is old", n.Name)
+		}
+		n.process.mustHold = uint64(len(w.history))
+		w.settle(20 * time.Second)
+		if n.process.replica.Mismatches() == 0 {
+			w.fail("status", "%s has not raised the alarm", n.Name)
+		}
 	})
 }

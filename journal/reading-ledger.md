@@ -1,0 +1,79 @@
+# An independent reading of the ledger's changes
+
+The changes to the ledger since 4ee6a8a were read by someone who wrote none of them, looking for ways to lose receipted data, give a
+wrong answer or stop the cluster. Five defects were each proven by a failing test and then fixed. Each takes a forbidden act,
+a real divergence or a refused write to the log.
+
+## What was read
+
+All at 7c04311, whole files and not only the differences:
+
+- `internal/ledger`, with `replica`, `fence`, `witness` and `logstore`, the streams of `transport`, and `roster/change.go`.
+- `internal/state`, `internal/integrity`, `internal/diskwatch`, `internal/salvage`, and most of `internal/server` and `internal/machine`.
+- The parts of `internal/exchange` that decide what is hashed, saved and loaded, and `internal/canonical`.
+- What `status` says: `summary.go`, `problems.go`, `assessment.go` and `status.go` in `internal/node`.
+- The limits: `internal/guard`, `peer/peer.go`, the memory and export budgets of `internal/admit`, and the sites' and readers' routes in `internal/api`.
+
+## What was found
+
+Each test was seen to fail before its fix. The first four are in the seeded simulation or in `replica`, and the last runs whole nodes in one process.
+
+**1. A founder could serve alone for ever, beside the cluster that it had grown into.** Found a cluster with one node and grow it to three.
+Give the founder back its first disk and its marker. It is then its own majority, and takes the real members for strangers, whose logs were
+never compared. They reached it ten times a second, and it never stopped, although docs/fence.md says that forks are found when they meet.
+Nothing is committed without a sole voter, so any node that has committed more proves its disk to be old. It now stops at the first such message.
+Test: `TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto`.
+
+Comparing every stranger's log was considered, and not done. Two sides that each have a majority by their own lists would outvote each other,
+and only a sole voter can know that it is the one that is wrong.
+
+**2. `status` promised that diverged nodes would resume by themselves.** A diverged node never said that it needed an operator. So with all nodes
+running and no two states alike, the headline was "It resumes by itself when they are back". The same was so when the node that could break the tie
+had lost its disk or needed a snapshot. A node now works out whether a majority could still come to agree with it.
+Test: `TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide`.
+
+A node that went down while contested, and came back after the others had trimmed their logs, waited for ever in the same way. It still waits,
+but says so. Letting it take the snapshot would have cured the wait, but it may be the node that is wrong, and its state may then be the only record
+of receipts that it gave. Test: `TestAContestedNodeThatCanNoLongerBeComparedKeepsItsStateAndAsksForAnOperator`.
+
+**3. A stranger could teach a node the membership of another fork.** A node without a leader believes a stranger, and never unlearns a membership.
+It now refuses one from an index that it has itself committed. One from a later index still cannot be checked.
+Test: `TestAStrangerCannotTeachAMembershipThatTheLogRulesOut`.
+
+**4. A follower that was restored with its marker made Raft panic,** if the leader had stayed in office. The review of the changed tests had noticed this.
+The heartbeat that caused the panic proves that the disk is old, so the node now fences itself and catches up. It also counts a mismatch, so that the
+alert fires, and so that the simulation and torture still fail if a fault in the fence ever leads here.
+Test: `TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp`.
+
+**5. `status` counted on a node that could not write its log.** The ledger tries a refused write again for ever, and the node goes on applying what the
+others commit. The test of the disk ignores a lack of room, because the payload store reports that. But the store goes by the free bytes, and under a quota
+or without inodes there are plenty. `status` said that the cluster could lose any node. Such a node is now stalled, and says why.
+Test: `TestANodeThatCannotWriteItsLogIsNotCountedOn`.
+
+## What was suspected, and cleared by reading
+
+- **A false mismatch of states.** What is hashed is either saved, or rebuilt at a load from the slots and windows, whatever the moment of the save.
+  No two rows of the archive share a key, and a forgotten era loses its rows and its sum in one batch.
+- **A false mismatch of logs** after an override, a snapshot, a wipe or a restart. A node whose own log is replaced forgets its comparisons,
+  and a peer's next process starts afresh.
+- **The deposited marker.** No write is acknowledged after the marker is erased, a write under way is covered by its earlier stamp, and every report
+  that can be answered in a roll call reaches the holder's custody.
+- **Writing the log again.** Bad segments are set aside only after the record that replaces them is synced. A sector that cannot be read stops the start
+  if it could hide the last record.
+- **Replacing a damaged state.** The peer's state must be at an entry that this node has committed, with the same log hash, and never goes back.
+- **`diskwatch` stopping a healthy node.** We found no order of the node's own opens, renames and removals that looks like a file changed behind its back.
+- **The limits.** Every reservation is released by a deferred call. A cut answer is shorter than its stated length, or lacks its closing checksum.
+
+## What is suspected, and has no test
+
+- A marker that is deleted while the node runs is not noticed, since it lies outside the data directory. `status` may then say that a reboot would do no harm.
+- A crash between replacing a damaged state and setting it aside makes the next start delete it. A peer's good copy is in place by then.
+- A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched.
+- In an exchange with thousands of sites and hundreds of classes, the eight reads of one request for labels may together need more than a token's share of memory.
+  That request would be refused every time.
+- `diskwatch` needs stable inode numbers, which some network and FUSE file systems do not give.
+
+## What was not read
+
+The Spin model, the links of `transport`, the rest of `roster`, the administrator's routes, and the Python client. The payload store, the copies,
+lost uploads and quotas had another reader.
