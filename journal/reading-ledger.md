@@ -29,7 +29,8 @@ and only a sole voter can know that it is the one that is wrong.
 
 **2. `status` promised that diverged nodes would resume by themselves.** A diverged node never said that it needed an operator. So with all nodes
 running and no two states alike, the headline was "It resumes by itself when they are back". The same was so when the node that could break the tie
-had lost its disk or needed a snapshot. A node now works out whether a majority could still come to agree with it.
+had lost its disk or needed a snapshot. A node now works out whether a majority could still come to agree with it. The first fix also said so
+in the second before a node was outvoted, when its stores were still open. The tests with real processes caught that, and it now waits for the verdict.
 Test: `TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide`.
 
 A node that went down while contested, and came back after the others had trimmed their logs, waited for ever in the same way. It still waits,

@@ -62,7 +62,10 @@ type agreement struct {
 	disputedAt int64
 	// refusedSnapshotAt is when this node last refused a snapshot because it is contested.
 	refusedSnapshotAt int64
-	mismatches        int
+	// verdictDueAt is when a mismatch was last found, or a peer that differs was last heard to answer clients.
+	// Either is usually followed within a second by a majority's verdict.
+	verdictDueAt int64
+	mismatches   int
 }
 
 // comparison is what is known of one process of a peer. The next process may have another disk, and starts afresh.
@@ -75,6 +78,8 @@ type comparison struct {
 	// stateAgreesAt is the latest check that was the same. stateDiffersAt, unless it is 0, is a later one that was not.
 	stateAgreesAt, stateDiffersAt uint64
 }
+
+func (c comparison) differs() bool { return c.logDiffers || c.stateDiffersAt != 0 }
 
 // envelope addresses a message, and adds what its receiver needs to compare logs.
 func (r *Replica) envelope(to roster.Address, m Message) Envelope {
@@ -118,6 +123,9 @@ func (r *Replica) compare(from roster.Address, m Message) bool {
 	addressed := report != nil && r.echoesThisProcess(report)
 	if addressed && report.LogDiffers || r.contradicts(m) {
 		r.noteLogDiffers(from.Name)
+	}
+	if report != nil && report.Ready && p.compared.differs() {
+		r.agreement.verdictDueAt = r.now
 	}
 	if r.logDiffers(from.Name) {
 		r.agreement.disputedAt = r.now
@@ -262,6 +270,7 @@ func (r *Replica) noteLogDiffers(name string) {
 
 func (r *Replica) noteMismatch(name, what string) {
 	r.agreement.mismatches++
+	r.agreement.verdictDueAt = r.now
 	r.reportSoon = true
 	r.Log.Error(MismatchMessage, "peer", name, "in", what, "committed", r.log.processed, "applied", r.machine.applied)
 }
@@ -384,12 +393,13 @@ func (r *Replica) leftBehindContested() bool {
 	return r.contested() && r.now-r.agreement.refusedSnapshotAt < patienceTicks
 }
 
-// divergedForGood says whether no majority can come to agree with this node, even once every voter is running.
-func (r *Replica) divergedForGood() bool {
-	if !r.diverged() {
+// deadlocked says whether this node differs from a peer, and will get no verdict even once every voter is running.
+// It is false of a node that is being outvoted, since an operator must not act before that node has closed its stores.
+func (r *Replica) deadlocked() bool {
+	switch {
+	case !r.diverged() || r.agreement.Outvoted || r.now-r.agreement.verdictDueAt < patienceTicks:
 		return false
-	}
-	if r.agreement.Outvoted || r.leftBehindContested() {
+	case r.leftBehindContested():
 		return true
 	}
 	supporters := []uint64{r.id}
@@ -403,10 +413,9 @@ func (r *Replica) divergedForGood() bool {
 
 // mayComeToAgree says whether a peer could still take this diverged node's side. One that is away may.
 func (r *Replica) mayComeToAgree(name string) bool {
-	compared := r.peer(name).compared
 	report, heard := r.recent(name)
 	switch {
-	case compared.logDiffers || compared.stateDiffersAt != 0:
+	case r.peer(name).compared.differs():
 		return false
 	case !heard:
 		return true

@@ -78,7 +78,7 @@ func (r *Replica) Status() Status {
 	if s.Condition != Ready {
 		s.Why = r.why()
 		shutOut := r.known.Epoch > 0 && (!r.member() || !r.inContact() && r.tooManyLost())
-		s.NeedsOperator = shutOut || r.divergedForGood()
+		s.NeedsOperator = shutOut || r.deadlocked()
 	}
 	for _, member := range r.known.Members {
 		if member.Name != r.Self.Name && r.now-r.peer(member.Name).heardAt >= patienceTicks {
