@@ -81,7 +81,8 @@ func (s *Store) retryFaulty() {
 func (s *Store) retry(d wire.Digest) error {
 	e := s.table.get(&d)
 	g := s.segments.get(e.segment)
-	if g == nil {
+	// A segment that is mostly live is not swept, and no other copy is fetched of a payload that nothing needs.
+	if g == nil || s.forgetIfDead(g, &d) {
 		return nil
 	}
 	b := make([]byte, e.bytes())

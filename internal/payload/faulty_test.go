@@ -221,3 +221,27 @@ func TestDamageUnderTheCacheIsMendedFromTheCache(t *testing.T) {
 	}
 	requireHas(t, openStill(t, crash(disk, 0, 0)), true, items...)
 }
+
+// The scrub also reads the dead records of a segment that is too full of live ones to be swept for its space.
+// No peer is asked for those, so nothing else would ever end the fault.
+func TestAnUnreadableCopyThatNothingNeedsIsForgottenAmongLiveOnes(t *testing.T) {
+	var failing atomic.Bool
+	items := newItems(40, 1000)
+	disk, segment, _ := sealedDisk(t, items)
+	s := openStill(t, failReads(disk, segment, &failing))
+	recount(s, 0, items[1:]...)
+	failing.Store(true)
+	requireUnreadable(t, s, items[0])
+	s.retryFaulty()
+	if s.Lacks(items[0].Digest) {
+		t.Fatal("it was forgotten while a record could still name it")
+	}
+	s.Collect(2)
+	s.retryFaulty()
+	s.settle()
+	if stats := s.Stats(); stats.Unreadable != 0 {
+		t.Fatalf("%+v", stats)
+	}
+	failing.Store(false)
+	requireHas(t, s, true, items[1:]...)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -173,16 +174,23 @@ func (s *Store) sweep(g *segment) {
 	g.sweptAt, g.sweptCutoff = time.Now(), s.safeCutoff()
 	records := s.recordsOf(g)
 	for i := range records {
-		d := &records[i].digest
-		p := s.table.lock(d)
-		// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
-		if e := p.entries.find(d); e != nil && e.segment == g.id && e.references == 0 && e.keep < s.safeCutoff() && !p.pinned(d) {
-			p.clearFaulty(*d, g)
-			g.count(e, -1)
-			p.entries.remove(d)
-		}
-		p.mu.Unlock()
+		s.forgetIfDead(g, &records[i].digest)
 	}
+}
+
+// forgetIfDead takes a payload's copy in g out of the table if nothing can need it any more, and says whether it did.
+func (s *Store) forgetIfDead(g *segment, d *wire.Digest) bool {
+	p := s.table.lock(d)
+	defer p.mu.Unlock()
+	e := p.entries.find(d)
+	// The cutoff is read under the lock, since Recount withdraws it before it takes any reference away.
+	if e == nil || e.segment != g.id || e.references > 0 || e.keep >= s.safeCutoff() || p.pinned(d) {
+		return false
+	}
+	p.clearFaulty(*d, g)
+	g.count(e, -1)
+	p.entries.remove(d)
+	return true
 }
 
 // compact writes again what is still needed of a segment, and says whether the segment is now dead.
