@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -49,4 +50,33 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 	if err != nil || len(listed) != lost || listed[0].ID != ids[0].String() || listed[0].Site != "clinic" {
 		t.Fatalf("listed as lost: %+v, %v", listed, err)
 	}
+}
+
+// The copy is no lack, so it is never declared lost, and no other node is left to give one.
+func TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing(t *testing.T) {
+	const uploads = 200
+	l := startLabWith(t, cluster.Options{Nodes: 3, AllFaults: true, ScrubEvery: quickScrub})
+	l.uploadMany(1, uploads)
+	l.awaitCopies(1)
+	l.begin(cluster.Kill, 2)
+	l.begin(cluster.Kill, 3)
+	var sectors []*cluster.Active
+	for range 5 { // some may fall on padding or on an index
+		sector, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.BadSector, Target: "1", In: server.PayloadDir})
+		l.must(err)
+		sectors = append(sectors, sector)
+	}
+	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool { return n.UnreadablePayloads > 0 }))
+
+	l.eventually("the override", func() error {
+		_, err := l.admin.OverrideAt(l.ctx, 0, true)
+		return err
+	})
+	l.uploadSome(1, 1)
+
+	// Nothing was given up: the uploads are all there when the disk reads them again.
+	for _, sector := range sectors {
+		l.must(sector.End())
+	}
+	l.readAll(1)
 }

@@ -68,6 +68,6 @@ type Machine interface {
 	// Reset makes the machine new again.
 	Reset() error
 	// Whole says whether this node holds every payload that entries up to index still
-	// need. It is asked only once index is applied.
+	// need. It is asked only once index is applied, and is not concurrent with Apply.
 	Whole(index uint64) bool
 }

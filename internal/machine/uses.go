@@ -116,7 +116,25 @@ func (q *uses) countAt(at usesAt) {
 }
 
 // whole says whether the entries up to index have been counted, and every payload that they need is here.
-func (q *uses) whole(index uint64) bool { return q.counted.Load() >= index && q.payloads.Whole(index) }
+// It is for the goroutine that applies.
+func (q *uses) whole(index uint64) bool {
+	if q.counted.Load() < index {
+		return false
+	}
+	// A copy that cannot be read is never declared lost, and a sole voter may have no peer to give it another.
+	// If it waited for one, a single bad sector would stop every shard, and the expiry that ends the wait too.
+	if q.votesAlone() {
+		return q.payloads.LacksNothing(index)
+	}
+	return q.payloads.Whole(index)
+}
+
+// votesAlone is true if no other node's copy counts, or is given up, on the strength of this node being whole.
+// With zones it is never so, because a partition's old owner lets go once the new one is whole.
+func (q *uses) votesAlone() bool {
+	self, _ := q.members.Named(q.self)
+	return self.Voter && q.members.Seats() == 1 && !q.members.Zoned()
+}
 
 func (q *uses) tell(u exchange.Use, index uint64) {
 	switch {

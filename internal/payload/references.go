@@ -98,12 +98,18 @@ func (s *Store) Collect(cutoff uint64) { s.cutoff.Store(cutoff) }
 
 // Whole says whether every payload that the ledger's entries up to index still need is here.
 // Nothing excuses one that is missing: if it is lost, the ledger says so, and no longer needs it.
-func (s *Store) Whole(index uint64) bool {
+func (s *Store) Whole(index uint64) bool { return s.whole(index, false) }
+
+// LacksNothing is Whole, but is content with a copy that is here and could not be read.
+func (s *Store) LacksNothing(index uint64) bool { return s.whole(index, true) }
+
+func (s *Store) whole(index uint64, faultyWillDo bool) bool {
 	recounts := s.recounts.Load()
 	whole := s.counted.Load()
 	s.table.each(func(p *part) {
-		for _, g := range p.missing {
-			if !whole || g.index <= index {
+		for d, g := range p.missing {
+			excused := faultyWillDo && p.faulty[d]
+			if !whole || g.index <= index && !excused {
 				whole = false
 				return
 			}
