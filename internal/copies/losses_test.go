@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/link"
 	"github.com/lanternway/logitx/internal/server"
@@ -275,4 +276,33 @@ func TestALossIsDeclaredInZones(t *testing.T) {
 	})
 	delete(l.receipted, frame.Shard)
 	l.readAll(2)
+}
+
+// The removal waits for the payload, and the payload cannot be declared lost while the dead node is a member.
+func TestARemovalThatWaitsForALostPayloadSaysHowToGoOn(t *testing.T) {
+	l := startLabWith(t, cluster.Options{Nodes: 3, AllFaults: true, KeepLogBytes: 16 << 10})
+	frame := l.newFrame()
+	id := l.receiptOf(1, frame)
+	l.flushState(1) // so that a restart takes the payload to be older than the membership
+	l.awaitCopies(3)
+	dead := l.begin(cluster.Wipe, 3)
+	l.spoilEverywhere(frame.Shard, 1, 2)
+	l.eventually("the damage to be found", func() error {
+		_ = l.read(1, frame.Shard)
+		if len(l.filesOf(1, integrity.DamagedDir+"/*")) == 0 {
+			return errors.New("no file is set aside")
+		}
+		return nil
+	})
+	l.must(l.begin(cluster.Kill, 1).End())
+	l.uploadSome(1, 1)
+
+	err := l.admin.CallAt(l.ctx, 0, http.MethodDelete, "/v1/nodes/node3", nil, nil)
+	if err == nil || !strings.Contains(err.Error(), "node1 lacks 1") || !strings.Contains(err.Error(), "start it with an empty disk") {
+		t.Fatalf("the removal gave %v", err)
+	}
+
+	l.must(dead.End())
+	l.awaitLoss(1, id)
+	l.must(l.admin.RemoveNode(l.ctx, "node3"))
 }

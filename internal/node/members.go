@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -30,7 +31,33 @@ func (n *Node) ChangeNodes(c Caller, change ledger.Change) error {
 	}
 	ctx, cancel := n.inContact()
 	defer cancel()
-	return n.ledgerRefusal(n.Ledger.Change(ctx, change))
+	err := n.Ledger.Change(ctx, change)
+	if errors.Is(err, context.DeadlineExceeded) {
+		if refusal := n.refuseForMissingPayloads(change); refusal != nil {
+			return refusal
+		}
+	}
+	return n.ledgerRefusal(err)
+}
+
+// refuseForMissingPayloads explains a change that has timed out, if a node that is to stay lacks payloads.
+//
+// No disk is given up until those that stay hold every upload. That wait ends by itself if they can fetch what they
+// lack. It does not if the only copy may be on a dead member, because that member's silence also keeps the upload
+// from being declared lost. The operator then has to decide whether its disk is gone for good.
+func (n *Node) refuseForMissingPayloads(change ledger.Change) *wire.Refusal {
+	var lacking []string
+	for _, status := range n.Status(context.Background()).Nodes {
+		if status.Name != change.Node.Name && status.OverduePayloads > 0 {
+			lacking = append(lacking, fmt.Sprintf("%s lacks %d", status.Name, status.OverduePayloads))
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return wire.Refuse(wire.Unavailable, "the change waits until the nodes that stay hold every upload, and %s. "+
+		"If that does not fall, a node that is down may have the last copies. Bring it back or, if its disk is gone for good, "+
+		"start it with an empty disk, which lets those uploads be declared lost", strings.Join(lacking, " and "))
 }
 
 // Override has this node go on without a lost majority, or only says what that would mean.
