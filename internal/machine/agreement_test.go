@@ -1,0 +1,177 @@
+package machine
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A node whose state hash differs stops for good, so nothing that the rules use may be lost by saving and loading.
+// One machine here only applies. The other also saves, reloads and takes snapshots, through the real store.
+func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
+	const seeds, commandsPerSeed = 12, 1500
+	met := map[string]bool{}
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			steady, restless := newRigInMemory(t), newRigInMemory(t)
+			script := &randomScript{random: random}
+			for range commandsPerSeed {
+				command := script.next(steady.state)
+				if diff := cmp.Diff(steady.apply(command), restless.apply(command)); diff != "" {
+					t.Fatalf("the outcomes of entry %d differ:\n%s", steady.index, diff)
+				}
+				requireSameState(t, steady, restless)
+				noteWhatWasMet(steady.state, met)
+				switch random.IntN(60) {
+				case 0, 1, 2, 3, 4, 5:
+					restless.save()
+				case 6, 7:
+					restless.save()
+					must(0, restless.load())
+				case 8:
+					restless.restoreOwnSnapshot()
+				}
+			}
+		})
+	}
+	for _, situation := range []string{"a loss", "crowding", "a forgotten era", "a full quota"} {
+		if !met[situation] {
+			t.Errorf("the random commands never led to %s", situation)
+		}
+	}
+}
+
+func newRigInMemory(t *testing.T) *rig {
+	disk, log := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	r := &rig{members: alone(), payloads: payload.NewFileless().Store}
+	store := must(state.Open(disk, "state", log))
+	t.Cleanup(func() { store.Close() })
+	r.Machine = must(New("a", store, r.payloads))
+	return r
+}
+
+func (r *rig) restoreOwnSnapshot() {
+	_, rows, err := r.Snapshot()
+	must(0, err)
+	defer rows.Close()
+	must(r.Restore(rows))
+}
+
+func requireSameState(t *testing.T, a, b *rig) {
+	t.Helper()
+	if a.state.Hashes.State != b.state.Hashes.State {
+		t.Fatalf("the hashes differ at entry %d", a.index)
+	}
+	// The stores have no payloads, so each that is in use counts as missing.
+	if a.payloads.Stats().Missing != b.payloads.Stats().Missing {
+		t.Fatalf("other payloads are in use at entry %d", a.index)
+	}
+	for i, e := range a.state.Exchanges {
+		for id, site := range e.Sites {
+			other := b.state.Exchanges[i].Sites[id]
+			if site.Usage != other.Usage || site.Activity != other.Activity {
+				t.Fatalf("at entry %d a site is %+v and %+v", a.index, site, other)
+			}
+		}
+	}
+}
+
+func noteWhatWasMet(s *exchange.State, met map[string]bool) {
+	note := func(situation string, holds bool) { met[situation] = met[situation] || holds }
+	note("a loss", s.LostReceipts > 0)
+	for _, e := range s.Exchanges {
+		note("crowding", e.CrowdedFor >= 3)
+		note("a forgotten era", e.FirstEra > 0)
+		note("a full quota", len(e.SitesNearQuota()) > 0)
+	}
+}
+
+// randomScript makes commands of every kind, for two small exchanges whose clocks run fast.
+type randomScript struct {
+	random *rand.Rand
+	made   uint64
+}
+
+const scriptExchanges, scriptSites, scriptShards = 2, 3, 4
+
+func (rs *randomScript) next(s *exchange.State) exchange.Command {
+	rs.made++
+	switch {
+	case s.Admin.Name == "" || rs.random.IntN(500) == 0:
+		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.History + 1}}
+	case len(s.Exchanges) < scriptExchanges:
+		return rs.act(s, exchange.Act{Create: rs.newExchange(len(s.Exchanges))})
+	}
+	e := s.Exchanges[rs.random.IntN(scriptExchanges)]
+	if len(e.Sites) < scriptSites {
+		name := fmt.Sprint(e.Name, "-", len(e.Sites))
+		enrol := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}
+		return rs.act(s, exchange.Act{Exchange: e.Name, Enrol: enrol})
+	}
+	site, _ := s.Principal(e.Sites[rs.random.IntN(scriptSites)].TokenHash)
+	revision := rs.made/8 + rs.random.Uint64N(3)
+	generation := e.Generation - min(e.Generation-1, rs.random.Uint32N(3))
+	switch roll := rs.random.IntN(100); {
+	case roll < 25:
+		return exchange.Command{Step: &exchange.Step{FromMs: s.ClockMs, StepMs: rs.random.Uint64N(exchange.MaxStepMs)}}
+	case roll < 35:
+		return exchange.Command{RecordTurnedAway: &exchange.RecordTurnedAway{By: site, Generation: e.Generation}}
+	case roll < 38:
+		return exchange.Command{OpenInquiry: &exchange.OpenInquiry{Epoch: 1, By: fmt.Sprint(roll), Payloads: rs.digests()}}
+	case roll < 41:
+		return exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: 1, Inquiry: s.LastInquiry, Payloads: rs.digests()}}
+	case roll < 45:
+		amendment := wire.Amendment{Withdraw: new(roll == 41), QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
+		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
+	case roll < 55:
+		score := exchange.Score{Revision: revision, Generation: generation, Losses: []uint32{800 + rs.random.Uint32N(200)}}
+		return exchange.Command{Scored: &exchange.Scored{By: site, Score: score}}
+	case roll < 58:
+		models := wire.Models{Models: []wire.Model{{ID: rs.random.Uint64N(50), Revision: revision, Generation: generation}}}
+		return exchange.Command{Made: &exchange.Made{By: site, Models: models}}
+	}
+	upload := exchange.Upload{
+		Exchange: e.ID, Site: site.ID, Serial: site.Serial, Shard: rs.random.Uint32N(scriptShards),
+		Revision: revision, Generation: generation, Digest: rs.digest(), Evidence: []byte{1},
+	}
+	return exchange.Command{Record: &exchange.Record{StampMs: s.ClockMs, Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{upload}}}
+}
+
+func (rs *randomScript) newExchange(number int) *wire.NewExchange {
+	settings := wire.Settings{
+		Name: fmt.Sprint("x", number), Classes: []string{"a"}, Shards: scriptShards, ItemsPerShard: 1,
+		StalenessBound:   new(rs.random.Uint32N(4)),
+		GenerationPeriod: wire.Duration(2 * time.Second),
+		Window:           wire.Duration(time.Duration(1+rs.random.IntN(5000)) * time.Millisecond),
+		Horizon:          wire.Duration(12 * time.Second),
+	}
+	return &wire.NewExchange{Settings: settings, AuditLabels: []byte{0, 1}}
+}
+
+func (rs *randomScript) act(s *exchange.State, a exchange.Act) exchange.Command {
+	a.By, _ = s.Principal(wire.HashToken("admin"))
+	a.ActID = exchange.ActID{StampMs: s.ClockMs, Nonce: rs.made}
+	return exchange.Command{Act: &a}
+}
+
+// digest is one of so few that receipts of different sites, shards and exchanges often share a payload.
+func (rs *randomScript) digest() wire.Digest { return wire.HashToken(fmt.Sprint(rs.random.IntN(20))) }
+
+func (rs *randomScript) digests() []wire.Digest {
+	digests := make([]wire.Digest, 8)
+	for i := range digests {
+		digests[i] = rs.digest()
+	}
+	return digests
+}

@@ -1,0 +1,74 @@
+# An independent reading of the life of a payload
+
+We had the code that stores, repairs, frees and gives up payloads read by someone who wrote none of it, looking for lost data, wrong
+answers and wedges. The reading found no way to lose a receipted upload or to give a wrong answer, and three ways to get stuck.
+
+## What was read
+
+At d8ef578, in full and without their tests: `payload`, `copies`, `inquiry`, `machine`, `exchange`, `node`, `diskspace`, `diskwatch` and
+`integrity`, and the Python client's spool, backlog, sender and lanes. Of the code that they join: the saved rows and windows in `state`,
+the cache in `blend`, `server/restore.go`, `api/uploads.go`, and the parts of the ledger that ask whether a node is whole, change the
+membership and override a lost majority. Three later changes were read as differences: one site is enough to end a crowded generation,
+a save is given up only when its owners make no progress, and the ballast lies beyond the end of its file.
+
+## Findings
+
+### One bad sector kept a sole voter from ever serving
+
+Two rules were each right. A copy that cannot be read is never declared lost, and a sole voter is not in sync while a payload is missing.
+Together they stopped everything. The survivor of an override, with one unreadable upload among 200, still refused every request after
+three minutes. No generation passes while nothing is accepted, so the upload would never have expired, and a site could not send it again.
+
+A sole voter without zones now does not wait for a copy that it has and cannot read. It still waits for one that it lacks, it still says that it
+cannot read the copy, and nothing is declared lost. We did not extend this to other nodes, because a removal or a handover gives up
+another node's copies on the strength of their being whole.
+
+Test: `TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing` in `internal/copies`.
+
+### An unreadable copy that nothing needed was never forgotten
+
+The scrub also reads records that are dead and not yet swept. No peer is asked for those, and a file is swept only once an eighth of it
+is dead. So one bad sector under a dead record left the cluster unhealthy, and was read again every second, for as long as the rest
+of its file lived. In a quiet exchange that is for ever. The retry now forgets such a copy, under the same conditions as a sweep.
+
+Our first fix swept every file with a faulty copy. We dropped it: on a disk that fails all reads, each sweep would have failed to read its
+index, and gone through the whole table in its place.
+
+Test: `TestAnUnreadableCopyThatNothingNeedsIsForgottenAmongLiveOnes` in `internal/payload`.
+
+### Removing a dead node could wait for a loss that waited for the removal
+
+An upload is not declared lost while a member is silent, and the operations guide said to remove that member. But a removal waits until the nodes
+that stay hold every upload. Once one of them had restarted, `node remove` ended with "context deadline exceeded" each time.
+
+We kept the wait, since the dead node may have the last copy, and a removal asks for no confirmation. The other option was to let the
+request write off the silent node's disk, as an override does. A mistaken removal of a node that is merely down would then be final. The refusal now
+names the nodes that lack uploads and the way out, which is to start the dead node with an empty disk. The guide says the same.
+
+Test: `TestARemovalThatWaitsForALostPayloadSaysHowToGoOn` in `internal/copies`, which also takes that way out.
+
+## Suspected and cleared
+
+| Suspicion | Why it is not a defect |
+| --- | --- |
+| A node that restarted or took a snapshot gets another state hash | `TestSavingAndLoadingChangeNoOutcomeAndNoHash` now runs 18,000 random commands through the real store, with losses, withdrawals, quotas, crowding and shared payloads. It found no difference, and it catches each of three planted omissions of a save. |
+| An upload that is sent during a round is declared lost | Its copies are seen by the first or the second answer, or its record strikes it off. |
+| A node stays written off after it has rejoined | It can vote or count as a holder only after a readmission, which clears the mark. |
+| A withdrawal frees a payload that another receipt, an export or a backup needs | Each receipt is a use of its own, and collection is postponed from before the list is read until it is pinned. |
+| Cached sums need a payload that was withdrawn or lost | The blend starts again when a subtraction fails. |
+| A node that replays its log collects a payload before the entry that needs it | A copy's stamp is never much older than that entry. |
+| One upload over the quota starves the other shards in the Python client | They wait behind it, but for no longer than the 30 minutes that the guide promises. |
+
+## Suspected, with no test
+
+- A payload that is unreadable on one node and absent from all the others keeps every node that reboots out of sync. With several voters, or with
+  zones, that can stop the cluster until an operator withdraws the site or copies the disk. It takes the failure of every copy.
+- One site that is refused for lack of room is enough to end a generation. If something else fills the disks for longer than the staleness
+  bound, every shard gives up its labels, and that frees no space that would help.
+- An export or backup pins payloads at its peers without waiting for them. With zones, a withdrawal in the 11 s before the pins arrive could
+  free one. The export then fails, and the backup leaves the upload out.
+- A withdrawal saves again every window that has one of the site's payloads. We did not measure that pause with 30 minutes of the highest load.
+
+## Not read
+
+The rest of the ledger and of `state`, the limits on callers, `logitx node salvage`, the Go client, the lab and the simulation.
