@@ -135,15 +135,17 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 		amendment := wire.Amendment{Withdraw: new(roll == 41), QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
 		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
 	case roll < 55:
-		score := exchange.Score{Revision: revision, Generation: generation, Losses: []uint32{800 + rs.random.Uint32N(200)}}
-		return exchange.Command{Scored: &exchange.Scored{By: site, Score: score}}
+		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
+		return exchange.Command{RecordScore: &exchange.RecordScore{
+			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{0}, Losses: []uint32{800 + rs.random.Uint32N(200)},
+		}}
 	case roll < 58:
 		models := wire.Models{Models: []wire.Model{{ID: rs.random.Uint64N(50), Revision: revision, Generation: generation}}}
 		return exchange.Command{Made: &exchange.Made{By: site, Models: models}}
 	}
 	upload := exchange.Upload{
 		Exchange: e.ID, Site: site.ID, Serial: site.Serial, Shard: rs.random.Uint32N(scriptShards),
-		Revision: revision, Generation: generation, Digest: rs.digest(), Evidence: []byte{1},
+		Revision: revision, Generation: generation, Digest: rs.digest(), Positives: []byte{1},
 	}
 	return exchange.Command{Record: &exchange.Record{StampMs: s.ClockMs, Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{upload}}}
 }
@@ -156,7 +158,7 @@ func (rs *randomScript) newExchange(number int) *wire.NewExchange {
 		Window:           wire.Duration(time.Duration(1+rs.random.IntN(5000)) * time.Millisecond),
 		Horizon:          wire.Duration(12 * time.Second),
 	}
-	return &wire.NewExchange{Settings: settings, AuditLabels: []byte{0, 1}}
+	return &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}
 }
 
 func (rs *randomScript) act(s *exchange.State, a exchange.Act) exchange.Command {
