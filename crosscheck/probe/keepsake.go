@@ -75,7 +75,11 @@ func (k *Keepsake) look() map[string]any {
 	answers["the exchange"], answers["the manifest"] = ask(t.reader, "GET", "", nil), ask(t.reader, "GET", "/manifest", nil)
 	answers["a version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
 	standing := ask(t.b, "GET", "/site", nil)
-	for _, changing := range []string{"addresses", "idle_s", "receipts"} {
+	// Each Check adds one live upload, and a restore takes those away again. So what must stay the same is the charge for each.
+	usedBytes, _ := standing["used_bytes"].(float64)
+	receipts, _ := standing["receipts"].(float64)
+	answers["a site's bytes for each receipt"] = usedBytes / receipts
+	for _, changing := range []string{"addresses", "idle_s", "receipts", "used_bytes"} {
 		delete(standing, changing)
 	}
 	answers["a site's standing"] = standing
