@@ -62,7 +62,7 @@ const (
 	// bytesPerAnswer is a receipt or a refusal, with what was looked up for it, as a value and as JSON.
 	bytesPerAnswer = 768
 	// bytesPerListed is a receipt in a version's list, as copied from the state, as blended and as encoded, apart from its weights.
-	bytesPerListed = 320
+	bytesPerListed = 360
 )
 
 // versionBytes estimates the memory that reading a version takes, with its binary form.

@@ -63,7 +63,7 @@ func (e *Exchange) adviceOnScore(score *Score, revision uint64, class int, quali
 	case score.Revision != revision:
 		return fmt.Sprintf("the weight is inherited from revision %d, which did poorly on the validation set; %d models of a site are scored in each generation", score.Revision, ScoresPerGeneration)
 	case quality == 0:
-		return "the model has far less skill on the validation set than the best sites: check the order of its classes and items, and that it sends logits"
+		return "the model has almost no skill on the validation set, or far less than the best sites: if it is well trained, check the order of its classes and items"
 	}
 	return "the model has little skill on the validation set, or less than the best sites: training on the consensus should raise its weight"
 }
