@@ -23,6 +23,7 @@ The same testing found that the sizing guide left out the archive, the row that 
 | Different, as with a validation set | 98.3 | 117.9 | 5.9 s |
 
 At an ordinary day's 160 uploads a second, 8.75 days of rows are 10 to 12 GB on each node. A row is charged 105 bytes of quota.
+Rows have since gained a pool and the id of a calibration, which [added 1 to 4 bytes](where-calibrations-live.md) and left the charge as it was.
 
 ## What to count
 

@@ -202,13 +202,14 @@ func (d desk) fits(admin *client.Client) (fits int) {
 
 func TestASiteThatProbesTheValidationLabelsGetsOnlyAFewWeights(t *testing.T) {
 	d := newDesk(t)
-	d.dev("")
+	d.dev("--nodes 3")
 	validation := newTask(1)
 	prober := d.withScoredExchange(validation)[0]
 
 	const probers, probesEach = 16, 20
 	var probing sync.WaitGroup
 	for p := range probers {
+		prober := d.client("h0.cred") // each prefers a node of its own choice
 		probing.Go(func() {
 			for i := range probesEach {
 				revision := uint64(1 + i*probers + p)

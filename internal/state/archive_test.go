@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestRowsReadBack(t *testing.T) {
@@ -23,6 +24,9 @@ func TestRowsReadBack(t *testing.T) {
 		r := row(1, 2, 3, number())
 		r.Version, r.FirstVersion, r.FirstRevision, r.End = number(), number(), number(), number()
 		r.Generation, r.AcceptedIn, r.AcceptedAtS = uint32(number()), uint32(number()), uint32(number())
+		r.Calibration = wire.CalibrationID(number())
+		r.Pool = uint8(random.IntN(wire.MaxPools + 1))
+		r.Group = uint8(random.IntN(wire.HospitalGroups))
 		if r.Fate = exchange.Fate(random.IntN(4)); r.Fate == exchange.Live {
 			r.End, r.EndedIn, r.EndedAtS = 0, 0, 0
 		}

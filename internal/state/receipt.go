@@ -22,7 +22,27 @@ func appendRow(b []byte, r *exchange.Row) []byte {
 	}
 	classes := len(r.Weights) / 2
 	b = appendWeights(appendWeights(b, r.Weights[:classes]), r.Weights[classes:])
-	return appendNumbers(b, uint64(r.Group)*poolValues+uint64(r.Pool), uint64(r.Calibration))
+	return appendNumbers(b, uint64(r.Group)*poolValues+uint64(r.Pool), calibrationCode(r))
+}
+
+// calibrationCode is 0 for the identity. Otherwise it is one more than the id's distance from the receipt's version, in
+// zigzag form. Both numbers jump to the same large floor at a restore, and their distance stays small.
+func calibrationCode(r *exchange.Row) uint64 {
+	if r.Calibration == wire.Identity {
+		return 0
+	}
+	distance := int64(uint64(r.Calibration) - r.Version)
+	return 1 + uint64(distance<<1^distance>>63)
+}
+
+// calibrationOf is the inverse of calibrationCode.
+func calibrationOf(code, version uint64) wire.CalibrationID {
+	if code == 0 {
+		return wire.Identity
+	}
+	zigzag := code - 1
+	distance := zigzag>>1 ^ -(zigzag & 1)
+	return wire.CalibrationID(version + distance)
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
@@ -90,7 +110,7 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	placing := p.number()
 	r.Pool = uint8(placing % poolValues)
 	r.Group = uint8(placing / poolValues)
-	r.Calibration = wire.CalibrationID(p.number())
+	r.Calibration = calibrationOf(p.number(), r.Version)
 	if r.Weights = p.weights; p.damaged || len(p.rest) > 0 {
 		return r, errMalformed
 	}
