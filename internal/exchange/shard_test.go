@@ -20,6 +20,10 @@ func TestManySlotsAreKeptApart(t *testing.T) {
 	}
 	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}}))
 	h.apply(h.act("x", exchange.Act{Enrol: enrol}))
+	for _, site := range enrol.List { // so that no cap makes two declared counts the same
+		uncap := &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: wire.Amendment{PositivesCap: new(uint32(1024))}}
+		h.apply(h.act("x", exchange.Act{Amend: uncap}))
+	}
 	e := h.state.Exchanges[0]
 	upload := func(site, shard uint32, revision uint64) exchange.Upload {
 		return exchange.Upload{
