@@ -69,7 +69,7 @@ def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Clu
     with logitx.Site(file) as site:
         answers_after_a_loss(site, 2)
         (after,) = site.version(0).receipts
-        assert list(after.quality_weight) == list(before.quality_weight) == [128] * 3
+        assert list(after.quality_weight) == list(before.quality_weight) == [32] * 3  # a model at the bar; with no score, 0
         # The older model's upload has not overtaken the newer model.
         last = site.last_model()
         assert last is not None
