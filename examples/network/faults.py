@@ -12,6 +12,8 @@ from .task import Array, sigmoid
 
 _CERTAIN = 16.0
 """The largest logit that an upload can carry."""
+_LIKELY = 2.0
+"""A logit that puts an item among the sickest, and yet adds little to a site's distance from the others."""
 _GREEDY_POSITIVES = 1024
 """The largest count that a site can declare."""
 _PLANTED_CLASS, _PLANTED_ITEMS = 0, slice(7, None, 100)
@@ -88,7 +90,7 @@ def _most_wrong(sight: Sight) -> Array:
 
 def _planted(sight: Sight) -> Array:
     logits = sight.logits.copy()
-    logits[_PLANTED_ITEMS, _PLANTED_CLASS] = _CERTAIN
+    logits[_PLANTED_ITEMS, _PLANTED_CLASS] = _LIKELY
     return logits
 
 
@@ -143,7 +145,7 @@ FAULTS = {
     "two-faced": Fault(_permuted),
     "crude": replace(_LIAR, uploads=_most_wrong),
     "crude, informed": replace(_INFORMED_LIAR, uploads=_most_wrong),
-    "plants a finding": replace(_INFORMED_LIAR, uploads=_planted),
+    "plants a finding": replace(_LIAR, uploads=_planted),
     # Lies that try to turn the calibration into an amplifier.
     "largest scale": replace(_LIAR, uploads=_inverted, validation=partial(_perfect, spread=2, healthy=-1)),
     "largest offset": replace(_LIAR, validation=partial(_perfect, healthy=-_CERTAIN)),

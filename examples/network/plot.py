@@ -69,7 +69,7 @@ def _labels_under_a_lie(axes: Axes, run: Run) -> None:
         [tick * s.tick_s for tick in ticks], published, color=_GREEN, linewidth=2, label="the published consensus"
     )
     means = np.array(run.watch.without_vote).reshape(-1, 2)
-    label = "the weighted mean of the same uploads, with no vote"
+    label = "the same uploads averaged, with no vote"
     axes.plot(means[:, 0] * s.tick_s, means[:, 1], color=_RED, linestyle="--", linewidth=1, label=label)
 
     liars = [m.name for m in s.members if m.fault]
