@@ -1,0 +1,121 @@
+package quality
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openStore(t *testing.T) *state.Store {
+	store, err := state.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
+	check(t, err)
+	t.Cleanup(func() { check(t, store.Close()) })
+	return store
+}
+
+func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	store := openStore(t)
+	wantTheSame := func(when string) {
+		t.Helper()
+		check(t, store.Save(n.state.TakeChanges(), state.Position{Index: 1}))
+		_, snapshot, err := store.Snapshot()
+		check(t, err)
+		restored, _, err := openStore(t).Restore(snapshot)
+		check(t, err)
+		e, other := n.exchange(), restored.Exchanges[0]
+		if diff := cmp.Diff(e.DescribeQuality(), other.DescribeQuality()); diff != "" {
+			t.Errorf("%s, the quality is -original +restored:\n%s", when, diff)
+		}
+		for site := range uint32(len(e.Sites)) {
+			if !slices.Equal(e.RecentShards(site), other.RecentShards(site)) {
+				t.Errorf("%s, site %d has the recent shards %v, and %v once restored", when, site, e.RecentShards(site), other.RecentShards(site))
+			}
+		}
+		for range 10 { // more than a whole pass of the hash
+			step := exchange.Command{Step: &exchange.Step{FromMs: n.state.ClockMs, StepMs: 1}}
+			n.state.Apply(step)
+			restored.Apply(step)
+		}
+		if n.state.Hashes.State != restored.Hashes.State {
+			t.Errorf("%s, the hashes differ", when)
+		}
+	}
+	n.publishHonest(4, 2)
+	n.wait(promised)
+	n.nextGeneration()
+	n.publish("clinic", n.KnowsLabels(qualitytest.Inverted(n.Honest(50, 1))))
+	n.want(warnings{"clinic": {wire.WarnDisagrees, wire.WarnTooGood}})
+	wantTheSame("with a liar")
+	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "c0", Amendment: wire.Amendment{Withdraw: new(true)}}})
+	wantTheSame("after a withdrawal")
+	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+	wantTheSame("with another validation set")
+}
+
+func TestPredictionsAreSavedOnlyWhenTheyChange(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(3, 0)
+	if saved := len(n.state.TakeChanges().Predictions); saved != 3 {
+		t.Errorf("three scores saved %d rows of predictions", saved)
+	}
+	n.wait(promised)
+	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{PositivesCap: new(uint32(2))}}})
+	if changes := n.state.TakeChanges(); len(changes.Sites) == 0 || len(changes.Predictions) > 0 {
+		t.Errorf("%d changed profiles saved %d rows of predictions", len(changes.Sites), len(changes.Predictions))
+	}
+}
+
+func TestALateOrRepeatedReportUndoesNothing(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(1, 0)
+	accusation := &exchange.RecordQuality{Sites: []exchange.SiteFindings{{Findings: exchange.Findings{Skill: wire.WarnNoSkill}}}}
+	n.apply(exchange.Command{RecordQuality: accusation})
+	n.want(warnings{})
+	if refusal := n.state.RecordQuality(accusation); refusal == nil || len(n.warnings()) > 0 {
+		t.Errorf("the repeat was answered with %v, and left the warnings %v", refusal, n.warnings())
+	}
+}
+
+func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(1, 0)
+	const generations = 20_000 // over a year, at 30 minutes each
+	aurocs := make([]exchange.AUROC, n.Classes)
+	for generation := range uint32(generations) {
+		report := &exchange.RecordQuality{
+			After:     n.exchange().QualityRecords,
+			Figures:   &exchange.Figures{Generation: generation + 1, Consensus: aurocs, Best: aurocs},
+			BestSites: make([]uint32, n.Classes+1),
+		}
+		if refusal := n.state.RecordQuality(report); refusal != nil {
+			t.Fatal(refusal)
+		}
+		n.state.TakeChanges()
+	}
+	points := n.exchange().Trend.Points
+	if len(points) != 256 || points[0].Generation != 1 {
+		t.Fatalf("the trend has %d points, from generation %d", len(points), points[0].Generation)
+	}
+	for i, point := range points[1:] {
+		gap, age := point.Generation-points[i].Generation, generations-points[i].Generation
+		if gap > 1+age/10 {
+			t.Errorf("there are no points for %d generations, %d generations ago", gap, age)
+		}
+	}
+}
