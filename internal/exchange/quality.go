@@ -27,7 +27,9 @@ type Fault struct {
 	// Shard, Version and Revision are those of an upload that shows the fault. A new leader looks there first.
 	Shard             uint32
 	Version, Revision uint64
-	// Class is set for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
+	// InOneClass is true of a wire.WarnDisagrees that is not about all classes together.
+	InOneClass bool `json:",omitempty"`
+	// Class is set for that, and for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
 	Class, Thousandths uint32
 }
 

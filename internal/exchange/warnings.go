@@ -155,8 +155,8 @@ func (e *Exchange) warningForOperator(kind wire.WarningKind, f *Fault) string {
 	where := fmt.Sprintf("shard %d of revision %d", f.Shard, f.Revision)
 	switch kind {
 	case wire.WarnDisagrees:
-		return fmt.Sprintf("Its uploads disagree with the other sites' %.1f times as much as its validation predictions do, for instance %s: "+
-			"check the order of its rows and classes, and that it uploads the logits of the model that was scored. If nothing explains it, the site may be lying.", amount, where)
+		return fmt.Sprintf("Its uploads%s disagree with the other sites' %.1f times as much as its validation predictions do, for instance %s: "+
+			"check the order of its rows and classes, and that it uploads the logits of the model that was scored. If nothing explains it, the site may be lying.", e.classOf(f), amount, where)
 	case wire.WarnWildValues:
 		return fmt.Sprintf("For %s, %.1f%% of its values are wildly different from the other sites', far more than on the validation set, for instance in %s: "+
 			"check that it reads those items correctly. If nothing explains it, the site may be planting or hiding findings.", e.Classes[f.Class], 100*amount, where)
@@ -175,6 +175,14 @@ func (e *Exchange) warningForOperator(kind wire.WarningKind, f *Fault) string {
 	return fmt.Sprintf("It has a warning of the kind %q, which this release does not know.", kind)
 }
 
+// classOf is a phrase that names the class of a disagreement, if it is in only one.
+func (e *Exchange) classOf(f *Fault) string {
+	if !f.InOneClass {
+		return ""
+	}
+	return " for " + e.Classes[f.Class]
+}
+
 // warningsForSite tells a site of a fault in its uploads, which is found without the validation labels. It gives no
 // figures, which would help a liar to stay just under a threshold. What follows from the labels is left out: of that,
 // a site learns its quality weights and nothing more.
@@ -183,7 +191,7 @@ func (e *Exchange) warningsForSite(id uint32) []string {
 	var what string
 	switch f.Kind {
 	case wire.WarnDisagrees:
-		what = "disagrees with the other sites' far more than its validation predictions do: check the order of its rows and classes, and that it has the logits of the model that was scored"
+		what = "disagrees with the other sites'" + e.classOf(f) + " far more than its validation predictions do: check the order of its rows and classes, and that it has the logits of the model that was scored"
 	case wire.WarnWildValues:
 		what = fmt.Sprintf("has values for %s that are wildly different from the other sites': check that the items are read correctly", e.Classes[f.Class])
 	case wire.WarnFarFromOthers:

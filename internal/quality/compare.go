@@ -117,55 +117,62 @@ func sharedClasses(a, b *party) []int {
 	return shared
 }
 
-// A distance says how far apart two parties are on one set of items.
-type distance struct {
-	// mean is in standard deviations. variation is the spread of the items' distances, over their mean.
+// A gap says how far apart two parties are, in one class or over all of them.
+type gap struct {
+	// mean is in standard deviations. variation is the spread of the items' gaps, over their mean.
 	mean, variation float64
-	// wild has, for each class, the share of the items on which the two are wildly different.
-	wild []float64
+	// wild is the share of the items on which the two are wildly different. It is set only for one class.
+	wild float64
+}
+
+// newGap takes the sum of the items' gaps and of their squares, in units.
+func newGap(sum, squares float64, items int) gap {
+	// Two sites may run the very same model. The floor keeps their ratio at 1, and not at one rounding error over another.
+	const leastGap = 0.05
+	mean := sum / float64(items)
+	spread := math.Sqrt(max(squares/float64(items)-mean*mean, 0))
+	mean = max(mean, leastGap*unit)
+	return gap{mean: mean / unit, variation: spread / mean}
+}
+
+// A distance has the gaps between two parties on one set of items.
+type distance struct {
+	overall gap
+	// byClass is unset for a class that they do not share.
+	byClass []gap
 }
 
 // measure finds the distance between a's values x and b's values y.
 func measure(a, b *party, x, y matrix, shared []int) distance {
-	d := distance{wild: make([]float64, x.classes)}
-	byItem := make([]int32, x.items()) // at most 1,024 classes of 256 standard deviations each, which is 2^30
+	d := distance{byClass: make([]gap, x.classes)}
+	byItem := make([]int64, x.items())
 	for _, class := range shared {
 		sa, sb := a.scales[class], b.scales[class]
-		gainA, gainB := int32(unit/sa.spread), int32(unit/sb.spread)
-		shift := int32(float64(gainA)*sa.mean - float64(gainB)*sb.mean)
+		gainA, gainB := int64(unit/sa.spread), int64(unit/sb.spread)
+		shift := int64(float64(gainA)*sa.mean - float64(gainB)*sb.mean)
 		rowA, rowB := x.row(class)[:len(byItem)], y.row(class)[:len(byItem)]
-		var wild int32
+		var sum, squares, wild int64
 		for i := range byItem {
-			apart := gainA*int32(int8(rowA[i])) - gainB*int32(int8(rowB[i])) - shift
+			apart := gainA*int64(int8(rowA[i])) - gainB*int64(int8(rowB[i])) - shift
 			apart = max(apart, -apart)
 			byItem[i] += apart
+			sum += apart
+			squares += apart * apart
 			if apart > wildDistance {
 				wild++
 			}
 		}
-		d.wild[class] = float64(wild) / float64(len(byItem))
+		d.byClass[class] = newGap(float64(sum), float64(squares), len(byItem))
+		d.byClass[class].wild = float64(wild) / float64(len(byItem))
 	}
 	var sum, squares float64
 	for _, total := range byItem {
-		apart := float64(total) / unit / float64(len(shared))
+		apart := float64(total) / float64(len(shared))
 		sum += apart
 		squares += apart * apart
 	}
-	// Two sites may run the very same model. The floor keeps their ratio at 1, and not at one rounding error over another.
-	const leastDistance = 0.05
-	n := float64(len(byItem))
-	d.mean = max(sum/n, leastDistance)
-	d.variation = math.Sqrt(max(squares/n-sum*sum/n/n, 0)) / d.mean
+	d.overall = newGap(sum, squares, len(byItem))
 	return d
-}
-
-// distances measures two parties on their shard and on the validation set. ok is false if they share no class.
-func distances(a, b *party) (uploads, validation distance, ok bool) {
-	shared := sharedClasses(a, b)
-	if len(shared) == 0 {
-		return distance{}, distance{}, false
-	}
-	return measure(a, b, a.upload, b.upload, shared), measure(a, b, a.validation, b.validation, shared), true
 }
 
 // correlation is that of two uploads, as a mean over the classes that both answer. A constant class counts as 0.
@@ -240,10 +247,9 @@ type comparison struct {
 	// doubtful is true if the peers were few, or at odds with each other. More of them might show a fault that these hide.
 	doubtful bool
 
-	// ratio is the distance on the shard over the distance on the validation set, and variation is that of the latter.
-	// wild and expectedWild are the shares of wild values on each, by class. All are unset with basisNone.
-	ratio, variation   float64
-	wild, expectedWild []float64
+	// overall and byClass are unset with basisNone. So is a class that too few peers answer.
+	overall excess
+	byClass []excess
 
 	// correlation is the upload's with its peers, and peerCorrelation theirs with each other. They are unset with
 	// basisSameModels, where the ratio shows all that they would, and the latter also if the former is plainly high enough.
@@ -270,11 +276,12 @@ func compare(own *party, peers []*party) (c comparison, ok bool) {
 		hospitals := slices.DeleteFunc(slices.Clone(peers), func(p *party) bool { return !p.Hospital || p.Predictions != nil })
 		offsets := against(own, hospitals, offset)
 		c.offset = lowerMedian(offsets)
+		c.doubtful = slices.ContainsFunc(offsets, func(offset float64) bool { return offset > leastOffset })
 		ok = len(offsets) > 0
 	}
 	c.basis, peers = chooseBasis(own, peers)
-	c.doubtful = len(peers) <= fewestPeers
-	if c.basis != basisNone && !c.measureRatio(own, peers) {
+	c.doubtful = c.doubtful || len(peers) <= fewestPeers
+	if c.basis != basisNone && !c.measureExcess(own, peers) {
 		return c, false
 	}
 	if c.basis == basisSameModels {
@@ -286,7 +293,7 @@ func compare(own *party, peers []*party) (c comparison, ok bool) {
 	}
 	c.correlation = upperMedian(correlations)
 	if c.correlation < unrelatedShare { // or else no agreement among the peers could make it a fault
-		c.peerCorrelation = upperQuartile(amongPeers(peers, correlation))
+		c.peerCorrelation = peerCorrelation(peers)
 		c.doubtful = true
 	}
 	return c, true
@@ -318,64 +325,103 @@ func chooseBasis(own *party, peers []*party) (basis, []*party) {
 	return basisOtherModels, scored
 }
 
-// measureRatio fills in the figures that need validation predictions, unless too few peers share a class with own.
-func (c *comparison) measureRatio(own *party, peers []*party) bool {
+// An excess compares a gap on a shard with the same parties' gap on the validation set.
+type excess struct {
+	// ratio is the first over the second, and variation is that of the second.
+	ratio, variation float64
+	// wild and expectedWild are the shares of wild values in each.
+	wild, expectedWild float64
+}
+
+// excesses gathers those of several pairs of parties.
+type excesses struct {
+	overall []excess
+	byClass [][]excess
+}
+
+// add measures two parties on their shard and on the validation set, unless they share no class.
+func (e *excesses) add(a, b *party) {
+	shared := sharedClasses(a, b)
+	if len(shared) == 0 {
+		return
+	}
+	uploads, validation := measure(a, b, a.upload, b.upload, shared), measure(a, b, a.validation, b.validation, shared)
+	between := func(shard, validation gap) excess {
+		return excess{ratio: shard.mean / validation.mean, variation: validation.variation, wild: shard.wild, expectedWild: validation.wild}
+	}
+	e.overall = append(e.overall, between(uploads.overall, validation.overall))
+	for _, class := range shared {
+		e.byClass[class] = append(e.byClass[class], between(uploads.byClass[class], validation.byClass[class]))
+	}
+}
+
+// columns gives each figure of some excesses as a list of its own.
+func columns(of []excess) (ratios, variations, wild, expectedWild []float64) {
+	for _, e := range of {
+		ratios = append(ratios, e.ratio)
+		variations = append(variations, e.variation)
+		wild = append(wild, e.wild)
+		expectedWild = append(expectedWild, e.expectedWild)
+	}
+	return ratios, variations, wild, expectedWild
+}
+
+// borneOut is the excess that more than half of the peers bear out. It is unset if they are too few.
+func borneOut(byPeer []excess) excess {
+	if len(byPeer) < fewestPeers {
+		return excess{}
+	}
+	ratios, variations, wild, expectedWild := columns(byPeer)
+	return excess{ratio: lowerMedian(ratios), variation: upperMedian(variations), wild: lowerMedian(wild), expectedWild: upperMedian(expectedWild)}
+}
+
+// discount allows for a shard on which even the peers that agree best are further apart than on the validation set.
+// Its items may be of another kind, or most of the peers may be broken. The site is to blame for neither.
+func (e *excess) discount(amongPeers []excess) {
+	ratios, _, wild, _ := columns(amongPeers)
+	e.ratio /= max(lowerQuartile(ratios), 1)
+	e.expectedWild = max(e.expectedWild, lowerQuartile(wild))
+}
+
+// measureExcess fills in the figures that need validation predictions, unless too few peers share a class with own.
+func (c *comparison) measureExcess(own *party, peers []*party) bool {
 	classes := own.upload.classes
 	items := len(own.Predictions.Values) / classes
 	own.standardise(items)
 	c.validationItems = own.validation.items()
 
-	var ratios, variations []float64
-	wild, expectedWild := make([][]float64, classes), make([][]float64, classes)
+	byPeer := excesses{byClass: make([][]excess, classes)}
 	for _, peer := range peers {
 		peer.standardise(items)
-		uploads, validation, ok := distances(own, peer)
-		if !ok {
-			continue
-		}
-		ratios = append(ratios, uploads.mean/validation.mean)
-		variations = append(variations, validation.variation)
-		for _, class := range sharedClasses(own, peer) {
-			wild[class] = append(wild[class], uploads.wild[class])
-			expectedWild[class] = append(expectedWild[class], validation.wild[class])
-		}
+		byPeer.add(own, peer)
 	}
-	if len(ratios) < fewestPeers {
+	if len(byPeer.overall) < fewestPeers {
 		return false
 	}
-	c.ratio = lowerMedian(ratios)
-	c.variation = upperMedian(variations)
-	c.wild, c.expectedWild = make([]float64, classes), make([]float64, classes)
-	for class := range classes {
-		if len(wild[class]) >= fewestPeers {
-			c.wild[class] = lowerMedian(wild[class])
-			c.expectedWild[class] = upperMedian(expectedWild[class])
-		}
+	c.overall = borneOut(byPeer.overall)
+	for _, ofClass := range byPeer.byClass {
+		c.byClass = append(c.byClass, borneOut(ofClass))
 	}
-	if len(c.faults(screening)) > 0 { // most uploads are plainly sound, and this would double their cost
-		c.discountForPeers(peers)
-		c.doubtful = true
+	if len(c.faults(screening)) == 0 {
+		return true // most uploads are plainly sound, and the rest of this would double their cost
+	}
+
+	c.doubtful = true
+	amongPeers := excesses{byClass: make([][]excess, classes)}
+	eachPairOfWitnesses(peers, amongPeers.add)
+	c.overall.discount(amongPeers.overall)
+	for class := range c.byClass {
+		c.byClass[class].discount(amongPeers.byClass[class])
 	}
 	return true
 }
 
-// discountForPeers allows for a shard on which even the peers that agree best are further apart than on the
-// validation set. Its items may be of another kind, or most of the peers may be broken. The site is to blame for neither.
-func (c *comparison) discountForPeers(peers []*party) {
-	wild := make([][]float64, len(c.wild))
-	ratios := amongPeers(peers, func(a, b *party) (float64, bool) {
-		uploads, validation, ok := distances(a, b)
-		if !ok {
-			return 0, false
+// eachPairOfWitnesses visits each pair among the first few peers.
+func eachPairOfWitnesses(peers []*party, visit func(a, b *party)) {
+	for i, a := range peers[:min(len(peers), mostWitnesses)] {
+		for _, b := range peers[:i] {
+			visit(a, b)
 		}
-		for _, class := range sharedClasses(a, b) {
-			wild[class] = append(wild[class], uploads.wild[class])
-		}
-		return uploads.mean / validation.mean, true
-	})
-	c.ratio /= max(lowerQuartile(ratios), 1)
-	for class := range wild {
-		c.expectedWild[class] = max(c.expectedWild[class], lowerQuartile(wild[class]))
 	}
 }
 
@@ -393,14 +439,15 @@ func against(own *party, peers []*party, of figure) []float64 {
 	return values
 }
 
-// amongPeers gives a figure of each pair among the first few peers.
-func amongPeers(peers []*party, of figure) []float64 {
-	peers = peers[:min(len(peers), mostWitnesses)]
-	var values []float64
-	for i, peer := range peers {
-		values = append(values, against(peer, peers[:i], of)...)
-	}
-	return values
+// peerCorrelation is that of the pairs of peers which agree best.
+func peerCorrelation(peers []*party) float64 {
+	var correlations []float64
+	eachPairOfWitnesses(peers, func(a, b *party) {
+		if value, ok := correlation(a, b); ok {
+			correlations = append(correlations, value)
+		}
+	})
+	return upperQuartile(correlations)
 }
 
 // These four sort their argument, and give 0 if it is empty.
@@ -423,7 +470,7 @@ func pool(comparisons []comparison) comparison {
 	first := comparisons[0]
 	pooled := comparison{
 		basis: first.basis, classes: first.classes, validationItems: first.validationItems,
-		wild: make([]float64, len(first.wild)), expectedWild: make([]float64, len(first.wild)),
+		byClass: make([]excess, len(first.byClass)),
 	}
 	n := float64(len(comparisons))
 	var offsets []float64
@@ -431,16 +478,22 @@ func pool(comparisons []comparison) comparison {
 		pooled.uploads++
 		pooled.doubtful = pooled.doubtful || c.doubtful
 		pooled.items += c.items
-		pooled.ratio += c.ratio / n
-		pooled.variation += c.variation / n
+		pooled.overall.addShare(c.overall, n)
 		pooled.correlation += c.correlation / n
 		pooled.peerCorrelation = max(pooled.peerCorrelation, c.peerCorrelation)
 		offsets = append(offsets, c.offset)
-		for class := range c.wild {
-			pooled.wild[class] += c.wild[class] / n
-			pooled.expectedWild[class] += c.expectedWild[class] / n
+		for class, ofClass := range c.byClass {
+			pooled.byClass[class].addShare(ofClass, n)
 		}
 	}
 	pooled.offset = lowerMedian(offsets)
 	return pooled
+}
+
+// addShare adds one of n excesses to their mean.
+func (e *excess) addShare(other excess, n float64) {
+	e.ratio += other.ratio / n
+	e.variation += other.variation / n
+	e.wild += other.wild / n
+	e.expectedWild += other.expectedWild / n
 }

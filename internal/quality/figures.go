@@ -126,7 +126,7 @@ func (f *figuresWatch) isEndOf(trend exchange.Trend) bool {
 func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards []exchange.Scorecard) {
 	classes := len(charter.Classes)
 	f.cards = cards
-	f.skills = judgeSkill(cards)
+	f.skills = judgeSkill(cards, labels)
 	f.figures = exchange.Figures{
 		Consensus:   consensusAUROCs(charter, matrix{labels, classes}, cards),
 		Best:        slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, classes),

@@ -113,6 +113,20 @@ func TestSeveralLiarsAreNamedInAnyOrderOfArrival(t *testing.T) {
 	}
 }
 
+func TestTwoSwappedClassesOfManyAreFound(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 40, Shards: 4, Items: 500, ValidationItems: 800, Spread: 1.2})
+	n.publishHonest(4, 0)
+	model := n.Honest(50, 0.6)
+	n.publish("hospital", qualitytest.OnShards(model, func(shard int) []byte {
+		values := model(shard)
+		return slices.Concat(values[n.Items:2*n.Items], values[:n.Items], values[2*n.Items:])
+	}))
+	n.want(warnings{"hospital": disagrees})
+	if warning := n.exchange().DescribeQuality().Sites[4].Warnings[0]; !strings.Contains(warning, "for class0 ") && !strings.Contains(warning, "for class1 ") {
+		t.Errorf("the warning names neither class: %s", warning)
+	}
+}
+
 func TestASiteThatBeginsToLieWithinOneModelIsNamed(t *testing.T) {
 	task := usualTask()
 	task.Shards = 60
@@ -192,6 +206,20 @@ func TestShiftedModelsGetAdviceAndNoWarning(t *testing.T) {
 			t.Errorf("%s has the advice %q", site.Name, site.Advice)
 		}
 	}
+}
+
+func TestAMinorityOfShiftedHospitalsIsNamedEvenIfTheyAreEachOthersPeers(t *testing.T) {
+	task := withoutValidation()
+	task.Shards = 1
+	n := newNetwork(t, task)
+	want := warnings{}
+	for i := range uint64(3) {
+		name := fmt.Sprint("h-shifted", i)
+		n.publish(name, qualitytest.Shifted(n.Honest(50+i, 0.6), 2.7))
+		want[name] = []wire.WarningKind{wire.WarnOffset}
+	}
+	n.publishHonest(5, 0)
+	n.want(want)
 }
 
 func TestWithoutAValidationSetOffsetsAndStrangersAreNamed(t *testing.T) {
@@ -349,7 +377,7 @@ func TestARoundReadsABoundedNumberOfPayloadsAndHospitalsComeFirst(t *testing.T) 
 	n.publish("hospital", n.Shuffled(n.Honest(50, 0.6)))
 	n.publish("clinic", n.Shuffled(n.Honest(51, 0.6)))
 	n.wait(RoundEvery)
-	const mostInOneLook = (screeningPeers + 1) + closeUploads*(closePeers+1)
+	const mostInOneLook = (screeningPeers + 1) + (1+closeUploads)*(closePeers+1)
 	if reads := n.reads.Load(); reads > roundBudget+lookers*mostInOneLook {
 		t.Errorf("one round read %d payloads", reads)
 	}

@@ -102,7 +102,7 @@ func (l *look) lookClosely(ctx context.Context, samples []exchange.Sample) verdi
 			return verdict{fault: l.known, settled: true}
 		}
 		if faults := c.faults(oneUpload); len(faults) > 0 {
-			return verdict{fault: placed(faults[0], sample), ratio: c.ratio, settled: true}
+			return verdict{fault: placed(faults[0], sample), ratio: c.overall.ratio, settled: true}
 		}
 		if groups[c.basis] == nil {
 			groups[c.basis] = new(group)
@@ -121,7 +121,7 @@ func (l *look) lookClosely(ctx context.Context, samples []exchange.Sample) verdi
 		v.settled = v.settled || !pooled.doubtful
 		v.ratio = max(v.ratio, pooled.reliableRatio())
 		if faults := pooled.faults(severalUploads); len(faults) > 0 && pooled.uploads > 1 && g.suspect != nil {
-			return verdict{fault: placed(faults[0], g.suspect), ratio: pooled.ratio, settled: true}
+			return verdict{fault: placed(faults[0], g.suspect), ratio: pooled.overall.ratio, settled: true}
 		}
 	}
 	return v
@@ -132,7 +132,7 @@ func (c *comparison) reliableRatio() float64 {
 	if c.basis != basisSameModels {
 		return 0
 	}
-	return c.ratio
+	return c.overall.ratio
 }
 
 func placed(fault exchange.Fault, in *exchange.Sample) exchange.Fault {

@@ -1,6 +1,7 @@
 package quality
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -17,6 +18,8 @@ const (
 	ratioErrors  = 5.0
 	// otherModelsRatio takes the place of leastRatio when the predictions are not of the models that made the uploads.
 	otherModelsRatio = 2.0
+	// leastClassRatio takes its place for a single class.
+	leastClassRatio = 1.35
 
 	// A share of wild values must exceed twice the expected share by leastWild, and be unlikely by chance: wildEvidence
 	// is the natural logarithm of the odds against that.
@@ -37,9 +40,12 @@ const (
 	// A model with an AUROC under leastSkill is no better than a guess.
 	leastSkill = 0.55
 	// A model is too good if its odds of ranking two cases correctly are tooGoodOdds times those of the sites that it is
-	// held against, and its AUROC is tooGoodMargin above theirs.
+	// held against, and its AUROC is above theirs by tooGoodMargin and by tooGoodErrors standard errors.
 	tooGoodOdds   = 5.0
 	tooGoodMargin = 0.03
+	tooGoodErrors = 2.5
+	// A validation set with fewer than fewestCases positive cases in all cannot tell skill from luck.
+	fewestCases = 30
 )
 
 // A strictness scales how much evidence a fault needs.
@@ -61,10 +67,13 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 		faults = append(faults, exchange.Fault{Kind: kind, Class: uint32(class), Thousandths: thousandths(amount)})
 	}
 	if c.disagrees(s) {
-		add(wire.WarnDisagrees, 0, c.ratio)
+		add(wire.WarnDisagrees, 0, c.overall.ratio)
+	} else if class, ok := c.disagreeingClass(s); ok {
+		add(wire.WarnDisagrees, class, c.byClass[class].ratio)
+		faults[0].InOneClass = true
 	}
 	if class, ok := c.wildClass(s); ok {
-		add(wire.WarnWildValues, class, c.wild[class])
+		add(wire.WarnWildValues, class, c.byClass[class].wild)
 	}
 	if c.basis == basisNone && c.unrelated(s) {
 		add(wire.WarnFarFromOthers, 0, 0)
@@ -78,21 +87,39 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 
 func thousandths(amount float64) uint32 { return uint32(math.Round(1000 * amount)) }
 
+// exceeds is true if a ratio is above least, and by more than chance would explain.
+func (c *comparison) exceeds(e excess, least float64, s strictness) bool {
+	standardError := e.variation * math.Sqrt(1/float64(c.items)+1/float64(c.validationItems))
+	return math.Log(e.ratio) > float64(s)*max(math.Log(least), math.Log(ratioAllowed)+ratioErrors*standardError)
+}
+
 func (c *comparison) disagrees(s strictness) bool {
-	if c.basis == basisNone {
-		return false
-	}
-	standardError := c.variation * math.Sqrt(1/float64(c.items)+1/float64(c.validationItems))
-	exceeds := func(least float64) bool {
-		return math.Log(c.ratio) > float64(s)*max(math.Log(least), math.Log(ratioAllowed)+ratioErrors*standardError)
-	}
 	switch c.basis {
+	case basisNone:
+		return false
 	case basisSameModels:
-		return exceeds(leastRatio)
+		return c.exceeds(c.overall, leastRatio, s)
 	case basisOtherModels:
-		return exceeds(otherModelsRatio) || exceeds(leastRatio) && c.unrelated(s)
+		if c.exceeds(c.overall, otherModelsRatio, s) {
+			return true
+		}
 	}
-	return exceeds(leastRatio) && c.unrelated(s)
+	return c.exceeds(c.overall, leastRatio, s) && c.unrelated(s)
+}
+
+// disagreeingClass finds the class with the highest ratio, among those whose ratio is too high.
+// A fault in one or two classes of many, such as a swap, hardly moves the ratio over all of them.
+func (c *comparison) disagreeingClass(s strictness) (worst int, found bool) {
+	if c.basis != basisSameModels {
+		return 0, false
+	}
+	for class, e := range c.byClass {
+		if c.exceeds(e, leastClassRatio, s) && (!found || e.ratio > c.byClass[worst].ratio) {
+			worst = class
+			found = true
+		}
+	}
+	return worst, found
 }
 
 func (c *comparison) unrelated(s strictness) bool {
@@ -109,11 +136,10 @@ func (c *comparison) wildClass(s strictness) (worst int, found bool) {
 	case basisOtherModels:
 		s *= 2
 	}
-	for class, share := range c.wild {
-		expected := c.expectedWild[class]
-		tooMany := share > 2*expected+float64(s)*leastWild &&
-			evidenceOfExcess(share, c.items, expected, c.validationItems) > float64(s)*wildEvidence
-		if tooMany && (!found || share > c.wild[worst]) {
+	for class, e := range c.byClass {
+		tooMany := e.wild > 2*e.expectedWild+float64(s)*leastWild &&
+			evidenceOfExcess(e.wild, c.items, e.expectedWild, c.validationItems) > float64(s)*wildEvidence
+		if tooMany && (!found || e.wild > c.byClass[worst].wild) {
 			worst = class
 			found = true
 		}
@@ -134,8 +160,12 @@ func evidenceOfExcess(share float64, items int, otherShare float64, otherItems i
 
 // judgeSkill says which of some scored models are no better than a guess, and which are too good to be true.
 // The result has an entry for each, which is empty if nothing is wrong.
-func judgeSkill(models []exchange.Scorecard) []wire.WarningKind {
+func judgeSkill(models []exchange.Scorecard, labels []byte) []wire.WarningKind {
 	kinds := make([]wire.WarningKind, len(models))
+	cases := bytes.Count(labels, []byte{1})
+	if cases < fewestCases {
+		return kinds
+	}
 	means := make([]float64, len(models))
 	var skilled, hospitals []int
 	for i, m := range models {
@@ -159,7 +189,7 @@ func judgeSkill(models []exchange.Scorecard) []wire.WarningKind {
 			judges = skilled
 		}
 		judge, ok := yardstick(judges, i)
-		if ok && tooGood(models[i].Predictions.AUROCs, models[judge].Predictions.AUROCs) {
+		if ok && tooGood(models[i].Predictions.AUROCs, models[judge].Predictions.AUROCs, cases) {
 			kinds[i] = wire.WarnTooGood
 		}
 	}
@@ -177,7 +207,8 @@ func yardstick(best []int, except int) (model int, ok bool) {
 	return others[(min(len(others), enough)-1)/2], true
 }
 
-func tooGood(own, yardstick []exchange.AUROC) bool {
+func tooGood(own, yardstick []exchange.AUROC, cases int) bool {
 	a, b := meanAUROC(own, yardstick), meanAUROC(yardstick, own)
-	return a > b+tooGoodMargin && a*(1-b) > tooGoodOdds*b*(1-a)
+	standardError := math.Sqrt(b * (1 - b) / float64(cases))
+	return a > b+max(tooGoodMargin, tooGoodErrors*standardError) && a*(1-b) > tooGoodOdds*b*(1-a)
 }
