@@ -27,9 +27,14 @@ def outcomes(answers: Iterable[logitx.Answer]) -> list[tuple[int, int | str]]:
     return [(a.shard, a.version if isinstance(a, logitx.Receipt) else a.reason) for a in answers]
 
 
-def assert_holds(reader: logitx.Reader, shard: int, seed: int, number: int) -> None:
+def assert_holds(
+    reader: logitx.Reader, shard: int, seed: int, number: int, calibration: logitx.Calibration | None = None
+) -> None:
     """The shard's newest version has this number, and only these predictions in it."""
     version = reader.version(shard)
     assert (version.number, len(version.receipts)) == (number, 1)
-    expected = 1 / (1 + np.exp(-predictions(reader.exchange, seed, shard)))
+    logits = predictions(reader.exchange, seed, shard)
+    if calibration:  # step 2 of docs/consensus.md, which works in eighths of a logit
+        logits = ((8 * logits * calibration.scale + 8) // 16 + calibration.offset) / 8
+    expected = 1 / (1 + np.exp(-logits))
     np.testing.assert_allclose(version.probabilities, expected, atol=1e-5)

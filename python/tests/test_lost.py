@@ -59,7 +59,8 @@ def test_a_lost_upload_is_sent_again_as_a_new_revision(single: Cluster, tmp_path
 def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Cluster, tmp_path: Path) -> None:
     labels = np.arange(60, dtype=np.uint8).reshape(20, 3) % 2
     np.save(tmp_path / "labels.npy", labels)
-    file = single.enrol(single.exchange("--validation-labels", tmp_path / "labels.npy"), tmp_path / "clinic.json")
+    exchange = single.exchange("--validation-labels", tmp_path / "labels.npy")
+    file = single.enrol(exchange, tmp_path / "clinic.json")
     with logitx.Site(file) as site:
         submit(site, 1, [0], site.new_model(1, validation_logits=8.0 * labels - 4))
         newer = submit(site, 2, [1])
@@ -69,11 +70,17 @@ def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Clu
     with logitx.Site(file) as site:
         answers_after_a_loss(site, 2)
         (after,) = site.version(0).receipts
-        assert list(after.quality_weight) == list(before.quality_weight) == [32] * 3  # a model at the bar; with no score, 0
+        assert (
+            list(after.quality_weight) == list(before.quality_weight) == [32] * 3
+        )  # a model at the bar; with no score, 0
+        assert after.calibration == before.calibration
         # The older model's upload has not overtaken the newer model.
         last = site.last_model()
         assert last is not None
         assert last.revision == newer.revision
         submit(site, 2, [0], last)
         assert outcomes(drain(site)) == [(0, 4)]
-        assert_holds(site, 0, seed=2, number=4)
+    # The newer model has no score of its own, so it inherits the calibration of the older one.
+    with logitx.Reader(single.enrol(exchange, tmp_path / "auditor.json", "reader")) as reader:
+        inherited = reader.calibrations(reader.version(0))[before.calibration]
+        assert_holds(reader, 0, seed=2, number=4, calibration=inherited)
