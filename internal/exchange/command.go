@@ -107,10 +107,12 @@ func (s *State) Apply(c Command) (o Outcome) {
 	return o
 }
 
-// A command's first byte is its format. Records are nearly all of the log, so only they are binary.
+// A command's first byte is its format. Records are nearly all of the log, so they are binary.
 const (
 	formatRecord = 1
 	formatJSON   = 2
+	// formatScore is for a RecordScore with predictions: the length of its JSON as a varint, the JSON, and the predictions.
+	formatScore = 3
 )
 
 // Encode gives the form in which the ledger keeps c.
@@ -120,6 +122,10 @@ func (c Command) Encode() []byte {
 		b, err := json.Marshal(c)
 		if err != nil {
 			panic(fmt.Errorf("encoding a command: %w", err))
+		}
+		if c.RecordScore != nil && c.RecordScore.Predictions != nil {
+			head := binary.AppendUvarint([]byte{formatScore}, uint64(len(b)))
+			return c.RecordScore.Predictions.Append(append(head, b...))
 		}
 		return append([]byte{formatJSON}, b...)
 	}
@@ -152,6 +158,8 @@ func Decode(b []byte) (Command, error) {
 		c.Record, err = decodeRecord(b[1:])
 	case len(b) > 0 && b[0] == formatJSON:
 		err = strictjson.Unmarshal(b[1:], &c)
+	case len(b) > 0 && b[0] == formatScore:
+		c, err = decodeScore(b[1:])
 	default:
 		err = fmt.Errorf("%w (the command has an unknown format)", strictjson.ErrNotUnderstood)
 	}
@@ -197,6 +205,22 @@ func pointersSet(v any) (n int) {
 		}
 	}
 	return n
+}
+
+func decodeScore(b []byte) (c Command, err error) {
+	length, size := binary.Uvarint(b)
+	if size <= 0 || length > uint64(len(b)-size) {
+		return Command{}, errPredictions
+	}
+	b = b[size:]
+	if err := strictjson.Unmarshal(b[:length], &c); err != nil {
+		return Command{}, err
+	}
+	if c.RecordScore == nil {
+		return Command{}, errPredictions
+	}
+	c.RecordScore.Predictions, err = ParsePredictions(b[length:])
+	return c, err
 }
 
 func decodeRecord(b []byte) (*Record, error) {

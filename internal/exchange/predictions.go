@@ -1,6 +1,12 @@
 package exchange
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -33,6 +39,48 @@ type Predictions struct {
 	AUROCs []AUROC
 	// ShiftThousandths is how many logits the model's calibration moves its values, on average and in either direction.
 	ShiftThousandths uint32
+}
+
+// Append appends the form in which the log and the saved state keep predictions: the revision, the shift and the number
+// of classes as varints; the positives; the AUROCs in two bytes each; and the values. Decoding them from JSON took a
+// tenth of the ledger's time when 634 sites each had a model scored every five seconds.
+func (p *Predictions) Append(b []byte) []byte {
+	b = binary.AppendUvarint(b, p.Revision)
+	b = binary.AppendUvarint(b, uint64(p.ShiftThousandths))
+	b = binary.AppendUvarint(b, uint64(len(p.Positives)))
+	b = append(b, p.Positives...)
+	for _, auroc := range p.AUROCs {
+		b = binary.LittleEndian.AppendUint16(b, uint16(auroc))
+	}
+	return append(b, p.Values...)
+}
+
+var errPredictions = fmt.Errorf("%w (the predictions are malformed)", strictjson.ErrNotUnderstood)
+
+// ParsePredictions is the inverse of Append. The result shares no memory with b.
+func ParsePredictions(b []byte) (*Predictions, error) {
+	var numbers [3]uint64
+	for i := range numbers {
+		number, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, errPredictions
+		}
+		numbers[i] = number
+		b = b[size:]
+	}
+	revision, shift, classes := numbers[0], numbers[1], numbers[2]
+	const bytesPerClass = 3
+	if shift > math.MaxUint32 || classes > uint64(len(b)/bytesPerClass) {
+		return nil, errPredictions
+	}
+	p := &Predictions{
+		Revision: revision, ShiftThousandths: uint32(shift),
+		Positives: slices.Clone(b[:classes]), Values: slices.Clone(b[bytesPerClass*classes:]),
+	}
+	for auroc := range slices.Chunk(b[classes:bytesPerClass*classes], 2) {
+		p.AUROCs = append(p.AUROCs, AUROC(binary.LittleEndian.Uint16(auroc)))
+	}
+	return p, nil
 }
 
 // KeptItems is how many items of a site's validation predictions are kept.

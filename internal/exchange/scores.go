@@ -51,8 +51,8 @@ type RecordScore struct {
 	Scale  []uint8
 	Offset []int8
 	Losses []uint32
-	// Predictions is what the site's row is to keep of the request.
-	Predictions *Predictions `json:",omitempty"`
+	// Predictions is what the site's row is to keep of the request. Command.Encode puts it after the JSON.
+	Predictions *Predictions `json:"-"`
 }
 
 // WouldScore says whether RecordScore would record anything now. If not, and there is no refusal, then the request is

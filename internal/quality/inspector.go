@@ -18,17 +18,21 @@ import (
 const RoundEvery = 200 * time.Millisecond
 
 const (
-	// A site is looked at again after busyInterval if it has uploaded since, or if it has a fault or could not be judged
-	// and anyone has uploaded since. Every other look is at its latest upload, so a fault shows within two intervals.
-	busyInterval = 2 * time.Second
-	// Otherwise it is looked at after idleInterval, or after idlePerSite for each site if that is longer.
+	// A site that keeps uploading has its latest upload looked at every latestInterval. With an election and a new
+	// leader's first pass over the sites, that must come to less than the 10 s in which a warning is promised.
+	latestInterval = 4 * time.Second
+	// It also has an upload looked at that is chosen at random, every randomInterval.
+	randomInterval = 15 * time.Second
+	// A site that has a fault, or could not be judged, is looked at every openInterval while anyone uploads.
+	openInterval = 2 * time.Second
+	// Any other is looked at after idleInterval, or after idlePerSite for each site if that is longer.
 	idleInterval = 30 * time.Second
 	idlePerSite  = 50 * time.Millisecond
 	// hospitalsLead puts hospitals at the head of the queue when there is more to do than the budget allows.
 	hospitalsLead = time.Minute
 
 	// roundBudget is how many payloads a round may read before it begins no further look, however many sites there are
-	// and however fast they upload. It allows 500 screenings a second. A payload counts once for each mostValues bytes.
+	// and however fast they upload. It allows 400 screenings a second. A payload counts once for each mostValues bytes.
 	roundBudget = 400
 	// lookers is how many looks may be under way at once. With zones they mostly wait for other nodes.
 	lookers = 8
@@ -83,14 +87,34 @@ type watch struct {
 }
 
 type siteWatch struct {
-	lookedAt, ratioRecordedAt time.Time
-	// latestSeen is how many receipts the site had when its latest upload was last looked at, and latestLast says
-	// whether that was the last look.
-	latestSeen uint64
-	latestLast bool
-	// receipts and exchangeReceipts are how many the site and all sites had at the last look.
-	receipts, exchangeReceipts uint64
-	settled                    bool
+	// latest and random are the last looks of those two kinds. Their receipts are the site's.
+	latest, random sighting
+	// last is the last look of either kind. Its receipts are those of all sites.
+	last            sighting
+	settled, failed bool
+	ratioRecordedAt time.Time
+}
+
+// A sighting is when a look was taken, and how many receipts there were by then.
+type sighting struct {
+	at       time.Time
+	receipts uint64
+}
+
+// next says when a site's next look is due, and whether it is to be at its latest upload.
+func (seen *siteWatch) next(site *exchange.Site, allReceipts uint64, idle time.Duration, now time.Time) (dueAt time.Time, latest bool) {
+	unseen := site.Receipts != seen.latest.receipts
+	if dueAt = seen.latest.at.Add(latestInterval); unseen && !dueAt.After(now) {
+		return dueAt, true
+	}
+	open := site.Findings.Fault.Kind != "" || !seen.settled
+	switch {
+	case seen.failed || site.Live == 0 || open && allReceipts != seen.last.receipts:
+		return seen.last.at.Add(openInterval), unseen || seen.failed
+	case site.Receipts != seen.random.receipts:
+		return seen.random.at.Add(randomInterval), false
+	}
+	return seen.last.at.Add(idle), false
 }
 
 // A task is a look that is due.
@@ -117,7 +141,7 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 		}
 		in.watches = watches
 	})
-	slices.SortFunc(tasks, func(a, b *task) int { return a.dueAt.Compare(b.dueAt) })
+	slices.SortStableFunc(tasks, func(a, b *task) int { return a.dueAt.Compare(b.dueAt) })
 	carryOut(ctx, tasks)
 	for _, t := range tasks {
 		if t.verdict != nil {
@@ -142,24 +166,20 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now time.Time) []*task {
 	w.report = exchange.RecordQuality{Exchange: e.ID, After: e.QualityRecords}
 	w.changed = map[uint32]exchange.Findings{}
-	w.sites = append(w.sites, make([]siteWatch, len(e.Sites)-len(w.sites))...)
+	for len(w.sites) < len(e.Sites) {
+		// A new leader is to look at every site's latest upload before it looks at any at random.
+		w.sites = append(w.sites, siteWatch{random: sighting{at: now.Add(latestInterval - randomInterval)}})
+	}
 	w.receipts = 0
 	for _, site := range e.Sites {
 		w.receipts += site.Receipts
 	}
 	idle := max(idleInterval, time.Duration(len(e.Sites))*idlePerSite)
 	for id, site := range e.Sites {
-		seen := &w.sites[id]
-		faulty := site.Findings.Fault.Kind != ""
-		if site.Live == 0 && !faulty {
+		if site.Live == 0 && site.Findings.Fault.Kind == "" {
 			continue
 		}
-		unseen := site.Receipts != seen.receipts || site.Receipts != seen.latestSeen
-		open := (faulty || !seen.settled) && w.receipts != seen.exchangeReceipts
-		dueAt := seen.lookedAt.Add(idle)
-		if unseen || open || site.Live == 0 {
-			dueAt = seen.lookedAt.Add(busyInterval)
-		}
+		dueAt, latest := w.sites[id].next(site, w.receipts, idle, now)
 		if dueAt.After(now) {
 			continue
 		}
@@ -169,7 +189,7 @@ func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now ti
 		tasks = append(tasks, &task{
 			look: look{
 				source: source, exchange: e, shape: e.Shape(), site: uint32(id), known: site.Findings.Fault,
-				latestFirst: site.Receipts != seen.latestSeen && !seen.latestLast,
+				latestFirst: latest,
 			},
 			dueAt: dueAt, watch: w, findings: site.Findings, receipts: site.Receipts,
 		})
@@ -203,16 +223,13 @@ func carryOut(ctx context.Context, tasks []*task) {
 // note remembers a look, and adds to the report whatever it has changed.
 func (w *watch) note(t *task, now time.Time) {
 	seen := &w.sites[t.site]
-	seen.lookedAt = now
-	seen.receipts = t.receipts
-	seen.exchangeReceipts = w.receipts
+	seen.last = sighting{now, w.receipts}
 	seen.settled = t.verdict.settled
-	seen.latestLast = t.latestFirst
+	seen.failed = t.failed
 	if t.latestFirst {
-		seen.latestSeen = t.receipts
-	}
-	if t.failed {
-		seen.receipts = 0 // try again soon, even if nothing more is uploaded
+		seen.latest = sighting{now, t.receipts}
+	} else {
+		seen.random = sighting{now, t.receipts}
 	}
 
 	findings := t.findings

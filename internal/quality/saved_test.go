@@ -119,3 +119,18 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 		}
 	}
 }
+
+func TestPredictionsThatAreCutShortAreRefused(t *testing.T) {
+	p := &exchange.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []exchange.AUROC{7000, exchange.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
+	encoded := exchange.Command{RecordScore: &exchange.RecordScore{Predictions: p}}.Encode()
+	decoded, err := exchange.Decode(encoded)
+	check(t, err)
+	if diff := cmp.Diff(p, decoded.RecordScore.Predictions); diff != "" {
+		t.Error(diff)
+	}
+	for length := range len(encoded) - len(p.Values) { // the rules check how many values there are
+		if _, err := exchange.Decode(encoded[:length]); err == nil {
+			t.Errorf("the first %d bytes were taken for a command", length)
+		}
+	}
+}

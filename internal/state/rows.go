@@ -72,7 +72,13 @@ func calibrationKey(dst []byte, ex uint32, id wire.CalibrationID) []byte {
 
 // Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
 func (s *Store) Save(c *exchange.Changes, at Position) error {
-	b := s.db.NewBatchWithSize(4096 + 100*(c.Slots.Len()+c.Archived.Len()))
+	size := 4096 + 100*(c.Slots.Len()+c.Archived.Len())
+	for _, r := range c.Predictions {
+		if r.Value != nil {
+			size += len(r.Value.Values)
+		}
+	}
+	b := s.db.NewBatchWithSize(size)
 	defer b.Close()
 	var k, v []byte
 	var errs []error
@@ -119,7 +125,8 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		if r.Value == nil {
 			note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID), nil))
 		} else {
-			setJSON(key(k, kindPredictions, r.Exchange, r.ID), r)
+			v = r.Value.Append(v[:0])
+			note(b.Set(key(k, kindPredictions, r.Exchange, r.ID), v, nil))
 		}
 	}
 	note(saveWindows(b, c))
@@ -166,6 +173,14 @@ func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 		var row T
 		err := strictjson.Unmarshal(v, &row)
 		*rows = append(*rows, row)
+		return err
+	})
+}
+
+func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predictions]) error {
+	return scan(db, kindPredictions, func(k, v []byte) error {
+		p, err := exchange.ParsePredictions(v)
+		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: be.Uint32(k[1:]), ID: be.Uint32(k[5:]), Value: p})
 		return err
 	})
 }
@@ -236,7 +251,7 @@ func (d *database) load() (*exchange.State, Position, error) {
 	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
 		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows),
 		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations),
-		scanJSON(d, kindTrend, &c.Trends), scanJSON(d, kindPredictions, &c.Predictions))
+		scanJSON(d, kindTrend, &c.Trends), scanPredictions(d, &c.Predictions))
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}
