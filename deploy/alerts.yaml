@@ -112,6 +112,17 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The AUROC of {{ $labels.exchange }} is {{ $value }} lower than a week ago. Ignore this if its validation set has been replaced since."}
+      # A new exchange takes an hour or two to fill, and the shards of a vanished site some generations to pass to others.
+      - alert: LogitxTooFewVoices
+        expr: max by (exchange) (logitx_shards_with_few_voices + logitx_classes_with_few_voices) > 0
+        for: 3h
+        labels: {severity: warning}
+        annotations: {summary: "In parts of {{ $labels.exchange }}, a site that is wrong cannot be outvoted. logitx exchange quality says where."}
+      - alert: LogitxTooFewHospitals
+        expr: max by (exchange) (logitx_shards_with_few_hospitals + logitx_classes_with_few_hospitals) > 0
+        for: 12h
+        labels: {severity: info}
+        annotations: {summary: "In parts of {{ $labels.exchange }}, too few hospitals vote. logitx exchange quality says where."}
       - alert: LogitxReceiptsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(logitx_receipt_wait_seconds_bucket[5m]))) > 1
         for: 10m

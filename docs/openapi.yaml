@@ -1083,12 +1083,14 @@ components:
       allOf:
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [sites, hospitals, newest, voices]
+          required: [sites, hospitals, newest, voices, shortage, contributions]
           properties:
             sites: {type: array, description: Live receipts of each shard., items: {$ref: "#/components/schemas/Uint32"}}
             hospitals: {type: array, description: Those of them from hospitals., items: {$ref: "#/components/schemas/Uint32"}}
             newest: {type: array, description: The latest generation of their models., items: {$ref: "#/components/schemas/Uint32"}}
-            voices:
+            voices: {type: array, description: The voices of each shard in the class that has most., items: {$ref: "#/components/schemas/Uint32"}}
+            shortage: {$ref: "#/components/schemas/Shortage"}
+            contributions:
               type: object
               description: By site; its live shards, and the mean weights of one of its newest receipts.
               additionalProperties:
@@ -1097,6 +1099,26 @@ components:
                   shards: {$ref: "#/components/schemas/Uint32"}
                   positives: {type: number}
                   quality_weight: {type: number}
+    Shortage:
+      type: object
+      description: Counts of the shards on which the consensus rule protects nothing, or little. docs/operations.md explains them.
+      required: [hospital_goal, empty, few_voices, few_hospitals, classes, warnings]
+      properties:
+        hospital_goal: {$ref: "#/components/schemas/Uint32"}
+        empty: {$ref: "#/components/schemas/Uint32"}
+        few_voices: {$ref: "#/components/schemas/Uint32"}
+        few_hospitals: {$ref: "#/components/schemas/Uint32"}
+        classes:
+          type: array
+          description: For each class, the further shards that are short because sites abstain from it or sit out.
+          items:
+            type: object
+            required: [class, few_voices, few_hospitals]
+            properties:
+              class: {type: string}
+              few_voices: {$ref: "#/components/schemas/Uint32"}
+              few_hospitals: {$ref: "#/components/schemas/Uint32"}
+        warnings: {$ref: "#/components/schemas/Sentences"}
     AUROC: {type: number, minimum: 0, maximum: 1, nullable: true, description: Null if it cannot be had.}
     Sentences: {type: array, items: {type: string}}
     Quality:
@@ -1133,6 +1155,7 @@ components:
                   class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
                   best_site_class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
             warnings: {$ref: "#/components/schemas/Sentences"}
+            shortage: {$ref: "#/components/schemas/Shortage"}
             sites:
               type: array
               items:

@@ -24,11 +24,21 @@ func (a *API) activity(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 }
 
 func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return describe(a, w, c, (*exchange.Exchange).Overview)
+	coverage, err := a.node.Coverage(c)
+	return reply(w, coverage, err)
 }
 
 func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return describe(a, w, c, (*exchange.Exchange).DescribeQuality)
+	coverage, err := a.node.Coverage(c)
+	if err != nil {
+		return err
+	}
+	return describe(a, w, c, func(e *exchange.Exchange) wire.Quality {
+		q := e.DescribeQuality()
+		q.Shortage = coverage.Shortage
+		q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
+		return q
+	})
 }
 
 func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

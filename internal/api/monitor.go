@@ -96,4 +96,12 @@ func (a *API) report(r metrics.Report) {
 		r.Gauge("archived_receipts", "Replaced receipts that are still remembered.", float64(e.archived))
 		r.Gauge("calibrations", "Calibrations that are kept, because a score or a list that can be read names them.", float64(e.calibrations))
 	}
+	for name, shortage := range a.node.Shortages() {
+		r := r.With("exchange", name)
+		r.Gauge("shards_empty", "Shards with no live upload.", float64(shortage.Empty))
+		r.Gauge("shards_with_few_voices", "Shards that have uploads but fewer than three voices, so that nobody can be outvoted.", float64(shortage.FewVoices))
+		r.Gauge("shards_with_few_hospitals", "Shards that have uploads but fewer than eight hospitals, or than all if there are fewer.", float64(shortage.FewHospitals))
+		r.Gauge("classes_with_few_voices", "Classes that have fewer than three voices on some shard that has enough.", float64(shortage.ClassesWithFewVoices()))
+		r.Gauge("classes_with_few_hospitals", "Classes on which too few hospitals vote, on some shard that has enough.", float64(shortage.ClassesWithFewHospitals()))
+	}
 }

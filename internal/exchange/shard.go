@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -183,6 +184,18 @@ func (e *Exchange) expire(shard uint32) {
 	for i, s := range e.shards[shard].seats {
 		if s.liveGeneration != 0 && s.liveGeneration < oldest {
 			e.end(shard, i, Expired)
+		}
+	}
+}
+
+// LiveRows yields the receipts that a shard's newest version lists. Their weights are the shard's own: copy them to keep them.
+func (e *Exchange) LiveRows(shard uint32) iter.Seq2[*Receipt, []byte] {
+	return func(yield func(*Receipt, []byte) bool) {
+		sh := &e.shards[shard]
+		for i, s := range sh.seats {
+			if s.liveGeneration != 0 && !yield(sh.receipt(i), sh.weights(i, 2*len(e.Classes))) {
+				return
+			}
 		}
 	}
 }

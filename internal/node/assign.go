@@ -22,8 +22,10 @@ type board struct {
 	copiedAt atomic.Pointer[time.Time]
 }
 
-// boardKey has the history because an override can give up an exchange, whose ID is then used again.
-type boardKey struct{ history, exchange uint32 }
+// exchangeKey has the history because an override can give up an exchange, whose ID is then used again.
+type exchangeKey struct{ history, exchange uint32 }
+
+func keyOf(e *exchange.Exchange) exchangeKey { return exchangeKey{e.Clock().History, e.ID} }
 
 // position is all that one request reads of the state.
 type position struct {
@@ -80,7 +82,7 @@ func (p *position) advise(ask schedule.Request) (plan schedule.Plan, order []uin
 }
 
 func (n *Node) positionOf(e *exchange.Exchange, id uint32) position {
-	key := boardKey{e.Clock().History, e.ID}
+	key := keyOf(e)
 	b, ok := n.boards.Load(key)
 	if !ok {
 		b, _ = n.boards.LoadOrStore(key, &board{Board: schedule.NewBoard(e.Shards)})

@@ -74,7 +74,8 @@ type Node struct {
 	Recent     *activity.Log
 	statuses   poll[struct{}, wire.NodeStatus]
 	activities poll[activity.Question, []activity.News]
-	boards     sync.Map // a *board for each boardKey
+	boards     sync.Map // a *board for each exchangeKey
+	censuses   sync.Map // a *latestCensus for each exchangeKey
 
 	backingUp atomic.Bool
 }

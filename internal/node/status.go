@@ -100,6 +100,6 @@ func (n *Node) Status(ctx context.Context) wire.Status {
 		}
 	})
 	summarise(&s, &ledger.Membership{Members: members})
-	s.Summary = slices.Concat(s.Summary, n.lossNote(), snapshotNotes(s.Nodes), notes)
+	s.Summary = slices.Concat(s.Summary, n.lossNote(), snapshotNotes(s.Nodes), notes, shortageNotes(s.Exchanges, n.Shortages()))
 	return s
 }

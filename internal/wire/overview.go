@@ -65,14 +65,58 @@ type Coverage struct {
 	Sites     []uint32 `json:"sites"`
 	Hospitals []uint32 `json:"hospitals"`
 	Newest    []uint32 `json:"newest"`
-	// Voices is by site name, and leaves out sites with no live receipt.
-	Voices map[string]Voice `json:"voices"`
+	// Voices has, for each shard, the voices that take part in the class that has most.
+	Voices   []uint32 `json:"voices"`
+	Shortage Shortage `json:"shortage"`
+	// Contributions is by site name, and leaves out sites with no live receipt.
+	Contributions map[string]Contribution `json:"contributions"`
 }
 
-// Voice is one site's part in the consensus.
-type Voice struct {
+// Contribution is one site's part in the consensus.
+type Contribution struct {
 	Shards uint32 `json:"shards"`
 	// Positives and Quality are means over the classes, for one of its newest receipts.
 	Positives float64 `json:"positives"`
 	Quality   float64 `json:"quality_weight"`
+}
+
+// Shortage counts the shards on which the consensus rule protects nothing, or little.
+type Shortage struct {
+	// HospitalGoal is how many hospitals each shard should have: eight, or all of them if there are fewer.
+	HospitalGoal uint32 `json:"hospital_goal"`
+	// Empty counts the shards with no live receipt. They are in none of the other counts.
+	Empty uint32 `json:"empty"`
+	// FewVoices counts the shards with fewer than three voices in every class, and FewHospitals those short of HospitalGoal.
+	FewVoices    uint32          `json:"few_voices"`
+	FewHospitals uint32          `json:"few_hospitals"`
+	Classes      []ClassShortage `json:"classes"`
+	// Warnings say all this in sentences, the most serious first.
+	Warnings []string `json:"warnings"`
+}
+
+// ClassShortage counts the further shards that are short in one class, because sites abstain from it or sit out.
+type ClassShortage struct {
+	Class        string `json:"class"`
+	FewVoices    uint32 `json:"few_voices"`
+	FewHospitals uint32 `json:"few_hospitals"`
+}
+
+// ClassesWithFewVoices counts the classes that are short of voices on some shard that is not.
+func (s Shortage) ClassesWithFewVoices() (n int) {
+	for _, class := range s.Classes {
+		if class.FewVoices > 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// ClassesWithFewHospitals counts the classes that are short of hospitals on some shard that is not.
+func (s Shortage) ClassesWithFewHospitals() (n int) {
+	for _, class := range s.Classes {
+		if class.FewHospitals > 0 {
+			n++
+		}
+	}
+	return n
 }

@@ -18,6 +18,8 @@ type Quality struct {
 	Trend []QualityPoint `json:"trend"`
 	// Warnings are sentences about the exchange as a whole.
 	Warnings []string `json:"warnings"`
+	// Shortage has the counts behind the warnings about too few voices. Its sentences are among Warnings too.
+	Shortage Shortage `json:"shortage"`
 	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
 	Sites []SiteQuality `json:"sites"`
 }
