@@ -13,7 +13,7 @@ import (
 const (
 	// MaxStreams is how many requests an HTTP/2 connection may have open. Clients open another connection for more.
 	MaxStreams = 16
-	// MaxAnonymousStreams is how many of those may be without a valid token. A browser needs nine for the dashboard's files.
+	// MaxAnonymousStreams is how many of those may be without a valid token. The dashboard has as many files.
 	MaxAnonymousStreams = 12
 	// MaxHeaderBytes bounds the header of a request.
 	MaxHeaderBytes = 16 << 10

@@ -1,41 +1,60 @@
-import { byId, counted, element, explain, get, number, row, table } from "./page.js";
+// What became of a receipt? What is in a version?
 
-const link = (exchange, text, query) =>
-  element("button", { className: "plain", onclick: () => search(exchange, query) }, text);
+import { byId, counted, element, explain, get, link, number, onClick, qualityWeight, show, state } from "./page.js";
+import { Table } from "./table.js";
 
-let asked = 0;
+const mean = (values) => values.reduce((a, b) => a + b) / values.length;
 
-export async function search(exchange, query) {
+const receiptTable = new Table("listed", [
+  { heading: "Receipt", value: (r) => r.id, cell: (r) => link("query", r.id, r.id) },
+  { heading: "Site", value: (r) => r.site },
+  { heading: "Revision", figure: true, value: (r) => r.revision },
+  { heading: "Generation", figure: true, value: (r) => r.generation },
+  { heading: "Mean positives", figure: true, value: (r) => mean(r.positives), cell: (r) => number(mean(r.positives)) },
+  { heading: "Mean quality weight", figure: true, value: (r) => mean(r.quality_weight), cell: (r) => qualityWeight(mean(r.quality_weight)) },
+]);
+
+// Only the answer to the latest search is shown.
+let searches = 0;
+
+onClick("query", (query) => search(query));
+byId("search").onsubmit = (event) => {
+  event.preventDefault();
+  search(byId("query").value.trim());
+};
+
+export async function search(query) {
   byId("query").value = query;
-  const mine = ++asked;
-  const found = await answer(exchange, query).catch((problem) => [element("p", { className: "bad" }, explain(problem))]);
-  if (mine === asked) byId("found").replaceChildren(...found);
+  const mine = ++searches;
+  const { words, receipts = [] } = await answer(query).catch((problem) => ({ words: state("warn", explain(problem)) }));
+  if (mine !== searches) return;
+  show(byId("found"), element("p", {}, words));
+  receiptTable.show(receipts);
+  byId("found").parentNode.scrollIntoView({ block: "nearest" });
 }
 
-async function answer(exchange, query) {
+async function answer(query) {
   const shard = query.match(/^(\d+)(?:[: ]+(\d+))?$/);
-  if (shard) return version(exchange, shard[1], shard[2]);
-  if (query.split(":").length === 4) return fate(query);
+  if (shard) return describeVersion(byId("exchange").value, shard[1], shard[2]);
+  if (query.split(":").length === 4) return describeReceipt(query);
   throw { detail: "Type a receipt id (exchange:shard:version:site), a shard's number, or shard:version." };
 }
 
-async function fate(id) {
+async function describeReceipt(id) {
   const exchange = id.split(":")[0];
   const r = await get(`exchanges/${encodeURIComponent(exchange)}/receipts/${encodeURIComponent(id)}`);
-  const versionLink = (n) => link(exchange, `version ${n}`, `${r.shard}:${n}`);
-  const ending = r.fate === "live" ? ["It is live: the newest version lists it."]
-    : [r.fate === "expired" ? "It expired in " : `It was ${r.fate} in `, versionLink(r.end_version), "."];
-  return [element("p", {}, `${r.site} sent shard ${r.shard} with revision ${r.revision}, a model of generation ${r.generation}. It was first listed in `,
-    versionLink(r.version), ". ", ...ending)];
+  // A version is looked up in the exchange that the page shows, so that of another exchange gets no link.
+  const version = (n) => (exchange === byId("exchange").value ? link("query", `${r.shard}:${n}`, `version ${n}`) : `version ${n}`);
+  const ending = r.fate === "live" ? "It is live: the newest version lists it."
+    : [r.fate === "expired" ? "It expired in " : `It was ${r.fate} in `, version(r.end_version), "."];
+  const upload = `${r.site} sent shard ${r.shard} with revision ${r.revision}, a model of generation ${r.generation}.`;
+  return { words: [upload, " It was first listed in ", version(r.version), ". ", ending] };
 }
 
-async function version(exchange, shard, n) {
+async function describeVersion(exchange, shard, n) {
   const v = await get(`exchanges/${exchange}/shards/${shard}${n ? `/versions/${n}` : ""}?labels=none&list=true`);
-  const mean = (values) => values.reduce((a, b) => a + b) / values.length;
-  const rows = (v.receipts ?? []).map((r) =>
-    row("", link(exchange, r.id, r.id), r.site, r.revision, r.generation, number(mean(r.positives)), `${number(mean(r.quality_weight) / 1.28)}%`));
-  return [
-    element("p", {}, `Version ${v.number} of shard ${v.shard} was made in generation ${v.generation}, and lists ${counted(v.receipt_count, "receipt")}.`),
-    element("div", {}, table(["receipt", "site", "revision", "generation", "mean positives", "mean quality weight"], rows)),
-  ];
+  return {
+    words: `Version ${v.number} of shard ${v.shard} was made in generation ${v.generation}, and lists ${counted(v.receipt_count, "receipt")}.`,
+    receipts: v.receipts ?? [],
+  };
 }

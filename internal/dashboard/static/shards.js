@@ -1,52 +1,90 @@
-import { byId, context, counted, number, showKey } from "./page.js";
+// The two maps of the shards. They are drawn on canvases, since an exchange can have tens of thousands.
 
-const NONE = { colour: "#8d99ae44", label: "none" };
-const COVERAGE = [
-  NONE,
-  { colour: "#d1495b", label: "1–2 sites" },
-  { colour: "#edae49", label: "3–9" },
-  { colour: "#86cdd2", label: "10+, no hospital" },
-  { colour: "#0b7a83", label: "10+ and a hospital" },
-];
+import { byId, counted, element, link, number, show } from "./page.js";
+import { search } from "./search.js";
 
-// The oldest age of each colour follows from the staleness bound. A small bound leaves some colours unused.
-function freshnessKey(bound) {
-  const steps = [["#0b7a83", Math.min(1, bound)], ["#86cdd2", bound >> 1], ["#edae49", bound]];
-  const key = [{ ...NONE, oldest: -1 }];
-  for (const [colour, oldest] of steps) {
-    const from = key.at(-1).oldest + 1;
-    if (oldest >= from) key.push({ colour, oldest, label: from === oldest ? `${from}` : `${from}–${oldest}` });
+const VOICES_FOR_A_VOTE = 3;
+const THINNEST_NAMED = 5;
+const LARGEST_SQUARE = 28;
+
+export function showShards(exchange, { sites, hospitals, voices, newest, generation, shortage }) {
+  const age = (shard) => generation - newest[shard];
+  const describe = (shard) => (sites[shard] === 0 ? `Shard ${shard} has no upload`
+    : `Shard ${shard}: ${counted(sites[shard], "site")}, with ${counted(hospitals[shard], "hospital")}, in ${counted(voices[shard], "voice")}. ` +
+      `The newest model is ${counted(age(shard), "generation")} old.`);
+  const none = { style: "none", label: "No upload", has: (shard) => sites[shard] === 0 };
+  const goal = shortage.hospital_goal;
+
+  drawMap("coverage", sites.length, describe, [
+    none,
+    { style: "failing", label: "Too few voices to vote", has: (shard) => voices[shard] < VOICES_FOR_A_VOTE },
+    ...(goal > 0 ? [{ style: "poor", label: goal === 1 ? "No hospital" : `Under ${goal} hospitals`, has: (shard) => hospitals[shard] < goal }] : []),
+    { style: "fine", label: "Enough", has: () => true },
+  ]);
+  drawMap("freshness", sites.length, describe, [none, ...ageGrades(exchange.staleness_bound, age)]);
+
+  const thin = [...sites.keys()].filter((shard) => sites[shard] > 0 && (voices[shard] < VOICES_FOR_A_VOTE || hospitals[shard] < goal));
+  const thinnest = thin.sort((a, b) => voices[a] - voices[b]).slice(0, THINNEST_NAMED);
+  show(byId("coverage-note"), thinnest.length > 0 && ["Fewest voices:", thinnest.map((shard, i) => [i ? ", " : " ", link("query", shard, `shard ${shard}`)])]);
+}
+
+// The oldest age of each grade follows from the staleness bound. A small bound leaves some grades unused.
+function ageGrades(bound, age) {
+  const grades = [];
+  let from = 0;
+  for (const [style, oldest] of [["fine", Math.min(1, bound)], ["fair", bound >> 1], ["poor", bound]]) {
+    if (oldest < from) continue;
+    grades.push({ style, label: from === oldest ? `Age ${from}` : `Age ${from}–${oldest}`, has: (shard) => age(shard) <= oldest });
+    from = oldest + 1;
   }
-  return [...key, { colour: "#d1495b", oldest: Infinity, label: "stale" }];
+  return [...grades, { style: "failing", label: "Stale", has: () => true }];
 }
 
-export function showShards(exchange, { sites, hospitals, newest, generation }, open) {
-  const ages = freshnessKey(exchange.staleness_bound), age = (s) => generation - newest[s];
-  const coverage = sites.map((n, s) => (n === 0 ? 0 : n < 3 ? 1 : n < 10 ? 2 : hospitals[s] ? 4 : 3));
-  const freshness = sites.map((n, s) => (n === 0 ? 0 : ages.findIndex((k) => age(s) <= k.oldest)));
-  const describe = (s) => `shard ${s}: ${counted(sites[s], "site")}, with ${counted(hospitals[s], "hospital")}` +
-    (sites[s] ? `; the newest model is ${counted(age(s), "generation")} old` : "");
-  const count = (grades, test) => number(grades.filter(test).length);
+// Each shard gets the first grade that it has.
+function drawMap(id, shards, describe, grades) {
+  const graded = Array.from({ length: shards }, (_, shard) => grades.findIndex((grade) => grade.has(shard)));
+  const key = byId(`${id}-key`);
+  show(key, grades.map((grade, i) => element("span", {},
+    element("i", { class: `swatch ${grade.style}` }), grade.label, " ", element("b", {}, number(graded.filter((g) => g === i).length)))));
+  const colours = [...key.querySelectorAll(".swatch")].map((swatch) => getComputedStyle(swatch).color);
 
-  draw("coverage", COVERAGE, coverage, describe, open);
-  draw("freshness", ages, freshness, describe, open);
-  byId("coverage-note").textContent =
-    `${count(sites, (n) => n >= 10)} of ${number(sites.length)} have 10 sites or more, and ${count(hospitals, Boolean)} have a hospital.`;
-  byId("freshness-note").textContent =
-    `${count(freshness, (g, s) => g > 0 && age(s) <= 1)} have a model of this generation or the last; ${count(freshness, (g) => g === ages.length - 1)} have only stale ones.`;
-}
-
-function draw(id, key, grades, describe, open) {
-  showKey(`${id}-key`, key);
   const canvas = byId(id);
-  const columns = Math.max(20, Math.ceil(Math.sqrt(grades.length * 2.5)));
-  const size = canvas.clientWidth / columns, gap = size > 4 ? 1 : 0;
-  const [c] = context(canvas, Math.ceil(grades.length / columns) * size);
-  grades.forEach((grade, s) => {
-    c.fillStyle = key[grade].colour;
-    c.fillRect((s % columns) * size, Math.floor(s / columns) * size, size - gap, size - gap);
+  const width = canvas.clientWidth;
+  if (width === 0) return;
+  const columns = Math.max(Math.ceil(width / LARGEST_SQUARE), Math.ceil(Math.sqrt(shards * 3)));
+  const size = width / columns;
+  canvas.width = width * devicePixelRatio;
+  canvas.height = Math.ceil(shards / columns) * size * devicePixelRatio;
+  const context = canvas.getContext("2d");
+  // Squares begin and end on whole pixels of the screen, or the map would show stripes that mean nothing.
+  const edge = (n) => Math.round(n * size * devicePixelRatio);
+  const gap = size * devicePixelRatio > 4 ? Math.ceil(size / 12) : 0;
+  graded.forEach((grade, shard) => {
+    const column = shard % columns;
+    const row = Math.floor(shard / columns);
+    context.fillStyle = colours[grade];
+    context.strokeStyle = colours[grade];
+    drawShape(context, grades[grade].style, edge(column), edge(row), edge(column + 1) - edge(column) - gap, edge(row + 1) - edge(row) - gap);
   });
-  const under = (e) => Math.min(Math.floor(e.offsetY / size) * columns + Math.floor(e.offsetX / size), grades.length - 1);
-  canvas.onmousemove = (e) => { canvas.title = describe(under(e)); };
-  canvas.onclick = (e) => open(String(under(e)));
+
+  const under = (event) => Math.min(Math.floor(event.offsetY / size) * columns + Math.floor(event.offsetX / size), shards - 1);
+  canvas.onmousemove = (event) => { canvas.title = describe(under(event)); };
+  canvas.onclick = (event) => search(String(under(event)));
+}
+
+// The shapes are those of the swatches, so that the grades can be told apart without their colours.
+function drawShape(context, style, x, y, width, height) {
+  context.beginPath();
+  if (style === "none") {
+    context.strokeRect(x + 0.5, y + 0.5, width - 1, height - 1);
+  } else if (style === "poor") {
+    context.ellipse(x + width / 2, y + height / 2, width / 2, height / 2, 0, 0, 2 * Math.PI);
+  } else if (style === "failing") {
+    context.moveTo(x + width / 2, y);
+    context.lineTo(x + width, y + height);
+    context.lineTo(x, y + height);
+  } else {
+    context.rect(x, y, width, height);
+  }
+  context.fill();
 }

@@ -1,0 +1,106 @@
+// A line chart. Its key gives the newest values, or those under the pointer.
+
+import { byId, element, show, svg } from "./page.js";
+
+const MARGIN = { left: 44, right: 8, top: 20, bottom: 22 };
+const PIXELS_PER_X_LABEL = 90;
+
+// The least of 1, 2, 5, 10, 20... times a power of ten that is not below n.
+export function roundStep(n) {
+  const power = 10 ** Math.floor(Math.log10(n));
+  return power * [1, 2, 5, 10].find((multiple) => multiple * power >= n);
+}
+
+function multiples(step, from, to) {
+  const values = [];
+  for (let n = Math.ceil(from / step - 1e-9); n * step <= to + 1e-9; n++) values.push(n * step);
+  return values;
+}
+
+export class Chart {
+  #box;
+  #data;
+  #pointerX;
+
+  constructor(id) {
+    this.#box = byId(id);
+    show(this.#box, element("div", { class: "key" }), element("div", { class: "plot" }));
+    this.#box.onpointermove = (event) => this.#point(event.clientX - this.#box.getBoundingClientRect().left);
+    this.#box.onpointerleave = () => this.#point(undefined);
+    new ResizeObserver(() => this.#draw()).observe(this.#box);
+  }
+
+  // The data has:
+  //   title   what the chart shows, for those who cannot see it
+  //   xs      rising numbers, one for each point
+  //   lines   each with a label, a style and a value for each point, where null leaves a gap
+  //   x       step(least) for the distance between labels, label(x) for the axis, and describe(x) for the key
+  //   y       the range that must be shown (low, high), label(y) for the axis, and describe(y) for the key
+  //   marks   optional events, each with an x, a tone and a short label
+  show(data) {
+    this.#data = data;
+    this.#draw();
+  }
+
+  #point(x) {
+    this.#pointerX = x;
+    this.#draw();
+  }
+
+  #draw() {
+    const [key, plot] = this.#box.children;
+    const width = this.#box.clientWidth;
+    if (!this.#data || width === 0) return;
+    const { title, xs, lines, x, y, marks = [] } = this.#data;
+    const right = width - MARGIN.right;
+    const span = xs.at(-1) - xs[0];
+    const toX = (value) => (span ? MARGIN.left + ((value - xs[0]) / span) * (right - MARGIN.left) : (MARGIN.left + right) / 2);
+
+    const distance = (i) => Math.abs(toX(xs[i]) - (this.#pointerX ?? width));
+    const chosen = xs.reduce((best, _, i) => (distance(i) < distance(best) ? i : best), 0);
+    show(key, lines.map((line) => keyEntry(line, y.describe(line.values[chosen]))), element("span", {}, x.describe(xs[chosen])));
+
+    // The key may have wrapped, so the height is known only now.
+    const height = plot.clientHeight;
+    const bottom = height - MARGIN.bottom;
+    const yStep = roundStep((y.high - y.low) / 4);
+    const low = Math.floor(y.low / yStep + 1e-9) * yStep;
+    const high = Math.ceil(y.high / yStep - 1e-9) * yStep;
+    const toY = (value) => bottom - ((value - low) / (high - low)) * (bottom - MARGIN.top);
+    const xStep = x.step(Math.max(1, (span * PIXELS_PER_X_LABEL) / (right - MARGIN.left)));
+
+    show(plot, svg("svg", { width, height, role: "img", "aria-label": title },
+      svg("g", {}, multiples(yStep, low, high).map((value) => [
+        svg("line", { class: "grid", x1: MARGIN.left, x2: right, y1: toY(value), y2: toY(value) }),
+        svg("text", { x: MARGIN.left - 8, y: toY(value) + 4, "text-anchor": "end" }, y.label(value)),
+      ])),
+      svg("g", {}, multiples(xStep, xs[0], xs.at(-1)).map((value) =>
+        svg("text", { x: toX(value), y: height - 4, "text-anchor": toX(value) > right - 20 ? "end" : "middle" }, x.label(value)))),
+      svg("g", {}, marks.map((mark) => drawMark(mark, Math.min(toX(mark.x), right), bottom))),
+      lines.toReversed().map((line) => svg("path", { class: `series ${line.style}`, d: path(line.values, (i) => toX(xs[i]), toY) })),
+      this.#pointerX !== undefined && svg("line", { class: "cursor", x1: toX(xs[chosen]), x2: toX(xs[chosen]), y1: MARGIN.top, y2: bottom }),
+      lines.toReversed().map((line) => line.values[chosen] !== null &&
+        svg("circle", { class: `point ${line.style}`, r: 4, cx: toX(xs[chosen]), cy: toY(line.values[chosen]) }))));
+  }
+}
+
+function keyEntry(line, value) {
+  const sample = svg("svg", { width: 20, height: 8, "aria-hidden": "true" }, svg("path", { class: `series ${line.style}`, d: "M1 4H19" }));
+  return element("span", {}, sample, line.label, " ", element("b", {}, value));
+}
+
+function drawMark({ tone, label }, x, bottom) {
+  return svg("g", { class: `mark ${tone}` },
+    svg("line", { x1: x, x2: x, y1: MARGIN.top - 4, y2: bottom }),
+    svg("circle", { cx: x, cy: 10, r: 8 }),
+    svg("text", { x, y: 13.5, "text-anchor": "middle" }, label));
+}
+
+// A value between two gaps is drawn as a line of no length, which shows as a dot.
+function path(values, toX, toY) {
+  return values.map((value, i) => {
+    if (value === null) return "";
+    const point = `${toX(i).toFixed(1)} ${toY(value).toFixed(1)}`;
+    return i === 0 || values[i - 1] === null ? `M${point}h0` : `L${point}`;
+  }).join("");
+}

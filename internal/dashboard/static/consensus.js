@@ -1,0 +1,153 @@
+// Is the consensus getting better?
+
+import { Chart, roundStep } from "./chart.js";
+import { auroc, byId, capitalised, counted, element, link, number, onClick, prose, show, showAnswer, state, symbol } from "./page.js";
+import { Table } from "./table.js";
+
+// The answer looks this many generations back, which is a day at the default period.
+const RECENT_GENERATIONS = 48;
+// A smaller change in AUROC is called steady. A fall, or a lag behind the best site, is a problem from SERIOUS on.
+const NOTICEABLE = 0.003;
+const SERIOUS = 0.01;
+// One class has few positive cases and the best of many sites is partly luck, so a class must do much worse to be marked.
+const SERIOUS_FOR_A_CLASS = 0.05;
+const NEAR_CHANCE = 0.55;
+// The chart never spans less than this, or noise would look like progress.
+const LEAST_RANGE = 0.04;
+
+const chart = new Chart("trend");
+let latest;
+
+const difference = (a, b) => (a === null || b === null || b === undefined ? null : a - b);
+
+function change(value) {
+  if (value === null) return "–";
+  const rounded = Number(value.toFixed(3));
+  const text = `${["−", "", "+"][Math.sign(rounded) + 1]}${Math.abs(rounded).toFixed(3)}`;
+  return value <= -SERIOUS_FOR_A_CLASS ? state("warn", text) : text;
+}
+
+const classTable = new Table("classes", [
+  { heading: "Class", value: (c) => c.class, cell: (c) => link("class", c.index, c.class, "name") },
+  { heading: "Consensus", figure: true, value: (c) => c.validation_auroc, cell: (c) => element("b", {}, auroc(c.validation_auroc)) },
+  { heading: "Best site", figure: true, hint: "The single site that does best in this class", value: (c) => c.best_site_auroc,
+    cell: (c) => element("span", { title: c.best_site }, auroc(c.best_site_auroc)) },
+  { heading: "Lead", figure: true, hint: "The consensus less the best site", value: (c) => c.lead, cell: (c) => change(c.lead) },
+  { heading: "Change", figure: true, optional: true, hint: `Over the last ${RECENT_GENERATIONS} generations`, value: (c) => c.change, cell: (c) => change(c.change) },
+  { heading: "Cases", figure: true, optional: true, hint: "Positive cases in the validation set. With few, an AUROC is mostly noise.",
+    value: (c) => c.validation_positives, cell: (c) => number(c.validation_positives) },
+]);
+
+byId("class").onchange = showMeasures;
+onClick("class", (index) => {
+  byId("class").value = byId("class").value === index ? "" : index;
+  showMeasures();
+});
+
+export function showConsensus(exchange, quality) {
+  latest = quality;
+  showAnswer("consensus-answer", answer(exchange, quality));
+  show(byId("exchange-warnings"), quality.warnings.map((sentence) =>
+    element("div", { class: "notice warn" }, symbol("warn"), element("p", {}, prose(capitalised(sentence))))));
+
+  const measured = quality.validation_auroc !== null;
+  byId("measured").hidden = !measured;
+  byId("unmeasured").hidden = measured;
+  show(byId("unmeasured"), quality.validation_items
+    ? "The figures will appear here once sites have sent their predictions for the validation set."
+    : "Quality is measured on a validation set: items whose true labels only the coordinator knows. This exchange has none, " +
+      "so it can neither measure the consensus nor tell better models from worse ones. The operator can add one at any time.");
+  show(byId("class"), element("option", { value: "" }, "All classes"), quality.classes.map((c, i) => element("option", { value: i }, c.class)));
+  if (measured) showMeasures();
+}
+
+// The measured points of the generations that the answer looks back on, before this one.
+const recent = (quality) => quality.trend.filter((point) =>
+  point.validation_auroc !== null && point.generation < quality.generation && point.generation >= quality.generation - RECENT_GENERATIONS);
+
+function answer(exchange, quality) {
+  const progress = judgeProgress(exchange, quality);
+  const doubt = judgeProtection(quality);
+  if (!doubt || progress.tone === "bad") return progress;
+  const measure = quality.validation_auroc === null ? "" : ` Its AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
+  return { ...doubt, detail: doubt.detail + measure };
+}
+
+function judgeProgress(exchange, quality) {
+  const now = quality.validation_auroc;
+  if (!quality.validation_items) {
+    return { tone: "neutral", headline: "Not measured", detail: "This exchange has no validation set to measure it on." };
+  }
+  if (now === null) {
+    return { tone: "neutral", headline: "Too early to say", detail: "No site has recent predictions for the validation set." };
+  }
+  const past = recent(quality);
+  const best = quality.best_site_auroc;
+  const beside = best === null ? "" : ` The best single site reaches ${auroc(best)}.`;
+  const since = (point) => `${auroc(point.validation_auroc)} in generation ${point.generation}`;
+  const verdict = (tone, headline, history = "") => ({ tone, headline, detail: `Its AUROC is ${auroc(now)}${history}.${beside}` });
+
+  const peak = past.toSorted((a, b) => b.validation_auroc - a.validation_auroc)[0];
+  if (peak && now <= peak.validation_auroc - SERIOUS) return verdict("bad", "No, it got worse", `, down from ${since(peak)}`);
+  if (now < NEAR_CHANCE) return verdict("bad", "No better than a guess");
+  if (best !== null && now <= best - SERIOUS) return verdict("warn", "Behind the best site");
+  if (quality.shortage.empty === exchange.shards) return verdict("neutral", "No labels yet", ", but no site has uploaded a shard");
+  if (!peak) return verdict("neutral", "Too early to say", ", with no earlier generation to compare");
+  if (now >= past[0].validation_auroc + NOTICEABLE) return verdict("good", "Yes, it is improving", `, up from ${since(past[0])}`);
+  return verdict("good", "It is holding steady", `, against ${since(past[0])}`);
+}
+
+// The AUROC comes from validation predictions, so it stays high while bad uploads spoil the labels. The vote withstands
+// one bad voice. Where there is no vote, or there are more bad voices, a good AUROC must not pass for good news.
+function judgeProtection({ sites, shortage }) {
+  const suspects = sites.filter((site) => site.warning_kinds.some((kind) => kind !== "no_skill"));
+  const hospitals = suspects.filter((site) => site.kind === "hospital").length;
+  const unprotected = shortage.few_voices > 0 || shortage.classes.some((c) => c.few_voices > 0);
+  if (unprotected && suspects.length > 0) {
+    return { tone: "bad", headline: "It may be spoiled",
+      detail: `${counted(suspects.length, "site is", "sites are")} suspect, and some labels have too few voices to outvote a site.` };
+  }
+  if (hospitals > 1) {
+    return { tone: "bad", headline: "It may be spoiled", detail: `${hospitals} hospitals are suspect, and the vote can be relied on against only one.` };
+  }
+  if (unprotected) {
+    return { tone: "warn", headline: "It is not protected", detail: "Some labels have too few voices to outvote a site that is wrong." };
+  }
+  return undefined;
+}
+
+function showMeasures() {
+  const chosen = byId("class").value === "" ? undefined : Number(byId("class").value);
+  const before = recent(latest)[0];
+  const rows = latest.classes.map((c, index) => ({
+    ...c, index,
+    lead: difference(c.validation_auroc, c.best_site_auroc),
+    change: difference(c.validation_auroc, before?.class_aurocs[index]),
+  }));
+  classTable.show(rows, { rowClass: (c) => c.index === chosen && "chosen" });
+  show(byId("auroc-note"), `AUROC is 1 if every case is ranked above every non-case, and 0.5 for a guess. It is measured on the sites' predictions for ${
+    counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.`);
+  showTrend(chosen);
+}
+
+function showTrend(chosen) {
+  const all = chosen === undefined;
+  const now = all ? latest : latest.classes[chosen];
+  const past = latest.trend.filter((point) => point.generation < latest.generation);
+  const consensus = [...past.map((p) => (all ? p.validation_auroc : p.class_aurocs[chosen])), now.validation_auroc];
+  const best = [...past.map((p) => (all ? p.best_site_auroc : p.best_site_class_aurocs[chosen])), now.best_site_auroc];
+  const known = [...consensus, ...best].filter((value) => value !== null);
+  const low = known.length ? Math.min(...known) : 0.5;
+  const high = known.length ? Math.max(...known) : 1;
+  const padding = Math.max(0, LEAST_RANGE - (high - low)) / 2;
+  chart.show({
+    title: "The AUROC of the consensus and of the best single site, by generation",
+    xs: [...past.map((p) => p.generation), latest.generation],
+    lines: [
+      { label: "Consensus", style: "main", values: consensus },
+      { label: "Best single site", style: "beside", values: best },
+    ],
+    x: { step: roundStep, label: String, describe: (g) => `in generation ${g}${g === latest.generation && now.best_site ? ` (${now.best_site})` : ""}` },
+    y: { low: Math.max(0, low - padding), high: Math.min(1, high + padding), label: (value) => value.toFixed(2), describe: auroc },
+  });
+}
