@@ -75,15 +75,15 @@ func CountVoices(classes int, uploads []Upload) []int {
 			hospitals++
 		}
 	}
-	seats := seating{grouped: hospitals > wire.HospitalGroups}
-	ballots := make([]ballot, classes)
+	var headcount Headcount
+	headcount.Begin(classes, hospitals)
 	for i := range uploads {
 		u := &uploads[i]
-		enter(ballots, seats.next(u.Pool, u.Group), u.Positives, u.Quality)
+		headcount.Add(u.Pool, u.Group, u.Positives, u.Quality)
 	}
 	counts := make([]int, classes)
 	for c := range counts {
-		counts[c] = ballots[c].voters().count()
+		counts[c] = headcount.Voices(c)
 	}
 	return counts
 }
