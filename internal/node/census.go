@@ -10,9 +10,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// censusAgePerVisit is how long a census is used for each receipt that it visited: 1.3 s if 634 sites are all on 4,000 shards.
-// A visit takes a twentieth of that or less, which bounds the cost however many people watch.
-const censusAgePerVisit = 500 * time.Nanosecond
+// censusAgePerVisit is how long a census is used for each receipt that it visited: 2.5 s if 634 sites are all on 4,000 shards.
+// A visit takes about a twentieth of that, which bounds the cost however many people watch.
+const censusAgePerVisit = time.Microsecond
 
 // latestCensus is that of one exchange. Its lock is held during a count, so that callers share one,
 // and is never taken inside Machine.View.
