@@ -49,7 +49,7 @@ def keep_training(network: Network, online: Callable[[Member], bool], stop: thre
     while not stop.wait(0.2):
         members = [m for m in network.members if online(m)]
         for member in members:
-            member.noise += 0.03 * ((1.3 if member.kind == "hospital" else 2.0) - member.noise)
+            member.noise = max(1.3, 0.98 * member.noise)
         with contextlib.suppress(ConnectionError):
             network.call(members)
             network.train(m for m in members if m.kind == "hospital" or random.random() < 0.2)
@@ -96,6 +96,8 @@ def main(out: Path) -> None:
         photograph(page, out, "good")
 
         members[3].lies = True
+        for member in members[100:112]:
+            member.noise = 1000
         dark.update(("Islands", "Lowveld"))
         cluster.kill("node3")
         expect(page.locator("#regions-answer")).to_contain_text("2 of 12")

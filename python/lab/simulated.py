@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import csv
 import json
+import secrets
 import ssl
 import struct
 import zlib
@@ -66,7 +67,8 @@ class Network:
         labels = random.random(self._validation.shape) < 1 / (1 + np.exp(-self._validation))
         np.save(directory / "labels.npy", labels.T.astype(np.uint8, order="C"))
         described = "--classes", ",".join(classes), "--validation-labels", directory / "labels.npy"
-        self.name = cluster.exchange(*described, *flags, name=name, shards=shards, items=items)
+        self.name = name or "x" + secrets.token_hex(3)
+        cluster.run("exchange", "create", self.name, "--shards", shards, "--items-per-shard", items, *described, *flags)
 
         with (directory / "sites.csv").open("w", newline="") as out:
             csv.writer(out).writerows([("name", "kind", "region"), *((m.name, m.kind, m.region) for m in members)])

@@ -4,9 +4,12 @@ import csv
 import json
 import os
 import shutil
+import re
 import signal
-from collections.abc import Iterator
-from contextlib import closing
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -14,7 +17,8 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 from steps import drain, submit
 
 import logitx
-from lab.cluster import Cluster
+from lab.cluster import Cluster, wait_for
+from lab.simulated import Member, Network
 
 HOSTILE = "<img src=x onerror=alert(1)><b id=planted>"
 QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
@@ -57,10 +61,43 @@ def log_in(page: Page, cluster: Cluster, node: int = 0) -> None:
     expect(page.locator("main")).to_be_visible()
 
 
+def open_exchange(page: Page, cluster: Cluster, exchange: str) -> None:
+    log_in(page, cluster)
+    page.select_option("#exchange", exchange)
+
+
+def expect_answer(page: Page, question: str, tone: str, headline: str, detail: str = "") -> None:
+    expect(page.locator(f"#{question}-answer .answer.{tone}")).to_have_text(headline)
+    expect(page.locator(f"#{question}-answer")).to_contain_text(detail)
+
+
+def make_members(hospitals: int, clinics: int, regions: Sequence[str] = ("north",)) -> list[Member]:
+    kinds = [("hospital", n) for n in range(hospitals)] + [("clinic", n) for n in range(clinics)]
+    return [Member(f"{kind}-{n}", kind, regions[n % len(regions)], range(8)) for kind, n in kinds]
+
+
+@contextmanager
+def in_touch(network: Network, members: Sequence[Member]) -> Iterator[None]:
+    """The sites keep calling, as working sites do."""
+    stop = threading.Event()
+
+    def call() -> None:
+        while not stop.wait(0.5):
+            network.call(members)
+
+    calling = threading.Thread(target=call)
+    calling.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        calling.join()
+
+
 def look_up(page: Page, query: str, answer: str) -> None:
     page.fill("#query", query)
     page.get_by_role("button", name="Look up").click()
-    expect(page.locator("#found")).to_contain_text(answer)
+    expect(page.locator("section:has(#found)")).to_contain_text(answer)
 
 
 def test_only_the_administrator_gets_in(page: Page, cluster: Cluster, file: Path) -> None:
@@ -102,8 +139,8 @@ def test_receipts_and_versions_are_found(page: Page, cluster: Cluster, exchange:
     look_up(page, "what?", "Type a receipt id")
     look_up(page, "4", "has had no upload")
 
-    expect(page.locator("#coverage-note")).to_contain_text("0 of 8 have")
-    square = page.evaluate("document.getElementById('coverage').clientWidth") / 20
+    expect(page.locator("#coverage-key")).to_contain_text("No upload 7Too few voices to vote 1")
+    square = page.evaluate("document.getElementById('coverage').clientHeight")
     page.click("#coverage", position={"x": 5.5 * square, "y": square / 2})
     expect(page.locator("#found")).to_contain_text("Version 2 of shard 5")
 
@@ -121,36 +158,174 @@ def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_
 
     log_in(page, cluster)
     page.select_option("#exchange", exchange)
-    expect(page.locator("#coverage-note")).to_contain_text("0 of 4,000 have 10 sites or more, and 200 have a hospital")
-    expect(page.locator("#freshness-note")).to_contain_text("200 have a model of this generation")
-    expect(page.locator("tr.region")).to_have_count(15)
-    # What keeps it quick: no element for a shard, and none for a site until its region is opened.
-    assert page.locator("main *").count() < 634
+    expect(page.locator("#coverage-key")).to_contain_text("No upload 3,800Too few voices to vote 200")
+    expect(page.locator("#freshness-key")).to_contain_text("Age 0\N{EN DASH}1 200")
+    expect(page.locator("#region-table tbody tr")).to_have_count(15)
+    expect(page.locator("#attention-list")).to_contain_text("Not started: 632 sites")
+    # What keeps it quick: no element for a shard, and none for most sites until they are asked for.
+    assert page.locator("main *").count() < 2 * 634
 
-    page.get_by_role("button", name=HOSTILE).press("Enter")
-    expect(page.locator("tr.site")).to_have_text(["constructorclinicnever00 B of 1.1 GB"])
-    expect(page.get_by_role("button", name=HOSTILE)).to_be_focused()
-    assert HOSTILE in (page.get_attribute("#about", "title") or "")
+    page.locator("#region-table").get_by_role("button", name=HOSTILE).press("Enter")
+    expect(page.locator("#site-table tbody tr")).to_contain_text([f"constructorNot startedclinic{HOSTILE}never"])
+    expect(page.locator("#site-count")).to_contain_text("0 B of its quota of 1.1 GB")
+    expect(page.locator("#class")).to_contain_text(HOSTILE)
     look_up(page, f"{exchange}:0:1:{HOSTILE}", "receipt")
     expect(page.locator("#planted, img[src=x]")).to_have_count(0)
 
-    page.fill("#filter", "t")
-    expect(page.locator("tr.site")).to_have_count(634)
+    page.fill("#filter", "")
+    page.get_by_role("button", name="Show all").click()
+    expect(page.locator("#site-table tbody tr")).to_have_count(634)
     page.fill("#filter", "site-632")
-    expect(page.locator("tr.site")).to_contain_text(["revoked"])
+    expect(page.locator("#site-table tbody tr")).to_contain_text(["Revoked"])
     expect(page.locator("#trouble")).to_be_hidden()
 
     page.set_viewport_size({"width": 360, "height": 740})
     page.fill("#filter", "")
-    assert page.evaluate("document.documentElement.scrollWidth") == 360
+    page.wait_for_function("() => document.documentElement.scrollWidth === 360")
+
+
+def test_an_exchange_with_nothing_to_measure_says_so(page: Page, cluster: Cluster, exchange: str, file: Path) -> None:
+    open_exchange(page, cluster, exchange)
+    expect_answer(page, "consensus", "neutral", "Not measured", "no validation set")
+    expect_answer(page, "attention", "neutral", "Nothing to go on")
+    expect_answer(page, "regions", "neutral", "Not started")
+    expect(page.locator("#measured")).to_be_hidden()
+
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        drain(site)
+    expect_answer(page, "consensus", "warn", "It is not protected", "too few voices")
+    expect(page.locator("#exchange-warnings")).to_contain_text("On 8 of 8 shards there are fewer than three voices")
+    page.reload()
+    expect(page.locator("#exchange")).to_have_value(exchange)
+
+
+def test_the_consensus_is_seen_to_improve_and_then_to_fall(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(5, 0)
+    flags = "--generation", "1s"
+    with closing(Network(cluster, tmp_path, members, ["mass", "edema"], *flags, shards=8)) as network:
+        open_exchange(page, cluster, network.name)
+        expect_answer(page, "consensus", "neutral", "Too early to say")
+
+        def train_until(noise: float, headline: str) -> None:
+            for member in members:
+                member.noise = noise
+
+            def shown() -> bool:
+                network.train(members)
+                page.wait_for_timeout(500)
+                return page.locator("#consensus-answer .answer").inner_text() == headline
+
+            wait_for(headline, shown)
+
+        train_until(3, "It is holding steady")
+        train_until(1, "Yes, it is improving")
+        expect(page.locator("#consensus-answer")).to_contain_text(re.compile(r"up from 0\.\d+ in generation"))
+        figures = json.loads(cluster.run("exchange", "quality", network.name, "--json"))["classes"][1]
+        both = [figures["validation_auroc"], figures["best_site_auroc"]]
+        row = page.locator("#classes tbody tr", has_text="edema").locator("td").all_inner_texts()
+        assert [float(cell) for cell in row[1:3]] == pytest.approx(both, abs=0.003)
+        page.locator("#classes").get_by_role("button", name="edema").click()
+        expect(page.locator("#trend .key")).to_contain_text(f"Consensus {row[1]}Best single site {row[2]}")
+        train_until(3, "No, it got worse")
+
+
+def test_liars_are_named_at_the_top(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(8, 20)
+    with closing(Network(cluster, tmp_path, members, ["mass", "edema"], shards=8)) as network:
+        network.train(members)
+        page.set_viewport_size({"width": 390, "height": 740})
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#measured")).to_be_visible()
+        expect_answer(page, "attention", "good", "None", "28 of 28 sites are in touch")
+
+        members[5].lies = True
+        network.train([members[5]])
+        expect_answer(page, "attention", "bad", "1 site", "hospital-5")
+        expect(page.locator("#attention-list .finding")).to_contain_text(["check the order of its rows"])
+        expect(page.locator("#site-table tbody tr").first).to_contain_text("hospital-5Suspect predictions")
+
+        # The AUROC stays as it was, because their validation predictions are honest.
+        members[6].lies = True
+        network.train([members[6]])
+        expect_answer(page, "consensus", "bad", "It may be spoiled", "2 hospitals are suspect")
+        for question in ("consensus", "attention", "regions"):
+            expect(page.locator(f"#{question}-answer")).to_be_in_viewport(ratio=1)
+        assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(3, 9, ["east", "north", "west"])
+    with closing(Network(cluster, tmp_path, members, ["mass"], "--generation", "1s", shards=8)) as network:
+        network.train(members)
+        with in_touch(network, [m for m in members if m.region != "west"]):
+            open_exchange(page, cluster, network.name)
+            expect_answer(page, "regions", "bad", "1 of 3 regions", "In west, 4 sites have been silent")
+            expect_answer(page, "attention", "warn", "1 site", "Hospital is silent: hospital-2")
+            expect_answer(page, "consensus", "warn", "It has stalled", "No site has uploaded anything")
+            rows = page.locator("#region-table tbody tr")
+            expect(rows).to_contain_text(["westDark0 of 4", "eastIn touch4 of 4", "northIn touch4 of 4"])
+
+            heading = page.locator("#region-table").get_by_role("button", name="Region")
+            heading.press("Enter")
+            expect(rows).to_contain_text(["east", "north", "west"])
+            page.keyboard.press("Space")
+            expect(rows).to_contain_text(["west", "north", "east"])
+            expect(page.locator("#region-table th").first).to_have_attribute("aria-sort", "descending")
+
+            # The order and the focus outlast a refresh that changes the rows.
+            with in_touch(network, members):
+                expect_answer(page, "regions", "good", "None", "All 3 regions are in touch")
+                expect(rows).to_contain_text(["westIn touch", "north", "east"])
+                expect(heading).to_be_focused()
+
+
+def receipts_by_second(page: Page) -> dict[int, float]:
+    """What the chart is drawn from at the page's next refresh, without the seconds in which nothing happened."""
+    with page.expect_response(re.compile("/v1/activity")) as answer:
+        pass
+    activity = answer.value.json()
+    end = int(datetime.fromisoformat(activity["end"].replace("Z", "+00:00")).timestamp())
+    points = enumerate(reversed(activity["points"]))
+    return {end - age: point["receipts_per_s"] for age, point in points if point["receipts_per_s"]}
+
+
+def test_charts_keep_their_past_when_a_node_dies(page: Page, browser: Browser, tmp_path: Path) -> None:
+    members = make_members(3, 21)
+    with (
+        closing(Cluster(tmp_path / "cluster", 3)) as cluster,
+        closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network,
+        closing(browser.new_context(ignore_https_errors=True)) as elsewhere,
+    ):
+        network.train(members)  # the sites are spread over all three nodes
+        log_in(page, cluster)
+        wait_for("every receipt to be shown", lambda: sum(receipts_by_second(page).values()) == 8 * len(members))
+        past = receipts_by_second(page)
+
+        cluster.kill("node3")
+        expect(page.locator("#events")).to_contain_text("node3 stopped answering")
+        expect(page.locator("#rates .mark.bad")).not_to_have_count(0)
+        page.reload()
+        assert receipts_by_second(page) == past
+
+        other = elsewhere.new_page()
+        log_in(other, cluster, node=1)
+        expect(other.locator("#events")).to_contain_text("node3 stopped answering")
+        assert receipts_by_second(other) == past
+
+        cluster.restart("node3")
+        cluster.healthy_leader()
+        log_in(other, cluster, node=2)
+        expect(other.locator("#events")).to_contain_text(re.compile("node3 stopped answering.*node3 began to serve"))
+        wait_for("node3 to have its past back", lambda: receipts_by_second(other) == past)
 
 
 def test_nodes_that_go_down_are_shown(page: Page, tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
         log_in(page, cluster)
-        expect(page.locator("#about")).to_contain_text("No exchange yet")
+        expect(page.locator("#no-exchange")).to_be_visible()
         cluster.exchange()
-        expect(page.locator("#regions")).to_contain_text("No site yet")
+        expect(page.locator("#attention")).to_contain_text("no site yet")
 
         cluster.signal("node3", signal.SIGKILL)
         expect(page.locator("#verdict")).to_have_text("Serving, needs attention")
@@ -161,6 +336,8 @@ def test_nodes_that_go_down_are_shown(page: Page, tmp_path: Path) -> None:
         expect(page.locator("#summary")).to_contain_text("node1 is waiting")
         expect(page.locator("#nodes")).to_contain_text("node2 unreachable")
         expect(page.locator("#verdict")).to_have_text("Not serving")
+        expect(page.locator("#trouble")).to_contain_text("The cluster is not serving")
+        expect_answer(page, "consensus", "neutral", "Unknown")
         cluster.signal("node1", signal.SIGKILL)
         expect(page.locator("#trouble")).to_contain_text("This node does not answer")
         expect(page.locator("#verdict")).to_have_text("Unknown")

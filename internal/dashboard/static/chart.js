@@ -2,8 +2,9 @@
 
 import { byId, element, show, svg } from "./page.js";
 
-const MARGIN = { left: 44, right: 8, top: 20, bottom: 22 };
-const PIXELS_PER_X_LABEL = 90;
+const MARGIN = { left: 44, right: 8, top: 26, bottom: 22 };
+const PIXELS_PER_X_LABEL = 70;
+const MARK_RADIUS = 8;
 
 // The least of 1, 2, 5, 10, 20... times a power of ten that is not below n.
 export function roundStep(n) {
@@ -13,7 +14,7 @@ export function roundStep(n) {
 
 function multiples(step, from, to) {
   const values = [];
-  for (let n = Math.ceil(from / step - 1e-9); n * step <= to + 1e-9; n++) values.push(n * step);
+  for (let n = Math.ceil(from / step - 1e-9); n * step <= to + 1e-9; n++) values.push(n * step || 0); // never -0
   return values;
 }
 
@@ -33,8 +34,8 @@ export class Chart {
   // The data has:
   //   title   what the chart shows, for those who cannot see it
   //   xs      rising numbers, one for each point
-  //   lines   each with a label, a style and a value for each point, where null leaves a gap
-  //   x       step(least) for the distance between labels, label(x) for the axis, and describe(x) for the key
+  //   lines   each with a label, a style and a value for each point, where null leaves a gap; and perhaps a note on its newest value
+  //   x       step(least) for the distance between labels, label(x, step) for the axis, and describe(x) for the key
   //   y       the range that must be shown (low, high), label(y) for the axis, and describe(y) for the key
   //   marks   optional events, each with an x, a tone and a short label
   show(data) {
@@ -58,7 +59,8 @@ export class Chart {
 
     const distance = (i) => Math.abs(toX(xs[i]) - (this.#pointerX ?? width));
     const chosen = xs.reduce((best, _, i) => (distance(i) < distance(best) ? i : best), 0);
-    show(key, lines.map((line) => keyEntry(line, y.describe(line.values[chosen]))), element("span", {}, x.describe(xs[chosen])));
+    const entries = lines.map((line) => keyEntry(line, y.describe(line.values[chosen]), chosen === xs.length - 1 && line.note));
+    show(key, entries, element("span", {}, x.describe(xs[chosen])));
 
     // The key may have wrapped, so the height is known only now.
     const height = plot.clientHeight;
@@ -75,8 +77,8 @@ export class Chart {
         svg("text", { x: MARGIN.left - 8, y: toY(value) + 4, "text-anchor": "end" }, y.label(value)),
       ])),
       svg("g", {}, multiples(xStep, xs[0], xs.at(-1)).map((value) =>
-        svg("text", { x: toX(value), y: height - 4, "text-anchor": toX(value) > right - 20 ? "end" : "middle" }, x.label(value)))),
-      svg("g", {}, marks.map((mark) => drawMark(mark, Math.min(toX(mark.x), right), bottom))),
+        svg("text", { x: toX(value), y: height - 4, "text-anchor": toX(value) > right - 20 ? "end" : "middle" }, x.label(value, xStep)))),
+      svg("g", {}, drawMarks(marks, (value) => Math.min(toX(value), right), bottom)),
       lines.toReversed().map((line) => svg("path", { class: `series ${line.style}`, d: path(line.values, (i) => toX(xs[i]), toY) })),
       this.#pointerX !== undefined && svg("line", { class: "cursor", x1: toX(xs[chosen]), x2: toX(xs[chosen]), y1: MARGIN.top, y2: bottom }),
       lines.toReversed().map((line) => line.values[chosen] !== null &&
@@ -84,16 +86,22 @@ export class Chart {
   }
 }
 
-function keyEntry(line, value) {
+function keyEntry(line, value, note) {
   const sample = svg("svg", { width: 20, height: 8, "aria-hidden": "true" }, svg("path", { class: `series ${line.style}`, d: "M1 4H19" }));
-  return element("span", {}, sample, line.label, " ", element("b", {}, value));
+  return element("span", {}, sample, line.label, " ", element("b", {}, value), note && ` (${note})`);
 }
 
-function drawMark({ tone, label }, x, bottom) {
-  return svg("g", { class: `mark ${tone}` },
-    svg("line", { x1: x, x2: x, y1: MARGIN.top - 4, y2: bottom }),
-    svg("circle", { cx: x, cy: 10, r: 8 }),
-    svg("text", { x, y: 13.5, "text-anchor": "middle" }, label));
+// Each line is where its event happened. Its label moves to the left if it would cover that of a later event.
+function drawMarks(marks, toX, bottom) {
+  const labelY = MARGIN.top - MARK_RADIUS - 4;
+  let labelX = Infinity;
+  return marks.toReversed().map(({ x, tone, label }) => {
+    labelX = Math.min(toX(x), labelX - 2 * MARK_RADIUS);
+    return svg("g", { class: `mark ${tone}` },
+      svg("path", { d: `M${labelX} ${labelY}L${toX(x)} ${MARGIN.top}V${bottom}` }),
+      svg("circle", { cx: labelX, cy: labelY, r: MARK_RADIUS }),
+      svg("text", { x: labelX, y: labelY + 3.5, "text-anchor": "middle" }, label));
+  });
 }
 
 // A value between two gaps is drawn as a line of no length, which shows as a dot.

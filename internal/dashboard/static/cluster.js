@@ -56,11 +56,11 @@ export function showTraffic({ points, events, end, step_s: stepS }) {
   const withSeconds = stepS < 10;
   const x = {
     step: (least) => ROUND_SECONDS.find((s) => s >= least) ?? ROUND_SECONDS.at(-1),
-    label: (unixS) => clock(unixS, withSeconds),
+    label: (unixS, step) => clock(unixS, step < 60),
     describe: (unixS) => `at ${clock(unixS, withSeconds)}`,
   };
   const draw = (chart, title, lines) => {
-    const high = Math.max(2, ...lines.flatMap((line) => line.values));
+    const high = Math.max(4, ...lines.flatMap((line) => line.values));
     chart.show({ title, xs, lines, marks, x, y: { low: 0, high, label: number, describe: (value) => (value === null ? "–" : number(value)) } });
   };
   draw(rates, "Receipts, reads and refusals each second", [

@@ -1,7 +1,8 @@
 // Is the consensus getting better?
 
 import { Chart, roundStep } from "./chart.js";
-import { auroc, byId, capitalised, counted, element, link, number, onClick, prose, show, showAnswer, state, symbol } from "./page.js";
+import { auroc, byId, capitalised, counted, duration, element, link, number, onClick, prose, show, showAnswer, state, symbol } from "./page.js";
+import { silenceLimitS } from "./sites.js";
 import { Table } from "./table.js";
 
 // The answer looks this many generations back, which is a day at the default period.
@@ -44,19 +45,19 @@ onClick("class", (index) => {
   showMeasures();
 });
 
-export function showConsensus(exchange, quality) {
+export function showConsensus(exchange, quality, sites) {
   latest = quality;
-  showAnswer("consensus-answer", answer(exchange, quality));
+  showAnswer("consensus-answer", answer(exchange, quality, sites));
   show(byId("exchange-warnings"), quality.warnings.map((sentence) =>
     element("div", { class: "notice warn" }, symbol("warn"), element("p", {}, prose(capitalised(sentence))))));
 
   const measured = quality.validation_auroc !== null;
   byId("measured").hidden = !measured;
   byId("unmeasured").hidden = measured;
-  show(byId("unmeasured"), quality.validation_items
+  show(byId("unmeasured"), prose(quality.validation_items
     ? "The figures will appear here once sites have sent their predictions for the validation set."
     : "Quality is measured on a validation set: items whose true labels only the coordinator knows. This exchange has none, " +
-      "so it can neither measure the consensus nor tell better models from worse ones. The operator can add one at any time.");
+      "so it can neither measure the consensus nor tell better models from worse ones. The operator can add one with `logitx exchange replace-validation`."));
   show(byId("class"), element("option", { value: "" }, "All classes"), quality.classes.map((c, i) => element("option", { value: i }, c.class)));
   if (measured) showMeasures();
 }
@@ -65,12 +66,20 @@ export function showConsensus(exchange, quality) {
 const recent = (quality) => quality.trend.filter((point) =>
   point.validation_auroc !== null && point.generation < quality.generation && point.generation >= quality.generation - RECENT_GENERATIONS);
 
-function answer(exchange, quality) {
+// The worst news is the answer.
+function answer(exchange, quality, sites) {
   const progress = judgeProgress(exchange, quality);
-  const doubt = judgeProtection(quality);
+  const doubt = judgeProtection(quality) ?? judgeFreshness(exchange, sites);
   if (!doubt || progress.tone === "bad") return progress;
   const measure = quality.validation_auroc === null ? "" : ` Its AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
   return { ...doubt, detail: doubt.detail + measure };
+}
+
+// Generations stop while no site uploads, so the trend would go on showing the last good news.
+function judgeFreshness(exchange, sites) {
+  const idleS = sites.reduce((least, site) => Math.min(least, site.idle_s ?? Infinity), Infinity);
+  if (idleS === Infinity || idleS <= silenceLimitS(exchange)) return undefined;
+  return { tone: "warn", headline: "It has stalled", detail: `No site has uploaded anything for ${duration(idleS)}.` };
 }
 
 function judgeProgress(exchange, quality) {
@@ -145,9 +154,9 @@ function showTrend(chosen) {
     xs: [...past.map((p) => p.generation), latest.generation],
     lines: [
       { label: "Consensus", style: "main", values: consensus },
-      { label: "Best single site", style: "beside", values: best },
+      { label: "Best single site", style: "beside", values: best, note: now.best_site },
     ],
-    x: { step: roundStep, label: String, describe: (g) => `in generation ${g}${g === latest.generation && now.best_site ? ` (${now.best_site})` : ""}` },
+    x: { step: roundStep, label: String, describe: (g) => `in generation ${g}` },
     y: { low: Math.max(0, low - padding), high: Math.min(1, high + padding), label: (value) => value.toFixed(2), describe: auroc },
   });
 }

@@ -58,7 +58,7 @@ async function load(learnt, isCurrent) {
   if (!isCurrent()) return;
   shown = { exchange: exchange.name, at: new Date() };
   for (const section of document.querySelectorAll(".needs-majority")) section.hidden = false;
-  showConsensus(exchange, quality);
+  showConsensus(exchange, quality, sites);
   showSites(exchange, sites, quality, coverage, activity);
   showShards(exchange, coverage);
 }

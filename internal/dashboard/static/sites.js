@@ -15,7 +15,8 @@ const DARK_SHARE = 0.1;
 const DIM_SHARE = 1 / 3;
 const NEAR_QUOTA = 0.9;
 // Beyond these, sites that have the same problem share an entry, and the rest of an entry's names are left to the table.
-const SINGLE_ENTRIES = 6;
+const SINGLE_SUSPECTS = 6;
+const SINGLE_ENTRIES = 2;
 const NAMES_IN_AN_ENTRY = 18;
 const FIRST_ROWS = 10;
 const MOST_ROWS = 1000;
@@ -34,9 +35,11 @@ const REFUSALS = {
 // Each kind of problem, the most serious first. For one site, `describe` gives sentences if the site has the problem.
 // `shared` is said of many sites together, and `alwaysShared` problems are never worth an entry for each site.
 const PROBLEMS = [
-  { label: "Suspect predictions", tone: "bad", shared: "Choose a site to read its warnings.", describe: (s) => s.warnings },
+  { label: "Suspect predictions", tone: "bad", shared: "Choose a site to read its warnings.", describe: (s) => s.suspicions },
+  { label: "No skill", tone: "warn", shared: "Their models are no better than a guess. They should check the order of their rows and classes, and their training.",
+    describe: (s) => s.lackOfSkill },
   { label: "Hospital is silent", tone: "warn", shared: "Each hospital is a voice in the vote. Ask them to check their links.",
-    describe: (s) => s.kind === "hospital" && s.silent && s.agoS < Infinity &&
+    describe: (s) => s.kind === "hospital" && s.silent && s.started &&
       [`Nothing has been heard from it for ${duration(s.agoS)}. Each hospital is a voice in the vote, so ask it to check its link and its software.`] },
   { label: "Being refused", tone: "warn", shared: "Their requests are refused. Choose a site to see why.",
     describe: (s) => s.refusedFor && [`It is being refused because ${REFUSALS[s.refusedFor]}.`] },
@@ -49,13 +52,20 @@ const PROBLEMS = [
   { label: "Gone", tone: "warn", alwaysShared: true, shared: "Silent for so long that their predictions no longer count, though their regions are not dark.",
     describe: (s) => s.kind !== "hospital" && s.silent && s.stale && !s.inDarkRegion &&
       [`It has been silent for ${duration(s.agoS)}, and its predictions no longer count.`] },
-  { label: "Not started", tone: "neutral", alwaysShared: true, shared: "Enrolled, but never heard from.",
-    describe: (s) => s.agoS === Infinity && ["It is enrolled, but has never been heard from."] },
+  { label: "Not started", tone: "neutral", alwaysShared: true, shared: "Enrolled, but yet to send any predictions.",
+    describe: (s) => !s.started && ["It is enrolled, but has yet to send any predictions."] },
 ];
 
-const ago = (s) => (s === Infinity ? "never" : `${duration(s)} ago`);
+function ago(agoS) {
+  if (agoS === Infinity) return "never";
+  return agoS < LEAST_SILENCE_S ? "just now" : `${duration(agoS)} ago`;
+}
+
 const orDash = (value, format) => (value === undefined || value === null ? "–" : format(value));
 const siteLink = (site) => link("filter", site.name, site.name, "name");
+
+// Within a tone, a site with a problem of its own comes before one that only shares its region's.
+const urgency = (site) => 2 * URGENCY[site.tone] + Math.min(1, site.problems.length);
 
 const regionTable = new Table("region-table", [
   { heading: "Region", value: (r) => r.name, cell: (r) => link("filter", r.name, r.name, "name") },
@@ -66,7 +76,7 @@ const regionTable = new Table("region-table", [
 
 const siteTable = new Table("site-table", [
   { heading: "Site", value: (s) => s.name, cell: siteLink },
-  { heading: "State", greatestFirst: true, value: (s) => URGENCY[s.tone], cell: (s) => state(s.tone, s.label) },
+  { heading: "State", greatestFirst: true, value: urgency, cell: (s) => state(s.tone, s.label) },
   { heading: "Kind", value: (s) => s.kind },
   { heading: "Region", value: (s) => s.region },
   { heading: "Last heard", figure: true, greatestFirst: true, value: (s) => s.agoS, cell: (s) => ago(s.agoS) },
@@ -96,8 +106,10 @@ onClick("all-sites", () => {
   showTable();
 });
 
+export const silenceLimitS = (exchange) => Math.max(LEAST_SILENCE_S, SILENT_AFTER_GENERATIONS * seconds(exchange.generation_period));
+
 export function showSites(exchange, enrolled, quality, coverage, activity) {
-  const silentAfterS = Math.max(LEAST_SILENCE_S, SILENT_AFTER_GENERATIONS * seconds(exchange.generation_period));
+  const silentAfterS = silenceLimitS(exchange);
   latest = describeSites(enrolled, quality, coverage, activity, silentAfterS);
   const regions = describeRegions(latest.filter((s) => s.active));
   const dark = new Set(regions.filter((r) => r.tone === "bad").map((r) => r.name));
@@ -125,8 +137,9 @@ function describeSites(enrolled, quality, coverage, activity, silentAfterS) {
     const hasModel = site.highest_revision > 0;
     return {
       ...site,
-      region: site.region || "No region",
+      region: site.region || "(no region)",
       active: !site.withdrawn && !site.revoked,
+      started: hasModel,
       agoS,
       silent: agoS > silentAfterS,
       age: hasModel ? Math.max(0, coverage.generation - site.model_generation) : undefined,
@@ -138,7 +151,8 @@ function describeSites(enrolled, quality, coverage, activity, silentAfterS) {
       weight: contribution?.quality_weight,
       auroc: judged?.validation_auroc,
       disagreement: judged?.disagreement,
-      warnings: judged?.warnings ?? [],
+      suspicions: judged?.warnings.filter((_, i) => judged.warning_kinds[i] !== "no_skill"),
+      lackOfSkill: judged?.warnings.filter((_, i) => judged.warning_kinds[i] === "no_skill"),
       advice: judged?.advice ?? [],
     };
   });
@@ -165,8 +179,8 @@ function showAttention(sites) {
   const entries = PROBLEMS.flatMap((kind) => {
     const affected = sites.filter((s) => s.problems.some((p) => p.kind === kind));
     // A warning about predictions is particular to its site, so the first few are always spelled out.
-    const fewEnough = affected.length <= SINGLE_ENTRIES / 2 || kind.tone === "bad";
-    const singly = fewEnough && !kind.alwaysShared ? SINGLE_ENTRIES : 0;
+    const fewEnough = affected.length <= SINGLE_ENTRIES && !kind.alwaysShared;
+    const singly = kind.tone === "bad" || fewEnough ? SINGLE_SUSPECTS : 0;
     const rest = affected.slice(singly);
     return [...affected.slice(0, singly).map((site) => siteEntry(site, kind)), ...(rest.length ? [sharedEntry(rest, kind, singly > 0)] : [])];
   });
@@ -181,7 +195,8 @@ const sentence = (text) => element("p", {}, prose(capitalised(text)), /[.?]$/.te
 
 function siteEntry(site, kind) {
   const about = element("span", { class: "muted" }, `${site.kind}, ${site.region}`);
-  return finding(kind.tone, element("p", {}, siteLink(site), " ", about), site.problems.find((p) => p.kind === kind).sentences.map(sentence));
+  const heading = element("p", {}, element("span", { class: "toned" }, kind.label), siteLink(site), " ", about);
+  return finding(kind.tone, heading, site.problems.find((p) => p.kind === kind).sentences.map(sentence));
 }
 
 function sharedEntry(sites, kind, afterOthers) {
@@ -208,12 +223,14 @@ function attentionAnswer(sites) {
     return { tone: "warn", headline, detail: byProblem.map(([label, list]) => `${label}: ${list.length > 2 ? counted(list.length, "site") : names(list)}.`).join(" ") };
   }
   const inTouch = active.filter((s) => !s.silent).length;
-  if (inTouch === 0) return { tone: "neutral", headline: "Nothing to go on", detail: active.length ? "No site is in touch." : "No site is enrolled." };
+  const nothingToGoOn = (detail) => ({ tone: "neutral", headline: "Nothing to go on", detail });
+  if (!active.some((s) => s.started)) return nothingToGoOn(active.length ? "No site has sent any predictions yet." : "No site is enrolled.");
+  if (inTouch === 0) return nothingToGoOn("No site is in touch.");
   return { tone: "good", headline: "None", detail: `No site has a warning. ${number(inTouch)} of ${counted(active.length, "site is", "sites are")} in touch.` };
 }
 
 function describeRegions(sites) {
-  const begun = sites.some((s) => s.agoS < Infinity);
+  const begun = sites.some((s) => s.started);
   return [...Map.groupBy(sites, (s) => s.region)].map(([name, members]) => {
     const inTouch = members.filter((s) => !s.silent).length;
     const share = inTouch / members.length;
@@ -251,7 +268,7 @@ function regionsAnswer(regions, silentAfterS) {
     return { tone: "bad", headline: `${number(dark.length)} of ${counted(regions.length, "region")}`, detail: silentIn(dark) + rest };
   }
   if (dim.length) return { tone: "warn", headline: `${number(dim.length)} mostly dark`, detail: silentIn(dim) };
-  if (!regions.some((r) => r.tone === "good")) return { tone: "neutral", headline: "Not started", detail: "No site has been heard from yet." };
+  if (!regions.some((r) => r.tone === "good")) return { tone: "neutral", headline: "Not started", detail: "No site has sent any predictions yet." };
   return { tone: "good", headline: "None", detail: regions.length === 1 ? "The one region is in touch." : `All ${number(regions.length)} regions are in touch.` };
 }
 
