@@ -1101,7 +1101,7 @@ components:
                   quality_weight: {type: number}
     Shortage:
       type: object
-      description: Counts of the shards on which the consensus rule protects nothing, or little. docs/operations.md explains them.
+      description: Counts of the shards on which the consensus rule protects nothing, or little. docs/quality.md explains them.
       required: [hospital_goal, empty, few_voices, few_hospitals, classes, warnings]
       properties:
         hospital_goal: {$ref: "#/components/schemas/Uint32"}

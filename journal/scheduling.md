@@ -1,12 +1,15 @@
 # Scheduling: which site runs which shards
 
+Each site is advised a fixed set of shards, which changes only where that brings a shard nearer its goal. The goal is eight hospitals,
+or an even spread of them where their capacity falls short, and ten sites from three regions.
+
 ## The problem
 
 A shard's predictions are 7 kB, but its images are about 3 MB, 94 s on a 256 kbit/s link, and a clinic's box needs
 17 s or more to run them (the research notes). So what a scheduler spends is the images that clinics must fetch.
 What it buys is coverage. The research notes found that who is on a shard matters more than how many: with one hospital,
-ten contributors cost 0.006 AUROC against all 63, while ten drawn at random cost 0.021. Hence the goal for each shard:
-a hospital and 10 sites from 3 regions, each with an upload within the staleness bound.
+ten contributors cost 0.006 AUROC against all 63, while ten drawn at random cost 0.021. Hence the first goal for each shard:
+a hospital and 10 sites from 3 regions, each with an upload within the staleness bound. The vote later raised it to [eight hospitals](#eight-hospitals).
 
 ## The design
 
@@ -30,10 +33,10 @@ follow what a site already holds. "Random, drawn once" below is what plain hashi
 
 ## Compared with random and sequential assignment
 
-`go run ./internal/lab/coverage` (under a minute) models 14 hospitals that can run 600 shards each and 620 clinics, two thirds with a capacity
+`go run ./internal/lab/coverage` (a few minutes) models 14 hospitals that can run 600 shards each and 620 clinics, two thirds with a capacity
 of 150 shards at 17 s each and the rest 50 at 68 s, in 12 regions. 40% of clinics fetch at 256 kbit/s. A generation is 30 minutes, the bound is 16, and a
 site works down its list until the generation's time is spent. It calls the real `internal/schedule`; there is no cluster in it.
-The percentages are the shards that meet the goal. All figures are our own.
+The percentages are the shards that meet the first goal. All figures are our own.
 
 **Clinics come and go, about 250 away at any time**
 
@@ -42,7 +45,7 @@ The percentages are the shards that meet the goal. All figures are our own.
 | sequential | 30.0% | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 87 | 10592 | 389 |
 | random, drawn each time | 86.3% | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 66 | 9482 | 4 |
 | random, drawn once | 54.2% | 87.7% | 88.8% | 88.8% | 89.0% | 88.8% | 4 | 351 | 5 |
-| logitx | 69.1% | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 12 | 351 | 11 |
+| logitx | 69.4% | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 12 | 351 | 11 |
 
 **250 sites, in whole regions, vanish for good at hour 48**
 
@@ -51,7 +54,7 @@ The percentages are the shards that meet the goal. All figures are our own.
 | sequential | 30.0% | 100.0% | 100.0% | 51.0% | 55.2% | 86.7% | 7 | 10344 | 634 |
 | random, drawn each time | 98.2% | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 81 | 9543 | 4 |
 | random, drawn once | 85.5% | 89.4% | 89.4% | 56.6% | 56.6% | 56.6% | 2 | 351 | 4 |
-| logitx | 99.9% | 100.0% | 100.0% | 98.0% | 100.0% | 100.0% | 10 | 351 | 10 |
+| logitx | 99.9% | 100.0% | 100.0% | 98.0% | 100.0% | 100.0% | 10 | 351 | 9 |
 
 - Our plans meet the goal for the least that any policy can fetch, one copy of each site's shards. Covering for 250 vanished sites added under 1 MB a clinic.
 - **Roaming at random covers better**: five to eight times as many live uploads on the thinnest shard, and no dip when sites vanish,
@@ -59,6 +62,41 @@ The percentages are the shards that meet the goal. All figures are our own.
   Where images are preloaded everywhere, a site gets the same effect by stating a larger capacity: it works oldest first.
 - Hour 57 shows the price of waiting for the bound: 2% of shards were short just after the expiry.
 - Sequential sites move in step, so the fast ones leave the same shards bare together, and all start on one shard.
+
+## Eight hospitals
+
+In [the consensus rule](consensus-rule.md) each hospital is a voice and the clinics share one, so a shard needs two hospitals for there to be a vote
+at all. Earlier experiments, which we did not repeat, found that a careful liar costs twice as much or more with four hospitals on a shard as with eight.
+A hospital that states no capacity already got every shard. One with a limited capacity was moved only to a shard that had no hospital.
+
+Now each hospital that a shard lacks, up to eight, outweighs every other consideration. A hospital therefore moves to a short shard that has
+at least two hospitals fewer than one of its own, and nobody moves once every shard has eight.
+
+The same command prints this comparison. Four of the 14 hospitals vanish at hour 48, and the figures are for hour 72; hour 168 is the same to within a shard in 500.
+Each cell gives the old advice, and then the new.
+
+| a hospital's capacity | hospitals on a shard | shards with 3 voices | shards with 8 hospitals | image MB a hospital |
+| --- | --- | --- | --- | --- |
+| 600 | 1 to 3; 1 to 2 | 45.2%; 50.0% | 0%; 0% | 1,803; 1,842 |
+| 1,200 | 2 to 4; 3 | 100%; 100% | 0%; 0% | 3,600; 3,742 |
+| 2,300 | 5 to 7; 5 to 6 | 100%; 100% | 0%; 0% | 6,900; 6,931 |
+| 3,200 | 7 to 9; 8 | 100%; 100% | 82.4%; 100% | 9,600; 9,750 |
+| 4,000 | 10; 10 | 100%; 100% | 100%; 100% | 12,000; 12,000 |
+
+- Every new row is the best that the capacity allows, for at most 4% more images at a hospital. Clinics fetch 351 MB in every case.
+- We expected a larger gain. The old advice already broke ties by the number of hospitals, so its first plans were nearly even: before any hospital
+  vanished, the two differ only at a capacity of 600, where 99.7% of shards had three voices and now all do. The change matters after departures.
+- No advice makes up for capacity. Eight hospitals on 4,000 shards take 32,000 in all, which is why the operator is warned.
+- The first version made hospitals fetch when others *returned*, since whoever asked first filled the thin shards (15 fetches on 400 shards in the test).
+  A hospital now leaves a shard to another that has its images and can move there. A return then costs no image, though hospitals go back to their old shards.
+- Not built: moving hospitals to even out shards that already have eight, and sending them to the classes that a shard lacks.
+
+### Warning of too few voices
+
+`internal/census` counts voices with the blend's own code, so abstentions and sitting out count as they do in the vote. Keeping the counts up to date
+in the ledger would have added work to every upload, so they are taken when somebody asks. With all 634 sites on all 4,000 shards and 14 classes,
+a count takes 114 ms (`go test ./internal/census -bench Census`, on a shared 32-core machine). That is far too long to hold up the ledger, so it is taken
+in stretches of 0.2 ms, and its result is shared for 2.5 s. A request for the status that finds no recent count waits for one.
 
 ## Cost
 

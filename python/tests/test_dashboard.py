@@ -3,8 +3,8 @@
 import csv
 import json
 import os
-import shutil
 import re
+import shutil
 import signal
 import threading
 from collections.abc import Iterator, Sequence
