@@ -8,6 +8,7 @@ with 1 if a goal is missed.
 from __future__ import annotations
 
 import argparse
+import logging
 import math
 import sys
 import time
@@ -100,6 +101,7 @@ def main() -> None:
     parser.add_argument("--only", default="", help="run only the cases whose titles contain this, and the first")
     options = parser.parse_args()
     machine.exit_on_signal()
+    logging.getLogger("logitx").setLevel(logging.ERROR)  # the table has the warnings that the sites would log
     with np.load(options.file) as file:
         models, labels = file["logits"].astype(np.float32), file["labels"].astype(np.float32)
     singles = np.array([macro_auroc(m[VALIDATION_ITEMS:], labels[VALIDATION_ITEMS:]) for m in models])

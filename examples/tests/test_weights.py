@@ -46,9 +46,9 @@ def test_a_broken_site_has_the_least_weight_even_if_first_and_is_told_why(cluste
         hand_in(unscored, TRUTH, positives=(0, 8, 8), scored=False)
 
         weights = {r.site: r.quality_weight for r in reader.version(0).receipts}
-        assert max(weights["broken"]) <= 1
+        assert weights["broken"] == (0, 0, 0)
         assert (weights["sound"], weights["unscored"]) == ((128, 128, 128), (0, 0, 0))
-        assert all("guess" in w.why for w in broken.standing().weights)
+        assert all("no skill" in w.why for w in broken.standing().weights)
         abstains, other, _ = unscored.standing().weights
         assert "abstains" in abstains.why
         assert "validation" in other.why
@@ -69,7 +69,7 @@ def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
         receipt = hand_in(loud, high, positives=(2, 256, 256), scored=False)
         assert isinstance(receipt, logitx.Receipt)
         assert reader.version(0).probabilities[0] == pytest.approx([1 / 9, 1 / 5, 1 / 5], abs=1e-4)
-        assert "capped at 4" in loud.standing().weights[1].why
+        assert [w.positives for w in loud.standing().weights] == [2, 4, 4]
 
         cluster.admin("site", "withdraw", "loud", "--exchange", "plain")
         version, fate = reader.version(0), loud.fate(receipt)
@@ -94,5 +94,5 @@ def test_the_consensus_beats_the_best_model_and_a_tuned_liar_gets_through_the_vo
     assert sound.auroc > best + 0.02
     assert not sound.warnings
     assert crude.auroc > best + 0.02
-    assert set(crude.warnings) <= {"hospital-1"}
+    assert set(crude.warnings) == {"hospital-1"}
     assert tuned.auroc < crude.auroc - 0.02

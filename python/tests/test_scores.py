@@ -50,6 +50,15 @@ def test_a_model_is_scored_before_its_uploads_and_not_on_classes_from_which_it_a
     assert "abstains" in standing.weights[2].why
 
 
+def test_a_site_is_warned_of_a_class_in_which_it_has_no_weight(file: Path, caplog: pytest.LogCaptureFixture) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0], site.new_model(1, [5, 5, 0], validation_logits=-TRUTH))
+        drain(site)
+    (warning,) = warnings(caplog)
+    assert warning.startswith("the weight of clinic in c0, c1: ")
+    assert "check the order of its classes" in warning
+
+
 def test_a_site_that_declares_no_positives_gets_its_cap(
     cluster: Cluster, exchange: str, file: Path, tmp_path: Path
 ) -> None:

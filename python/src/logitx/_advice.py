@@ -7,6 +7,7 @@ import re
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 
 from ._answers import Standing
 
@@ -28,12 +29,12 @@ class Adviser:
         for warning in standing.warnings:
             self._log(logging.WARNING, f"the coordinator warns about {standing.name}: {warning}")
 
-    def log_weights(self, standing: Standing) -> None:
-        """Advice is a warning only where a model answers a class and has earned no weight in it."""
+    def log_weights(self, standing: Standing, positives: Iterable[int]) -> None:
+        """Advice is a warning only where a model has earned no weight in a class for which it has `positives`."""
         classes: dict[tuple[int, str], list[str]] = defaultdict(list)
-        for weight in standing.weights:
+        for weight, count in zip(standing.weights, positives, strict=True):
             if weight.why:
-                unheard = weight.positives > 0 and weight.quality_weight == 0
+                unheard = count > 0 and weight.quality_weight == 0
                 classes[logging.WARNING if unheard else logging.INFO, weight.why].append(weight.name)
         for (level, why), names in classes.items():
             where = "every class" if len(names) == len(standing.weights) else ", ".join(names)

@@ -52,7 +52,7 @@ class Backlog:
         """Those with pending uploads, oldest first."""
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, validation_set,
+                """SELECT id, revision, fixed, generation, positives, validation_set,
                           validation IS NOT NULL AND NOT scored AS unscored
                    FROM models m
                    WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)

@@ -142,7 +142,7 @@ class Sender:
         self._adviser.log_warnings(told)
         # A model that is still on its way has no score yet, so advice about its weights would be wrong.
         if idle and not unfixed and told.receipts:
-            self._adviser.log_weights(told)
+            self._adviser.log_weights(told, [weight.positives for weight in told.weights])
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer is also a standing."""
@@ -223,7 +223,8 @@ class Sender:
             self._backlog.scored(model["id"])
             return
         standing = parse_standing(answer.json())
-        self._adviser.log_weights(standing)
+        # The cluster learns a model's positives only from its uploads, which are still to come.
+        self._adviser.log_weights(standing, model["positives"])
         if standing.scored_revision == revision:
             self._backlog.scored(model["id"])
             return
