@@ -41,4 +41,5 @@ and not increments, so it can arrive twice, late or at second hand. Each node as
 Steps are numbered from 1970, so that nodes with good clocks draw the same chart; a clock that is over two seconds out is corrected for.
 A run records when it began or ceased to serve, and that it was paused. Its death is inferred from its silence.
 
-An upload takes the same one lock as before. The copies have another.
+An upload takes the same one lock as before, and the copies have another. In one comparison of idle three-node clusters over 20 s on a shared
+32-core machine, a node used 6.0% of a core with the exchange of counts and 5.6% without. Its cost under load and in large clusters was not measured.

@@ -1,7 +1,9 @@
 package census
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -44,10 +46,12 @@ func fewerThan(hospitals uint32) string {
 	return fmt.Sprintf("are fewer than %d hospitals", hospitals)
 }
 
-// nameClasses lists the classes that are short on some shards, as in "hernia (12 shards), mass (1 shard)".
+// nameClasses lists the classes that are short on some shards, the worst first, as in "hernia (12 shards), mass (1 shard)".
 func nameClasses(s *wire.Shortage, shortShards func(wire.ClassShortage) uint32) string {
+	worstFirst := slices.Clone(s.Classes)
+	slices.SortStableFunc(worstFirst, func(a, b wire.ClassShortage) int { return cmp.Compare(shortShards(b), shortShards(a)) })
 	var names []string
-	for _, class := range s.Classes {
+	for _, class := range worstFirst {
 		switch n := shortShards(class); {
 		case n == 1:
 			names = append(names, class.Class+" (1 shard)")

@@ -52,7 +52,7 @@ def keep_training(network: Network, online: Callable[[Member], bool], stop: thre
             member.noise = max(1.3, 0.98 * member.noise)
         with contextlib.suppress(ConnectionError):
             network.call(members)
-            network.train(m for m in members if m.kind == "hospital" or random.random() < 0.2)
+            network.train(m for m in members if m.kind == "hospital" or m.revision == 0 or random.random() < 0.2)
 
 
 def photograph(page: Page, out: Path, name: str) -> None:

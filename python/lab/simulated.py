@@ -106,7 +106,9 @@ class Network:
             return _frame(shard, member.revision, generation, -logits if lies else logits)
 
         self._request(member, "PUT", f"revisions/{member.revision}/validation", frame(0, self._validation, False))
-        uploads = b"".join(frame(shard, self._reference[shard], member.lies) for shard in member.shards)
+        # A shard that the exchange does not have is sent all the same, for a site that is to be refused.
+        truths = self._reference.take(member.shards, axis=0, mode="wrap")
+        uploads = b"".join(frame(s, truth, member.lies) for s, truth in zip(member.shards, truths, strict=True))
         self._request(member, "POST", "uploads", uploads)
 
     def _request(self, member: Member, method: str, path: str, body: bytes = b"") -> httpx.Response:

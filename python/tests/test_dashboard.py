@@ -161,7 +161,7 @@ def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_
     expect(page.locator("#coverage-key")).to_contain_text("No upload 3,800Too few voices to vote 200")
     expect(page.locator("#freshness-key")).to_contain_text("Age 0\N{EN DASH}1 200")
     expect(page.locator("#region-table tbody tr")).to_have_count(15)
-    expect(page.locator("#attention-list")).to_contain_text("Not started: 632 sites")
+    expect(page.locator("#attention-list")).to_contain_text("632 sites Not started")
     # What keeps it quick: no element for a shard, and none for most sites until they are asked for.
     assert page.locator("main *").count() < 2 * 634
 
@@ -252,6 +252,25 @@ def test_liars_are_named_at_the_top(page: Page, cluster: Cluster, tmp_path: Path
         for question in ("consensus", "attention", "regions"):
             expect(page.locator(f"#{question}-answer")).to_be_in_viewport(ratio=1)
         assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_a_site_is_listed_for_as_long_as_its_fault_lasts(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(3, 2)
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        refused, unscored = members[3:]
+        refused.shards = [8]
+        with logitx.Site(tmp_path / "sites" / f"{unscored.name}.json") as site:
+            submit(site, 1, [0])
+            drain(site)
+        network.train(members[:4])
+        open_exchange(page, cluster, network.name)
+        findings = page.locator("#attention-list .finding")
+        expect(findings.filter(has_text="clinic-0 Being refused")).to_contain_text("shards that the exchange does not")
+        expect(findings.filter(has_text="clinic-1 Not scored")).to_contain_text("validation set")
+
+        refused.shards = [7]
+        network.train([refused])
+        expect(findings.filter(has_text="Being refused")).to_have_count(0)
 
 
 def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cluster: Cluster, tmp_path: Path) -> None:

@@ -8,8 +8,10 @@ import { Table } from "./table.js";
 // The answer looks this many generations back, which is a day at the default period.
 const RECENT_GENERATIONS = 48;
 // A smaller change in AUROC is called steady. A fall, or a lag behind the best site, is a problem from SERIOUS on.
+// From GRAVE on, the coordinator itself warns of a fall.
 const NOTICEABLE = 0.003;
 const SERIOUS = 0.01;
+const GRAVE = 0.02;
 // One class has few positive cases and the best of many sites is partly luck, so a class must do much worse to be marked.
 const SERIOUS_FOR_A_CLASS = 0.05;
 const NEAR_CHANCE = 0.55;
@@ -48,8 +50,7 @@ onClick("class", (index) => {
 export function showConsensus(exchange, quality, sites) {
   latest = quality;
   showAnswer("consensus-answer", answer(exchange, quality, sites));
-  show(byId("exchange-warnings"), quality.warnings.map((sentence) =>
-    element("div", { class: "notice warn" }, symbol("warn"), element("p", {}, prose(capitalised(sentence))))));
+  showWarnings(exchange, quality);
 
   const measured = quality.validation_auroc !== null;
   byId("measured").hidden = !measured;
@@ -62,6 +63,13 @@ export function showConsensus(exchange, quality, sites) {
   if (measured) showMeasures();
 }
 
+function showWarnings(exchange, { warnings, shortage }) {
+  const sentences = warnings.map((sentence) => element("p", {}, prose(capitalised(sentence))));
+  const glossary = shortage.warnings.length > 0 && element("p", { class: "hint" },
+    `A shard is a batch of ${counted(exchange.items_per_shard, "item")}. Each hospital is one voice in the vote on its labels, and the clinics share one or a few.`);
+  show(byId("exchange-warnings"), warnings.length > 0 && element("div", { class: "notice warn" }, symbol("warn"), element("div", {}, sentences, glossary)));
+}
+
 // The measured points of the generations that the answer looks back on, before this one.
 const recent = (quality) => quality.trend.filter((point) =>
   point.validation_auroc !== null && point.generation < quality.generation && point.generation >= quality.generation - RECENT_GENERATIONS);
@@ -69,7 +77,7 @@ const recent = (quality) => quality.trend.filter((point) =>
 // The worst news is the answer.
 function answer(exchange, quality, sites) {
   const progress = judgeProgress(exchange, quality);
-  const doubt = judgeProtection(quality) ?? judgeFreshness(exchange, sites);
+  const doubt = judgeProtection(exchange, quality) ?? judgeFreshness(exchange, sites);
   if (!doubt || progress.tone === "bad") return progress;
   const measure = quality.validation_auroc === null ? "" : ` Its AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
   return { ...doubt, detail: doubt.detail + measure };
@@ -97,8 +105,10 @@ function judgeProgress(exchange, quality) {
   const verdict = (tone, headline, history = "") => ({ tone, headline, detail: `Its AUROC is ${auroc(now)}${history}.${beside}` });
 
   const peak = past.toSorted((a, b) => b.validation_auroc - a.validation_auroc)[0];
-  if (peak && now <= peak.validation_auroc - SERIOUS) return verdict("bad", "No, it got worse", `, down from ${since(peak)}`);
+  const fall = peak ? peak.validation_auroc - now : 0;
+  if (fall >= GRAVE) return verdict("bad", "No, it got worse", `, down from ${since(peak)}`);
   if (now < NEAR_CHANCE) return verdict("bad", "No better than a guess");
+  if (fall >= SERIOUS) return verdict("warn", "No, it has slipped", `, down from ${since(peak)}`);
   if (best !== null && now <= best - SERIOUS) return verdict("warn", "Behind the best site");
   if (quality.shortage.empty === exchange.shards) return verdict("neutral", "No labels yet", ", but no site has uploaded a shard");
   if (!peak) return verdict("neutral", "Too early to say", ", with no earlier generation to compare");
@@ -108,7 +118,7 @@ function judgeProgress(exchange, quality) {
 
 // The AUROC comes from validation predictions, so it stays high while bad uploads spoil the labels. The vote withstands
 // one bad voice. Where there is no vote, or there are more bad voices, a good AUROC must not pass for good news.
-function judgeProtection({ sites, shortage }) {
+function judgeProtection(exchange, { sites, shortage }) {
   const suspects = sites.filter((site) => site.warning_kinds.some((kind) => kind !== "no_skill"));
   const hospitals = suspects.filter((site) => site.kind === "hospital").length;
   const unprotected = shortage.few_voices > 0 || shortage.classes.some((c) => c.few_voices > 0);
@@ -120,7 +130,9 @@ function judgeProtection({ sites, shortage }) {
     return { tone: "bad", headline: "It may be spoiled", detail: `${hospitals} hospitals are suspect, and the vote can be relied on against only one.` };
   }
   if (unprotected) {
-    return { tone: "warn", headline: "It is not protected", detail: "Some labels have too few voices to outvote a site that is wrong." };
+    const everywhere = shortage.few_voices + shortage.empty === exchange.shards;
+    return { tone: "warn", headline: everywhere ? "It is not protected" : "It is not fully protected",
+      detail: `${everywhere ? "Its" : "Some"} labels have too few voices to outvote a site that is wrong.` };
   }
   return undefined;
 }

@@ -21,11 +21,11 @@ const NAMES_IN_AN_ENTRY = 18;
 const FIRST_ROWS = 10;
 const MOST_ROWS = 1000;
 
-// The refusals that will not pass until somebody acts. A stale model and a full quota are problems in their own right.
+// The refusals that will not pass until somebody acts. A full quota is a problem in its own right.
 const REFUSALS = {
+  stale: "its model is from a generation that is too old",
   future_generation: "its model claims a generation that has not begun",
   wrong_shape: "its predictions have the wrong number of items or classes",
-  wrong_validation_set: "it predicts a validation set that has been replaced",
   unknown_shard: "it sends shards that the exchange does not have",
   conflict: "it sends different predictions under the same revision",
   malformed: "its requests cannot be read",
@@ -42,10 +42,13 @@ const PROBLEMS = [
     describe: (s) => s.kind === "hospital" && s.silent && s.started &&
       [`Nothing has been heard from it for ${duration(s.agoS)}. Each hospital is a voice in the vote, so ask it to check its link and its software.`] },
   { label: "Being refused", tone: "warn", shared: "Their requests are refused. Choose a site to see why.",
-    describe: (s) => s.refusedFor && [`It is being refused because ${REFUSALS[s.refusedFor]}.`] },
+    describe: (s) => s.refusedFor && !(s.stale && s.refusedFor === "stale") && [`It is being refused because ${REFUSALS[s.refusedFor]}.`] },
   { label: "Model too old", tone: "warn", shared: "They are in touch, but their models are too old to count. They need to train on the current consensus.",
     describe: (s) => s.stale && !s.silent &&
       [`It is in touch, but its model is ${counted(s.age, "generation")} old and no longer counts. It needs to train on the current consensus.`] },
+  { label: "Not scored", tone: "warn", shared: "Their uploads count for little or nothing until they send predictions for the current validation set.",
+    describe: (s) => s.unscored && !s.stale && !s.silent &&
+      ["Its uploads count for little or nothing until it sends predictions for the current validation set."] },
   { label: "Near its quota", tone: "warn", shared: "Their uploads are refused at the quota. The operator can raise it with `logitx site quota`.",
     describe: (s) => s.used_bytes >= NEAR_QUOTA * s.quota_bytes &&
       [`It uses ${bytes(s.used_bytes)} of its ${bytes(s.quota_bytes)}, beyond which uploads are refused. The operator can raise that with \`logitx site quota\`.`] },
@@ -150,6 +153,7 @@ function describeSites(enrolled, quality, coverage, activity, silentAfterS) {
       shards: contribution?.shards ?? 0,
       weight: contribution?.quality_weight,
       auroc: judged?.validation_auroc,
+      unscored: quality.validation_items > 0 && contribution !== undefined && judged?.validation_auroc === null,
       disagreement: judged?.disagreement,
       suspicions: judged?.warnings.filter((_, i) => judged.warning_kinds[i] !== "no_skill"),
       lackOfSkill: judged?.warnings.filter((_, i) => judged.warning_kinds[i] === "no_skill"),
@@ -193,16 +197,17 @@ const finding = (tone, ...content) => element("div", { class: `finding ${tone}` 
 
 const sentence = (text) => element("p", {}, prose(capitalised(text)), /[.?]$/.test(text) ? "" : ".");
 
+const entryHeading = (who, kind, about) => element("p", { class: "heading" }, who, " ", element("b", { class: "toned" }, kind.label), " ", about);
+
 function siteEntry(site, kind) {
   const about = element("span", { class: "muted" }, `${site.kind}, ${site.region}`);
-  const heading = element("p", {}, element("span", { class: "toned" }, kind.label), siteLink(site), " ", about);
-  return finding(kind.tone, heading, site.problems.find((p) => p.kind === kind).sentences.map(sentence));
+  return finding(kind.tone, entryHeading(siteLink(site), kind, about), site.problems.find((p) => p.kind === kind).sentences.map(sentence));
 }
 
 function sharedEntry(sites, kind, afterOthers) {
   const beyond = sites.length - NAMES_IN_AN_ENTRY;
   return finding(kind.tone,
-    element("p", {}, element("b", {}, `${kind.label}: ${counted(sites.length, afterOthers ? "more site" : "site")}`)),
+    entryHeading(element("b", {}, counted(sites.length, afterOthers ? "more site" : "site")), kind),
     sentence(kind.shared),
     element("div", { class: "chips" }, sites.slice(0, NAMES_IN_AN_ENTRY).map(siteLink), beyond > 0 && link("filter", kind.label, `and ${number(beyond)} more`)));
 }
