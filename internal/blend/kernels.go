@@ -2,6 +2,8 @@ package blend
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -39,15 +41,34 @@ func translatePortably(dst, values []byte, table *[256]uint16) {
 // accumulatePortably adds weight times the probability of each value to its total.
 func accumulatePortably(totals []uint64, values []byte, weight uint64) {
 	totals = totals[:len(values)]
+	table := &sigmoid
+	// This is the hottest loop, and the compiler does not unroll it.
+	for len(values) >= 4 && len(totals) >= 4 {
+		totals[0] += weight * uint64(table[values[0]])
+		totals[1] += weight * uint64(table[values[1]])
+		totals[2] += weight * uint64(table[values[2]])
+		totals[3] += weight * uint64(table[values[3]])
+		totals = totals[4:]
+		values = values[4:]
+	}
 	for i, value := range values {
-		totals[i] += weight * uint64(sigmoid[value])
+		totals[i] += weight * uint64(table[value])
 	}
 }
 
 // dividePortably writes the label of each total, rounded half up. The weight is below 2^48, and no total is above 65535 times it.
 func dividePortably(labels []byte, totals []uint64, weight uint64) {
+	// A division is many times slower than a multiplication. The reciprocal is rounded down,
+	// so its product is the quotient or one less, and the remainder says which.
+	reciprocal := math.MaxUint64 / weight
+	half := weight / 2
 	for i, total := range totals {
-		binary.LittleEndian.PutUint16(labels[2*i:], uint16((total+weight/2)/weight))
+		numerator := total + half
+		label, _ := bits.Mul64(numerator, reciprocal)
+		if numerator-label*weight >= weight {
+			label++
+		}
+		binary.LittleEndian.PutUint16(labels[2*i:2*i+2], uint16(label))
 	}
 }
 
@@ -55,7 +76,7 @@ func dividePortably(labels []byte, totals []uint64, weight uint64) {
 func compactPortably(dst, labels []byte) {
 	table := nearest()
 	for i := range dst {
-		dst[i] = table[binary.LittleEndian.Uint16(labels[2*i:])]
+		dst[i] = table[binary.LittleEndian.Uint16(labels[2*i:2*i+2])]
 	}
 }
 

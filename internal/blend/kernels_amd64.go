@@ -8,11 +8,18 @@ import (
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 
+var hasAVX2 = cpu.X86.HasAVX2
+
+// avx2Items is the width of an AVX2 register, and the fewest items that those kernels can take.
+const avx2Items = 32
+
 // The assembly checks no bounds, so each function here first cuts its slices to the length that the assembly will touch.
 
 func calibrate(dst, values []byte, scale uint8, offset int8) {
 	if hasAVX512 {
 		calibrateAVX512(dst[:len(values)], values, int64(scale), int64(offset)+128)
+	} else if hasAVX2 && len(values) >= avx2Items {
+		calibrateAVX2(dst[:len(values)], values, int64(scale), int64(offset)+128)
 	} else {
 		calibratePortably(dst, values, scale, offset)
 	}
@@ -53,6 +60,8 @@ func compact(dst, labels []byte) {
 func order(low, high []byte) {
 	if hasAVX512 {
 		orderAVX512(low, high[:len(low)])
+	} else if hasAVX2 && len(low) >= avx2Items {
+		orderAVX2(low, high[:len(low)])
 	} else {
 		orderPortably(low, high)
 	}
@@ -62,12 +71,18 @@ func distance(values, lower, upper []byte) uint64 {
 	if hasAVX512 {
 		return distanceAVX512(values, lower[:len(values)], upper[:len(values)])
 	}
+	if whole := len(values) - len(values)%avx2Items; hasAVX2 && whole > 0 {
+		rest := distancePortably(values[whole:], lower[whole:], upper[whole:])
+		return distanceAVX2(values[:whole], lower[:whole], upper[:whole]) + rest
+	}
 	return distancePortably(values, lower, upper)
 }
 
 func clampToBand(dst, values, lower, upper []byte) {
 	if hasAVX512 {
 		clampAVX512(dst[:len(values)], values, lower[:len(values)], upper[:len(values)], band)
+	} else if hasAVX2 && len(values) >= avx2Items {
+		clampAVX2(dst[:len(values)], values, lower[:len(values)], upper[:len(values)], band)
 	} else {
 		clampToBandPortably(dst, values, lower, upper)
 	}
@@ -117,3 +132,15 @@ func distanceAVX512(values, lower, upper []byte) uint64
 
 //go:noescape
 func clampAVX512(dst, values, lower, upper []byte, width int64)
+
+//go:noescape
+func calibrateAVX2(dst, values []byte, scale, biasedOffset int64)
+
+//go:noescape
+func orderAVX2(low, high []byte)
+
+//go:noescape
+func distanceAVX2(values, lower, upper []byte) uint64
+
+//go:noescape
+func clampAVX2(dst, values, lower, upper []byte, width int64)

@@ -2,6 +2,7 @@ package blend
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -64,7 +65,7 @@ func TestKernelsAgreeWithTheirPortableTwins(t *testing.T) {
 	}
 }
 
-// The fast division estimates in floating point, so it is tried on both sides of the points where a label changes.
+// The division multiplies by a rounded reciprocal, so it is tried on both sides of the points where a label changes.
 func TestDivisionIsExactAtEveryBoundary(t *testing.T) {
 	w := newWorld(1, wire.Shape{}, 0)
 	const heaviest = 1<<48 - 1
@@ -81,7 +82,9 @@ func TestDivisionIsExactAtEveryBoundary(t *testing.T) {
 		got := make([]byte, 2*len(totals)+16)
 		want := make([]byte, len(got))
 		divide(got, totals, weight)
-		dividePortably(want, totals, weight)
+		for i, total := range totals {
+			binary.LittleEndian.PutUint16(want[2*i:], uint16((total+weight/2)/weight))
+		}
 		if !bytes.Equal(got, want) {
 			t.Fatalf("dividing %v by %d gave %x, want %x", totals, weight, got, want)
 		}
