@@ -71,6 +71,10 @@ func (s *State) WouldScore(r *ScoreRequest) (bool, *wire.Refusal) {
 		if site.Scores[i].Digest != r.Digest {
 			return false, wire.Refuse(wire.Conflict, "revision %d was scored with other predictions", r.Revision).With("revision", r.Revision)
 		}
+		if e.scoreOf(site, r.Revision) == nil {
+			// The score has lapsed, so the model is stale too. An answer with no score would advise the site to send this again.
+			return false, e.checkModel(site, r.Generation)
+		}
 		return false, nil
 	}
 	if refusal := e.checkLeap(r.By.ID, r.Revision); refusal != nil {

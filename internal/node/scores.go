@@ -78,7 +78,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 	if err == nil && wanted {
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
-			err = n.Read(c, func(e *exchange.Exchange) error { standing = e.StandingOf(c.ID, f.Revision); return nil })
+			err = n.current(read) // after a long stall, even the score just recorded may have lapsed
 		}
 	}
 	standing.Addresses = n.addresses()
