@@ -62,8 +62,8 @@ type agreement struct {
 	disputedAt int64
 	// refusedSnapshotAt is when this node last refused a snapshot because it is contested.
 	refusedSnapshotAt int64
-	// verdictDueAt is when a mismatch was last found, or a peer that differs was last heard to answer clients.
-	// Either is usually followed within a second by a majority's verdict.
+	// verdictDueAt is when a mismatch was last found, or a peer that differs last said that it answers clients or
+	// may yet get a majority. Each is followed by a majority's verdict, usually within a second.
 	verdictDueAt int64
 	mismatches   int
 }
@@ -124,7 +124,7 @@ func (r *Replica) compare(from roster.Address, m Message) bool {
 	if addressed && report.LogDiffers || r.contradicts(m) {
 		r.noteLogDiffers(from.Name)
 	}
-	if report != nil && report.Ready && p.compared.differs() {
+	if report != nil && (report.Ready || report.MayOutvote) && p.compared.differs() {
 		r.agreement.verdictDueAt = r.now
 	}
 	if r.logDiffers(from.Name) {
@@ -355,7 +355,9 @@ func (r *Replica) settleContest() {
 // addComparison fills in what a report says about its receiver.
 func (r *Replica) addComparison(report *Report, to string) {
 	p := r.peer(to)
-	if report.LogDiffers = r.logDiffers(to); report.LogDiffers {
+	report.LogDiffers = r.logDiffers(to)
+	report.MayOutvote = p.compared.differs() && r.mayGetMajority()
+	if report.LogDiffers {
 		// The majority must have answered well after the mismatch, by when its nodes have compared logs with this one.
 		report.Outvotes = r.serves() && r.quorumAt() >= p.compared.logDiffersAt+quorumTicks
 		return
@@ -396,11 +398,14 @@ func (r *Replica) leftBehindContested() bool {
 // deadlocked says whether this node differs from a peer, and will get no verdict even once every voter is running.
 // It is false of a node that is being outvoted, since an operator must not act before that node has closed its stores.
 func (r *Replica) deadlocked() bool {
-	switch {
-	case !r.diverged() || r.agreement.Outvoted || r.now-r.agreement.verdictDueAt < patienceTicks:
+	verdictDue := r.now-r.agreement.verdictDueAt < patienceTicks
+	return r.diverged() && !r.agreement.Outvoted && !verdictDue && !r.mayGetMajority()
+}
+
+// mayGetMajority says whether enough of the voters are on this node's side, or could still come to be.
+func (r *Replica) mayGetMajority() bool {
+	if r.leftBehindContested() {
 		return false
-	case r.leftBehindContested():
-		return true
 	}
 	supporters := []uint64{r.id}
 	for _, member := range r.known.Members {
@@ -408,7 +413,7 @@ func (r *Replica) deadlocked() bool {
 			supporters = append(supporters, member.Replica)
 		}
 	}
-	return !r.known.IsMajority(supporters)
+	return r.known.IsMajority(supporters)
 }
 
 // mayComeToAgree says whether a peer could still take this diverged node's side. One that is away may.

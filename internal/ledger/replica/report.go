@@ -51,6 +51,8 @@ type Report struct {
 	// and that a majority is with the sender.
 	LogDiffers bool `json:",omitzero"`
 	Outvotes   bool `json:",omitzero"`
+	// MayOutvote says that they differ, and that a majority may yet come to be with the sender.
+	MayOutvote bool `json:",omitzero"`
 
 	// Request is a change that an operator has asked the sender for, and Refusal the leader's answer to the receiver's.
 	Request *Request `json:",omitempty"`

@@ -272,6 +272,20 @@ func TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide(t *testing.T) {
 			w.wantOperator(false, leader, others[0])
 		})
 	})
+	t.Run("the other two agree but are slow to elect a leader", func(t *testing.T) {
+		eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+			b, c := others[0], others[1]
+			w.fork(a, b, c, time.Second)
+			w.run(time.Second)
+			heal := w.cut([]*node{a, b}, []*node{a, b})
+			w.run(3 * time.Second)
+			c.start()
+			w.silent(w.nodes...)
+			w.wantOperator(false, w.nodes...)
+			heal()
+			w.awaitOutvoted(c)
+		})
+	})
 	t.Run("no two states agree", func(t *testing.T) {
 		eachSeed(t, 3, ms, func(w *world, _ *node, others []*node) {
 			w.divergent = true
