@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -160,8 +161,15 @@ func TestTheScrubMendsEveryStoreAndSaysWhereTheDamagedFilesAre(t *testing.T) {
 		}
 		return nil
 	})
+	// The scrub may still be finding damaged payloads, and can put another file there while the directory is being emptied.
+	l.eventually("the removal of the damaged files", func() error {
+		err := os.RemoveAll(aside)
+		if !errors.Is(err, syscall.ENOTEMPTY) {
+			l.must(err)
+		}
+		return err
+	})
 	// A node whose disk was still damaged would have no vote after a restart, and could not serve beside a dead one.
-	l.must(os.RemoveAll(aside))
 	l.begin(cluster.Kill, 2)
 	l.must(l.begin(cluster.Kill, 1).End())
 	l.must(l.WaitSound(l.ctx))

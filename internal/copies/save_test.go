@@ -117,6 +117,34 @@ func TestAnotherReplicaDoesNotCountAndANewMembershipEndsTheWait(t *testing.T) {
 	}
 }
 
+// saveAmongHeardPeers gives the outcome of a Save that counted no peer as out. Beside a full disk, Save rightly gives up
+// on a peer that has been silent for too long, as any can be on a busy machine. The test fails if that peer was not.
+func saveAmongHeardPeers(t *testing.T, n *node) (err error) {
+	t.Helper()
+	eventually(t, "a save that hears every peer", func() bool {
+		heardBefore := map[string]time.Time{}
+		members := n.Membership().Members
+		for i := range members {
+			if members[i].Name != n.self {
+				heardBefore[members[i].Name] = *n.linkTo(&members[i]).heard.Load()
+			}
+		}
+		_, err = n.save(t.Context(), newItems(1, 100))
+		var noRoom *NoRoom
+		if !errors.As(err, &noRoom) {
+			return true
+		}
+		for _, name := range noRoom.Out {
+			heard, isPeer := heardBefore[name]
+			if !isPeer || time.Since(heard) <= silence {
+				t.Fatalf("%s was not silent: %v", name, err)
+			}
+		}
+		return len(noRoom.Out) == 0
+	})
+	return err
+}
+
 func TestFullDisksAreToldApart(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3, "")
@@ -129,17 +157,15 @@ func TestFullDisksAreToldApart(t *testing.T) {
 		eventually(t, "the store notices", func() bool { return n.store.Stats().Full == full })
 	}
 	setFull(nodes[0], true)
-	_, err := nodes[0].save(t.Context(), newItems(1, 100))
-	must(t, err)
+	must(t, saveAmongHeardPeers(t, nodes[0]))
 	setFull(nodes[1], true)
 	for _, n := range nodes {
-		if _, err := n.save(t.Context(), newItems(1, 100)); !errors.Is(err, payload.ErrDiskFull) {
+		if err := saveAmongHeardPeers(t, n); !errors.Is(err, payload.ErrDiskFull) {
 			t.Fatalf("with two of three full: %v", err)
 		}
 	}
 	setFull(nodes[1], false)
-	_, err = nodes[0].save(t.Context(), newItems(1, 100))
-	must(t, err)
+	must(t, saveAmongHeardPeers(t, nodes[0]))
 }
 
 func TestAFullDiskBesideANodeThatIsNotSoundEndsTheWait(t *testing.T) {
