@@ -17,7 +17,7 @@ import (
 const (
 	maxLabelShards = 128
 	maxLabelValues = 1 << 20
-	// labelsAtOnce lets the reads of one request share barriers and cores, without taking all of a node's.
+	// labelsAtOnce lets the reads of one request share cores, without taking all of a node's.
 	labelsAtOnce = 8
 )
 
@@ -54,6 +54,12 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err := reserve(w, 2*len(queries)*partBytes); err != nil {
 		return err
 	}
+	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
+	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
+	barrier, err := a.node.Barrier()
+	if err != nil {
+		return err
+	}
 	parts := make([][]byte, len(queries))
 	reads, failed := errgroup.WithContext(r.Context())
 	reads.SetLimit(labelsAtOnce)
@@ -67,7 +73,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 			q.Reserve = func(shape wire.Shape, receipts int) error {
 				return a.resize(&working, c, versionBytes(q, shape, receipts))
 			}
-			err := a.node.Version(c, q, func(v *wire.Version) {
+			err := a.node.VersionAfter(barrier, c, q, func(v *wire.Version) {
 				a.node.Recent.Read()
 				parts[i] = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 				binary.LittleEndian.PutUint32(parts[i], uint32(len(parts[i])-4))

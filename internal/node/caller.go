@@ -13,25 +13,53 @@ type Caller struct {
 	Of string
 }
 
-// current runs f on a state that has everything committed before the call.
-func (n *Node) current(f func(*exchange.State) error) error {
+// A Barrier shows that this node has applied everything that was committed before some moment. Any number of reads
+// may follow one, provided that their request had arrived by that moment.
+type Barrier struct {
+	// resets is the machine's count from before. A state that has been reset since may be older than the barrier.
+	resets uint64
+}
+
+// Barrier waits until this node has applied everything that was committed before the call.
+func (n *Node) Barrier() (Barrier, error) {
 	ctx, cancel := n.inContact()
 	defer cancel()
-	resets := n.Machine.Resets()
-	err := n.Ledger.Barrier(ctx)
-	if err == nil {
-		n.Machine.View(func(s *exchange.State) {
-			if err = machine.ErrReset; n.Machine.Resets() == resets {
-				err = f(s)
-			}
-		})
-	}
+	b := Barrier{resets: n.Machine.Resets()}
+	return b, n.refusal(n.Ledger.Barrier(ctx))
+}
+
+// after runs f on a state that is no older than the barrier.
+func (n *Node) after(b Barrier, f func(*exchange.State) error) error {
+	err := machine.ErrReset
+	n.Machine.View(func(s *exchange.State) {
+		if n.Machine.Resets() == b.resets {
+			err = f(s)
+		}
+	})
 	return n.refusal(err)
+}
+
+// current runs f on a state that has everything committed before the call.
+func (n *Node) current(f func(*exchange.State) error) error {
+	b, err := n.Barrier()
+	if err != nil {
+		return err
+	}
+	return n.after(b, f)
 }
 
 // Read runs f on the caller's exchange as it is now, under the terms of Machine.View.
 func (n *Node) Read(c Caller, f func(*exchange.Exchange) error) error {
-	return n.current(func(s *exchange.State) error {
+	b, err := n.Barrier()
+	if err != nil {
+		return err
+	}
+	return n.readAfter(b, c, f)
+}
+
+// readAfter is Read for a request that has passed a barrier already.
+func (n *Node) readAfter(b Barrier, c Caller, f func(*exchange.Exchange) error) error {
+	return n.after(b, func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal != nil {
 			return refusal

@@ -35,6 +35,15 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // Version passes the version asked for to use, which must not keep it.
 func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
+	b, err := n.Barrier()
+	if err != nil {
+		return err
+	}
+	return n.VersionAfter(b, c, q, use)
+}
+
+// VersionAfter is Version for a request that has passed a barrier already.
+func (n *Node) VersionAfter(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
 	archive := n.Machine.Archive()
 	r := readings.Get().(*reading)
 	defer readings.Put(r)
@@ -42,7 +51,7 @@ func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
 	var past *exchange.Past
 	var had uint64
 	v := &r.version
-	err := n.Read(c, func(e *exchange.Exchange) error {
+	err := n.readAfter(b, c, func(e *exchange.Exchange) error {
 		refusal := e.CheckShard(q.Shard)
 		if refusal != nil {
 			return refusal
