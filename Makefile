@@ -4,10 +4,11 @@ VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
+FLOODS := TestNoCallerCanStopTheOthers
 # Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -19,7 +20,7 @@ demo:
 study: bin/logitx .venv/installed-examples
 	PYTHONPATH=examples $(VENV)/python -m network.study
 
-test: lint-go lint-python test-go test-python test-examples
+test: lint-go lint-python test-go test-floods test-python test-examples
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
@@ -27,7 +28,11 @@ lint-go: $(STATICCHECK)
 	$(STATICCHECK) ./...
 
 test-go:
-	go test -race -timeout 14m ./...
+	go test -race -timeout 14m -skip '$(FLOODS)' ./...
+
+# This test times a flooded node's answers, so no other test may compete with the node for processors.
+test-floods:
+	go test -race -timeout 14m -run '$(FLOODS)' ./cmd/logitx
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
