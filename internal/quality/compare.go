@@ -292,7 +292,7 @@ func compare(own *party, peers []*party) (c comparison, ok bool) {
 		return c, ok
 	}
 	c.correlation = upperMedian(correlations)
-	if c.correlation < unrelatedShare { // or else no agreement among the peers could make it a fault
+	if c.correlation < mostCorrelation/float64(screening) { // or else no agreement among the peers could make it a fault
 		c.peerCorrelation = peerCorrelation(peers)
 		c.doubtful = true
 	}

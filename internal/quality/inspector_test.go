@@ -174,6 +174,15 @@ func TestModelsThatImproveAreNotWarnedAbout(t *testing.T) {
 	}
 }
 
+// A clinic's first model may have a correlation of 0.2 with the hospitals, and its second be scored before anyone has looked.
+func TestAVeryWeakFirstModelIsNotTakenForRowsOutOfOrder(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(4, 0)
+	n.publish("clinic", n.Honest(50, 4))
+	n.score("clinic", n.Honest(51, 0.6))
+	n.want(warnings{})
+}
+
 func TestShardsThatAreHarderThanTheValidationSetAccuseNobody(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	for i := range uint64(6) {

@@ -27,7 +27,9 @@ const (
 	wildEvidence = 10.0
 
 	// An upload is unrelated to its peers' if its correlation with them is correlationErrors standard errors below a
-	// share of theirs with each other, provided that theirs is at least leastPeerCorrelation.
+	// share of theirs with each other, provided that theirs is at least leastPeerCorrelation. It must also be under
+	// mostCorrelation, since a very weak model can be as low as 0.2, and rows that are out of order give 0.
+	mostCorrelation      = 0.1
 	unrelatedShare       = 0.35
 	correlationErrors    = 3.0
 	leastPeerCorrelation = 0.3
@@ -124,7 +126,7 @@ func (c *comparison) disagreeingClass(s strictness) (worst int, found bool) {
 
 func (c *comparison) unrelated(s strictness) bool {
 	standardError := 1 / math.Sqrt(float64(c.items*min(c.classes, independentClasses)))
-	return c.peerCorrelation >= leastPeerCorrelation &&
+	return c.peerCorrelation >= leastPeerCorrelation && c.correlation < mostCorrelation/min(float64(s), 1) &&
 		c.correlation+float64(s)*correlationErrors*standardError < unrelatedShare*c.peerCorrelation
 }
 

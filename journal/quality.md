@@ -1,0 +1,117 @@
+# Showing the quality of the consensus, and naming faulty sites
+
+The leader samples each site's uploads, and warns about a site whose uploads are much further from its peers' than its
+validation predictions are from theirs. The ledger keeps the predictions, the warnings and the trend of the AUROC, so that
+every node gives the same answer and none of it is lost with a node.
+
+[docs/quality.md](../docs/quality.md) is the operator's guide. Every figure here was measured on a shared 32-core machine that was
+heavily loaded by other work, unless it is marked as an earlier experiment.
+
+## The problem
+
+Outside testing showed that one hospital with its rows out of order could ruin the labels, and that nothing told the operator.
+The [vote](consensus-rule.md) now limits the harm, but a faulty site must still be found before there are two.
+The AUROC on the validation set cannot find it, because the fault is only in the uploads.
+
+## What to compare
+
+An earlier experiment, not repeated here, divided a site's distance from the median voice on the shards by the same distance
+on the validation set, after calibration. Honest sites had 0.99 to 1.03, and shuffled rows 2.5 to 3.1. We kept the ratio, and changed three things.
+
+**Pairs, not the median voice.** The median on a shard is of whoever has uploaded it so far, and that on the validation set is of
+everyone. Their ratio would depend on the order of arrival and on the schedule. So a site is compared with each peer, on the
+shard and on the validation set, and is given the lower median of those ratios. This costs contrast: shuffled rows give 1.7 to 2.3.
+But any two peers will do, and a minority of bad peers cannot raise the figure.
+
+**No calibration.** A site is told of its warnings, and may upload as often as it likes. If the threshold were in calibrated values, it could
+search for its own calibration, which is fitted to the labels. Values are therefore standardised by the mean and spread of the site's own validation
+predictions. In numpy, with calibration, honest sites had 0.96 to 1.05 and shuffled rows 1.6 to 2.3, so nothing was lost.
+`TestWhatASiteIsToldDoesNotDependOnTheLabels` replaces the labels, and requires that every site is told exactly the same.
+The two warnings that do need the labels go only to administrators.
+
+**No alarm for a low ratio.** Sites train on the consensus of their shards, so they agree more there than on the validation set.
+Among sites that were learning we saw ratios down to 0.74, and none above 1.06 in 770 comparisons of like with like.
+
+## The thresholds
+
+| warning | threshold | why |
+| --- | --- | --- |
+| `uploads_disagree` | a ratio over 1.2 in several uploads, or 1.3 in one; and five standard errors over 1.1 | Honest real models reach 1.07. The standard error protects small shards and validation sets |
+| the same, in one class | 1.35 in several uploads, or 1.57 in one, and the same standard errors | One class of 14 out of order gives at most 1.11 over all classes |
+| the same, when the predictions are not of the uploading model | 2.0 if the model inherits its score; otherwise the upload must also be unrelated to its peers | A learning clinic's old uploads reached 2.2 against its new predictions |
+| `wild_values` | values 4 standard deviations from the peers', on 0.5% more than twice the share that the validation set shows, with odds of e^10 against chance | A fixed share would accuse any weak model beside strong ones |
+| `far_from_others` | a correlation under 0.1, and well under a third of the peers' own | Real models have 0.6 to 0.85 with each other, and shuffled rows have 0 |
+| `offset` | 1.2 logits between the prevalences that two hospitals imply | The real models' mean logits differ by at most 0.5, and `pos_weight` adds about 2.7 |
+| `no_skill` | a mean AUROC under 0.55 | The median real model has 0.70 |
+| `too_good` | five times the odds of the third best other hospital, which is 0.93 beside 0.73 | A judgement, not a measurement: it leaves room for one hospital that is really much better |
+
+A ratio is divided by that of the peers that agree best with each other, if theirs is above 1. A shard of harder items then accuses nobody.
+A warning that has been given stands on half of the evidence, for as long as the upload that earned it is live.
+
+## How well it works
+
+Eight real chest X-ray models were the hospitals, with 2,000 validation items. Each case ran 48 times against the real rules and
+the real inspector, in one process. Every run had another draw of the rows and another order of arrival, and 1, 2, 5 or 47 shards
+of 500. The warnings were read five times a second from the first arrival on.
+
+| case | faulty sites named | their ratio | sound sites named at any time |
+| --- | --- | --- | --- |
+| no fault | | | 0 |
+| all, or half, shifted as by `pos_weight` | | | 0 |
+| a hospital's rows are out of order | 48 of 48 | 1.7 to 2.3 | 0 |
+| only in one class | 48 of 48 | | 0 |
+| a hospital inverts its uploads | 48 of 48 | 10 to 15 | 0 |
+| it uploads probabilities as logits | 48 of 48 | 5.1 to 7.7 | 0 |
+| a clinic inverts its uploads | 48 of 48 | 10 to 16 | 0 |
+| and knows the validation labels | 48 of 48 | 5.1 to 7.3 | 0 |
+| that first hospital and an inverting clinic together | 96 of 96 | | 0 |
+| a hospital plants a finding on 1% of items | **35 of 48** | | 0 |
+| no validation set: no fault | | | 0 |
+| rows out of order, or an inverting clinic | 96 of 96 | | 0 |
+| three hospitals are shifted | 144 of 144 | | **92**, and 0 at the end |
+
+One shard has only five planted values, which is too few to accuse anyone; a quarter of the runs had one shard. Without a validation set nothing says which
+hospitals are the shifted ones, so while those are the majority of the arrivals the others are named. The sentence says only that they differ.
+[real-predictions.md](real-predictions.md) has the same faults, and liars that are tuned against the warnings, through a running cluster.
+
+With synthetic honest sites of seven shapes, from 20 items of one class to 500 of 14, none of 6,720 sites had a warning.
+
+On six nodes in three zones, under `workloads/lanternway.toml` in another exchange, a lying clinic was named 0.6 to 1.4 s after it began to upload, and cleared
+1.8 to 3.0 s after it began to upload again. When the leader was killed right after the lie, it took 2.3 s. None of the load's 634 sites had a warning.
+
+## Where the predictions live
+
+| option | why not |
+| --- | --- |
+| in the site's profile | Every new plan or model would write 28 kB again |
+| in the leader's memory | A new leader could judge nobody until every site had been scored again |
+| in the payload store | It would spare the log, but payloads belong to shards: zones, repair, losses, quotas and backups would all need a second kind |
+| **in a row of their own, carried by the score's command** | Chosen. Snapshots, backups and the state's hash then cover them like any other row |
+
+At 634 sites that is 18 MB of state, which makes a pass of the hash about 35 s longer. The log carries the same 18 MB in each generation, which is 10 kB/s at 30 minutes.
+At 20,000 sites it would be 560 MB, so clinics beyond the first 32 MiB keep 4 kB each, and the total is 110 MB. These sizes are arithmetic; we did not run 20,000 sites.
+
+## What it costs
+
+The upload path gains one comparison and one store, which remember a site's latest shards. All else runs beside it, within a fixed
+budget of 2,000 payloads a second. A look at a sound site takes 0.4 ms, and the AUROCs of 634 sites take 12 ms.
+These are shares of a node's processor time, from `logitx bench --profile`:
+
+| | lanternway, first version | lanternway, now | headline, now |
+| --- | --- | --- | --- |
+| remembering the latest shards, on every node | | 0.02% | |
+| decoding commands, on every node's applying goroutine | 3.6 to 4.2% | 0.3 to 0.4% | |
+| summarising a scored model, on the node that takes it | 0.6 to 0.7% | 0.6 to 0.8% | no validation set |
+| the looks, on the leader only | 5.5% | 4.3% | 5.0% |
+| the looks, as a share of all three nodes | 1.9% | 1.5% | 1.7% |
+
+The looks take about a tenth of one core. The headline run sustained its 25,000 uploads a second, with a p99 of 165 ms. The lanternway runs were offered as many, but counted
+18,000 to 20,000 a second on a machine whose load average was about 100. We have no run without the inspector to compare them with.
+
+## Wrong guesses
+
+- **That JSON would do for the predictions.** Decoding it took a tenth of the time of the one goroutine that applies the log. They are now binary, in the log and on disk.
+- **That one ratio over all classes was enough.** It found 2 of 48 hospitals with one class out of order.
+- **That three peers were enough for a first look.** Two shifted or broken peers of three hid a third, and 35 of 144 shifted hospitals went unnamed. A first look that leaves a doubt now takes seven.
+- **That a correlation under a third of the peers' means a fault.** The demo once named an honest clinic in its first seconds. We did not catch that again, but other first
+  models had a correlation of 0.28, and a test with one at 0.2 was named in the same words. The limit of 0.1 comes from that.
