@@ -46,6 +46,11 @@ func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx contex
 	if err != nil {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}
+	return Serve(self, listener, tlsConfig, dial), nil
+}
+
+// Serve is Listen on a port that is open already.
+func Serve(self string, listener net.Listener, tlsConfig *tls.Config, dial func(ctx context.Context, node, addr string) (net.Conn, error)) *Network {
 	if dial == nil {
 		dial = func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -64,7 +69,7 @@ func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx contex
 	// These turns are apart from the public port's, so that a crowd of sites never delays a peer.
 	n.acceptTLS = guard.PaceHandshakes(n.tls, runtime.GOMAXPROCS(0)/4)
 	n.handlers.Go(n.accept)
-	return n, nil
+	return n
 }
 
 // Addr is the address that the network listens on.

@@ -18,7 +18,7 @@ const (
 )
 
 // listen opens a port for HTTP.
-func listen(address string, limits guard.Limits, log *slog.Logger) (*guard.Port, error) {
+func listen(address string, limits guard.Limits, log *slog.Logger, wrap func(net.Listener) net.Listener) (*guard.Port, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func listen(address string, limits guard.Limits, log *slog.Logger) (*guard.Port,
 	if err := guard.LimitUnsent(listener.(*net.TCPListener), unsentBytes); err != nil {
 		log.Info("the kernel will buffer more for callers that do not read", "address", address, "error", err)
 	}
-	return guard.Limit(listener, limits), nil
+	return guard.Limit(wrap(listener), limits), nil
 }
 
 // watchLimit reports the hits of a limit in the metrics and, until ctx ends, in the log.

@@ -22,7 +22,7 @@ func serveMonitor(ctx context.Context, cfg *config.Node, env Env, handler http.H
 	if cfg.MonitorListen == "" {
 		return nil
 	}
-	port, err := listen(cfg.MonitorListen, guard.Limits{Connections: guard.MonitorConnections(), Bytes: monitorBytes}, env.Log)
+	port, err := listen(cfg.MonitorListen, guard.Limits{Connections: guard.MonitorConnections(), Bytes: monitorBytes}, env.Log, env.WrapListener)
 	if err != nil {
 		return fmt.Errorf("opening the port for monitoring: %w", err)
 	}

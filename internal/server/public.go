@@ -37,7 +37,7 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 		return err
 	}
 	tlsConfig.Time, tlsConfig.NextProtos = env.WallClock, []string{"h2", "http/1.1"}
-	port, err := listen(cfg.PublicListen, guard.Limits{Connections: guard.PublicConnections(), Bytes: unprotectedBytes}, env.Log)
+	port, err := listen(cfg.PublicListen, guard.Limits{Connections: guard.PublicConnections(), Bytes: unprotectedBytes}, env.Log, env.WrapListener)
 	if err != nil {
 		return fmt.Errorf("opening the port for clients: %w", err)
 	}

@@ -40,9 +40,11 @@ const (
 type Env struct {
 	FS vfs.FS
 	// Dial reaches other nodes.
-	Dial      func(ctx context.Context, node, addr string) (net.Conn, error)
-	WallClock func() time.Time
-	Log       *slog.Logger
+	Dial func(ctx context.Context, node, addr string) (net.Conn, error)
+	// WrapListener is given each port that the node opens.
+	WrapListener func(net.Listener) net.Listener
+	WallClock    func() time.Time
+	Log          *slog.Logger
 	// KeepLogBytes is how far a node may fall behind before it needs a snapshot.
 	KeepLogBytes int
 	// SegmentBytes is the size of a file of payloads.
@@ -63,6 +65,9 @@ func (env Env) withDefaults() Env {
 	env.ScrubEvery = cmp.Or(env.ScrubEvery, integrity.DefaultScrubEvery)
 	if env.WallClock == nil {
 		env.WallClock = time.Now
+	}
+	if env.WrapListener == nil {
+		env.WrapListener = func(l net.Listener) net.Listener { return l }
 	}
 	return env
 }
@@ -138,10 +143,11 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 		return err
 	}
 	peerTLS.Time = env.WallClock
-	network, err := peer.Listen(cfg.Name, cfg.PeerListen, peerTLS, env.Dial)
+	peerPort, err := net.Listen("tcp", cfg.PeerListen)
 	if err != nil {
 		return fmt.Errorf("opening the port for other nodes: %w", err)
 	}
+	network := peer.Serve(cfg.Name, env.WrapListener(peerPort), peerTLS, env.Dial)
 	defer network.Close()
 	l, err := ledger.Open(ledger.Config{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, LedgerDir), WitnessDir: cfg.WitnessDir, Cluster: cfg.Cluster,

@@ -17,6 +17,7 @@ func (r *run) plan() (plan []cluster.Fault) {
 	for _, e := range r.w.NodeEvents() {
 		plan = append(plan, cluster.Fault{
 			At: e.At, For: e.For, Do: cluster.Kind(e.Do), Target: string(e.Target), Peer: string(e.Peer), By: e.By, Age: e.Age,
+			Kbit: e.Kbit, Cores: e.Cores,
 		})
 	}
 	return plan
@@ -55,6 +56,9 @@ func (r *run) playFaults(ctx context.Context) (err error) {
 // returnTime is how long a node may take to be sound again once a fault is lifted.
 const returnTime = 10 * time.Second
 
+// excusesNothing has the faults under which a node still counts as sound.
+var excusesNothing = []cluster.Kind{cluster.Slow, cluster.Throttle, cluster.Starve, cluster.Skew, history.Membership}
+
 // withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been sound.
 // With zones, each of them stands for a node, and is out if any of its nodes is.
 func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) []load.Span {
@@ -62,7 +66,7 @@ func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) 
 	out := map[int][]load.Span{} // by node
 	var edges []time.Duration
 	for _, s := range spans {
-		if s.Fault.Do == cluster.Slow || s.Fault.Do == cluster.Skew || s.Fault.Do == history.Membership {
+		if slices.Contains(excusesNothing, s.Fault.Do) {
 			continue
 		}
 		span := load.Span{From: s.Began.Sub(start), To: s.Ended.Sub(start)}

@@ -27,8 +27,8 @@ const nodeCommand = "lab-node"
 
 // hooks says which parts of a node's world can be made to fail.
 type hooks struct {
-	Record, Trouble, Silence, Clock bool
-	MaxAge                          time.Duration
+	Record, Trouble, Silence, Clock, Throttle bool
+	MaxAge                                    time.Duration
 }
 
 // launch is all that a node's process is told.
@@ -122,7 +122,28 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 			return links[numberOf(node)].Dial(ctx, "tcp", addr)
 		}
 	}
+	if l.Throttle {
+		throttleNetwork(&env, &s.throttles[self])
+	}
 	return env
+}
+
+// throttleNetwork puts every connection of a node behind t, whichever end opened it.
+func throttleNetwork(env *server.Env, t *link.Throttle) {
+	env.WrapListener = t.Listener
+	dial := env.Dial
+	if dial == nil {
+		dial = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	env.Dial = func(ctx context.Context, node, addr string) (net.Conn, error) {
+		c, err := dial(ctx, node, addr)
+		if err != nil {
+			return nil, err
+		}
+		return t.Conn(c), nil
+	}
 }
 
 func profileUntilTerminated(prefix string) error {

@@ -33,6 +33,10 @@ const (
 	// Slow makes each sync take By longer, and Skew shifts the wall clock By that much.
 	Slow Kind = "slow"
 	Skew Kind = "skew"
+	// Throttle makes all of a node's traffic, with peers and with clients, share Kbit each way.
+	Throttle Kind = "throttle"
+	// Starve gives a node only so many Cores of processor time.
+	Starve Kind = "starve"
 	// Hang blocks every read, write and sync of the disk until the fault ends. The process goes on.
 	Hang Kind = "hang"
 	// FailSync fails every sync. A node that stops is started again when the fault ends.
@@ -84,6 +88,9 @@ type Fault struct {
 	Peer string        `json:"peer,omitempty"`
 	By   time.Duration `json:"by,omitempty"`
 	Age  time.Duration `json:"age,omitempty"`
+	// Kbit is the speed of a Throttle, and Cores the allowance of a Starve.
+	Kbit  float64 `json:"kbit,omitempty"`
+	Cores float64 `json:"cores,omitempty"`
 	// Total makes a PowerCut lose all that was not synced, where it would leave that to chance.
 	Total bool `json:"total,omitempty"`
 	// Reboot makes a Kill, Wipe or Rollback lose a rollback marker that is in memory, as a machine does that is restarted.
@@ -97,7 +104,7 @@ type Fault struct {
 
 // hooksFor returns the hooks that a cluster's plan needs.
 func hooksFor(o Options) hooks {
-	h := hooks{Record: o.AllFaults, Trouble: o.AllFaults, Silence: o.AllFaults, Clock: o.AllFaults}
+	h := hooks{Record: o.AllFaults, Trouble: o.AllFaults, Silence: o.AllFaults, Clock: o.AllFaults, Throttle: o.AllFaults}
 	for _, f := range o.Plan {
 		h.MaxAge = max(h.MaxAge, f.Age)
 		if hook := h.of(f.Do); hook != nil {
@@ -118,6 +125,8 @@ func (h *hooks) of(kind Kind) *bool {
 		return &h.Silence
 	case Skew:
 		return &h.Clock
+	case Throttle:
+		return &h.Throttle
 	}
 	return nil
 }

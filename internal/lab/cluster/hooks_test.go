@@ -35,6 +35,12 @@ func TestEachHookReachesTheNode(t *testing.T) {
 			t.Errorf("a write to a slow disk took %v", took)
 		}
 	})
+	during(Fault{Do: Throttle, Kbit: 40}, func() {
+		// The handshake alone brings more than 1,500 bytes to the node.
+		if took := write(t, c, "throttled"); took < 300*time.Millisecond {
+			t.Errorf("a write over a narrow link took %v", took)
+		}
+	})
 	during(Fault{Do: Skew, By: -48 * time.Hour}, func() {
 		write(t, c, "skewed")
 		acts := must(admin.AuditLog(patient(t)))
@@ -58,4 +64,26 @@ func TestALinkLiesBetweenNodes(t *testing.T) {
 	if took := write(t, c, "far"); took < rtt {
 		t.Errorf("a write to both nodes took %v", took)
 	}
+}
+
+func TestAStarvedNodeGetsOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	const cores = 0.05
+	c := StartTest(t, Options{Nodes: 1})
+	admin := must(c.client())
+	defer admin.Close()
+	starving := begin(t, c, Fault{Do: Starve, Target: All, Cores: cores})
+	began := time.Now()
+	before := c.Usage().CPU
+	var used time.Duration
+	for used < 200*time.Millisecond {
+		must(admin.StatusAt(patient(t), 0))
+		used = c.Usage().CPU - before
+	}
+	// The margin is for the first allowance, for what is overdrawn, and for the coarse figures of Usage.
+	if share := used.Seconds() / time.Since(began).Seconds(); share > 2*cores {
+		t.Errorf("a node that may use %v cores used %.2f", cores, share)
+	}
+	ensure(starving.End())
+	write(t, c, "fed")
 }

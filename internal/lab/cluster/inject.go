@@ -42,6 +42,18 @@ func (a *Active) apply(n *node, step int) error {
 		}
 	case Slow:
 		trouble.SyncDelayNanos.Add(int64(step) * int64(f.By))
+	case Throttle:
+		if step > 0 {
+			s.throttles[n.number].Limit(f.Kbit)
+		} else {
+			s.throttles[n.number].Lift(f.Kbit)
+		}
+	case Starve:
+		if i := slices.Index(a.nodes, n); step > 0 {
+			a.lifts[i] = n.starve(f.Cores)
+		} else {
+			a.lifts[i]()
+		}
 	case Hang:
 		trouble.Hanging.Add(int32(step))
 	case Skew:
@@ -70,7 +82,7 @@ func (a *Active) apply(n *node, step int) error {
 func (a *Active) failReads(n *node, step int) (err error) {
 	i := slices.Index(a.nodes, n)
 	if step < 0 {
-		if end := a.endReadFaults[i]; end != nil {
+		if end := a.lifts[i]; end != nil {
 			end()
 		}
 		return nil
@@ -85,7 +97,7 @@ func (a *Active) failReads(n *node, step int) (err error) {
 			return nil // a node that has no data yet has no sector to lose, which is no failure of the plan
 		}
 	}
-	a.endReadFaults[i], err = n.cluster.switches.trouble[n.number].Reads.Begin(fault)
+	a.lifts[i], err = n.cluster.switches.trouble[n.number].Reads.Begin(fault)
 	return err
 }
 

@@ -28,7 +28,9 @@ type node struct {
 
 	mu            sync.Mutex
 	downs, pauses int
-	process       *local.Process
+	// starved counts the Starve faults whose allowance the process has used up for now.
+	starved int
+	process *local.Process
 	// ended is what the earlier processes used.
 	ended Usage
 }
@@ -61,12 +63,16 @@ func (n *node) change(apply func()) error {
 			return fmt.Errorf("starting %s: %w", n.address.Name, err)
 		}
 	}
-	if n.pauses > 0 {
+	n.stopOrContinue()
+	return nil
+}
+
+func (n *node) stopOrContinue() {
+	if n.pauses > 0 || n.starved > 0 {
 		n.process.Signal(syscall.SIGSTOP)
 	} else {
 		n.process.Signal(syscall.SIGCONT)
 	}
-	return nil
 }
 
 func (n *node) start() error {
@@ -163,6 +169,7 @@ func (n *node) announceShutdown() {
 	if n.process == nil || n.pauses > 0 {
 		return
 	}
+	n.process.Signal(syscall.SIGCONT) // a Starve cannot wake it while the lock is held
 	timeout := time.After(shutdownTimeout)
 	for {
 		n.process.Signal(server.GoingDownSignal)

@@ -30,8 +30,8 @@ type Active struct {
 	peers  []int
 	ending sync.Once
 	serial uint64
-	// endReadFaults has what lifts the fault from each of nodes, if it is one that fails reads.
-	endReadFaults []func()
+	// lifts has what lifts the fault from each of nodes, if it is a Starve or one that fails reads.
+	lifts []func()
 }
 
 // Begin puts a fault in force now, whatever its At, and until End, whatever its For.
@@ -48,6 +48,9 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 	if hook := c.hooks.of(f.Do); hook != nil && !*hook {
 		return nil, errors.New("the cluster's plan has no such fault, so its nodes lack the hook")
 	}
+	if f.Do == Throttle && f.Kbit <= 0 || f.Do == Starve && f.Cores <= 0 {
+		return nil, errors.New("a throttle needs a speed, and a starve some cores")
+	}
 	a := &Active{Span: Span{Fault: f}, serial: serial}
 	if a.nodes, err = c.pick(ctx, f.Target, rand.New(rand.NewPCG(c.options.Seed, serial<<8))); err != nil {
 		return nil, err
@@ -56,7 +59,7 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 		a.Nodes = append(a.Nodes, n.number)
 	}
 	slices.Sort(a.Nodes)
-	a.endReadFaults = make([]func(), len(a.nodes))
+	a.lifts = make([]func(), len(a.nodes))
 	if err := a.findPeers(len(c.all())); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternway/logitx/internal/lab/disk"
+	"github.com/lanternway/logitx/internal/lab/link"
 )
 
 const maxNodes = 32
@@ -19,6 +20,7 @@ const maxNodes = 32
 type switches struct {
 	trouble   [maxNodes + 1]disk.Trouble
 	skewNanos [maxNodes + 1]atomic.Int64
+	throttles [maxNodes + 1]link.Throttle
 	// silences counts the faults that drop what one node sends to another: [from][to].
 	silences [maxNodes + 1][maxNodes + 1]atomic.Int32
 	// busyUntil lets two nodes share the speed of the link between them, whichever of them dialled.

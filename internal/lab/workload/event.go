@@ -16,6 +16,10 @@ type Event struct {
 	Age time.Duration `toml:"age"`
 	// By is the delay of Slow, or the signed shift of Skew.
 	By time.Duration `toml:"by"`
+	// Kbit is the speed of Throttle, each way.
+	Kbit float64 `toml:"kbit"`
+	// Cores is the processor time that Starve leaves.
+	Cores float64 `toml:"cores"`
 	// Peer is whose packets a Cut drops: a number, or All.
 	Peer Target `toml:"peer"`
 }
@@ -34,6 +38,8 @@ const (
 	Isolate  Action = "isolate"
 	Cut      Action = "cut"
 	Slow     Action = "slow"
+	Throttle Action = "throttle"
+	Starve   Action = "starve"
 	Skew     Action = "skew"
 	Wipe     Action = "wipe"
 )

@@ -72,6 +72,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"[[events]]\ndo = \"kill\"\ntarget = 2":          "target",
 		"[[events]]\ndo = \"outage\"\ntarget = \"gone\"": "no site group",
 		"[[events]]\ndo = \"cut\"\ntarget = 1":           "peer",
+		"[[events]]\ndo = \"throttle\"\ntarget = 1":      "kbit",
+		"[[events]]\ndo = \"starve\"\ntarget = 1":        "cores",
 		"[[events]]\ndo = \"melt\"\ntarget = 1":          "no such action",
 	} {
 		if _, err := Parse(least + text); err == nil || !strings.Contains(err.Error(), want) {
