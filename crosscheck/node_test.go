@@ -60,6 +60,7 @@ func recordOneNode(t *testing.T) *record.Record {
 	admin = node.found("restore", "--backup", backup.ID)
 	check(t, l.Resume(ctx, admin, record.Sequel{From: backup.Start, To: backup.End}, func() error { return nil }))
 	kept.Check(ctx, admin, l.Record)
+	kept.Check(ctx, admin, l.Record) // this one finds the upload that the first has made
 	lost := new(record.Record)
 	if tooLate.Check(ctx, admin, lost); lost.Ops[0].Reason == "" {
 		t.Error("a keepsake that was made after the backup passed its check")

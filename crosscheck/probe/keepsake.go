@@ -75,10 +75,12 @@ func (k *Keepsake) look() map[string]any {
 	answers["the exchange"], answers["the manifest"] = ask(t.reader, "GET", "", nil), ask(t.reader, "GET", "/manifest", nil)
 	answers["a version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
 	standing := ask(t.b, "GET", "/site", nil)
-	// Each Check adds one live upload, and a restore takes those away again. So what must stay the same is the charge for each.
+	// Each Check adds one live upload, and a restore can take those away again. So the site's figures must follow the shards.
+	live := float64(k.liveUploads(turn))
 	usedBytes, _ := standing["used_bytes"].(float64)
 	receipts, _ := standing["receipts"].(float64)
-	answers["a site's bytes for each receipt"] = usedBytes / receipts
+	answers["a site's bytes for each upload"] = usedBytes / live
+	answers["a site's receipts for each upload"] = receipts / live
 	for _, changing := range []string{"addresses", "idle_s", "receipts", "used_bytes"} {
 		delete(standing, changing)
 	}
@@ -88,6 +90,20 @@ func (k *Keepsake) look() map[string]any {
 	t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{}, &plan), "yes")
 	answers["the assignments"] = slices.Sorted(slices.Values(plan.Shards))
 	return answers
+}
+
+// liveUploads counts site b's uploads in the newest versions, at the node of a turn: its first, and those that Check added.
+func (k *Keepsake) liveUploads(turn int) int {
+	count := 1
+	for shard := 1; shard <= k.shard; shard++ {
+		var version struct {
+			Receipts int `json:"receipt_count"`
+		}
+		k.t.turn = turn
+		k.t.want("a shard that a check added to", k.t.ask(k.t.reader, "GET", fmt.Sprint("/shards/", shard), nil, &version), "yes", "no_version")
+		count += version.Receipts
+	}
+	return count
 }
 
 func (k *Keepsake) auditLog() []any {

@@ -49,9 +49,10 @@ def test_a_broken_site_has_the_least_weight_even_if_first_and_is_told_why(cluste
         assert weights["broken"] == (0, 0, 0)
         assert (weights["sound"], weights["unscored"]) == ((128, 128, 128), (0, 0, 0))
         assert all("no skill" in w.why for w in broken.standing().weights)
+        assert [(w.quality_weight, w.positives, w.why) for w in sound.standing().weights] == [(128, 8, "")] * 3
         abstains, other, _ = unscored.standing().weights
         assert "abstains" in abstains.why
-        assert "validation" in other.why
+        assert "has no score" in other.why
 
 
 def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
