@@ -102,6 +102,16 @@ These are short runs of `logitx bench` with three nodes and the load generator a
 | `storm.toml`, 60 s at scale 0.5 | 200 backlogs, of which 80 at 256 kbit/s and 600 ms with loss | 0 of 512,200 | none |
 | `national.toml`, 20 s at scale 0.5, in two parts | 20,000 sites connected at once | 0 of 50,068 | none |
 
+## A reader that had no answer
+
+Once, beside all the other tests and at a load average of 130 on 32 cores, a reader of 128 shards' labels had no answer in 5 s under "zero window, version lists".
+We could not make that happen again: in eight runs of that flood at a load average of 80 to 90, the slowest answer took 0.9 s. So the machine was most of the cause.
+But in each of those runs a reader of labels was the slowest caller, and that was the node's doing. Each shard passed a read barrier of its own, eight at a time,
+so the request waited for sixteen round trips to the leader in a row. It now passes one barrier for all its shards.
+
+We ran the two builds at the same time, with both clusters and both floods confined to the same two cores. Over eight floods and two readers, the median
+of a reader's slowest answer fell from 0.94 s to 0.62 s, and the worst from 1.4 s to 1.1 s. `make test` now also runs the floods after the other Go tests, not beside them.
+
 ## What is left
 
 [docs/security.md](../docs/security.md#limits-on-strangers-and-on-sites) lists what these limits do not stop. The 400 MB is for a node with a small state: a flood adds to whatever

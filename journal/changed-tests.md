@@ -140,6 +140,38 @@ and every commit in between that took lines out of a new test.
   an [assumption of the fence](../docs/fence.md), and the node answered nothing, but no test covered it.
   The node now [fences itself and catches up](reading-ledger.md).
 
+## The changes that came with calibration and the vote
+
+Someone who wrote none of them read the reported changes, and the lines that were taken out of the other tests of processes, clients and checkers, up to cdf2775.
+The tests of `blend`, which were rewritten with the rule, were not compared line by line.
+
+### Tightened
+
+| change | what was wrong with it | what it is now |
+| --- | --- | --- |
+| The crosscheck's keepsake compared a site's bytes for each receipt, not its `used_bytes`. | The old check was indeed wrong: the probe adds an upload each time, so its second check in one history had to fail. But the new one took both figures from the same answer, and would have passed if an upload had gone from both. | Each figure is divided by the number of uploads that the shards themselves show. The crosscheck's own test now checks twice in one history. |
+| `test_weights.py` no longer looked at what a sound site is told, and took any advice with the word "validation" for an unscored one. Not reported. | The new rule needed neither change. | Both are checked exactly again. |
+
+### Kept
+
+| change | was the old test wrong or outdated? | is the new one as strict? |
+| --- | --- | --- |
+| When vanished sites return, hospitals may be moved. | Outdated. Moving nobody leaves the hospitals uneven, against the new goal. | Yes, for what moving costs: nobody may fetch a shard, no clinic may move, and the spread must end exactly even. A new test requires that nobody moves where the goal is met. |
+| The state's pinned hash, the transcripts of scores and caps, and the one-hot labels in `TestExchanges`. | Outdated. | Yes. The hash must also cover each new kind of row, and the old labels must be refused. |
+| `TestManySlotsAreKeptApart` lifts its sites' caps. | Outdated: a clinic's cap is now 8. | Yes. The caps are what they were, and so are the assertions. |
+| `test_lost.py` expects a quality weight of 32, and calibrated labels. | Outdated. A lone model is at the bar. | Stricter. A lost score would give 0, and the calibration's id must be kept too. |
+| A broken site that is alone on a shard gives labels, and beside a sound one the labels are judged by AUROC, not by value. Not reported. | Outdated: the least weight is no longer none, and the sound model is calibrated. | Looser by need. Both checkers recompute such labels bit for bit. |
+| A site is no longer told "capped at 16", so its positives are compared instead. Not reported. | Outdated. The advice went when every site came to have a cap. | Yes, for what is left. |
+| The demo has a liar, and torture has hospitals and scores. | No. | They only add. Torture's faults come from the same draws as before. |
+| The first draft of `TestPredictionsAndFiguresSurviveRestartsAndAWipedNode` expected a warning of an honest clinic. | Wrong, by its author's account. | It was changed before its first commit, so there is no earlier test to compare. |
+
+### Gaps that remain
+
+- **The lab's checker recomputes a version only if each of its receipts was in some list that was read,** since weights no longer follow from an upload.
+  It counts the others in `versions_unchecked`, and torture asks only that some version was checked. The crosscheck excuses such a version only in the exchange with a short horizon.
+- **Under load, neither checker knows the bar.** A quality weight that is wrongly low would pass there. Only the probes and the transcripts have the exact weights.
+- **The dashboard may have 1,268 elements with 634 sites, not 634.** This was not reported, and is no fault test. It still rules out an element for each shard, or a row for each site.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

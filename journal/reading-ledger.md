@@ -31,6 +31,7 @@ and only a sole voter can know that it is the one that is wrong.
 running and no two states alike, the headline was "It resumes by itself when they are back". The same was so when the node that could break the tie
 had lost its disk or needed a snapshot. A node now works out whether a majority could still come to agree with it. The first fix also said so
 in the second before a node was outvoted, when its stores were still open. The tests with real processes caught that, and it now waits for the verdict.
+At first it waited only 2 s for one, unless the others were serving, so a slow election brought the false alarm back. The others now say whether they may yet get a majority.
 Test: `TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide`.
 
 A node that went down while contested, and came back after the others had trimmed their logs, waited for ever in the same way. It still waits,
