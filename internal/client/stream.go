@@ -17,6 +17,8 @@ import (
 type stream struct {
 	*Uploader
 	conn *conn
+	// doubted is signalled when an idle stream begins to send to a node that another call has just found to be failing.
+	doubted chan struct{}
 
 	// These are guarded by the Uploader's mu.
 	flight []flying  // sent and unanswered, oldest first
@@ -41,7 +43,7 @@ var errLeft = errors.New("the client left the stream")
 // stream uses a connection until it fails or a better one is found, which it returns.
 // Whatever was unanswered is then back in the queue.
 func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
-	s := &stream{Uploader: u, conn: n, heard: time.Now()}
+	s := &stream{Uploader: u, conn: n, doubted: make(chan struct{}, 1), heard: time.Now()}
 	ctx, end := context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { s.send(ctx) })
@@ -140,10 +142,23 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 		}
 		if len(s.flight) == 0 {
 			s.heard, s.flowing = now, false
+			s.doubtIfShunned(now)
 		}
 		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
 	}
 	return ups, 0
+}
+
+// doubtIfShunned spares a site a second wait for the same node. A model's uploads follow its score, so if the score had
+// to wait out a silent node, the two waits would add up.
+func (s *stream) doubtIfShunned(now time.Time) {
+	if until := s.c.shunned[s.conn.node].Load(); until == nil || now.After(*until) {
+		return
+	}
+	select {
+	case s.doubted <- struct{}{}:
+	default:
+	}
 }
 
 // receive takes answers until the stream can go no further, and says why.

@@ -183,6 +183,32 @@ func TestASiteAtItsQuotaKeepsItsUploadsAndIsToldOnce(t *testing.T) {
 	}
 }
 
+// The link is so long that the stream itself would wait an hour for its node.
+func TestAStreamLeavesANodeThatAnotherCallFoundFailing(t *testing.T) {
+	t.Parallel()
+	var failing atomic.Bool
+	c := &fakeCluster{
+		onRequest: func(node int, _ *http.Request) *wire.Refusal {
+			if node == 0 && failing.Load() {
+				return wire.Refuse(wire.NoQuorum, "")
+			}
+			return nil
+		},
+		afterFrame: func(node int, _ wire.Frame, _ *http.Request) {
+			if node == 0 && failing.Load() {
+				<-t.Context().Done()
+			}
+		},
+	}
+	s := startSite(t, c, Path{RTT: time.Hour})
+	s.upload(1)
+	failing.Store(true)
+	s.c.shunned[0].Store(new(time.Now().Add(time.Hour)))
+	if end := s.upload(1)[0]; end.Node == 0 {
+		t.Error("the failing node answered")
+	}
+}
+
 func TestASiteReturnsToItsNode(t *testing.T) {
 	t.Parallel()
 	var back atomic.Bool

@@ -24,14 +24,17 @@ func (s *stream) watch(ctx context.Context) *conn {
 	timer := time.NewTimer(min(silence, s.Linger))
 	defer timer.Stop()
 	for {
+		doubted := false
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case <-s.doubted:
+			doubted = true
 		}
 		flying, waiting, heard := s.state()
 		switch quiet := time.Since(heard); {
-		case flying > 0 && quiet >= s.patience(flying):
+		case flying > 0 && (doubted || quiet >= s.patience(flying)):
 			if next := s.lookElsewhere(ctx, heard); next != nil {
 				return next
 			}
