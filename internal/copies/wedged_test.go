@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/diskspace"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
@@ -219,4 +221,39 @@ func TestDisksWithNoSpaceAtAllStillTakeTheLog(t *testing.T) {
 			l.readAll(1)
 		})
 	}
+}
+
+// Scores go into the ledger, which may use the reserve. If they went on, they would take the room that expiry frees.
+func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
+	const validationItems = 10
+	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true}, wire.Settings{})
+	_, err := l.admin.ReplaceValidationSet(l.ctx, "xray", wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, shape.Classes*validationItems/2)})
+	l.must(err)
+	score := func(site *client.Client) error {
+		content := wire.NewContent(1, []byte{1, 1}, make([]byte, shape.Classes*validationItems))
+		frame := wire.AppendFrame(nil, wire.Frame{Revision: 1, Content: content}, shape.Classes, wire.Plain)
+		request, err := site.NewRequest(l.ctx, 0, http.MethodPut, client.ExchangePath("xray")+"/revisions/1/validation?set=set", bytes.NewReader(frame))
+		l.must(err)
+		request.Header.Set("Content-Type", wire.MediaUploads)
+		response, err := site.Send(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	full, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.FullDisk, Target: cluster.All, FreeBytes: l.DiskBudget().UploadFloor / 2})
+	l.must(err)
+	var site *client.Client
+	sites := 0
+	l.eventually("a score to be refused", func() error {
+		sites++
+		site = l.enrol(fmt.Sprint("site-", sites))
+		_, _ = l.send(1, l.newFrame()) // so that the node finds that there is no room
+		if err := score(site); !wire.IsRefusal(err, wire.DiskFull) {
+			return fmt.Errorf("the answer was %v", err)
+		}
+		return nil
+	})
+	l.must(full.End())
+	l.eventually("the same model to be scored", func() error { return score(site) })
 }

@@ -149,6 +149,10 @@ func (b *batch) refuseUnreachable(uploads []*Upload, beyond ledger.Slices) {
 // refuseWithoutRoom returns the uploads whose holders have room, which with zones some may.
 func (b *batch) refuseWithoutRoom(uploads []*Upload, noRoom *copies.NoRoom) []*Upload {
 	why := noRoom.Error()
+	// With zones, a node that holds none of these shards goes on scoring, so that the shards with room still get uploads.
+	if held := b.n.Ledger.Membership().HeldBy(b.n.Self.Name); !held.And(noRoom.Slices).IsZero() {
+		b.n.crowdedOut.noRoomAt.Store(new(time.Now()))
+	}
 	return slices.DeleteFunc(uploads, func(u *Upload) bool {
 		r := &u.record
 		if !noRoom.Slices.Has(r.Shard) {

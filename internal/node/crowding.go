@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // recordTurnedAwayEvery is short beside any useful period. The ledger is told only once in a generation.
@@ -17,6 +19,22 @@ const recordTurnedAwayEvery = 100 * time.Millisecond
 type crowdedOut struct {
 	mu    sync.Mutex
 	sites map[exchange.Principal]struct{}
+	// noRoomAt is when this node last found that a shard which it holds had no room for an upload.
+	noRoomAt atomic.Pointer[time.Time]
+}
+
+// noRoomLasts is how long that finding stands. It is the wait that disk_full asks for, so a site that comes back after it can try again.
+const noRoomLasts = 2 * time.Second
+
+// refuseScoreWithoutRoom keeps scores from using up the room that expiry frees for uploads. The site counts as turned away,
+// because it sends no upload until its model is scored. These refusals do not renew the finding: once that has lapsed, a score
+// passes, and the upload after it shows whether there is room.
+func (t *crowdedOut) refuseScoreWithoutRoom(site exchange.Principal) error {
+	if at := t.noRoomAt.Load(); at == nil || time.Since(*at) > noRoomLasts {
+		return nil
+	}
+	t.add(site)
+	return wire.Refuse(wire.DiskFull, "too few nodes have room for uploads, so no model is scored")
 }
 
 func (t *crowdedOut) add(site exchange.Principal) {

@@ -87,6 +87,9 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 
 // fitAndRecord makes the fit outside the ledger and the state's lock, and has the ledger record its integers.
 func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchange.ValidationSet, shape wire.Shape, content wire.Content) error {
+	if err := n.crowdedOut.refuseScoreWithoutRoom(c.Principal); err != nil {
+		return err
+	}
 	ctx, cancel := n.inContact()
 	defer cancel()
 	siteTurns := n.fitting.turnsOf(c)
