@@ -86,9 +86,6 @@ func (h *history) absorb(ops []*record.Op) {
 	}
 	for _, op := range ops {
 		h.noteWithdrawal(op)
-		if op.Kind == record.Score && mayBeScored(op) {
-			h.scores = append(h.scores, op)
-		}
 		if op.Reason != "" {
 			continue
 		}
@@ -108,6 +105,11 @@ func (h *history) absorb(ops []*record.Op) {
 			for i, number := range op.Versions {
 				h.shards[i].seen.raise(op.End, number)
 			}
+		}
+	}
+	for _, op := range ops {
+		if op.Kind == record.Score && h.mayBeScored(op) {
+			h.scores = append(h.scores, op)
 		}
 	}
 }

@@ -63,7 +63,14 @@ func (h *history) scoreOf(model record.Upload) score {
 
 func wasScored(op *record.Op) bool { return op.Reason == "" && op.Given == op.Revision }
 
-func mayBeScored(op *record.Op) bool { return wasScored(op) || !op.Answered() }
+func (h *history) mayBeScored(op *record.Op) bool {
+	return wasScored(op) || !op.Answered() || h.mayLapseBeforeAnswer(op)
+}
+
+// mayLapseBeforeAnswer is true of an answer that took so long, as at a paused node, that the model's own score can have come and gone.
+func (h *history) mayLapseBeforeAnswer(op *record.Op) bool {
+	return op.Reason == "" && max(op.Generation, h.clock.at(op.Start))+h.x.Bound < h.ceiling(op.End)
+}
 
 // scoresBySite has each site's in the order of their revisions.
 func (h *history) scoresBySite() map[int][]*record.Op {
@@ -167,6 +174,9 @@ func (h *history) checkScores() {
 			h.expect(scored[turn{op.Site, generation}] <= scoresPerGeneration, "API only three of a site's models are scored in a generation", op, "")
 			continue
 		}
+		if op.Given < op.Revision && h.mayLapseBeforeAnswer(op) {
+			continue
+		}
 		var lately, higher int
 		inherits := op.Given == 0
 		for _, other := range scores[op.Site] {
@@ -174,7 +184,7 @@ func (h *history) checkScores() {
 				continue
 			}
 			// One that ended before the last generation was still current cannot have been recorded in this one.
-			if !wasScored(other) || other.End > h.lastSeen[generation-1] {
+			if !wasScored(other) || generation <= 1 || other.End > h.lastSeen[generation-1] {
 				lately++
 			}
 			if other.Revision > op.Revision {

@@ -92,7 +92,8 @@ func (c *run) gatherModels() {
 		for i := range sendings {
 			s := &sendings[i]
 			scored := s.Outcome == history.OK && s.ScoredRevision == s.Revision
-			if m.first == nil && (scored || s.Outcome != history.OK && !s.Outcome.Final()) {
+			unanswered := s.Outcome != history.OK && !s.Outcome.Final()
+			if m.first == nil && (scored || unanswered || c.mayLapseBeforeAnswer(s)) {
 				m.first = &s.Call
 			}
 			if scored {
@@ -114,6 +115,12 @@ func (c *run) gatherModels() {
 	for i := 0; i < len(all); i += 1 + len(all)/modelsToFit {
 		all[i].sampled = true
 	}
+}
+
+// mayLapseBeforeAnswer is true of an answer that took so long, as at a paused node, that the model's own score can have come and gone.
+func (c *run) mayLapseBeforeAnswer(s *history.Score) bool {
+	sentIn, _ := c.clock.reached.before(&s.Call)
+	return s.Outcome == history.OK && max(sentIn, uint64(s.Generation))+c.bound < c.clock.atMost(s.Done)
 }
 
 // split gives a site's models up to a revision, and those above it.
@@ -149,6 +156,9 @@ func (c *run) checkScoreAnswer(f *findings, s *history.Score) {
 	upTo, above := c.scores.split(s.Site, s.Revision)
 	if s.ScoredRevision != 0 && !slices.ContainsFunc(upTo, func(m *scoredModel) bool { return m.Revision == s.ScoredRevision }) {
 		f.violate(ruleScores, "%+v inherits from revision %d %v, which is higher or was never scored", s.Model, s.ScoredRevision, when(s.Call))
+	}
+	if n := len(upTo); n > 0 && upTo[n-1].Revision == s.Revision && upTo[n-1].first.Sent < s.Done && upTo[n-1].earliest+c.bound < c.clock.atMost(s.Done) {
+		return // this or an earlier sending may have been scored, so long ago that the score has lapsed
 	}
 	generation, _ := c.clock.reached.before(&s.Call)
 	var ever, lately int
