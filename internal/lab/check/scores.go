@@ -157,8 +157,8 @@ func (c *run) checkScoreAnswer(f *findings, s *history.Score) {
 	if s.ScoredRevision != 0 && !slices.ContainsFunc(upTo, func(m *scoredModel) bool { return m.Revision == s.ScoredRevision }) {
 		f.violate(ruleScores, "%+v inherits from revision %d %v, which is higher or was never scored", s.Model, s.ScoredRevision, when(s.Call))
 	}
-	if n := len(upTo); n > 0 && upTo[n-1].Revision == s.Revision && upTo[n-1].first.Sent < s.Done && upTo[n-1].earliest+c.bound < c.clock.atMost(s.Done) {
-		return // this or an earlier sending may have been scored, so long ago that the score has lapsed
+	if c.mayLapseBeforeAnswer(s) {
+		return
 	}
 	generation, _ := c.clock.reached.before(&s.Call)
 	var ever, lately int
