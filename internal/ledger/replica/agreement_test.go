@@ -113,7 +113,8 @@ func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) 
 		ours.Tick()
 	}
 	next := *trio
-	next.Lineage, next.Fork = 1, survivor.log.last()
+	next.Lineage = 1
+	next.Forks = map[uint64]roster.Position{trio.Lineage: survivor.log.last()}
 	ours.Receive(survivor.Self, Message{Lineage: next.Lineage, Report: &Report{Leads: true, Membership: &next}})
 	if out := ours.Output(); out.ResetMachine || out.Divergence == nil || !out.Divergence.Outvoted {
 		t.Errorf("it resets its machine: %t, and remembers %+v", out.ResetMachine, out.Divergence)

@@ -50,7 +50,7 @@ func (r *Replica) PlanOverride() (string, error) {
 	}
 	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
 		"Receipts, versions and administrative acts after that entry are given up. "+
-		"The other nodes discard their ledgers and rejoin as they come within reach.",
+		"The other nodes discard their ledgers and rejoin as they come within reach, except that one with later entries keeps them and waits for you.",
 		r.Self.Name, last.Index, last.Term, risk), nil
 }
 
@@ -106,7 +106,9 @@ func (r *Replica) meetLineage(from string, report *Report) {
 	case !report.Leads:
 	case r.diverged() || r.peer(from).compared.logDiffers:
 		r.stopForGood("it differed from another node, and an operator's override has since gone on without it")
-	case m.Fork.Before(r.log.at(r.log.commit)):
+	case r.stranded || m.MayLack(r.lineageOfLog(), r.log.last()):
+		// The whole log counts, and not only what is known to be committed. The commit index reaches the disk only with
+		// the next write, so this node may have given receipts for later entries before it restarted.
 		if !r.stranded {
 			r.stranded = true
 			r.Log.Error(r.why())
@@ -121,6 +123,14 @@ func (r *Replica) meetLineage(from string, report *Report) {
 		r.id, r.fence = nobody, fence.New(fence.Lost, r.nonce())
 		r.enqueue(Write{State: r.state(), Replace: true}, r.thaw)
 	}
+}
+
+// lineageOfLog is the lineage of the log's last entry.
+func (r *Replica) lineageOfLog() uint64 {
+	if pending := r.pendingMemberships(); len(pending) > 0 {
+		return pending[len(pending)-1].Lineage
+	}
+	return r.membership.Lineage
 }
 
 // MachineReset reports that the machine is new, as Output asked.

@@ -62,7 +62,7 @@ type Replica struct {
 	// has reported committed, and says whom to talk to. Neither is ever nil.
 	membership, known *roster.Membership
 	peers             map[string]*peer
-	// stranded is set when this node has committed entries that an override gave up.
+	// stranded is set when this node has entries that an override gave up, and that may have been committed.
 	stranded bool
 
 	machine   machineProgress

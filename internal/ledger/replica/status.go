@@ -94,7 +94,8 @@ func (r *Replica) why() string {
 	case r.diverged():
 		return r.whyDiverged()
 	case r.stranded:
-		return "this node holds entries that an operator's override gave up; keep a copy of its data if they matter, then empty it and it will rejoin"
+		return "this node holds entries that an operator's override gave up; " +
+			"stop it, list their receipts with `logitx node salvage`, move its data directory aside, and start it to rejoin"
 	case r.frozen > 0:
 		return "this node is carrying out an operator's override"
 	case r.known.Epoch == 0:

@@ -122,7 +122,14 @@ func (m *Membership) Promote(name string) *Membership {
 // overrides that knew nothing of each other. The disks of the silent members are written off.
 func (m *Membership) Override(survivor string, silent []string, fork Position, salt uint32) *Membership {
 	next := m.next()
-	next.Lineage, next.Fork = (m.Lineage>>32+1)<<32|uint64(salt), fork
+	next.Lineage = (m.Lineage>>32+1)<<32 | uint64(salt)
+	next.Forks = map[uint64]Position{m.Lineage: fork}
+	for lineage, earlier := range m.Forks {
+		if fork.Before(earlier) { // the survivor had not yet caught up as far as the earlier override
+			earlier = fork
+		}
+		next.Forks[lineage] = earlier
+	}
 	for i, member := range next.Members {
 		next.Members[i] = Member{
 			Name: member.Name, Peer: member.Peer, Public: member.Public,
@@ -135,5 +142,5 @@ func (m *Membership) Override(survivor string, silent []string, fork Position, s
 }
 
 func (m *Membership) next() *Membership {
-	return &Membership{Epoch: m.Epoch + 1, Members: slices.Clone(m.Members), Former: m.Former, Lineage: m.Lineage, Fork: m.Fork}
+	return &Membership{Epoch: m.Epoch + 1, Members: slices.Clone(m.Members), Former: m.Former, Lineage: m.Lineage, Forks: m.Forks}
 }

@@ -66,8 +66,18 @@ type Membership struct {
 	// Lineage rises when an operator overrides a lost majority. Logs of different
 	// lineages may disagree, so nodes of different lineages exchange no entries.
 	Lineage uint64 `json:",omitzero"`
-	// Fork is the last entry that this lineage took over from the one before.
-	Fork Position `json:",omitzero"`
+	// Forks has every lineage that this one descends from, with the last of its entries that was taken over.
+	Forks map[uint64]Position `json:",omitempty"`
+}
+
+// MayLack says whether a log of some lineage, which ends at last, may have a committed entry that this lineage's log lacks.
+// A log that is no newer than the fork has none, by the same argument as lets a node vote for a candidate.
+func (m *Membership) MayLack(lineage uint64, last Position) bool {
+	if lineage == m.Lineage {
+		return false
+	}
+	fork, descends := m.Forks[lineage]
+	return !descends || fork.Before(last)
 }
 
 // Found returns the first membership of a cluster. The order of the founders does not matter.
