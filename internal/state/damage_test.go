@@ -282,3 +282,36 @@ func TestOnlyAnErrorOfTheDiskThatLastsCondemnsTheState(t *testing.T) {
 	}
 	failure.Store(nil)
 }
+
+func TestADamagedStateIsKeptThroughACrashAtAnyMomentOfItsReplacement(t *testing.T) {
+	t.Parallel()
+	disk := flushedDisk(1)
+	var mu sync.Mutex
+	var replacing bool
+	var crashes []*vfs.MemFS
+	s := must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if replacing {
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})), "data/state", quiet))
+	s.condemn(s.db, ErrDamaged)
+	snapshot := snapshotAt(t, 7)
+	mu.Lock()
+	replacing = true
+	mu.Unlock()
+	check(restore(s, bytes.NewReader(snapshot)))
+	check(s.Close())
+
+	for i, crashed := range append(crashes, disk) {
+		replaced := must(start(crashed)) == 7
+		if replaced && must(integrity.SetAsideBytes(crashed, "data")) == 0 {
+			t.Fatalf("after a crash at operation %d of %d, the damaged state has gone", i, len(crashes))
+		}
+		if left := filesIn(crashed, "data/state", "db-1"); replaced && len(left) > 0 {
+			t.Fatalf("after a crash at operation %d of %d, these are left: %v", i, len(crashes), left)
+		}
+	}
+}

@@ -27,6 +27,9 @@ import (
 const (
 	dbPrefix    = "db-"
 	tableSuffix = ".sst"
+	// keepPrefix, followed by the name of a database, names an empty file which says that the database is damaged.
+	// Once another is current, that database is set aside and not removed, by this process or by a later one.
+	keepPrefix = "keep-"
 	// backgroundErrorGap is the least time between two lines in the log about Pebble's work in the background.
 	backgroundErrorGap = 10 * time.Second
 )
@@ -157,7 +160,11 @@ func (s *Store) replace(fill func(*database) error) error {
 	if err != nil {
 		return err
 	}
-	if err = fill(db); err == nil {
+	err = fill(db)
+	if err == nil {
+		err = s.keepIfDamaged(s.db)
+	}
+	if err == nil {
 		err = errors.Join(db.Flush(), dirs.Sync(s.fs, s.dir))
 	}
 	if err == nil {
@@ -166,20 +173,31 @@ func (s *Store) replace(fill func(*database) error) error {
 	if err != nil {
 		return errors.Join(err, db.close(), s.fs.RemoveAll(db.dir))
 	}
-	old, oldName := s.db, s.name
+	old := s.db
 	s.name = name
 	s.use(db)
 	if old != nil {
 		s.closeOld(old)
 	}
-	if old != nil && old.damaged() != nil {
-		if err := s.setAside(oldName); err != nil {
-			s.log.Warn("the damaged state has been replaced, but could not be set aside", "error", err)
-			return nil
-		}
+	// Its readers may have found damage since it was last asked.
+	if err := s.keepIfDamaged(old); err != nil {
+		s.log.Warn("the damaged state has been replaced, but could not be set aside", "error", err)
+		return nil
 	}
 	s.removeOthers()
 	return nil
+}
+
+// keepIfDamaged writes the file that keeps a damaged database from being removed. The caller syncs the directory.
+func (s *Store) keepIfDamaged(db *database) error {
+	if db == nil || db.damaged() == nil {
+		return nil
+	}
+	f, err := s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, keepPrefix+s.fs.PathBase(db.dir)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 func (s *Store) closeOld(old *database) {
@@ -189,16 +207,28 @@ func (s *Store) closeOld(old *database) {
 }
 
 // removeOthers removes the databases that the current one has replaced, and any that was never finished.
+// It sets aside those that are damaged.
 func (s *Store) removeOthers() {
 	names, err := s.fs.List(s.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, dbPrefix) && name != s.name {
+		kept, isKeepFile := strings.CutPrefix(name, keepPrefix)
+		switch {
+		case isKeepFile && kept != s.name:
+			err = errors.Join(err, s.setAsideKept(kept))
+		case strings.HasPrefix(name, dbPrefix) && name != s.name && !slices.Contains(names, keepPrefix+name):
 			err = errors.Join(err, s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)))
 		}
 	}
 	if err != nil {
 		s.log.Warn("a state that is no longer in use stays until the next start", "error", err)
 	}
+}
+
+func (s *Store) setAsideKept(name string) error {
+	if err := s.setAside(name); err != nil {
+		return err
+	}
+	return s.fs.Remove(s.fs.PathJoin(s.dir, keepPrefix+name))
 }
 
 // markerFS makes the move of a marker fail only if it has not happened. A marker is an empty file, which counts from
