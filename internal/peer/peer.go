@@ -5,6 +5,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -59,12 +60,26 @@ func Listen(self, listenAddr string, tlsConfig *tls.Config, dial func(ctx contex
 		services: map[string]func(string, net.Conn){},
 		open:     map[net.Conn]struct{}{},
 	}
-	n.tls.ClientAuth = tls.RequireAndVerifyClientCert
 	n.tls.DynamicRecordSizingDisabled = true // small first records only cost system calls here
 	// These turns are apart from the public port's, so that a crowd of sites never delays a peer.
 	n.acceptTLS = guard.PaceHandshakes(n.tls, runtime.GOMAXPROCS(0)/4)
+	n.acceptTLS.ClientAuth = tls.RequireAnyClientCert
+	n.acceptTLS.VerifyConnection = n.verifyCaller
 	n.handlers.Go(n.accept)
 	return n, nil
+}
+
+// verifyCaller requires a certificate that the cluster's authority has signed itself, as it does every node's.
+//
+// This runs after the handshake's turn has ended. The TLS library's own check would search the caller's intermediates,
+// which can take a hundred signature checks with keys of a stranger's choosing. Here the only key is the authority's.
+func (n *Network) verifyCaller(state tls.ConnectionState) error {
+	options := x509.VerifyOptions{Roots: n.tls.ClientCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if n.tls.Time != nil {
+		options.CurrentTime = n.tls.Time()
+	}
+	_, err := state.PeerCertificates[0].Verify(options)
+	return err
 }
 
 // Addr is the address that the network listens on.

@@ -63,3 +63,18 @@ func TestCloseEndsHandlers(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A search through a stranger's intermediates can take a hundred checks of signatures, with keys of its choosing.
+// That the chain here is refused, although it is valid, shows that no search is made.
+func TestACallersIntermediateCertificatesAreNotLookedAt(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	server := listen(t, "a", authority.TLS("a"))
+	server.Handle("who", func(from string, c net.Conn) { _, _ = io.WriteString(c, from) })
+	conn, err := listen(t, "b", authority.TLSByIntermediate("b")).Dial(t.Context(), "a", server.Addr(), "who")
+	if err != nil {
+		return
+	}
+	if got, _ := io.ReadAll(conn); len(got) > 0 {
+		t.Errorf("served as %q", got)
+	}
+}

@@ -40,6 +40,19 @@ func (a *Authority) TLS(node string) *tls.Config {
 	}
 }
 
+// TLSByIntermediate is TLS for a node whose certificate was signed by an intermediate authority, which it sends along.
+func (a *Authority) TLSByIntermediate(node string) *tls.Config {
+	intermediate := &Authority{t: a.t}
+	intermediate.cert, intermediate.key = a.issue(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "intermediate"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	})
+	own := intermediate.TLS(node).Certificates[0]
+	own.Certificate = append(own.Certificate, intermediate.cert.Raw)
+	config := a.TLS(node)
+	config.Certificates = []tls.Certificate{own}
+	return config
+}
+
 func (a *Authority) issue(template *x509.Certificate) (*x509.Certificate, ed25519.PrivateKey) {
 	public, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
