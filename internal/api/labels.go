@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/admit"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -55,24 +58,21 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return err
 	}
 	parts := make([][]byte, len(queries))
+	// The reads of large shards may together need more than the token's share of memory, which would refuse this request
+	// every time. So those that find no room are put off until the others have ended, and then made one at a time.
+	putOff := make([]bool, len(queries))
 	reads, failed := errgroup.WithContext(r.Context())
 	reads.SetLimit(labelsAtOnce)
 	for i, q := range queries {
-		reads.Go(func() error {
-			if failed.Err() != nil {
-				return wire.Refuse(wire.Unavailable, "the request has ended")
-			}
-			working := a.memory.Reserve(holderOf(c))
-			defer working.Release()
-			q.Reserve = func(shape wire.Shape, receipts int) error {
-				return a.resize(&working, c, versionBytes(q, shape, receipts))
-			}
-			err := a.node.Version(c, q, func(v *wire.Version) {
-				a.node.Recent.Read()
-				parts[i] = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
-				binary.LittleEndian.PutUint32(parts[i], uint32(len(parts[i])-4))
+		reads.Go(func() (err error) {
+			parts[i], err = a.labelsPart(failed, c, q, func(memory *admit.Reservation, bytes int) error {
+				if memory.Resize(bytes) != nil {
+					return errPutOff
+				}
+				return nil
 			})
-			if wire.IsRefusal(err, wire.NoVersion) {
+			if errors.Is(err, errPutOff) {
+				putOff[i] = true
 				return nil
 			}
 			return err
@@ -81,5 +81,40 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err := reads.Wait(); err != nil {
 		return err
 	}
+	for i, q := range queries {
+		if !putOff[i] {
+			continue
+		}
+		parts[i], err = a.labelsPart(r.Context(), c, q, func(memory *admit.Reservation, bytes int) error {
+			return a.resize(memory, c, bytes)
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return send(w, wire.MediaVersions, slices.Concat(parts...))
+}
+
+// errPutOff is a refusal, since Node.Version passes on no other error as it is. No caller sees it.
+var errPutOff = wire.Refuse(wire.Overloaded, "the read must wait for the others of its request")
+
+// labelsPart reads one shard's part of the answer, which is empty if the shard has no version.
+func (a *API) labelsPart(ctx context.Context, c node.Caller, q node.Query, resize func(*admit.Reservation, int) error) (part []byte, err error) {
+	if ctx.Err() != nil {
+		return nil, wire.Refuse(wire.Unavailable, "the request has ended")
+	}
+	working := a.memory.Reserve(holderOf(c))
+	defer working.Release()
+	q.Reserve = func(shape wire.Shape, receipts int) error {
+		return resize(&working, versionBytes(q, shape, receipts))
+	}
+	err = a.node.Version(c, q, func(v *wire.Version) {
+		a.node.Recent.Read()
+		part = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
+		binary.LittleEndian.PutUint32(part, uint32(len(part)-4))
+	})
+	if wire.IsRefusal(err, wire.NoVersion) {
+		return nil, nil
+	}
+	return part, err
 }
