@@ -18,6 +18,9 @@ import (
 // at once. Every batch costs each node a sync and several messages, whatever its size.
 const flushInterval = 6 * time.Millisecond
 
+// markerCheckInterval bounds the time for which a deleted rollback marker goes unnoticed.
+const markerCheckInterval = time.Second
+
 // step tells the replica of something, and carries out what follows from it.
 func (l *Ledger) step(event func(r *replica.Replica)) {
 	l.mu.Lock()
@@ -128,6 +131,21 @@ func (l *Ledger) syncTally() {
 	pace.Every(l.ctx, 5*time.Second, func() {
 		if err := l.witness.SyncTally(); err != nil {
 			l.fail(err)
+		}
+	})
+}
+
+// keepMarker guards against cleaners of /dev/shm, such as systemd's RemoveIPC.
+func (l *Ledger) keepMarker() {
+	pace.Every(l.ctx, markerCheckInterval, func() {
+		restored, err := l.witness.RestoreIfMissing()
+		if restored {
+			l.cfg.Log.Warn("something has deleted the rollback marker; wrote it again", "directory", l.cfg.WitnessDir)
+		}
+		if err == nil {
+			l.markerMissing.Store(nil)
+		} else if l.markerMissing.Swap(&err) == nil {
+			l.cfg.Log.Error("the rollback marker has gone, and cannot be written again", "error", err)
 		}
 	})
 }

@@ -90,6 +90,8 @@ type Ledger struct {
 	applied    atomic.Uint64
 	// logRefused is the system's refusal of the write to the log that is being tried again, or nil.
 	logRefused atomic.Pointer[error]
+	// markerMissing is why a rollback marker that has gone cannot be written again, or nil.
+	markerMissing atomic.Pointer[error]
 
 	// mu is never held across I/O or a call to the machine.
 	mu        sync.Mutex
@@ -167,7 +169,7 @@ func Open(cfg Config) (_ *Ledger, err error) {
 	applier := &applier{l: l, mark: mark, process: l.replica.Process()}
 	checks := cfg.Machine.TakeChecks()
 	l.step(func(r *replica.Replica) { r.Checked(checks) })
-	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, l.scrubLog, l.repairState, l.recordDivergences, applier.run} {
+	for _, loop := range []func(){l.tick, l.write, l.checkpoint, l.syncTally, l.keepMarker, l.scrubLog, l.repairState, l.recordDivergences, applier.run} {
 		l.running.Go(loop)
 	}
 	l.transport.Listen(receiver{l})

@@ -84,6 +84,8 @@ type Status struct {
 	// LogRefused is set while the system refuses to write the log, for want of room or of descriptors. The node goes on
 	// applying what the others commit, so its State may be Sound, but it helps to commit nothing.
 	LogRefused error
+	// MarkerMissing is set while the rollback marker has gone and cannot be written again. A restart is then like a reboot.
+	MarkerMissing error
 	// Members are the newest that the node has heard of, applied or not; failing that, its seeds.
 	Members []Member
 }
@@ -93,6 +95,9 @@ func (l *Ledger) Status() Status {
 	s := Status{State: Waiting, Why: "this node is stopping", Applied: l.applied.Load(), Members: l.cfg.Seeds}
 	if refusal := l.logRefused.Load(); refusal != nil {
 		s.LogRefused = *refusal
+	}
+	if why := l.markerMissing.Load(); why != nil {
+		s.MarkerMissing = *why
 	}
 	l.step(func(r *replica.Replica) {
 		status := r.Status()

@@ -19,6 +19,8 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
+const markerFile = "witness"
+
 // Stamps go to the disk with each write. They are random, not counted: a count on a
 // restored disk could catch up with the witness's.
 type Stamps struct {
@@ -31,14 +33,16 @@ func (s Stamps) cover(witnessed uint64) bool { return s.Now == witnessed || s.Be
 
 // Witness is safe for concurrent use, but only one goroutine may stamp the log.
 type Witness struct {
-	cluster string
+	fs           vfs.FS
+	dir, cluster string
 	// tally stands in for payload files, which carry no stamps. It need not be synced: if it
 	// is found stale, the node merely checks that it has its payloads.
-	file, tally vfs.File
+	tally vfs.File
 	// found are the stamps with which the log ended at Open.
 	found Stamps
 
 	mu            sync.Mutex
+	file          vfs.File
 	log, payloads uint64
 	trust         fence.Trust
 	// surrendered is set once the marker has been erased for a deposit. No write to the log is recorded after that.
@@ -51,9 +55,9 @@ var ErrSurrendered = errors.New("the rollback marker has been left with another 
 
 // Open returns the witness, and its verdict on a disk whose log ends with these stamps.
 func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
-	w := &Witness{cluster: cluster, found: log, trust: fence.Doubtful}
+	w := &Witness{fs: fs, dir: dir, cluster: cluster, found: log, trust: fence.Doubtful}
 	var err error
-	if w.file, err = open(fs, dir, "witness"); err != nil {
+	if w.file, err = open(fs, dir, markerFile); err != nil {
 		return nil, 0, fmt.Errorf("opening the witness: %w", err)
 	}
 	if w.tally, err = open(fs, diskDir, "tally"); err != nil {
