@@ -1234,6 +1234,7 @@ components:
         needs_operator: {type: boolean, description: "It will not become sound by itself, even when every other node is running."}
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for two seconds.}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
+        marker_trouble: {type: string, description: "Why its rollback marker, which has gone, cannot be written again."}
         disk_trouble: {type: string, description: "Names a disk that is hung, failing or very slow, and says how."}
         disk_wait_s: {type: number, description: How long the oldest unfinished write or sync has been outstanding.}
         voter: {type: boolean}
@@ -1248,6 +1249,8 @@ components:
         archive_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The part of that which is the archive of replaced receipts.}
         free_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
+        short_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: How much must be freed before it stores uploads again.}
+        unreadable_files: {type: array, items: {type: string}, description: The first few of the files that hold its unreadable payloads.}
         missing_payloads: {$ref: "#/components/schemas/Count"}
         overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}
         unreadable_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: "Payloads for which its disk returns an error, and that have no new copy there yet."}

@@ -4,7 +4,8 @@ package exchange
 // upload accepted in it. With full disks none can be, so nothing would ever make room. Therefore a generation is
 // crowded once a site has been turned away in it for lack of room, and a crowded generation ends on time.
 // One site is enough, because consensus must go on however few sites are online. An outage by itself still ages
-// nobody: no generation is crowded while there is room, or while no site tries.
+// nobody: no generation is crowded while there is room, or while no site tries. Nor does a node record a refusal
+// that no expiry could cure, as when something else has filled the disks.
 //
 // Passing generations do not free a shard whose uploads are all past the bound, since it keeps them until a fresh
 // one arrives, for which there is no room. So while generations go on being crowded, such shards give them up.

@@ -94,6 +94,15 @@ func (e *Exchange) UsedBytes(site uint32) (used, inArchive uint64) {
 	return (s.Live+s.Retained)*PayloadCharge(e.Shape()) + inArchive, inArchive
 }
 
+// PayloadBytes is what all the sites are charged for the payloads that the exchange needs.
+func (e *Exchange) PayloadBytes() uint64 {
+	var payloads uint64
+	for _, s := range e.Sites {
+		payloads += s.Live + s.Retained
+	}
+	return payloads * PayloadCharge(e.Shape())
+}
+
 // nearQuotaPercent is the use from which an operator is told. A site that is being refused hovers just below 100.
 const nearQuotaPercent = 90
 

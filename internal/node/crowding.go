@@ -7,10 +7,17 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
-// recordTurnedAwayEvery is short beside any useful period. The ledger is told only once in a generation.
-const recordTurnedAwayEvery = 100 * time.Millisecond
+const (
+	// recordTurnedAwayEvery is short beside any useful period. The ledger is told only once in a generation.
+	recordTurnedAwayEvery = 100 * time.Millisecond
+	// futilePause spares the other nodes a stream of questions while no expiry can help.
+	futilePause = time.Second
+	// An exchange that has had a site turned away within crowdedLately is expected to give up its share of the disks.
+	crowdedLately = time.Hour
+)
 
 // crowdedOut is the sites that this node has lately refused for lack of room. The ledger must hear of
 // them, or else full disks would stop the expiry that is to empty them.
@@ -42,24 +49,75 @@ func (t *crowdedOut) take() map[exchange.Principal]struct{} {
 // Only the leader counts them: it would have handed over the lead if any voter were in sync, and so a single full
 // node beside a cluster that serves counts nobody.
 func (n *Node) RefusedWhileCatchingUp(site exchange.Principal) {
-	if n.Ledger.Leads() && n.Ledger.Follows() && !n.Payloads.HasRoomForRepair() {
+	if n.wedged() {
 		n.crowdedOut.add(site)
 	}
 }
 
+// wedged says whether this node leads, and has no room to fetch what keeps it out of sync. Nothing is served then, not
+// even labels. Expiry ends that whatever has filled the disks, because a node need not fetch an upload that has expired.
+func (n *Node) wedged() bool {
+	_, inSync := n.Ledger.Replica()
+	return !inSync && n.Ledger.Leads() && n.Ledger.Follows() && !n.Payloads.HasRoomForRepair()
+}
+
 func (n *Node) recordTurnedAway(ctx context.Context) {
+	crowdedAt := map[uint32]time.Time{} // by exchange
 	for pace.Sleep(ctx, recordTurnedAwayEvery) {
 		records := map[uint32]*exchange.RecordTurnedAway{} // one for each exchange is enough
 		sites := n.crowdedOut.take()
 		n.Machine.View(func(s *exchange.State) {
 			for site := range sites {
+				crowdedAt[site.Exchange] = time.Now()
 				if record := s.NoteTurnedAway(site); record != nil {
 					records[site.Exchange] = record
 				}
 			}
 		})
+		if len(records) == 0 {
+			continue
+		}
+		if !n.wedged() && !n.expiryCanMakeRoom(ctx, crowdedAt) {
+			pace.Sleep(ctx, futilePause)
+			continue
+		}
 		for _, record := range records {
 			_ = n.commandFollowing(ctx, exchange.Command{RecordTurnedAway: record}) // if it fails, the sites will try again
 		}
 	}
+}
+
+// expiryCanMakeRoom says whether shards that are refused now would be taken if the crowded exchanges had no payloads.
+// If not, ageing them would only cost their labels.
+func (n *Node) expiryCanMakeRoom(ctx context.Context, crowdedAt map[uint32]time.Time) bool {
+	var crowdedBytes, allBytes uint64
+	n.Machine.View(func(s *exchange.State) {
+		for _, e := range s.Exchanges {
+			bytes := e.PayloadBytes()
+			allBytes += bytes
+			if time.Since(crowdedAt[e.ID]) < crowdedLately {
+				crowdedBytes += bytes
+			}
+		}
+	})
+	if crowdedBytes == 0 {
+		return false
+	}
+	share := float64(crowdedBytes) / float64(allBytes)
+
+	membership := n.Ledger.Membership()
+	var haveRoom, wouldHaveRoom []uint64
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+		status, replica := polled.answer, membership.Members[i].Replica
+		if polled.err != nil {
+			continue
+		}
+		if !status.DiskFull && status.State == wire.NodeSound {
+			haveRoom = append(haveRoom, replica)
+		}
+		if float64(status.ShortBytes) <= share*float64(status.PayloadBytes) {
+			wouldHaveRoom = append(wouldHaveRoom, replica)
+		}
+	}
+	return !membership.Uncovered(haveRoom).Without(membership.Uncovered(wouldHaveRoom)).IsZero()
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// namedFiles is how many unreadable files a status names.
+const namedFiles = 3
+
 // Damage is what a node knows of bad files, other than those of its payloads.
 type Damage struct {
 	// State says why the saved state has to be replaced. It is empty if it does not.
@@ -20,6 +23,10 @@ type Damage struct {
 
 func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
 	own.UnreadablePayloads = payloads.Unreadable
+	if payloads.Unreadable > 0 {
+		files := n.Payloads.UnreadableFiles()
+		own.UnreadableFiles = files[:min(len(files), namedFiles)]
+	}
 	if n.Damage == nil {
 		return
 	}

@@ -51,8 +51,15 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.DiskFull {
 		add(gradeAnswers, "%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20)
 	}
+	if n.ShortBytes > n.PayloadBytes {
+		add(gradeAnswers, "Waiting will not help %s, which would lack room even without any uploads. Enlarge its disk, or free %d MB of what else is on it.",
+			n.Name, n.ShortBytes>>20+1)
+	}
 	if n.DiskTrouble != "" && n.State != wire.NodeStalled { // a stalled node's Why has said it already
 		add(gradeStores, "%s cannot be relied on: %s.", n.Name, n.DiskTrouble)
+	}
+	if n.MarkerTrouble != "" {
+		add(gradeStores, "%s has lost its rollback marker and cannot write it again (%s), so even a restart would count as a power cut.", n.Name, n.MarkerTrouble)
 	}
 	if n.StateDamage != "" { // it cannot give a snapshot, and may not be able to start again
 		add(gradeStores, "%s has a bad file in its saved state, and replaces the state as soon as a healthy node can give it one (%s).", n.Name, n.StateDamage)
@@ -61,7 +68,10 @@ func problemsOf(n wire.NodeStatus) []problem {
 		add(gradeStores, "%s has a bad or unreadable file in %s, and might not start again. It will replace the file unless that passes.", n.Name, dir)
 	}
 	if n.UnreadablePayloads > 0 {
-		add(gradeReliable, "%s cannot read %d uploads from its disk. It keeps trying, and fetches other copies.", n.Name, n.UnreadablePayloads)
+		add(gradeReliable, "%s cannot read %d uploads from its disk, in %s. It keeps trying, and fetches other copies. "+
+			"If this lasts, there may be none, and every node that reboots then stays out of sync. To end that, stop %[1]s, "+
+			"put in place of each such file a copy made with `ddrescue`, and start it: what is still bad is declared lost, and sites send it again.",
+			n.Name, n.UnreadablePayloads, strings.Join(n.UnreadableFiles, ", "))
 	}
 	if n.OverduePayloads > 0 {
 		add(gradeReliable, "%d uploads are under-replicated: %s lacks them and is fetching them.", n.OverduePayloads, n.Name)

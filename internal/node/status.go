@@ -41,6 +41,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		StateBytes:      stateSize.Bytes,
 		ArchiveBytes:    stateSize.ArchiveBytes,
 		FreeBytes:       p.FreeBytes,
+		ShortBytes:      p.ShortBytes,
 		DiskFull:        p.LatelyFull,
 		MissingPayloads: p.Missing,
 		OverduePayloads: n.overduePayloads(p.Missing),
@@ -53,6 +54,9 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		noteDiskHealth(&own, diskwatch.Health{Hung: true, Trouble: fmt.Sprintf("it cannot write its log (%v)", l.LogRefused)})
 	} else if n.DiskHealth != nil {
 		noteDiskHealth(&own, n.DiskHealth())
+	}
+	if l.MarkerMissing != nil {
+		own.MarkerTrouble = l.MarkerMissing.Error()
 	}
 	n.describeDamage(&own, p)
 	return own

@@ -60,6 +60,17 @@ func (p *part) clearFaulty(d wire.Digest, g *segment) bool {
 	return true
 }
 
+// UnreadableFiles names the files that have faulty copies, in order. It does not touch the disk.
+func (s *Store) UnreadableFiles() (paths []string) {
+	for _, g := range s.segments.all() {
+		if g.faulty.Load() > 0 {
+			paths = append(paths, s.path(g.mark, segmentKind))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
 // retryFaulty is how a node recovers from a passing error when no peer has the payload, or there is no peer.
 func (s *Store) retryFaulty() {
 	var faulty []wire.Digest

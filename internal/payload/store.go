@@ -168,6 +168,8 @@ type Stats struct {
 	Bytes, LiveBytes int64
 	// FreeBytes is what the file system has left, the ledger's reserve included. It is 0 if that is unknown.
 	FreeBytes int64
+	// ShortBytes is how much must be freed before uploads are taken again.
+	ShortBytes int64
 	// Full is true while writes are refused, and LatelyFull also for some seconds after one has been.
 	Full, LatelyFull bool
 	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
@@ -187,6 +189,7 @@ func (s *Store) Stats() Stats {
 	}
 	if free := s.space.freeBytes.Load(); free < unknownBytes/2 {
 		stats.FreeBytes = max(free, 0)
+		stats.ShortBytes = max(s.space.floors[forUpload].Load()+chunkBytes-free, 0)
 	}
 	for _, g := range s.segments.all() {
 		stats.Segments++

@@ -77,6 +77,8 @@ type NodeStatus struct {
 
 	// RollbackMarker is where the node keeps it: MarkerOnDevice or MarkerInMemory.
 	RollbackMarker string `json:"rollback_marker,omitempty"`
+	// MarkerTrouble says why the marker, which has gone from there, cannot be written again.
+	MarkerTrouble string `json:"marker_trouble,omitempty"`
 
 	// DiskTrouble names a disk that is hung, failing or very slow, and says how.
 	DiskTrouble string `json:"disk_trouble,omitempty"`
@@ -84,6 +86,8 @@ type NodeStatus struct {
 	DiskWaitS    float64 `json:"disk_wait_s"`
 	PayloadBytes int64   `json:"payload_bytes"`
 	FreeBytes    int64   `json:"free_bytes"`
+	// ShortBytes is how much must be freed before the node stores uploads again.
+	ShortBytes int64 `json:"short_bytes,omitempty"`
 	// StateBytes is the size of the saved state, and so about that of a snapshot. ArchiveBytes is the archive's part of it.
 	StateBytes   int64 `json:"state_bytes"`
 	ArchiveBytes int64 `json:"archive_bytes"`
@@ -96,6 +100,8 @@ type NodeStatus struct {
 	LostPayloads int `json:"lost_payloads"`
 	// UnreadablePayloads are those for which the node's disk returns an error, and that have no new copy there yet.
 	UnreadablePayloads int `json:"unreadable_payloads,omitempty"`
+	// UnreadableFiles are the first few of the files that hold those.
+	UnreadableFiles []string `json:"unreadable_files,omitempty"`
 	// StateDamage says why the node's saved state has to be replaced by a peer's, if it has.
 	StateDamage string `json:"state_damage,omitempty"`
 	// FailingIn has the directories in which a file that the node would need in order to start failed its last check.
