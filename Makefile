@@ -1,5 +1,6 @@
 # Every target installs what it needs, under bin/ and .venv/ (but see chromium). It takes Go, Python 3.10 or later, and a C compiler for the race detector.
 PYTHON ?= python3
+PROMTOOL ?= promtool
 VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
@@ -7,7 +8,7 @@ GO_BUILD := CGO_ENABLED=0 go build -trimpath
 # Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -53,6 +54,12 @@ check-fence:
 	command -v spin >/dev/null || { apt-get update -q && apt-get install -qy spin; }
 	internal/ledger/fence/check-model.sh
 	go test -count=1 -timeout 2h ./internal/ledger/simulation -seeds 5000
+
+# Loads the alerting rules and runs their unit tests. It is apart from test because it needs Prometheus's promtool.
+check-alerts:
+	@command -v $(PROMTOOL) >/dev/null || { echo "Install promtool, which Debian's prometheus package has, or set PROMTOOL to its path."; exit 1; }
+	$(PROMTOOL) check rules deploy/alerts.yaml
+	$(PROMTOOL) test rules deploy/alerts_test.yaml
 
 # Static binaries for the machines that nodes run on.
 dist:

@@ -8,8 +8,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No node is serving. Sites keep their uploads until one is."}
       - alert: LogitxNoRoomForUploads
-        expr: sum(rate(logitx_upload_refusals_total{reason="disk_full"}[1m])) > 0
-        for: 2m
+        # In a quiet exchange the refusals are minutes apart. One short spell leaves the window before the alert fires.
+        expr: sum(rate(logitx_upload_refusals_total{reason="disk_full"}[5m])) > 0
+        for: 6m
         labels: {severity: critical}
         annotations: {summary: "Too few nodes have room, so uploads are refused. Sites keep them until there is."}
       - alert: LogitxNodeHasDiverged
@@ -18,7 +19,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} differs from other nodes and has stopped answering. Keep its disk: it may hold receipts that they lack."}
       - alert: LogitxReplicasDiffer
-        expr: increase(logitx_mismatches_total[1h]) > 0
+        # The second half catches a mismatch that was found before a node was first scraped.
+        expr: increase(logitx_mismatches_total[1h]) > 0 or (logitx_mismatches_total > 0 unless logitx_mismatches_total offset 1h)
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has found a node whose ledger or state differs from its own. Its log names that node."}
       - alert: LogitxNodeOut

@@ -1,0 +1,154 @@
+# Unit tests of alerts.yaml, which `make check-alerts` runs. Each looks at the series ALERTS, so that the wording can change.
+# A value is given for each minute: "1x5 0x10" is six of 1 and then eleven of 0, and "_" is a scrape that failed.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="logitx", instance="a"}', values: 1x180}
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x180}
+      - {series: 'logitx_diverged{instance="a"}', values: 0x180}
+      - {series: 'logitx_mismatches_total{instance="a"}', values: 0x180}
+      - {series: 'logitx_uploads_lost_total{instance="a"}', values: 0x180}
+      - {series: 'logitx_disk_full{instance="a"}', values: 0x180}
+      - {series: 'logitx_disk_trouble{instance="a"}', values: 0x180}
+      - {series: 'logitx_disk_damage_total{instance="a", store="state"}', values: 0x180}
+      - {series: 'logitx_disk_read_errors_total{instance="a", store="state"}', values: 0x180}
+      - {series: 'logitx_disk_free_bytes{instance="a"}', values: 100000000000-1000x180}
+      - {series: 'logitx_state_bytes{instance="a"}', values: 1000000+100x180}
+      - {series: 'logitx_archive_bytes{instance="a"}', values: 1000+100x180}
+      - {series: 'logitx_set_aside_bytes{instance="a"}', values: 0x180}
+      - {series: 'logitx_cluster_serving{instance="a"}', values: 1x180}
+      - {series: 'logitx_cluster_healthy{instance="a"}', values: 1x180}
+      # As with a single node, which tolerates nothing and is healthy all the same.
+      - {series: 'logitx_cluster_tolerates{instance="a", failure="stop"}', values: 0x180}
+      - {series: 'logitx_cluster_tolerates{instance="a", failure="reboot"}', values: 1x180}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[3h])', eval_time: 3h, exp_samples: []}
+
+  - name: not serving fires when the last node stops, and when none can be scraped
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x4 0x10 stale}
+      - {series: 'logitx_ready{job="logitx", instance="b"}', values: 1x9 0x5 stale}
+    promql_expr_test:
+      - {expr: &notServing 'count(ALERTS{alertstate="firing", alertname="LogitxNotServing"})', eval_time: 9m, exp_samples: []}
+      - {expr: *notServing, eval_time: 12m, exp_samples: &once [{labels: '{}', value: 1}]}
+      - {expr: *notServing, eval_time: 30m, exp_samples: *once}
+
+  - name: a node is out if it is down, not ready or full
+    interval: 1m
+    input_series:
+      - {series: 'up{job="logitx", instance="down"}', values: 0x10}
+      - {series: 'up{job="logitx", instance="waiting"}', values: 1x10}
+      - {series: 'up{job="logitx", instance="full"}', values: 1x10}
+      - {series: 'up{job="logitx", instance="well"}', values: 1x10}
+      - {series: 'logitx_ready{job="logitx", instance="waiting"}', values: 0x10}
+      - {series: 'logitx_ready{job="logitx", instance="full"}', values: 1x10}
+      - {series: 'logitx_ready{job="logitx", instance="well"}', values: 1x10}
+      - {series: 'logitx_disk_full{instance="full"}', values: 1x10}
+      - {series: 'logitx_disk_full{instance="well"}', values: 0x10}
+    promql_expr_test:
+      - {expr: &out 'count by (instance) (ALERTS{alertstate="firing", alertname="LogitxNodeOut"})', eval_time: 4m, exp_samples: []}
+      - expr: *out
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="down"}', value: 1}, {labels: '{instance="waiting"}', value: 1}, {labels: '{instance="full"}', value: 1}]
+
+  - name: a dead node leaves no room for another failure or a reboot
+    interval: 1m
+    input_series:
+      - {series: 'logitx_cluster_serving{instance="a"}', values: 1x20}
+      - {series: 'logitx_cluster_healthy{instance="a"}', values: 0x20}
+      - {series: 'logitx_cluster_tolerates{instance="a", failure="stop"}', values: 0x20}
+      - {series: 'logitx_cluster_tolerates{instance="a", failure="reboot"}', values: 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxCannotSurviveAFailure", failure="stop"})', eval_time: 11m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxRebootWouldStopTheCluster"})', eval_time: 11m, exp_samples: *once}
+
+  - name: a divergence is reported by the node that stops and by those that go on
+    interval: 1m
+    input_series:
+      - {series: 'logitx_diverged{instance="a"}', values: 0x4 1x10}
+      - {series: 'logitx_mismatches_total{instance="b"}', values: 0x4 1x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxNodeHasDiverged", instance="a"})', eval_time: 7m, exp_samples: *once}
+      - {expr: &differ 'count(ALERTS{alertstate="firing", alertname="LogitxReplicasDiffer"})', eval_time: 7m, exp_samples: *once}
+      - {expr: *differ, eval_time: 80m, exp_samples: []}
+
+  # Nodes compare their logs in their first messages, so this is how an old disk is usually found.
+  - name: a mismatch that is found before the first scrape of a process is reported
+    interval: 1m
+    input_series:
+      - {series: 'logitx_mismatches_total{instance="a"}', values: 0x80 stale _ 1x20}
+      - {series: 'logitx_mismatches_total{instance="new"}', values: _x80 1x20}
+    promql_expr_test:
+      - {expr: *differ, eval_time: 90m, exp_samples: [{labels: '{}', value: 2}]}
+
+  - name: damage that is found during the first start is reported, for an hour
+    interval: 1m
+    input_series:
+      - {series: 'logitx_disk_damage_total{instance="a", store="state"}', values: 1x90}
+    promql_expr_test:
+      - {expr: &damage 'count(ALERTS{alertstate="firing", alertname="LogitxDiskIsDamagingData"})', eval_time: 5m, exp_samples: *once}
+      - {expr: *damage, eval_time: 70m, exp_samples: []}
+
+  - name: a loss is reported, and not again when a wiped node counts it again
+    interval: 5m
+    input_series:
+      - {series: 'logitx_uploads_lost_total{instance="a"}', values: 0x600 3x900}
+      - {series: 'logitx_uploads_lost_total{instance="b"}', values: 0x600 3x600 0 0 3x296}
+    promql_expr_test:
+      - {expr: &lost 'count(ALERTS{alertstate="firing", alertname="LogitxUploadsLost"})', eval_time: 49h, exp_samples: []}
+      - {expr: *lost, eval_time: 51h, exp_samples: *once}
+      - {expr: *lost, eval_time: 76h, exp_samples: []}
+      - {expr: *lost, eval_time: 101h, exp_samples: []}
+
+  - name: full disks are reported while they fill and once uploads are refused
+    interval: 1m
+    input_series:
+      - {series: 'logitx_disk_free_bytes{instance="a"}', values: 1000000-1000x60}
+      - {series: 'logitx_state_bytes{instance="a"}', values: 2000000x60}
+      - {series: 'logitx_upload_refusals_total{instance="a", reason="disk_full"}', values: 0x30 10+10x30}
+      - {series: 'logitx_upload_refusals_total{instance="a", reason="stale"}', values: 0+10x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxDiskIsFilling"})', eval_time: 20m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxNoRoomForASnapshot"})', eval_time: 20m, exp_samples: *once}
+      - {expr: &noRoom 'count(ALERTS{alertstate="firing", alertname="LogitxNoRoomForUploads"})', eval_time: 29m, exp_samples: []}
+      - {expr: *noRoom, eval_time: 38m, exp_samples: *once}
+
+  # In an exchange that is quiet, a site may try only every few minutes.
+  - name: refusals for lack of room are reported even if they are minutes apart
+    interval: 1m
+    input_series:
+      - {series: 'logitx_upload_refusals_total{instance="a", reason="disk_full"}', values: 0 0 1 1 1 2 2 2 3 3 3 4 4 4 5 5 5}
+    promql_expr_test:
+      - {expr: *noRoom, eval_time: 16m, exp_samples: *once}
+
+  - name: one refusal for lack of room wakes nobody
+    interval: 1m
+    input_series:
+      - {series: 'logitx_upload_refusals_total{instance="a", reason="disk_full"}', values: 0x4 1x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing", alertname="LogitxNoRoomForUploads"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: a hung disk, an unreadable upload and a damaged state are each reported
+    interval: 1m
+    input_series:
+      - {series: 'logitx_disk_trouble{instance="hung"}', values: 1x40}
+      - {series: 'logitx_disk_trouble{instance="once"}', values: 0x34 1 0x5}
+      - {series: 'logitx_payloads_unreadable{instance="a"}', values: 1x40}
+      - {series: 'logitx_state_damaged{instance="a"}', values: 1x40}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxDiskIsHung"})', eval_time: 35m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxDiskIsFailingReads"})', eval_time: 35m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxStateIsDamaged"})', eval_time: 35m, exp_samples: *once}
+
+  - name: a certificate is reported three weeks before it ends
+    interval: 1m
+    input_series:
+      - {series: 'logitx_certificate_expiry_timestamp_seconds{instance="a", port="peer"}', values: 1815000x20}
+    promql_expr_test:
+      - {expr: &expires 'count(ALERTS{alertstate="firing", alertname="LogitxCertificateExpires"})', eval_time: 9m, exp_samples: []}
+      - {expr: *expires, eval_time: 11m, exp_samples: *once}
