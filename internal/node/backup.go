@@ -95,12 +95,18 @@ func (n *Node) stillRecognised(c Caller, resets uint64) (err error) {
 }
 
 // writeSurvivors leaves out the payloads that no node has. Whoever asked counts, and decides whether that will do.
+//
+// A payload that is no longer live has probably been freed before its pin reached the peers. A backup that is taken
+// again will not need it, so this one fails, and is not left with a shard that has no labels.
 func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
 	for batch := range slices.Chunk(digests, uploadsAtOnce) {
 		err := n.writeUploads(out, shard, batch)
 		if errors.Is(err, payload.ErrMissing) {
 			for i := 0; i < len(batch) && (err == nil || errors.Is(err, payload.ErrMissing)); i++ {
 				err = n.writeUploads(out, shard, batch[i:i+1])
+				if errors.Is(err, payload.ErrMissing) && !n.isLive(shard, batch[i]) {
+					return wire.Refuse(wire.Unavailable, "an upload of shard %d was withdrawn, replaced or lost before node %s could copy it", shard, n.Self.Name)
+				}
 			}
 		}
 		if err != nil && !errors.Is(err, payload.ErrMissing) {
@@ -108,4 +114,15 @@ func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire
 		}
 	}
 	return nil
+}
+
+// isLive says whether the newest version of a shard of any exchange needs a payload.
+func (n *Node) isLive(shard uint32, d wire.Digest) (live bool) {
+	var v exchange.Version
+	n.Machine.View(func(s *exchange.State) {
+		live = slices.ContainsFunc(s.Exchanges, func(e *exchange.Exchange) bool {
+			return e.Newest(shard, &v) == nil && slices.Contains(v.Digests, d)
+		})
+	})
+	return live
 }
