@@ -65,14 +65,41 @@ Test: `TestANodeThatCannotWriteItsLogIsNotCountedOn`.
 - **`diskwatch` stopping a healthy node.** We found no order of the node's own opens, renames and removals that looks like a file changed behind its back.
 - **The limits.** Every reservation is released by a deferred call. A cut answer is shorter than its stated length, or lacks its closing checksum.
 
+## What was followed up afterwards
+
+Another engineer took up what this reading had left. Each test was seen to fail before its fix.
+
+**6. An override could make a node discard receipts.** A node kept its ledger only if it *knew* of commits beyond the override's log, but the commit index
+reaches the disk only with the next write. It now compares its whole log. The price is that a former leader whose last entries were never committed
+also waits for an operator. We chose that over copying the ledger aside and rejoining, because the waiting node, its message and `logitx node salvage` existed already.
+Test: `TestAnOverrideDiscardsNoEntryThatMayHaveBeenCommitted`.
+
+The same comparison had two worse faults. It looked only at the latest override, so a node that had missed two, or had followed a rival one,
+discarded any number of commits. A membership now lists every lineage that it descends from.
+Tests: `TestASecondOverrideDoesNotHideWhatTheFirstGaveUp` and `TestOfTwoOverridesThatKnewNothingOfEachOtherNeitherIsDiscarded`.
+
+**7. A crash between replacing a damaged state and setting it aside made the next start delete it.** An empty file now records the damage before the switch.
+Test: `TestADamagedStateIsKeptThroughACrashAtAnyMomentOfItsReplacement`, which cuts the power before each operation on the disk.
+
+**8. A marker that was deleted under a running node was not noticed.** The node now looks every second, and writes it again. It does not do so on another device
+than the one that it started with, since a backup might cover that. `status` then stops relying on the node.
+Tests: `TestAMarkerThatIsDeletedUnderARunningNodeIsWrittenAgain`, and `TestAMarkerIsRestoredOnlyWhereItWas`, which came with the fix.
+
+**9. A request for labels could refuse itself.** With 1,000 sites and 1,024 classes, the eighth of its reads found no room in the token's share of memory.
+Such reads now wait for the others. A version's list was never refused, since no single reservation counts for more than a quarter of the budget.
+Test: `TestTheLargestReadsAreServedToATokenThatAsksForNothingElse`.
+
+**10. The peer port searched a stranger's certificate chain outside the pacing of handshakes.** No node's certificate has an intermediate, so they are now ignored,
+and the only key that is used is the authority's. We did not measure what the search could cost. Test: `TestACallersIntermediateCertificatesAreNotLookedAt`.
+
+**11. Two alerts could stay silent.** All 22 rules load in `promtool` 2.42, and `make check-alerts` now tests the important ones. `LogitxNoRoomForUploads` needed a refusal
+in every minute, which a quiet exchange does not have. `LogitxReplicasDiffer` missed a mismatch that was found before a node was first scraped.
+
 ## What is suspected, and has no test
 
-- A marker that is deleted while the node runs is not noticed, since it lies outside the data directory. `status` may then say that a reboot would do no harm.
-- A crash between replacing a damaged state and setting it aside makes the next start delete it. A peer's good copy is in place by then.
 - A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched.
-- In an exchange with thousands of sites and hundreds of classes, the eight reads of one request for labels may together need more than a token's share of memory.
-  That request would be refused every time.
-- `diskwatch` needs stable inode numbers, which some network and FUSE file systems do not give.
+- `diskwatch` and the check of the marker need stable inode numbers, which some network and FUSE file systems do not give.
+- A node whose log had forked unnoticed, and is no longer than an override's, still discards it if it was down during the override. The operations guide warns of that.
 
 ## What was not read
 

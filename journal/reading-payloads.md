@@ -59,14 +59,42 @@ Test: `TestARemovalThatWaitsForALostPayloadSaysHowToGoOn` in `internal/copies`, 
 | A node that replays its log collects a payload before the entry that needs it | A copy's stamp is never much older than that entry. |
 | One upload over the quota starves the other shards in the Python client | They wait behind it, but for no longer than the 30 minutes that the guide promises. |
 
+## Followed up afterwards
+
+Another engineer took up three of the suspicions that this reading had left. All three were real.
+
+### Disks that something else had filled cost the shards their labels
+
+With 1 GiB too little on each disk and eight small uploads, the generation went from 1 to 11 in six seconds, and shards were emptied for nothing.
+A node now asks the others how much each must free, and how much of that the crowded exchanges' payloads could give. If that would not make room on enough nodes,
+the refusal is not recorded, and `status` says that waiting will not help. We stop the generations as well as the emptying, since otherwise the first upload
+after the shortage would expire all the others on its shard.
+
+One exception is deliberate. If no node is in sync and the leader has no room for repair, uploads still expire whatever has filled the disks.
+Nothing is served in that state, and expiry is the only way out of it that needs no operator. It can cost labels that an operator who freed space would have kept.
+A program that goes on taking what the nodes free also still costs labels, until too few uploads are left to make room.
+
+Test: `TestNothingAgesWhileSomethingElseFillsTheDisks` in `internal/copies`.
+
+### `status` did not say why rebooted nodes stayed out of sync
+
+A payload that is unreadable on one node and absent from all the others does keep them out, and we left that so, since the copy may yet be read.
+`status` now names the node, the file and the way out, and no longer promises that the cluster resumes by itself.
+
+Test: `TestStatusNamesTheUnreadableFileThatKeepsRebootedNodesOutOfSync` in `internal/copies`, which also takes that way out.
+
+### A backup whose pins came after a withdrawal ended well without the uploads
+
+With pins in time, a backup and an export keep all of a site that is withdrawn meanwhile, with zones or without, and the backup restores.
+With the pins held up by a cut link, the export failed and could be retried. But the backup ended as if whole, without 128 of its 512 uploads.
+The command would have refused to save it, unless it was given `--allow-missing`. The node now fails a backup that lacks an upload which is no longer live,
+and the command takes another. Waiting for the pins was not chosen: a peer that is cut off frees the uploads all the same.
+
+Tests: `TestAWithdrawalTakesNothingFromABackupOrAnExportThatHasBegun`, which fails if no pins are sent, and
+`TestACopyWhosePinsComeAfterAWithdrawalFailsAndCanBeTakenAgain`, both in `cmd/logitx`.
+
 ## Suspected, with no test
 
-- A payload that is unreadable on one node and absent from all the others keeps every node that reboots out of sync. With several voters, or with
-  zones, that can stop the cluster until an operator withdraws the site or copies the disk. It takes the failure of every copy.
-- One site that is refused for lack of room is enough to end a generation. If something else fills the disks for longer than the staleness
-  bound, every shard gives up its labels, and that frees no space that would help.
-- An export or backup pins payloads at its peers without waiting for them. With zones, a withdrawal in the 11 s before the pins arrive could
-  free one. The export then fails, and the backup leaves the upload out.
 - A withdrawal saves again every window that has one of the site's payloads. We did not measure that pause with 30 minutes of the highest load.
 
 ## Not read

@@ -32,6 +32,8 @@ with no receipt after the first five seconds. But one site online is meant to be
 The price is that an outage which coincides with full disks does age the absent sites, for as long as somebody is being turned away.
 With room on the disks, or with no site trying, nobody ages. We did not let a full disk end generations by itself, since that would empty an idle exchange for nobody's sake.
 
+A refusal counts only if expiry can cure it. [A later reading](reading-payloads.md#disks-that-something-else-had-filled-cost-the-shards-their-labels) added that rule.
+
 When no node is in sync, a site never gets as far as sending an upload. Any request that the leader refuses then counts, if the leader has no room for repair.
 
 ## Shards whose uploads are all stale
