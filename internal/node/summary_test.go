@@ -57,6 +57,10 @@ func TestWhatStatusSaysTheClusterCanSurvive(t *testing.T) {
 			want:   [3]int{0, 0, 3}, says: "may not survive the loss of a node",
 		},
 		{
+			name: "a marker that cannot be written again", size: 3, change: func(n nodes) { n[2].MarkerTrouble = "unmounted" },
+			says: "node3 has lost its rollback marker",
+		},
+		{
 			name: "a hung disk", size: 3, change: func(n nodes) { n[2].State, n[2].Why = wire.NodeStalled, "the disk /data is hung" },
 			says: "node3 is stalled: the disk /data is hung.",
 		},
