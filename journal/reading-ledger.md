@@ -95,6 +95,11 @@ and the only key that is used is the authority's. We did not measure what the se
 **11. Two alerts could stay silent.** All 22 rules load in `promtool` 2.42, and `make check-alerts` now tests the important ones. `LogitxNoRoomForUploads` needed a refusal
 in every minute, which a quiet exchange does not have. `LogitxReplicasDiffer` missed a mismatch that was found before a node was first scraped.
 
+**12. A fork could be outvoted by a majority that was no longer there.** `TestAnOperatorChoosesBetweenTwoForks` failed once on a busy machine. The shorter fork could not yet tell
+that the logs differed, and reported that a majority shared its *state*, counting a node that had since died. The longer fork took that for a verdict on the logs, and stopped for good.
+It kept its disk, but the operator could no longer choose it. A verdict on the logs now counts only from a peer that knows them to differ.
+Test: `TestAVerdictOnTheStateIsNotTakenForOneOnTheLog`.
+
 ## What is suspected, and has no test
 
 - A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched.

@@ -132,7 +132,8 @@ func (r *Replica) compare(from roster.Address, m Message) bool {
 		if report != nil {
 			p.Beat = report.Beat // the rest of the report describes another log
 		}
-		if addressed && report.Outvotes {
+		// A peer that does not yet know that the logs differ speaks of the states, for which it needs no majority that is running.
+		if addressed && report.LogDiffers && report.Outvotes {
 			r.stopForGood(fmt.Sprintf("its ledger differs from that of %s, which has a majority of the nodes", from.Name))
 		}
 		return false

@@ -137,3 +137,20 @@ func TestAStrangerCannotTeachAMembershipThatTheLogRulesOut(t *testing.T) {
 		}
 	}
 }
+
+// Of two forks, the shorter cannot tell that the logs differ, and sees only another state. A node that agreed with that
+// state may have died since, so this says nothing about which log has a majority now.
+func TestAVerdictOnTheStateIsNotTakenForOneOnTheLog(t *testing.T) {
+	shorter := startWith("a", 3, Divergence{}, commandAt(2, 3, 7))
+	dead := startWith("b", 3, Divergence{}, commandAt(2, 3, 7))
+	longer := startWith("c", 4, Divergence{}, commandAt(2, 3, 8), commandAt(2, 4, 8))
+	shorter.Checked([]Check{{1, 10}})
+	dead.Checked([]Check{{1, 10}})
+	longer.Checked([]Check{{1, 11}})
+	tell(dead, shorter)
+	tell(longer, shorter)
+	tell(shorter, longer)
+	if longer.Condition() != Diverged || longer.agreement.Outvoted {
+		t.Errorf("its condition is %v, and it remembers %+v", longer.Condition(), longer.agreement.Divergence)
+	}
+}
