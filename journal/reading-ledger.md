@@ -100,6 +100,11 @@ that the logs differed, and reported that a majority shared its *state*, countin
 It kept its disk, but the operator could no longer choose it. A verdict on the logs now counts only from a peer that knows them to differ.
 Test: `TestAVerdictOnTheStateIsNotTakenForOneOnTheLog`.
 
+**13. A clean reboot could leave no deposit.** `TestACleanRebootBesideADeadNodeIsNoOutage` failed once on a busy machine, and once in about 200 runs that were crowded onto four cores.
+In that run the node had stopped without trying to deposit its marker. We infer that the SIGTERM which the test sends at once was handled before the announcement, by another thread.
+A stopping node now waits 250 ms for the announcement. That makes the race unlikely, not impossible. `deploy/logitx.service` sends no SIGTERM until the node has gone, and so never had it.
+Test: `TestAnAnnouncementThatIsOvertakenByTheStopStillCounts`.
+
 ## What is suspected, and has no test
 
 - A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched.

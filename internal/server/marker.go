@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -22,25 +21,33 @@ const GoingDownSignal = syscall.SIGUSR2
 // depositTimeout is how long a shutdown may be held up by peers that do not answer.
 const depositTimeout = 3 * time.Second
 
+// signalGrace is how long a stopping node waits for GoingDownSignal. Even a SIGTERM that was sent after it can be
+// handled first, by another thread. A plain stop takes this much longer.
+const signalGrace = 250 * time.Millisecond
+
 // WatchMachine returns a context that also ends when this process gets GoingDownSignal, and an Env.MachineGoingDown
 // that says whether it has got one. stop ends the watch.
 func WatchMachine(parent context.Context) (ctx context.Context, goingDown func() bool, stop func()) {
-	// Nothing reads this channel, so the signal stays in it. A context would not do for the answer: a goroutine
-	// ends that, and a SIGTERM that follows at once can stop the node before the goroutine has run.
-	received := make(chan os.Signal, 1)
-	signal.Notify(received, GoingDownSignal)
+	announced, stopAnnounced := signal.NotifyContext(context.Background(), GoingDownSignal)
 	ctx, stopContext := signal.NotifyContext(parent, GoingDownSignal)
-	goingDown = func() bool { return len(received) > 0 }
+	goingDown = func() bool {
+		select {
+		case <-announced.Done():
+			return true
+		case <-time.After(signalGrace):
+			return false
+		}
+	}
 	stop = func() {
 		stopContext()
-		signal.Stop(received)
+		stopAnnounced()
 	}
 	return ctx, goingDown, stop
 }
 
 // depositMarker leaves the rollback marker with another node, if it is about to be lost here.
 func depositMarker(l *ledger.Ledger, env Env) {
-	if env.MachineGoingDown == nil || !env.MachineGoingDown() || env.MarkerPlace != wire.MarkerInMemory {
+	if env.MachineGoingDown == nil || env.MarkerPlace != wire.MarkerInMemory || !env.MachineGoingDown() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), depositTimeout)
