@@ -113,7 +113,8 @@ func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) 
 		ours.Tick()
 	}
 	next := *trio
-	next.Lineage, next.Fork = 1, survivor.log.last()
+	next.Lineage = 1
+	next.Forks = map[uint64]roster.Position{trio.Lineage: survivor.log.last()}
 	ours.Receive(survivor.Self, Message{Lineage: next.Lineage, Report: &Report{Leads: true, Membership: &next}})
 	if out := ours.Output(); out.ResetMachine || out.Divergence == nil || !out.Divergence.Outvoted {
 		t.Errorf("it resets its machine: %t, and remembers %+v", out.ResetMachine, out.Divergence)
@@ -134,5 +135,22 @@ func TestAStrangerCannotTeachAMembershipThatTheLogRulesOut(t *testing.T) {
 		if r.known.Epoch != wantEpoch {
 			t.Errorf("with entry 3 committed, a membership of entry %d has left it at epoch %d", index, r.known.Epoch)
 		}
+	}
+}
+
+// Of two forks, the shorter cannot tell that the logs differ, and sees only another state. A node that agreed with that
+// state may have died since, so this says nothing about which log has a majority now.
+func TestAVerdictOnTheStateIsNotTakenForOneOnTheLog(t *testing.T) {
+	shorter := startWith("a", 3, Divergence{}, commandAt(2, 3, 7))
+	dead := startWith("b", 3, Divergence{}, commandAt(2, 3, 7))
+	longer := startWith("c", 4, Divergence{}, commandAt(2, 3, 8), commandAt(2, 4, 8))
+	shorter.Checked([]Check{{1, 10}})
+	dead.Checked([]Check{{1, 10}})
+	longer.Checked([]Check{{1, 11}})
+	tell(dead, shorter)
+	tell(longer, shorter)
+	tell(shorter, longer)
+	if longer.Condition() != Diverged || longer.agreement.Outvoted {
+		t.Errorf("its condition is %v, and it remembers %+v", longer.Condition(), longer.agreement.Divergence)
 	}
 }
