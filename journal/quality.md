@@ -73,6 +73,7 @@ of 500. The warnings were read five times a second from the first arrival on.
 One shard has only five planted values, which is too few to accuse anyone; a quarter of the runs had one shard. Without a validation set nothing says which
 hospitals are the shifted ones, so while those are the majority of the arrivals the others are named. The sentence says only that they differ.
 [real-predictions.md](real-predictions.md) has the same faults, and liars that are tuned against the warnings, through a running cluster.
+With only two shards on a running cluster, in five orders of arrival, a shuffled hospital, a lying hospital and both kinds of lying clinic were named every time, and nobody else was.
 
 With synthetic honest sites of seven shapes, from 20 items of one class to 500 of 14, none of 6,720 sites had a warning.
 
