@@ -1,5 +1,8 @@
 # The blend
 
+This entry is about the first rule, a weighted mean. Pools of clinics still keep their sums in the way described here.
+[consensus-rule.md](consensus-rule.md#what-it-costs) has the present cache and its measurements.
+
 ## The problem
 Every node must give the same bytes for a version, about 700 times a second. The hottest shard has 634 voices and thousands of versions
 a second; most shards have a few dozen voices, nearly all of which change between two reads.
