@@ -150,6 +150,7 @@ The tests of `blend`, which were rewritten with the rule, were not compared line
 | change | what was wrong with it | what it is now |
 | --- | --- | --- |
 | The crosscheck's keepsake compared a site's bytes for each receipt, not its `used_bytes`. | The old check was indeed wrong: the probe adds an upload each time, so its second check in one history had to fail. But the new one took both figures from the same answer, and would have passed if an upload had gone from both. | Each figure is divided by the number of uploads that the shards themselves show. The crosscheck's own test now checks twice in one history. |
+| After failures in torture and the crosscheck, both checkers let a slow answer say that its model had no score, if that score could have lapsed meanwhile. | The rule was right and the node was wrong: it advised the site to send the predictions that it had just sent. It now answers `stale`, so the excuse could only hide a return of that defect. | The excuse is gone. A slow refusal as `stale` may have been scored. The crosscheck's count of the scores of generation 1, mended in the same commit, is kept. |
 | `test_weights.py` no longer looked at what a sound site is told, and took any advice with the word "validation" for an unscored one. Not reported. | The new rule needed neither change. | Both are checked exactly again. |
 
 ### Kept

@@ -41,6 +41,6 @@ Labels agreed with the cluster's from the first run. 44 torture schedules and on
 **In the checkers:**
 
 - Both assumed that a model was not scored if the answer named another revision. But a node that was paused for 7 s answered after the model's own score had
-  lapsed. That is now allowed only if more generations than the bound can have passed during that one request. (A retry after the lapse
-  used to get such an answer too. The node now refuses it as `stale`.)
+  lapsed, and a retry after the lapse got such an answer too. The node now refuses both as `stale`. The checkers allow that a model so refused
+  was scored only if more generations than the bound can have passed during that one request.
 - The crosscheck miscounted the scores of generation 1.

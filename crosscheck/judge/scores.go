@@ -67,9 +67,10 @@ func (h *history) mayBeScored(op *record.Op) bool {
 	return wasScored(op) || !op.Answered() || h.mayLapseBeforeAnswer(op)
 }
 
-// mayLapseBeforeAnswer is true of an answer that took so long, as at a paused node, that the model's own score can have come and gone.
+// mayLapseBeforeAnswer is true of a refusal as stale that took so long, as at a paused node,
+// that the model's own score can have come and gone.
 func (h *history) mayLapseBeforeAnswer(op *record.Op) bool {
-	return op.Reason == "" && max(op.Generation, h.clock.at(op.Start))+h.x.Bound < h.ceiling(op.End)
+	return op.Reason == "stale" && max(op.Generation, h.clock.at(op.Start))+h.x.Bound < h.ceiling(op.End)
 }
 
 // scoresBySite has each site's in the order of their revisions.
@@ -172,9 +173,6 @@ func (h *history) checkScores() {
 				scored[turn{op.Site, generation}]++
 			}
 			h.expect(scored[turn{op.Site, generation}] <= scoresPerGeneration, "API only three of a site's models are scored in a generation", op, "")
-			continue
-		}
-		if op.Given < op.Revision && h.mayLapseBeforeAnswer(op) {
 			continue
 		}
 		var lately, higher int

@@ -117,10 +117,11 @@ func (c *run) gatherModels() {
 	}
 }
 
-// mayLapseBeforeAnswer is true of an answer that took so long, as at a paused node, that the model's own score can have come and gone.
+// mayLapseBeforeAnswer is true of a refusal as stale that took so long, as at a paused node,
+// that the model's own score can have come and gone.
 func (c *run) mayLapseBeforeAnswer(s *history.Score) bool {
 	sentIn, _ := c.clock.reached.before(&s.Call)
-	return s.Outcome == history.OK && max(sentIn, uint64(s.Generation))+c.bound < c.clock.atMost(s.Done)
+	return s.Outcome.Reason() == wire.Stale && max(sentIn, uint64(s.Generation))+c.bound < c.clock.atMost(s.Done)
 }
 
 // split gives a site's models up to a revision, and those above it.
@@ -156,9 +157,6 @@ func (c *run) checkScoreAnswer(f *findings, s *history.Score) {
 	upTo, above := c.scores.split(s.Site, s.Revision)
 	if s.ScoredRevision != 0 && !slices.ContainsFunc(upTo, func(m *scoredModel) bool { return m.Revision == s.ScoredRevision }) {
 		f.violate(ruleScores, "%+v inherits from revision %d %v, which is higher or was never scored", s.Model, s.ScoredRevision, when(s.Call))
-	}
-	if c.mayLapseBeforeAnswer(s) {
-		return
 	}
 	generation, _ := c.clock.reached.before(&s.Call)
 	var ever, lately int
