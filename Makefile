@@ -21,7 +21,9 @@ demo:
 study: bin/logitx .venv/installed-examples
 	PYTHONPATH=examples $(VENV)/python -m network.study
 
-test: lint-go lint-python test-go test-floods test-python test-examples
+# The two suites in Python mostly wait for clusters, so they run side by side. Both need .venv, so that is set up first.
+test: lint-go lint-python test-go test-floods .venv/installed-examples
+	@$(MAKE) --no-print-directory --jobs 2 test-python test-examples
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
