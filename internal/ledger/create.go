@@ -22,6 +22,10 @@ func Create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member,
 	})
 }
 
+// CheckFormat refuses a ledger that a release with other rules has written. It is to be called before anything on the
+// node's disk is opened, since opening a store changes its files.
+func CheckFormat(fs vfs.FS, dir string) error { return logstore.CheckFormat(fs, dir) }
+
 // CreateAfter is Create for founders whose machines do not start empty. fill must leave the machine durable at the
 // mark, and the same on every founder. The log begins after it, so a node without it is sent a snapshot.
 func CreateAfter(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, fill func(Mark) error) error {

@@ -94,7 +94,13 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 		return fmt.Errorf("locking %s (is the node running already?): %w", cfg.DataDir, err)
 	}
 	defer lock.Close()
-	err = retryUnreadable(ctx, env, func() error { return ledger.CheckNotOutvoted(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir)) })
+	err = retryUnreadable(ctx, env, func() error {
+		dir := env.FS.PathJoin(cfg.DataDir, LedgerDir)
+		if err := ledger.CheckFormat(env.FS, dir); err != nil {
+			return err
+		}
+		return ledger.CheckNotOutvoted(env.FS, dir)
+	})
 	if outvoted, ok := errors.AsType[*ledger.Outvoted](err); ok {
 		return runOutvoted(ctx, cfg, env, outvoted)
 	}

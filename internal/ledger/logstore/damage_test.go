@@ -141,8 +141,8 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	s, _ := filled(t, disk)
 	must(t, s.Close())
 	path := s.path(s.segments[0])
-	must(t, disk.Rename(path, strings.TrimSuffix(path, format)+"2"))
-	if _, _, err := Open(disk, testDir, "test", 0, quiet); err == nil || !strings.Contains(err.Error(), "format 2") {
+	must(t, disk.Rename(path, strings.TrimSuffix(path, format)+"1"))
+	if _, _, err := Open(disk, testDir, "test", 0, quiet); err == nil || !strings.Contains(err.Error(), "has format 1") {
 		t.Fatalf("got %v", err)
 	}
 }

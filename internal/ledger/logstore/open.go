@@ -9,6 +9,7 @@ import (
 	"hash/crc64"
 	"io"
 	"log/slog"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -63,6 +64,15 @@ func Open(fs vfs.FS, dir, cluster string, applied uint64, log *slog.Logger) (*St
 }
 
 var segmentName = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{16})\.log([0-9]+)$`)
+
+// CheckFormat refuses a log of another format, as Open does, but only reads. A directory that does not exist passes.
+func CheckFormat(fs vfs.FS, dir string) error {
+	_, err := (&Store{fs: fs, dir: dir}).list()
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
 
 // list returns the segments on the disk, the oldest first.
 func (s *Store) list() ([]segment, error) {

@@ -23,8 +23,9 @@ const (
 	// spareSegments that hold nothing needed are kept to be overwritten. That spares the
 	// file system a commit of its own at each sync, and works on a full disk.
 	spareSegments = 6
-	// format is in the name of each segment.
-	format = "1"
+	// format is in the name of each segment. It also covers the rules by which the entries are applied: a state that has
+	// never been flushed, or has been set aside, has no format of its own to show that they were for other rules.
+	format = "2"
 	// maxKeptBufferBytes keeps a rewrite of the whole log from holding on to its memory.
 	maxKeptBufferBytes = 16 << 20
 )
