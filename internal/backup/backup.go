@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type Summary struct {
 	Checksum wire.Digest `json:"checksum"`
 	// Missing counts the live uploads whose content no node had.
 	Missing int `json:"missing"`
+
+	stateFormat byte
 }
 
 // Check reads a whole backup, and fails unless every byte is as it was written.
@@ -28,8 +31,13 @@ func Check(r io.Reader) (s Summary, err error) {
 	parts, err := wire.NewPartReader(r, wire.MediaBackup, &s.Backup)
 	for s.Missing = s.Uploads; err == nil; {
 		var kind byte
-		if kind, _, err = parts.Next(); kind == wire.PartUpload {
+		var data []byte
+		kind, data, err = parts.Next()
+		switch {
+		case kind == wire.PartUpload:
 			s.Missing--
+		case kind == wire.PartState && s.stateFormat == 0 && len(data) > 0:
+			s.stateFormat = data[0]
 		}
 	}
 	if err != io.EOF {
@@ -39,7 +47,8 @@ func Check(r io.Reader) (s Summary, err error) {
 	return s, nil
 }
 
-// CheckFile is Check for a file.
+// CheckFile is Check for a file, and also refuses one that this release could not restore. Save does not, so that
+// a cluster can still be backed up from a machine that has been upgraded before it.
 func CheckFile(path string) (Summary, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -47,6 +56,9 @@ func CheckFile(path string) (Summary, error) {
 	}
 	defer f.Close()
 	s, err := Check(f)
+	if err == nil {
+		err = state.CheckSnapshotFormat(s.stateFormat)
+	}
 	if err != nil {
 		return s, fmt.Errorf("%s is not a usable backup: %w", path, err)
 	}

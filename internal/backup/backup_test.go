@@ -2,6 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +19,22 @@ func TestCheckCountsWhatIsMissing(t *testing.T) {
 	_ = w.End(nil)
 	if s, err := Check(&file); err != nil || s.Missing != 2 || s.Checksum == (wire.Digest{}) {
 		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+// An operator who is told that such a file is whole would keep it, or stop the old cluster in order to restore it.
+func TestAFileWhoseStateHasAnEarlierFormatIsNotUsable(t *testing.T) {
+	const earlierFormat = 2
+	var file bytes.Buffer
+	w, _ := wire.NewPartWriter(&file, wire.MediaBackup, wire.Backup{})
+	_ = w.Write(wire.PartState, []byte{earlierFormat})
+	_ = w.End(nil)
+	path := filepath.Join(t.TempDir(), "old.backup")
+	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := CheckFile(path); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -140,6 +140,14 @@ func (s *Store) checkRoomToReplace() error {
 	return nil
 }
 
+// CheckSnapshotFormat refuses a snapshot, given its first byte, that Restore would refuse for its format.
+func CheckSnapshotFormat(first byte) error {
+	if first != format {
+		return fmt.Errorf("it has format %d, and this release reads format %d: run the release that wrote it", first, format)
+	}
+	return nil
+}
+
 func readRows(db *pebble.DB, from io.Reader) error {
 	in, sum := bufio.NewReaderSize(from, 256<<10), crc32.NewIEEE()
 	var buf []byte
@@ -151,8 +159,9 @@ func readRows(db *pebble.DB, from io.Reader) error {
 	}
 	if err := read(1); err != nil {
 		return err
-	} else if buf[0] != format {
-		return fmt.Errorf("it has format %d, and this release reads format %d", buf[0], format)
+	}
+	if err := CheckSnapshotFormat(buf[0]); err != nil {
+		return err
 	}
 	b := db.NewBatch()
 	defer b.Close()
