@@ -45,7 +45,10 @@ func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
 			}
 		})
 	}
-	for _, situation := range []string{"a loss", "crowding", "a forgotten era", "a full quota"} {
+	for _, situation := range []string{
+		"a loss", "crowding", "a forgotten era", "a full quota",
+		"a dropped calibration", "a frozen score", "kept predictions", "a finding", "a trend", "one pool of clinics",
+	} {
 		if !met[situation] {
 			t.Errorf("the random commands never led to %s", situation)
 		}
@@ -78,10 +81,26 @@ func requireSameState(t *testing.T, a, b *rig) {
 		t.Fatalf("other payloads are in use at entry %d", a.index)
 	}
 	for i, e := range a.state.Exchanges {
+		// The bar and the pools are not saved or hashed, so a difference would show only in a later receipt.
+		if diff := cmp.Diff(e.Scorecards(), b.state.Exchanges[i].Scorecards()); diff != "" {
+			t.Fatalf("the scorecards differ at entry %d:\n%s", a.index, diff)
+		}
+		requireCalibrationsOfLiveReceipts(t, b.state.Exchanges[i])
 		for id, site := range e.Sites {
 			other := b.state.Exchanges[i].Sites[id]
 			if site.Usage != other.Usage || site.Activity != other.Activity {
 				t.Fatalf("at entry %d a site is %+v and %+v", a.index, site, other)
+			}
+		}
+	}
+}
+
+func requireCalibrationsOfLiveReceipts(t *testing.T, e *exchange.Exchange) {
+	t.Helper()
+	for shard := range e.Shards {
+		for receipt := range e.LiveRows(shard) {
+			if receipt.Calibration != wire.Identity && e.Calibration(receipt.Calibration) == nil {
+				t.Fatalf("calibration %d has been dropped, and shard %d lists it", receipt.Calibration, shard)
 			}
 		}
 	}
@@ -94,6 +113,17 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 		note("crowding", e.CrowdedFor >= 3)
 		note("a forgotten era", e.FirstEra > 0)
 		note("a full quota", len(e.SitesNearQuota()) > 0)
+		const idsPerHistory = 1 << 22
+		note("a dropped calibration", int(e.LastCalibration%idsPerHistory) > e.KeptCalibrations())
+		note("a trend", len(e.Trend.Points) > 1)
+		for _, card := range e.Scorecards() {
+			note("kept predictions", true)
+			note("one pool of clinics", card.Site == scriptSites-1 && card.Listed.Pool == 1)
+		}
+		for _, site := range e.Sites {
+			note("a finding", site.Findings != exchange.Findings{})
+			note("a frozen score", len(site.Scores) > 0 && len(site.Scores[0].FrozenWeights) > 0)
+		}
 	}
 }
 
@@ -103,7 +133,10 @@ type randomScript struct {
 	made   uint64
 }
 
-const scriptExchanges, scriptSites, scriptShards = 2, 3, 4
+const scriptExchanges, scriptSites, scriptShards = 2, 5, 4
+
+// scriptHospitals is just enough to set the bar alone, so that acting against one or two brings the clinics in.
+const scriptHospitals = 3
 
 func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	rs.made++
@@ -116,13 +149,17 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	e := s.Exchanges[rs.random.IntN(scriptExchanges)]
 	if len(e.Sites) < scriptSites {
 		name := fmt.Sprint(e.Name, "-", len(e.Sites))
-		enrol := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}
+		enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
+		if len(e.Sites) < scriptHospitals {
+			enrolment.Kind = wire.Hospital
+		}
+		enrol := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}
 		return rs.act(s, exchange.Act{Exchange: e.Name, Enrol: enrol})
 	}
 	site, _ := s.Principal(e.Sites[rs.random.IntN(scriptSites)].TokenHash)
 	revision := rs.made/8 + rs.random.Uint64N(3)
 	generation := e.Generation - min(e.Generation-1, rs.random.Uint32N(3))
-	switch roll := rs.random.IntN(100); {
+	switch roll := rs.random.IntN(110); {
 	case roll < 25:
 		return exchange.Command{Step: &exchange.Step{FromMs: s.ClockMs, StepMs: rs.random.Uint64N(exchange.MaxStepMs)}}
 	case roll < 35:
@@ -137,17 +174,50 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	case roll < 55:
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
 		return exchange.Command{RecordScore: &exchange.RecordScore{
-			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{0}, Losses: []uint32{800 + rs.random.Uint32N(200)},
+			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{int8(rs.random.IntN(3))},
+			Losses: []uint32{800 + rs.random.Uint32N(200)},
+			Predictions: &exchange.Predictions{
+				Revision: revision, Positives: []byte{1}, Values: []byte{byte(roll), byte(rs.made)}, AUROCs: rs.aurocs(),
+			},
 		}}
 	case roll < 58:
 		models := wire.Models{Models: []wire.Model{{ID: rs.random.Uint64N(50), Revision: revision, Generation: generation}}}
 		return exchange.Command{Made: &exchange.Made{By: site, Models: models}}
+	case roll < 59:
+		set := &wire.ValidationSet{Name: fmt.Sprint("set", rs.random.IntN(3)), Labels: []byte{1, 0}}
+		return rs.act(s, exchange.Act{Exchange: e.Name, Validation: set})
+	case roll < 61:
+		amendment := wire.Amendment{PositivesCap: new([]uint32{0, 8, 64, 64}[rs.random.IntN(4)])}
+		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
+	case roll < 68:
+		return exchange.Command{RecordQuality: rs.report(e, site.ID)}
 	}
 	upload := exchange.Upload{
 		Exchange: e.ID, Site: site.ID, Serial: site.Serial, Shard: rs.random.Uint32N(scriptShards),
 		Revision: revision, Generation: generation, Digest: rs.digest(), Positives: []byte{1},
 	}
 	return exchange.Command{Record: &exchange.Record{StampMs: s.ClockMs, Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{upload}}}
+}
+
+// report is now and then out of date.
+func (rs *randomScript) report(e *exchange.Exchange, site uint32) *exchange.RecordQuality {
+	var findings exchange.Findings
+	if rs.random.IntN(2) == 0 {
+		findings.Fault = exchange.Fault{Kind: wire.WarnDisagrees, Shard: rs.random.Uint32N(scriptShards), Thousandths: rs.random.Uint32N(3000)}
+	}
+	if rs.random.IntN(2) == 0 {
+		findings.Skill = wire.WarnNoSkill
+	}
+	return &exchange.RecordQuality{
+		Exchange: e.ID, After: e.QualityRecords - rs.random.Uint64N(4)/3,
+		Figures:   &exchange.Figures{Generation: e.Generation, Consensus: rs.aurocs(), Best: rs.aurocs()},
+		BestSites: []uint32{site, site},
+		Sites:     []exchange.SiteFindings{{Site: site, Findings: findings}},
+	}
+}
+
+func (rs *randomScript) aurocs() []exchange.AUROC {
+	return []exchange.AUROC{exchange.AUROC(rs.random.IntN(exchange.PerfectAUROC))}
 }
 
 func (rs *randomScript) newExchange(number int) *wire.NewExchange {
