@@ -37,6 +37,9 @@ Labels agreed with the cluster's from the first run. 44 torture schedules and on
   Our first fix asked that no shard at all had room. With zones a node never learns that, and `zones/full-disks/6` failed in the same way.
 - **A site waited twice for one silent node.** Its score waited a second for an isolated node, and its uploads then waited another second for the same node.
   On an overloaded machine the gap came to 3.03 s. The Go client's stream now looks elsewhere at once if another call has just found its node failing.
+- **A leader with an overfull log dropped proposals.** The same schedule later had a gap of 3.14 s. A follower's batch had vanished a second before any fault.
+  Torture keeps only 16 KiB of log, which scores soon overfill, and the leader then dropped whatever was proposed while its machine was behind: 38 times in one
+  run with a log line added. Each waited 1.5 s to be proposed again. The leader now holds them until there is room. In one run each, the longest gap fell from 2.8 s to 1.4 s.
 
 **In the checkers:**
 

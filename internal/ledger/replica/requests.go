@@ -32,7 +32,10 @@ type proposals struct {
 	// progressAt is when the oldest became the oldest, or was last sent again.
 	progressAt int64
 	// forwarded came from other nodes, and wait for this leader's next batch.
+	// While its log is overfull, a leader holds its own here too.
 	forwarded []*pb.Entry
+	// heldTicks is for how long the log has kept them waiting.
+	heldTicks int
 }
 
 func (p *proposals) committed(number uint64, now int64) {
@@ -98,8 +101,13 @@ func (r *Replica) Abandon() {
 // Queued says whether a Flush would do anything. The host decides how long batches gather.
 func (r *Replica) Queued() bool {
 	p := &r.proposals
-	return r.election.leader != raft.None && r.frozen == 0 && (p.sent < len(p.open) || len(p.forwarded) > 0 || r.reads.wanted)
+	forwardedCanGo := len(p.forwarded) > 0 && !r.holdsProposals()
+	return r.election.leader != raft.None && r.frozen == 0 && (p.sent < len(p.open) || forwardedCanGo || r.reads.wanted)
 }
+
+// holdsProposals is true of a leader whose log must not grow. That usually lasts only until its machine has applied
+// one more batch, whereas a proposal that was dropped would be made again only after reproposeTicks.
+func (r *Replica) holdsProposals() bool { return r.leads() && r.overfull() }
 
 // Flush sends the queued proposals and reads on their way.
 func (r *Replica) Flush() {
@@ -116,13 +124,18 @@ func (r *Replica) Flush() {
 		entries = append(entries, open.entry)
 	}
 	p.forwarded, p.sent = nil, len(p.open)
-	for len(entries) > 0 && !(r.leads() && r.overfull()) {
+	for len(entries) > 0 && !r.holdsProposals() {
 		n := 1
 		for bytes := 0; n < len(entries) && bytes < maxBatchBytes; n++ {
 			bytes += entryBytes(entries[n])
 		}
 		r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: entries[:n:n]})
 		entries = entries[n:]
+	}
+	if len(entries) > 0 {
+		p.forwarded = entries
+	} else {
+		p.heldTicks = 0
 	}
 	if rd := &r.reads; rd.wanted && (r.established() || !r.leads()) {
 		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.process), rd.next))
@@ -140,6 +153,13 @@ func (r *Replica) confirmRead(state raft.ReadState) {
 }
 
 func (r *Replica) tickRequests() {
+	if len(r.proposals.forwarded) > 0 {
+		r.proposals.heldTicks++
+	}
+	if r.proposals.heldTicks >= reproposeTicks { // they are being made again, and must not pile up
+		r.proposals.forwarded = nil
+		r.proposals.heldTicks = 0
+	}
 	if r.now-r.proposals.progressAt >= reproposeTicks {
 		r.proposals.resend(r.now)
 	}
