@@ -37,10 +37,13 @@ Labels agreed with the cluster's from the first run. 44 torture schedules and on
   Our first fix asked that no shard at all had room. With zones a node never learns that, and `zones/full-disks/6` failed in the same way.
 - **A site waited twice for one silent node.** Its score waited a second for an isolated node, and its uploads then waited another second for the same node.
   On an overloaded machine the gap came to 3.03 s. The Go client's stream now looks elsewhere at once if another call has just found its node failing.
+- **A leader with an overfull log dropped proposals.** The same schedule later had a gap of 3.14 s. A follower's batch had vanished a second before any fault.
+  Torture keeps only 16 KiB of log, which scores soon overfill, and the leader then dropped whatever was proposed while its machine was behind: 38 times in one
+  run with a log line added. Each waited 1.5 s to be proposed again. The leader now holds them until there is room. In one run each, the longest gap fell from 2.8 s to 1.4 s.
 
 **In the checkers:**
 
 - Both assumed that a model was not scored if the answer named another revision. But a node that was paused for 7 s answered after the model's own score had
-  lapsed. That is now allowed only if more generations than the bound can have passed during that one request. (A retry after the lapse
-  used to get such an answer too. The node now refuses it as `stale`.)
+  lapsed, and a retry after the lapse got such an answer too. The node now refuses both as `stale`. The checkers allow that a model so refused
+  was scored only if more generations than the bound can have passed during that one request.
 - The crosscheck miscounted the scores of generation 1.
