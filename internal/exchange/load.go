@@ -74,6 +74,7 @@ func (s *State) LoadSlot(r Row) error {
 	i, _ := sh.find(r.Site)
 	e.addSeat(sh, i, r.Site)
 	*sh.receipt(i) = r.Receipt
+	sh.noteChange(i)
 	copy(e.row(r.Shard, i).Weights, r.Weights)
 	if r.Fate == Live {
 		sh.seats[i].liveGeneration, sh.mayHoldStale = r.Generation, true

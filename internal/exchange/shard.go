@@ -70,6 +70,8 @@ type shard struct {
 type page struct {
 	receipts []Receipt
 	weights  []byte // of each, as in Row
+	// changedIn is the latest version in which one of its receipts began or ended. A search for changes skips the other pages.
+	changedIn uint64
 }
 
 const pageSlots = 64
@@ -96,6 +98,13 @@ func (sh *shard) find(site uint32) (int, bool) {
 func (sh *shard) receipt(i int) *Receipt {
 	slot := sh.seats[i].slot
 	return &sh.pages[slot/pageSlots].receipts[slot%pageSlots]
+}
+
+// noteChange must be called whenever the receipt of seat i has begun or ended.
+func (sh *shard) noteChange(i int) {
+	r := sh.receipt(i)
+	p := &sh.pages[sh.seats[i].slot/pageSlots]
+	p.changedIn = max(p.changedIn, r.Version, r.End)
 }
 
 // weights gives those of seat i, which has n.
@@ -147,6 +156,7 @@ func (e *Exchange) end(shard uint32, i int, fate Fate) {
 	r := sh.receipt(i)
 	r.Fate, r.End, r.EndedIn, r.EndedAtS = fate, sh.version, e.Generation, e.state.clockS()
 	sh.seats[i].liveGeneration = 0
+	sh.noteChange(i)
 	e.Sites[r.Site].Live--
 	e.retain(shard, r)
 	if fate != Replaced { // else the slot is about to be overwritten

@@ -143,6 +143,7 @@ func (e *Exchange) accept(u *Upload) uint64 {
 	}
 	*slot = r
 	sh.seats[i].liveGeneration = r.Generation
+	sh.noteChange(i)
 	c.Slots.Add(c.keep(e.row(u.Shard, i)))
 	c.Uses = append(c.Uses, Use{Digest: r.Digest, Shard: u.Shard})
 	site.note(&r)

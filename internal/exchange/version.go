@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -11,8 +12,9 @@ type Version struct {
 	Shard      uint32
 	Number     uint64
 	Generation uint32
-	// List is ordered by when the sites were enrolled; Digests is in the same order.
+	// List is ordered by when the sites were enrolled; Sites and Digests are in the same order.
 	List    []wire.Listed
+	Sites   []uint32
 	Digests []wire.Digest
 	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
 	Calibrations []*wire.Calibration
@@ -30,6 +32,7 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 		Calibration: r.Calibration, Pool: r.Pool, Group: r.Group,
 		Positives: w[:classes:classes], Quality: w[classes:],
 	})
+	v.Sites = append(v.Sites, r.Site)
 	v.Digests = append(v.Digests, r.Digest)
 }
 
@@ -58,7 +61,8 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	live, _ := sh.census(1)
 	*v = Version{
 		Shard: shard, Number: sh.version, Generation: sh.generation, Calibrations: v.Calibrations[:0],
-		List: slices.Grow(v.List[:0], live), Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
+		List: slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
+		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, s := range sh.seats {
 		if s.liveGeneration != 0 {
@@ -66,4 +70,55 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		}
 	}
 	return nil
+}
+
+// CommonBase gives the version from which a reader that has version held can be sent a shard's changes: held itself if
+// the newest version descends from it, and otherwise 0, which is the empty list.
+// A number from an earlier history may name a version that a restore has undone.
+func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
+	newest := e.shards[shard].version
+	if held == newest || e.state.versionFloor() < held && held < newest {
+		return held
+	}
+	return 0
+}
+
+// ListedSince is Newest with only the receipts that were issued after version base, in no particular order.
+func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
+	sh := &e.shards[shard]
+	*v = Version{
+		Shard: shard, Number: sh.version, Generation: sh.generation,
+		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
+	}
+	weightBytes := 2 * len(e.Classes)
+	for p := range sh.pagesChangedSince(base) {
+		for i := range p.receipts {
+			if r := &p.receipts[i]; r.Fate == Live && r.Version > base {
+				v.add(e.Sites[r.Site].Name, r, p.weights[i*weightBytes:][:weightBytes])
+			}
+		}
+	}
+}
+
+// EndedSince gives a change for each site that has left a shard's list after version base and has not returned,
+// in no particular order. A slot is never dropped, so no base is too old.
+func (e *Exchange) EndedSince(shard uint32, base uint64) (ended []wire.Change) {
+	for p := range e.shards[shard].pagesChangedSince(base) {
+		for i := range p.receipts {
+			if r := &p.receipts[i]; r.Fate != Live && r.End > base {
+				ended = append(ended, wire.Change{Place: r.Site, Version: r.End})
+			}
+		}
+	}
+	return ended
+}
+
+func (sh *shard) pagesChangedSince(base uint64) iter.Seq[*page] {
+	return func(yield func(*page) bool) {
+		for i := range sh.pages {
+			if p := &sh.pages[i]; p.changedIn > base && !yield(p) {
+				return
+			}
+		}
+	}
 }

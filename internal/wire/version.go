@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // LabelForm says which labels a version carries.
@@ -43,7 +44,10 @@ type Version struct {
 	// Labels is as on the wire: little-endian 16-bit labels, or packed values.
 	Labels  []byte
 	HasList bool
+	// The list is in one of these three. If there are Changes, they are what the binary form carries.
 	List    []Listed
+	Shared  *SharedList
+	Changes *ListChanges
 }
 
 // Listed is one receipt of a version's list.
@@ -75,22 +79,78 @@ const (
 	listedHeaderBytes  = 31
 	// listFollows is the header's third byte if there is a list. Lists without calibrations and pools had 1 there.
 	listFollows = 2
+	// changesFollow is that byte if the list is given by its changes.
+	changesFollow = 3
 )
+
+// Lists says whether the version's whole list has the receipt with this version.
+func (v *Version) Lists(receipt uint64) bool {
+	if v.Shared != nil {
+		return v.Shared.Lists(receipt)
+	}
+	return slices.ContainsFunc(v.List, func(r Listed) bool { return r.Version == receipt })
+}
 
 // EncodedBytes is the length of the binary form.
 func (v *Version) EncodedBytes() int {
 	bytes := versionHeaderBytes + len(v.Present) + len(v.Labels)
+	switch {
+	case v.Changes != nil:
+		return bytes + v.Changes.encodedBytes()
+	case v.Shared != nil:
+		return bytes + v.Shared.lineBytes
+	}
 	for i := range v.List {
-		r := &v.List[i]
-		bytes += listedHeaderBytes + len(r.Site) + len(r.Positives) + len(r.Quality)
+		bytes += v.List[i].LineBytes()
 	}
 	return bytes
+}
+
+// LineBytes is the length of the receipt's binary form.
+func (r *Listed) LineBytes() int {
+	return listedHeaderBytes + len(r.Site) + len(r.Positives) + len(r.Quality)
+}
+
+// AppendLine appends the receipt's binary form.
+func (r *Listed) AppendLine(dst []byte) []byte {
+	dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, r.Version), r.Revision), r.Generation)
+	dst = le.AppendUint64(dst, uint64(r.Calibration))
+	dst = append(dst, r.Pool, r.Group)
+	dst = append(append(dst, byte(len(r.Site))), r.Site...)
+	return append(append(dst, r.Positives...), r.Quality...)
+}
+
+// cutLine divides b after the receipt that it begins with. The line is nil if b is too short.
+func cutLine(b []byte, classes int) (line, rest []byte) {
+	if len(b) < listedHeaderBytes {
+		return nil, nil
+	}
+	length := listedHeaderBytes + int(b[listedHeaderBytes-1]) + 2*classes
+	if len(b) < length {
+		return nil, nil
+	}
+	return b[:length], b[length:]
+}
+
+// ParseLine expects exactly one receipt, such as a line of a SharedList. The result's weights point into line.
+func ParseLine(line []byte) Listed {
+	name := line[listedHeaderBytes:][:line[listedHeaderBytes-1]]
+	weights := line[listedHeaderBytes+len(name):]
+	classes := len(weights) / 2
+	return Listed{
+		Site: string(name), Version: le.Uint64(line), Revision: le.Uint64(line[8:]), Generation: le.Uint32(line[16:]),
+		Calibration: CalibrationID(le.Uint64(line[20:])), Pool: line[28], Group: line[29],
+		Positives: weights[:classes], Quality: weights[classes:],
+	}
 }
 
 // AppendVersion appends the binary form of v.
 func AppendVersion(dst []byte, v *Version) []byte {
 	dst = append(dst, Format, byte(v.Form), 0, 0)
-	if v.HasList {
+	switch {
+	case v.Changes != nil:
+		dst[len(dst)-2] = changesFollow
+	case v.HasList:
 		dst[len(dst)-2] = listFollows
 	}
 	dst = le.AppendUint64(le.AppendUint32(dst, v.Shard), v.Number)
@@ -98,13 +158,17 @@ func AppendVersion(dst []byte, v *Version) []byte {
 		dst = le.AppendUint32(dst, uint32(n))
 	}
 	dst = append(append(dst, v.Present...), v.Labels...)
-	for i := range v.List {
-		r := &v.List[i]
-		dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, r.Version), r.Revision), r.Generation)
-		dst = le.AppendUint64(dst, uint64(r.Calibration))
-		dst = append(dst, r.Pool, r.Group)
-		dst = append(append(dst, byte(len(r.Site))), r.Site...)
-		dst = append(append(dst, r.Positives...), r.Quality...)
+	switch {
+	case v.Changes != nil:
+		dst = v.Changes.append(dst)
+	case v.Shared != nil:
+		for _, block := range v.Shared.blocks {
+			dst = append(dst, block.lines...)
+		}
+	default:
+		for i := range v.List {
+			dst = v.List[i].AppendLine(dst)
+		}
 	}
 	return dst
 }
@@ -116,21 +180,30 @@ func ParseVersion(b []byte) (*Version, error) {
 	if len(b) < versionHeaderBytes {
 		return nil, errVersionLength
 	}
-	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows || b[3] != 0 {
+	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows && b[2] != changesFollow || b[3] != 0 {
 		return nil, fmt.Errorf("version format % x is unknown to this release", b[:4])
 	}
 	v := &Version{
-		Form: LabelForm(b[1]), HasList: b[2] == listFollows,
+		Form: LabelForm(b[1]), HasList: b[2] != 0,
 		Shard: le.Uint32(b[4:]), Number: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
 		Shape:    Shape{Items: int(le.Uint32(b[20:])), Classes: int(le.Uint32(b[24:]))},
 		Receipts: int(le.Uint32(b[28:])),
 	}
+	hasChanges := b[2] == changesFollow
 	classes, labelBytes := v.Shape.Classes, int(le.Uint32(b[32:]))
 	b = b[versionHeaderBytes:]
 	if len(b) < classes+labelBytes || v.Form == ExactLabels && labelBytes != 2*v.Shape.Values() {
 		return nil, errVersionLength
 	}
 	v.Present, v.Labels, b = b[:classes], b[classes:][:labelBytes], b[classes+labelBytes:]
+	if hasChanges {
+		changes, err := parseChanges(b, v.Number, classes)
+		if err != nil {
+			return nil, err
+		}
+		v.Changes = changes
+		return v, nil
+	}
 	if v.HasList {
 		if v.Receipts > len(b)/listedHeaderBytes {
 			return nil, errVersionLength
@@ -138,17 +211,12 @@ func ParseVersion(b []byte) (*Version, error) {
 		v.List = make([]Listed, v.Receipts)
 	}
 	for i := range v.List {
-		if len(b) < listedHeaderBytes || len(b) < listedHeaderBytes+int(b[listedHeaderBytes-1])+2*classes {
+		var line []byte
+		line, b = cutLine(b, classes)
+		if line == nil {
 			return nil, errVersionLength
 		}
-		name := b[listedHeaderBytes:][:b[listedHeaderBytes-1]]
-		weights := b[listedHeaderBytes+len(name):]
-		v.List[i] = Listed{
-			Site: string(name), Version: le.Uint64(b), Revision: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
-			Calibration: CalibrationID(le.Uint64(b[20:])), Pool: b[28], Group: b[29],
-			Positives: weights[:classes], Quality: weights[classes:][:classes],
-		}
-		b = weights[2*classes:]
+		v.List[i] = ParseLine(line)
 	}
 	if len(b) != 0 {
 		return nil, errVersionLength
@@ -184,10 +252,14 @@ type ListedJSON struct {
 // JSON converts a version of the named exchange.
 func (v *Version) JSON(exchange string) (VersionJSON, error) {
 	j := VersionJSON{Shard: v.Shard, Number: v.Number, Generation: v.Generation, ReceiptCount: v.Receipts}
-	if v.HasList {
-		j.Receipts = make([]ListedJSON, len(v.List))
+	list := v.List
+	if v.Shared != nil {
+		list = slices.Collect(v.Shared.Receipts())
 	}
-	for i, r := range v.List {
+	if v.HasList {
+		j.Receipts = make([]ListedJSON, len(list))
+	}
+	for i, r := range list {
 		l := ListedJSON{
 			ID:   ReceiptID{exchange, v.Shard, r.Version, r.Site}.String(),
 			Site: r.Site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,

@@ -1,0 +1,307 @@
+package wire
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"iter"
+	"slices"
+)
+
+// A Change sets or empties one place of a list. A site's place is its number in the order of enrolment, from 0.
+type Change struct {
+	Place uint32
+	// Version is the number of the version that made the change.
+	Version uint64
+	// Line is a receipt in its binary form, or empty if the site has left the list.
+	Line []byte
+}
+
+// ListChanges is what a version carries in place of its list, for a reader that has an earlier one.
+type ListChanges struct {
+	// Base is the number of the version whose list they apply to. It is 0 for the empty list.
+	Base uint64
+	// Digest is that of the whole list that results.
+	Digest Digest
+	// Changes is in ascending order of places, with at most one for each.
+	Changes []Change
+}
+
+// SharedList is a version's list in a form that never changes, so that any number of readers can use it without a lock.
+// The next list is made from it at the cost of what has changed, because the two share every block that has no change.
+// The zero value is the empty list.
+type SharedList struct {
+	number    uint64
+	blocks    []*ListBlock // in ascending order of places
+	receipts  int
+	lineBytes int
+	// digest is the exclusive or of the SHA-256 of each place with its line.
+	digest Digest
+}
+
+// blockPlaces balances the two things that a change copies: one block, and a pointer to every block.
+const blockPlaces = 64
+
+// A ListBlock holds the lines of some neighbouring places. Two lists that have the same *ListBlock agree on those places.
+type ListBlock struct {
+	index     uint32 // its places, divided by blockPlaces
+	changedIn uint64 // the latest of its entries' versions
+	// entries has the last change of each place, in order. An emptied place keeps its entry, since a reader
+	// with an earlier list must be told of it.
+	entries []blockEntry
+	lines   []byte
+}
+
+type blockEntry struct {
+	version uint64
+	place   uint32
+	end     uint32 // of its line in lines, which begins where the line before it ends
+}
+
+func (b *ListBlock) change(i int) Change {
+	var start uint32
+	if i > 0 {
+		start = b.entries[i-1].end
+	}
+	e := b.entries[i]
+	return Change{Place: e.place, Version: e.version, Line: b.lines[start:e.end]}
+}
+
+func (b *ListBlock) add(c Change) {
+	b.lines = append(b.lines, c.Line...)
+	b.entries = append(b.entries, blockEntry{version: c.Version, place: c.Place, end: uint32(len(b.lines))})
+	b.changedIn = max(b.changedIn, c.Version)
+}
+
+// Lines yields the place and the binary form of each of the block's receipts, in order. Do not change them.
+func (b *ListBlock) Lines() iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		for i := range b.entries {
+			if c := b.change(i); len(c.Line) != 0 && !yield(c.Place, c.Line) {
+				return
+			}
+		}
+	}
+}
+
+// Number is that of the version whose list this is.
+func (l *SharedList) Number() uint64 { return l.number }
+
+// Len is the number of receipts.
+func (l *SharedList) Len() int { return l.receipts }
+
+// Blocks gives the list's parts in order. Do not change the slice.
+func (l *SharedList) Blocks() []*ListBlock { return l.blocks }
+
+// Bytes is about how much memory the list would take if it shared nothing.
+func (l *SharedList) Bytes() int {
+	const bytesPerBlock = 80 + 16*blockPlaces
+	return l.lineBytes + bytesPerBlock*len(l.blocks)
+}
+
+// Receipts yields the whole list in order.
+func (l *SharedList) Receipts() iter.Seq[Listed] {
+	return func(yield func(Listed) bool) {
+		for _, b := range l.blocks {
+			for _, line := range b.Lines() {
+				if !yield(ParseLine(line)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Lists says whether the list has the receipt with this version.
+func (l *SharedList) Lists(version uint64) bool {
+	for _, b := range l.blocks {
+		if b.changedIn < version {
+			continue
+		}
+		for i, e := range b.entries {
+			if e.version == version && len(b.change(i).Line) != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Apply returns the list of a later version. The changes must be in ascending order of places, with at most one for each.
+// It copies their lines.
+func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
+	next := *l
+	next.number = number
+	if len(changes) == 0 {
+		return &next
+	}
+	next.blocks = slices.Clone(l.blocks)
+	for len(changes) > 0 {
+		index := changes[0].Place / blockPlaces
+		count := 1
+		for count < len(changes) && changes[count].Place/blockPlaces == index {
+			count++
+		}
+		at, found := slices.BinarySearchFunc(next.blocks, index, func(b *ListBlock, index uint32) int { return cmp.Compare(b.index, index) })
+		if !found {
+			next.blocks = slices.Insert(next.blocks, at, &ListBlock{index: index})
+		}
+		next.blocks[at] = next.merge(next.blocks[at], changes[:count])
+		changes = changes[count:]
+	}
+	return &next
+}
+
+// merge returns a copy of a block with changes made to it, and brings the list's totals up to date.
+func (l *SharedList) merge(old *ListBlock, changes []Change) *ListBlock {
+	room := len(old.lines)
+	for _, c := range changes {
+		room += len(c.Line)
+	}
+	b := &ListBlock{
+		index:   old.index,
+		entries: make([]blockEntry, 0, min(len(old.entries)+len(changes), blockPlaces)),
+		lines:   make([]byte, 0, room),
+	}
+	kept := 0
+	for _, c := range changes {
+		for ; kept < len(old.entries) && old.entries[kept].place < c.Place; kept++ {
+			b.add(old.change(kept))
+		}
+		if kept < len(old.entries) && old.entries[kept].place == c.Place {
+			l.count(old.change(kept), -1)
+			kept++
+		}
+		b.add(c)
+		l.count(c, +1)
+	}
+	for ; kept < len(old.entries); kept++ {
+		b.add(old.change(kept))
+	}
+	return b
+}
+
+// count adds a line to the list's totals, or with a sign of -1 takes it out of them.
+func (l *SharedList) count(c Change, sign int) {
+	if len(c.Line) == 0 {
+		return
+	}
+	l.receipts += sign
+	l.lineBytes += sign * len(c.Line)
+	const usualBytes = 256 // so that most lines need no allocation
+	hashed := le.AppendUint32(make([]byte, 0, usualBytes), c.Place)
+	hash := sha256.Sum256(append(hashed, c.Line...))
+	subtle.XORBytes(l.digest[:], l.digest[:], hash[:])
+}
+
+// Since gives what turns the list of an earlier version into this one. The base must be 0, or a version that this list
+// descends from. The lines point into the list: do not change them.
+func (l *SharedList) Since(base uint64) *ListChanges {
+	since := &ListChanges{Base: base, Digest: l.digest}
+	for _, b := range l.blocks {
+		if b.changedIn <= base {
+			continue
+		}
+		for i, e := range b.entries {
+			if e.version <= base {
+				continue
+			}
+			if c := b.change(i); base != 0 || len(c.Line) != 0 {
+				since.Changes = append(since.Changes, c)
+			}
+		}
+	}
+	return since
+}
+
+// ErrWrongBase says that a version's changes do not lead from the reader's list to the list that the node has.
+var ErrWrongBase = errors.New("the list that was rebuilt from the changes does not match the version's digest")
+
+// Rebuild gives the whole list of a version that carries changes, if l is the list that the reader named when it asked.
+func (l *SharedList) Rebuild(v *Version) (*SharedList, error) {
+	base := l
+	if v.Changes.Base == 0 {
+		base = new(SharedList)
+	}
+	if base.number != v.Changes.Base {
+		return nil, ErrWrongBase
+	}
+	rebuilt := base.Apply(v.Number, v.Changes.Changes)
+	if rebuilt.digest != v.Changes.Digest || rebuilt.receipts != v.Receipts {
+		return nil, ErrWrongBase
+	}
+	return rebuilt, nil
+}
+
+const (
+	changesHeaderBytes = 8 + len(Digest{}) + 4
+	changeHeaderBytes  = 4 + 1
+	// One of these follows a change's place.
+	placeEmptied = 0
+	lineFollows  = 1
+)
+
+func (c *ListChanges) encodedBytes() int {
+	bytes := changesHeaderBytes
+	for i := range c.Changes {
+		bytes += changeHeaderBytes + len(c.Changes[i].Line)
+	}
+	return bytes
+}
+
+func (c *ListChanges) append(dst []byte) []byte {
+	dst = le.AppendUint64(dst, c.Base)
+	dst = append(dst, c.Digest[:]...)
+	dst = le.AppendUint32(dst, uint32(len(c.Changes)))
+	for _, change := range c.Changes {
+		dst = le.AppendUint32(dst, change.Place)
+		if len(change.Line) == 0 {
+			dst = append(dst, placeEmptied)
+			continue
+		}
+		dst = append(dst, lineFollows)
+		dst = append(dst, change.Line...)
+	}
+	return dst
+}
+
+var errChanges = errors.New("a version's changes are out of order, or of an unknown kind")
+
+// parseChanges decodes all of b. The binary form does not say when a place was emptied, so those changes get the
+// version's own number, which is the latest that it can have been.
+func parseChanges(b []byte, number uint64, classes int) (*ListChanges, error) {
+	if len(b) < changesHeaderBytes {
+		return nil, errVersionLength
+	}
+	c := &ListChanges{Base: le.Uint64(b), Digest: Digest(b[8:])}
+	count := int(le.Uint32(b[changesHeaderBytes-4:]))
+	b = b[changesHeaderBytes:]
+	if count > len(b)/changeHeaderBytes {
+		return nil, errVersionLength
+	}
+	c.Changes = make([]Change, count)
+	for i := range c.Changes {
+		if len(b) < changeHeaderBytes {
+			return nil, errVersionLength
+		}
+		change := Change{Place: le.Uint32(b), Version: number}
+		kind := b[changeHeaderBytes-1]
+		b = b[changeHeaderBytes:]
+		if kind > lineFollows || i > 0 && change.Place <= c.Changes[i-1].Place {
+			return nil, errChanges
+		}
+		if kind == lineFollows {
+			change.Line, b = cutLine(b, classes)
+			if change.Line == nil {
+				return nil, errVersionLength
+			}
+			change.Version = le.Uint64(change.Line)
+		}
+		c.Changes[i] = change
+	}
+	if len(b) != 0 {
+		return nil, errVersionLength
+	}
+	return c, nil
+}

@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func testReceipt(place uint32, version uint64) Listed {
+	return Listed{Site: fmt.Sprint("site-", place), Version: version, Revision: 7, Generation: 1, Positives: []byte{1, 2}, Quality: []byte{3, 4}}
+}
+
+func testVersion(list *SharedList) *Version {
+	return &Version{Number: list.Number(), Shape: Shape{Items: 1, Classes: 2}, Present: []byte{1, 1}, Receipts: list.Len(), HasList: true}
+}
+
+// sentSince gives a version as a reader that has an earlier one receives it.
+func sentSince(t *testing.T, list *SharedList, base uint64) *Version {
+	t.Helper()
+	v := testVersion(list)
+	v.Changes = list.Since(base)
+	encoded := AppendVersion(nil, v)
+	received, err := ParseVersion(encoded)
+	if err != nil || len(encoded) != v.EncodedBytes() {
+		t.Fatalf("%d bytes where %d were expected, and error %v", len(encoded), v.EncodedBytes(), err)
+	}
+	return received
+}
+
+func TestAnyEarlierListAndItsChangesGiveTheWholeList(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	live := map[uint32]Listed{}
+	atNode := new(SharedList)
+	atReader := []*SharedList{new(SharedList)}
+	for number := uint64(1); number <= 2000; number++ {
+		change := Change{Place: random.Uint32N(300) << random.IntN(2), Version: number}
+		delete(live, change.Place)
+		if random.IntN(3) != 0 {
+			receipt := testReceipt(change.Place, number)
+			live[change.Place] = receipt
+			change.Line = receipt.AppendLine(nil)
+		}
+		atNode = atNode.Apply(number, []Change{change})
+
+		held := atReader[random.IntN(len(atReader))]
+		rebuilt, err := held.Rebuild(sentSince(t, atNode, held.Number()))
+		if err != nil {
+			t.Fatalf("from version %d to %d: %v", held.Number(), number, err)
+		}
+		atReader = append(atReader, rebuilt)
+
+		want := testVersion(atNode)
+		for _, place := range slices.Sorted(maps.Keys(live)) {
+			want.List = append(want.List, live[place])
+		}
+		want.Receipts = len(live)
+		got := testVersion(rebuilt)
+		got.Shared = rebuilt
+		if !bytes.Equal(AppendVersion(nil, got), AppendVersion(nil, want)) {
+			t.Fatalf("version %d was rebuilt wrongly from version %d", number, held.Number())
+		}
+		if got.Lists(number) != want.Lists(number) || got.Lists(number/2) != want.Lists(number/2) {
+			t.Fatalf("version %d does not know what it lists", number)
+		}
+	}
+}
+
+func TestChangesToAnotherListAreFoundOut(t *testing.T) {
+	listOf := func(number uint64, base *SharedList, place uint32, receipt Listed) *SharedList {
+		return base.Apply(number, []Change{{Place: place, Version: number, Line: receipt.AppendLine(nil)}})
+	}
+	empty := new(SharedList)
+	first := listOf(1, empty, 0, testReceipt(0, 1))
+	sent := sentSince(t, listOf(2, first, 5, testReceipt(5, 2)), 1)
+	for name, held := range map[string]*SharedList{
+		"another receipt": listOf(1, empty, 0, testReceipt(9, 1)),
+		"another place":   listOf(1, empty, 9, testReceipt(0, 1)),
+		"another number":  first.Apply(3, nil),
+		"nothing":         empty.Apply(1, nil),
+	} {
+		if _, err := held.Rebuild(sent); !errors.Is(err, ErrWrongBase) {
+			t.Errorf("a base with %s gave %v", name, err)
+		}
+	}
+}
+
+func TestChangesThatAreCutShortOrOutOfOrderAreRefused(t *testing.T) {
+	receipt := testReceipt(1, 1)
+	v := testVersion(new(SharedList))
+	v.Changes = &ListChanges{Changes: []Change{{Place: 1, Line: receipt.AppendLine(nil)}, {Place: 2}}}
+	encoded := AppendVersion(nil, v)
+	for length := range encoded {
+		if _, err := ParseVersion(encoded[:length]); err == nil {
+			t.Errorf("%d of %d bytes were accepted", length, len(encoded))
+		}
+	}
+	slices.Reverse(v.Changes.Changes)
+	if _, err := ParseVersion(AppendVersion(nil, v)); err == nil {
+		t.Error("changes out of order were accepted")
+	}
+}
