@@ -1,0 +1,255 @@
+package blend
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Running blends one shard's versions in turn, from what has changed between them. Unlike a Cache it never looks at
+// the whole list, so a version costs the same however many sites the shard has. In exchange it must be told of every change.
+//
+// It is not safe for concurrent use.
+type Running struct {
+	// b has the voices, all of which keep totals. Its list and members are not used.
+	b blending
+
+	members     []member // by site
+	uploads     int
+	hospitals   int
+	grouped     bool           // as in seating
+	generations map[uint32]int // how many uploads are from each
+	seats       [maxVoices]tally
+}
+
+// A member is a site's upload. Its record is nil if the site has none.
+type member struct {
+	record record
+	seat   seat
+}
+
+// A tally counts the uploads of one seat, so that the ballots can be had without going through them.
+type tally struct {
+	uploads int
+	// changes counts those that have come or gone in the current call of Advance.
+	changes int
+	// answering and skilled have a count for each class, of what the fields of a ballot with these names ask for.
+	answering, skilled []int
+}
+
+// NewRunning starts from a shard that has no uploads.
+func NewRunning(shape wire.Shape, halfLife uint32) *Running {
+	r := &Running{b: blending{shape: shape, halfLife: halfLife, ballots: make([]ballot, shape.Classes)}, generations: map[uint32]int{}}
+	r.b.scratch.fit(shape.Items)
+	for s := range r.seats {
+		r.seats[s] = tally{answering: make([]int, shape.Classes), skilled: make([]int, shape.Classes)}
+	}
+	return r
+}
+
+// Bytes is about how much memory it holds.
+func (r *Running) Bytes() int64 {
+	const bytesPerSite = 32
+	bytes := int64(bytesPerSite*cap(r.members) + r.uploads*recordBytes(r.b.shape.Classes))
+	for _, v := range r.b.voices {
+		if v != nil {
+			bytes += v.bytes()
+		}
+	}
+	return bytes
+}
+
+// Advance takes out the uploads of the sites that have left, makes uploads[i] that of sites[i], and returns the same
+// labels as Blend would for all that it then has. A site may be named only once. Nothing that the uploads point to is kept.
+// After an error it is of no further use.
+func (r *Running) Advance(left, sites []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+	var fresh records
+	if err := fresh.encode(r.b.shape.Classes, uploads); err != nil {
+		return nil, err
+	}
+	gone := r.remove(r.remove(nil, left), sites)
+	r.admit(sites, fresh)
+	base, err := r.fewestDoublings()
+	if err != nil {
+		return nil, err
+	}
+	r.subtract(gone, fetch)
+	r.b.base = base
+	for _, v := range r.b.voices {
+		if v != nil {
+			v.rebase(base)
+		}
+	}
+	if err := r.b.fetchParts(r.missingParts(sites), fetch); err != nil {
+		return nil, err
+	}
+	r.fillBallots()
+	return r.b.labels(), nil
+}
+
+// remove takes the uploads of some sites out of the counts, though not yet out of the voices, and appends them to gone.
+func (r *Running) remove(gone []member, sites []uint32) []member {
+	for _, site := range sites {
+		if int(site) >= len(r.members) || r.members[site].record == nil {
+			continue
+		}
+		m := r.members[site]
+		r.members[site] = member{}
+		r.countInShard(m.record, -1)
+		r.countInSeat(m, -1)
+		gone = append(gone, m)
+	}
+	return gone
+}
+
+// admit counts and seats the new uploads of sites that now have none.
+func (r *Running) admit(sites []uint32, fresh records) {
+	for i := range sites {
+		r.countInShard(fresh.at(i), +1)
+	}
+	if grouped := r.hospitals > wire.HospitalGroups; grouped != r.grouped {
+		r.grouped = grouped
+		r.reseatHospitals()
+	}
+	for i, site := range sites {
+		if short := int(site) + 1 - len(r.members); short > 0 {
+			r.members = append(r.members, make([]member, short)...)
+		}
+		// The record is copied, since one that stays for long would otherwise keep all that came with it in memory.
+		r.seat(site, append(record(nil), fresh.at(i)...))
+	}
+}
+
+// reseatHospitals is for when the hospitals have become too many for a voice each, or few enough again.
+func (r *Running) reseatHospitals() {
+	var sites []uint32
+	for site, m := range r.members {
+		if m.record != nil && m.record[poolAt] == wire.HospitalPool {
+			r.countInSeat(m, -1)
+			sites = append(sites, uint32(site))
+		}
+	}
+	for s := range seat(wire.HospitalGroups) {
+		r.b.dropVoice(s)
+	}
+	for _, site := range sites {
+		r.seat(site, r.members[site].record)
+	}
+}
+
+// seat gives a hospital that is a voice of its own the first empty seat. The labels do not depend on which one that is.
+func (r *Running) seat(site uint32, upload record) {
+	seats := seating{grouped: r.grouped}
+	m := member{record: upload, seat: seats.next(upload[poolAt], upload[groupAt])}
+	for upload[poolAt] == wire.HospitalPool && !r.grouped && r.seats[m.seat].uploads != 0 {
+		m.seat++
+	}
+	r.members[site] = m
+	r.countInSeat(m, +1)
+}
+
+func (r *Running) countInShard(upload record, by int) {
+	r.uploads += by
+	if upload[poolAt] == wire.HospitalPool {
+		r.hospitals += by
+	}
+	generation := upload.generation()
+	r.generations[generation] += by
+	if r.generations[generation] == 0 {
+		delete(r.generations, generation)
+	}
+}
+
+func (r *Running) countInSeat(m member, by int) {
+	t := &r.seats[m.seat]
+	t.uploads += by
+	t.changes++
+	quality := m.record.quality()
+	for c, code := range m.record.positives() {
+		if code == 0 {
+			continue
+		}
+		t.answering[c] += by
+		if quality[c] != 0 {
+			t.skilled[c] += by
+		}
+	}
+}
+
+// fewestDoublings also refuses what could overflow the sums.
+func (r *Running) fewestDoublings() (uint32, error) {
+	if r.uploads > maxUploads {
+		return 0, fmt.Errorf("blending %d uploads: the limit is %d", r.uploads, maxUploads)
+	}
+	oneOfEach := make([]Upload, 0, len(r.generations))
+	for generation := range r.generations {
+		oneOfEach = append(oneOfEach, Upload{Generation: generation})
+	}
+	return fewestDoublings(r.b.halfLife, oneOfEach)
+}
+
+// subtract takes uploads out of their voices, or drops those voices for which starting again is cheaper.
+func (r *Running) subtract(gone []member, fetch Fetch) {
+	for s := range r.seats {
+		if t := &r.seats[s]; t.changes >= t.uploads {
+			r.b.dropVoice(seat(s))
+		}
+		r.seats[s].changes = 0
+	}
+	var parts []part
+	for _, m := range gone {
+		if v := r.b.voices[m.seat]; v != nil {
+			parts = append(parts, part{voice: v, record: m.record, sign: subtract})
+		}
+	}
+	if err := r.b.fetchParts(parts, fetch); err != nil {
+		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
+		for _, m := range gone {
+			r.b.dropVoice(m.seat)
+		}
+	}
+}
+
+// missingParts makes an empty voice for each seat that needs one. It returns all the uploads of those,
+// and for the other voices the uploads of the sites that have just changed.
+func (r *Running) missingParts(changed []uint32) (parts []part) {
+	for _, site := range changed {
+		m := r.members[site]
+		if v := r.b.voices[m.seat]; v != nil {
+			parts = append(parts, part{voice: v, record: m.record, sign: add})
+		}
+	}
+	var empty [maxVoices]*voice
+	anyEmpty := false
+	for s := range r.seats {
+		if r.b.voices[s] == nil && r.seats[s].uploads != 0 {
+			empty[s] = newVoice(r.b.shape, r.b.base, true)
+			r.b.voices[s] = empty[s]
+			anyEmpty = true
+		}
+	}
+	if !anyEmpty {
+		return parts
+	}
+	for _, m := range r.members {
+		if m.record != nil && empty[m.seat] != nil {
+			parts = append(parts, part{voice: empty[m.seat], record: m.record, sign: add})
+		}
+	}
+	return parts
+}
+
+func (r *Running) fillBallots() {
+	clear(r.b.ballots)
+	for s := range r.seats {
+		t := &r.seats[s]
+		for c := range r.b.ballots {
+			if t.answering[c] != 0 {
+				r.b.ballots[c].answering |= 1 << s
+			}
+			if t.skilled[c] != 0 {
+				r.b.ballots[c].skilled |= 1 << s
+			}
+		}
+	}
+}
