@@ -369,6 +369,12 @@ paths:
       parameters:
         - {name: labels, in: query, schema: {type: string, enum: [exact, compact, none], default: exact}}
         - {name: list, in: query, description: Whether to list the receipts., schema: {type: boolean, default: false}}
+        - name: since
+          in: query
+          description: |
+            With `list=true`, the number of a version whose list the caller holds, or 0 for none. The binary form may then
+            carry only the list's changes, with a digest of the whole list. See "Only what has changed" in docs/api.md.
+          schema: {type: integer, format: int64, minimum: 0}
         - $ref: "#/components/parameters/ifNoneMatch"
       responses:
         "200": {$ref: "#/components/responses/Version"}

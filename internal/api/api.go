@@ -23,13 +23,16 @@ type API struct {
 	// were dropped because their connection had too many without a token.
 	MemoryHits, StreamHits guard.Hits
 
-	memory  *admit.Memory
-	node    *node.Node
-	gate    *admit.Gate
-	exports *admit.Exports
-	logins  *guard.Logins
-	log     *slog.Logger
-	mux     *http.ServeMux
+	memory *admit.Memory
+	node   *node.Node
+	gate   *admit.Gate
+	reads  *admit.Reads
+	// pastReads admits the reads of versions by their numbers.
+	pastReads *admit.Reads
+	exports   *admit.Exports
+	logins    *guard.Logins
+	log       *slog.Logger
+	mux       *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
 
@@ -110,6 +113,10 @@ func New(n *node.Node, log *slog.Logger) *API {
 	// More would only be a longer queue for a site that sends little.
 	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)
 	a.gate = admit.New(admit.Limits{Bytes: room, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
+	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})
+	// An earlier version is rebuilt, and may be blended from nothing, which for a crowded shard takes tenths of a second.
+	a.pastReads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/4, 1), TurnLength: 500 * time.Millisecond, Wait: 2 * time.Second})
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)

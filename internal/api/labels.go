@@ -59,15 +59,29 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	}
 	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
 	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
+	// For the same reason, the request waits only once for a turn among the reads.
 	barrier, err := a.node.Barrier()
 	if err != nil {
 		return err
 	}
-	parts := make([][]byte, len(queries))
+	var parts [][]byte
+	err = a.reads.Do(r.Context(), holderOf(c), func() (err error) {
+		parts, err = a.labelsParts(r.Context(), barrier, c, queries)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return send(w, wire.MediaVersions, slices.Concat(parts...))
+}
+
+// labelsParts reads the parts of an answer, several at once.
+func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Caller, queries []node.Query) (parts [][]byte, err error) {
+	parts = make([][]byte, len(queries))
 	// The reads of large shards may together need more than the token's share of memory, which would refuse this request
 	// every time. So those that find no room are put off until the others have ended, and then made one at a time.
 	putOff := make([]bool, len(queries))
-	reads, failed := errgroup.WithContext(r.Context())
+	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(labelsAtOnce)
 	for i, q := range queries {
 		reads.Go(func() (err error) {
@@ -85,20 +99,20 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	for i, q := range queries {
 		if !putOff[i] {
 			continue
 		}
-		parts[i], err = a.labelsPart(r.Context(), barrier, c, q, func(memory *admit.Reservation, bytes int) error {
+		parts[i], err = a.labelsPart(ctx, barrier, c, q, func(memory *admit.Reservation, bytes int) error {
 			return a.resize(memory, c, bytes)
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return send(w, wire.MediaVersions, slices.Concat(parts...))
+	return parts, nil
 }
 
 // errPutOff is a refusal, since Node.Version passes on no other error as it is. No caller sees it.
@@ -114,7 +128,7 @@ func (a *API) labelsPart(ctx context.Context, barrier node.Barrier, c node.Calle
 	q.Reserve = func(shape wire.Shape, receipts int) error {
 		return resize(&working, versionBytes(q, shape, receipts))
 	}
-	err = a.node.VersionAfter(barrier, c, q, func(v *wire.Version) {
+	err = a.node.Version(barrier, c, q, func(v *wire.Version) {
 		a.node.Recent.Read()
 		part = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 		binary.LittleEndian.PutUint32(part, uint32(len(part)-4))

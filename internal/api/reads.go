@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -58,6 +59,13 @@ func parseQuery(r *http.Request) (q node.Query, err error) {
 			return q, wire.Refuse(wire.Malformed, "list=%.40q; use true or false", params.Get("list"))
 		}
 	}
+	if params.Has("since") {
+		q.Since, err = strconv.ParseUint(params.Get("since"), 10, 64)
+		if err != nil || !q.List || q.Number != 0 {
+			return q, wire.Refuse(wire.Malformed, "since=%.40q; it takes a version's number or 0, and goes with the list of the newest version", params.Get("since"))
+		}
+		q.AsChanges = true
+	}
 	return q, nil
 }
 
@@ -73,6 +81,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		q.Has = func(number uint64) bool { return strings.Contains(had, etag(number)) }
 	}
 	binary := strings.Contains(r.Header.Get("Accept"), wire.MediaVersion)
+	q.AsChanges = q.AsChanges && binary // JSON has only whole lists
 	q.Reserve = func(shape wire.Shape, receipts int) error {
 		if binary {
 			return reserve(w, versionBytes(q, shape, receipts))
@@ -83,19 +92,35 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	var number uint64
 	var encoded []byte
 	var described wire.VersionJSON
-	var describeErr error
-	err = a.node.Version(c, q, func(v *wire.Version) {
+	var encodeErr error
+	barrier, err := a.node.Barrier()
+	if err != nil {
+		return err
+	}
+	encode := func(v *wire.Version) {
 		a.node.Recent.Read()
 		number = v.Number
 		switch {
 		case q.Has != nil && q.Has(number):
 		case binary:
-			encoded = wire.AppendVersion(make([]byte, 0, v.EncodedBytes()), v)
+			size := v.EncodedBytes()
+			encodeErr = reserve(w, size)
+			if encodeErr == nil {
+				encoded = wire.AppendVersion(make([]byte, 0, size), v)
+			}
 		default:
-			described, describeErr = v.JSON(c.Of)
+			encodeErr = reserve(w, versionBytes(q, v.Shape, v.Receipts)+versionJSONBytes(q, v.Shape, v.Receipts))
+			if encodeErr == nil {
+				described, encodeErr = v.JSON(c.Of)
+			}
 		}
-	})
-	if err != nil {
+	}
+	turns := a.reads
+	if q.Number != 0 {
+		turns = a.pastReads
+	}
+	err = turns.Do(r.Context(), holderOf(c), func() error { return a.node.Version(barrier, c, q, encode) })
+	if err = cmp.Or(err, encodeErr); err != nil {
 		return err
 	}
 	w.Header()["Etag"] = []string{etag(number)}
@@ -107,7 +132,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	case binary:
 		return send(w, wire.MediaVersion, encoded)
 	}
-	return reply(w, described, describeErr)
+	return reply(w, described, nil)
 }
 
 func (a *API) fate(w http.ResponseWriter, r *http.Request, c node.Caller) error {

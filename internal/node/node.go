@@ -60,6 +60,7 @@ type Parts struct {
 type Node struct {
 	Parts
 	blends     *blend.Cache
+	followers  followers
 	delegates  *delegate.Delegates
 	queue      uploadQueue
 	allowances allowances

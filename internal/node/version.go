@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
@@ -18,10 +20,13 @@ type Query struct {
 	Number uint64
 	Labels wire.LabelForm
 	List   bool
+	// AsChanges allows the list of the newest version to be given as its changes since version Since, or since the empty list.
+	AsChanges bool
+	Since     uint64
 	// Has, if set, says whether the caller already has a version, which is then given with its number alone.
 	Has func(number uint64) bool
 	// Reserve, if set, is told how large the version may be before any of it is copied, and can refuse the read.
-	// It is called under the terms of Machine.View.
+	// It is called under the terms of Machine.View, and not at all for a version that readers share.
 	Reserve func(shape wire.Shape, receipts int) error
 }
 
@@ -29,27 +34,27 @@ type Query struct {
 type reading struct {
 	version exchange.Version
 	uploads []blend.Upload
+	edits   []wire.Change
+	lines   []byte
 }
+
+// fewestSentAsChanges is the length from which a list is larger than the usual labels. A shorter one is always sent whole.
+const fewestSentAsChanges = 256
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
-// Version passes the version asked for to use, which must not keep it.
-func (n *Node) Version(c Caller, q Query, use func(*wire.Version)) error {
-	b, err := n.Barrier()
-	if err != nil {
-		return err
-	}
-	return n.VersionAfter(b, c, q, use)
-}
-
-// VersionAfter is Version for a request that has passed a barrier already.
-func (n *Node) VersionAfter(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
+// Version passes the version asked for to use, which must not keep it. The request must have passed the barrier.
+func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
 	archive := n.Machine.Archive()
+	keeper := n.Copies.Keeper(q.Shard)
 	r := readings.Get().(*reading)
 	defer readings.Put(r)
 	var charter *exchange.Charter
 	var past *exchange.Past
-	var had uint64
+	var had, newest, base uint64
+	var followed *follower
+	var ended []wire.Change
+	asChanges := false
 	v := &r.version
 	err := n.readAfter(b, c, func(e *exchange.Exchange) error {
 		refusal := e.CheckShard(q.Shard)
@@ -57,10 +62,18 @@ func (n *Node) VersionAfter(b Barrier, c Caller, q Query, use func(*wire.Version
 			return refusal
 		}
 		charter = &e.Charter
-		newest := e.NewestNumber(q.Shard)
+		newest = e.NewestNumber(q.Shard)
 		wantsPast := q.Number != 0 && q.Number != newest
 		if !wantsPast && q.Has != nil && newest != 0 && q.Has(newest) {
 			had = newest
+			return nil
+		}
+		base = e.CommonBase(q.Shard, q.Since)
+		// A node that does not hold the payloads has the labels made by one that does, which needs the whole list.
+		if q.Number == 0 && (q.Labels == wire.NoLabels || keeper == nil) {
+			followed = n.followers.find(e, q.Shard, q.Labels != wire.NoLabels)
+		}
+		if followed != nil {
 			return nil
 		}
 		if q.Reserve != nil {
@@ -76,8 +89,20 @@ func (n *Node) VersionAfter(b Barrier, c Caller, q Query, use func(*wire.Version
 		if refusal == nil && q.Labels != wire.NoLabels {
 			refusal = e.FindCalibrations(v)
 		}
+		asChanges = refusal == nil && q.AsChanges && len(v.List) >= fewestSentAsChanges
+		if asChanges && base != 0 {
+			ended = e.EndedSince(q.Shard, base)
+		}
 		return asError(refusal)
 	})
+	if err == nil && followed != nil {
+		var shared *sharedVersion
+		shared, err = n.follow(b, c, followed, newest)
+		if err == nil {
+			use(shared.answer(q, charter.Shape(), base))
+		}
+		return n.refusal(err)
+	}
 	if err == nil && past != nil {
 		v, err = past.Version(archive, q.Number)
 		if err == nil && q.Labels != wire.NoLabels {
@@ -96,38 +121,72 @@ func (n *Node) VersionAfter(b Barrier, c Caller, q Query, use func(*wire.Version
 		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(),
 		Receipts: len(v.List), Form: q.Labels, HasList: q.List,
 	}
-	if q.List {
+	if asChanges {
+		out.Changes = new(wire.SharedList).Apply(v.Number, r.changes(ended)).Since(base)
+	} else if q.List {
 		out.List = v.List
 	}
 	if q.Labels == wire.NoLabels {
-		out.Present = present(v, len(charter.Classes))
-	} else if labels, err := n.labels(charter, v, r, past == nil); err != nil {
-		return n.refusal(err)
-	} else if out.Present, out.Labels = labels.Present, labels.Exact; q.Labels == wire.CompactLabels {
-		out.Labels = labels.Compact()
+		out.Present = present(slices.Values(v.List), len(charter.Classes))
+	} else {
+		// The readers of a crowded shard's newest version have a follower, which leaves the blend's cache to earlier versions.
+		usesCache := past == nil || len(v.List) >= fewestFollowed
+		labels, err := n.labels(charter, v, r, usesCache)
+		if err != nil {
+			return n.refusal(err)
+		}
+		setLabels(out, labels)
 	}
 	use(out)
 	return nil
 }
 
-// present says which classes have weight, without the cost of blending.
-func present(v *exchange.Version, classes int) []byte {
+// answer gives the parts of the version that a reader asked for. Its changes are those since base.
+func (v *sharedVersion) answer(q Query, shape wire.Shape, base uint64) *wire.Version {
+	out := &wire.Version{
+		Shard: q.Shard, Number: v.list.Number(), Generation: v.generation, Shape: shape,
+		Receipts: v.list.Len(), Form: q.Labels, HasList: q.List,
+	}
+	if q.Labels == wire.NoLabels {
+		out.Present = present(v.list.Receipts(), shape.Classes)
+	} else {
+		setLabels(out, v.labels)
+	}
+	if q.AsChanges {
+		out.Changes = v.list.Since(base)
+	} else if q.List {
+		out.Shared = v.list
+	}
+	return out
+}
+
+// setLabels gives a version its labels, in the form that it has been given.
+func setLabels(v *wire.Version, labels *blend.Labels) {
+	v.Present = labels.Present
+	v.Labels = labels.Exact
+	if v.Form == wire.CompactLabels {
+		v.Labels = labels.Compact()
+	}
+}
+
+// present says which classes have weight, without the cost of blending. It seldom needs more than the first receipts.
+func present(list iter.Seq[wire.Listed], classes int) []byte {
 	p := make([]byte, classes)
-	for _, r := range v.List {
+	for r := range list {
 		for c := range p {
 			if r.Positives[c] != 0 {
 				p[c] = 1
 			}
 		}
+		if !slices.Contains(p, 0) {
+			break
+		}
 	}
 	return p
 }
 
-// labels expects the version's calibrations to have been found.
-func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, newest bool) (*blend.Labels, error) {
-	if v.PastWindow {
-		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
-	}
+// uploadsOf expects the version's calibrations to have been found. The result lasts as long as the reading.
+func (r *reading) uploadsOf(v *exchange.Version) []blend.Upload {
 	r.uploads = r.uploads[:0]
 	for i, l := range v.List {
 		r.uploads = append(r.uploads, blend.Upload{
@@ -135,8 +194,16 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 			Pool: l.Pool, Group: l.Group, Calibration: v.Calibrations[i], Positives: l.Positives, Quality: l.Quality,
 		})
 	}
-	job := delegate.Job{Uploads: r.uploads, Head: delegate.Head{
-		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: newest,
+	return r.uploads
+}
+
+// labels expects the version's calibrations to have been found.
+func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, usesCache bool) (*blend.Labels, error) {
+	if v.PastWindow {
+		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
+	}
+	job := delegate.Job{Uploads: r.uploadsOf(v), Head: delegate.Head{
+		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: usesCache,
 		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
 	}}
 	if keeper := n.Copies.Keeper(v.Shard); keeper != nil {

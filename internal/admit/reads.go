@@ -1,0 +1,96 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ReadLimits are the bounds of Reads.
+type ReadLimits struct {
+	// Turns is how many reads may work at once.
+	Turns int
+	// TurnLength is how long a read keeps its turn at most. One that takes longer is usually waiting for a disk or a peer.
+	// It carries on without its turn, so that one stuck shard cannot stop the reads of all the others.
+	TurnLength time.Duration
+	// Wait is how long a read waits for a turn before it is refused.
+	Wait time.Duration
+}
+
+// Reads keeps the reads of versions to a part of a node's cores, so that the rest are free for receipts and for Raft.
+//
+// Like the sites at a Gate, each token has at most one read in the queue, and its others wait behind that one.
+// So a token that reads little is served soon, however many reads another has sent.
+type Reads struct {
+	limits ReadLimits
+	turns  *semaphore.Weighted
+
+	mu      sync.Mutex
+	waiting map[Holder]*waitingReads // only those that have a read waiting
+}
+
+type waitingReads struct {
+	count int // guarded by Reads.mu
+	// first is held by the read that is in the queue.
+	first chan struct{}
+}
+
+// NewReads makes the admission of a node's reads.
+func NewReads(limits ReadLimits) *Reads {
+	return &Reads{limits: limits, turns: semaphore.NewWeighted(int64(limits.Turns)), waiting: map[Holder]*waitingReads{}}
+}
+
+// Do runs read in a turn, or returns a refusal that can be retried.
+func (r *Reads) Do(ctx context.Context, holder Holder, read func() error) error {
+	if !r.turns.TryAcquire(1) && !r.await(ctx, holder) { // TryAcquire fails while anyone waits
+		return wire.Refuse(wire.Overloaded, "this node has more reads than it can serve beside its uploads")
+	}
+	expiry := time.AfterFunc(r.limits.TurnLength, func() { r.turns.Release(1) })
+	defer func() {
+		if expiry.Stop() {
+			r.turns.Release(1)
+		}
+	}()
+	return read()
+}
+
+// await says whether it got a turn.
+func (r *Reads) await(ctx context.Context, holder Holder) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.limits.Wait)
+	defer cancel()
+	own := r.join(holder)
+	defer r.leave(holder, own)
+	select {
+	case own.first <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	err := r.turns.Acquire(ctx, 1)
+	<-own.first
+	return err == nil
+}
+
+func (r *Reads) join(holder Holder) *waitingReads {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := r.waiting[holder]
+	if own == nil {
+		own = &waitingReads{first: make(chan struct{}, 1)}
+		r.waiting[holder] = own
+	}
+	own.count++
+	return own
+}
+
+func (r *Reads) leave(holder Holder, own *waitingReads) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own.count--
+	if own.count == 0 {
+		delete(r.waiting, holder)
+	}
+}
