@@ -45,6 +45,7 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	flags.StringVar(&o.Load.Exchange, "exchange", "", "the `NAME` of the exchange to create (default a new one)")
 	part := flags.String("part", "", "play share `I/N` of the clients, as one of N load machines; needs --cluster, --exchange and --history")
 	flags.DurationVar(&o.Load.ClockError, "clock-error", 100*time.Millisecond, "with --part, how far this machine's clock may be from true time")
+	flags.BoolVar(&o.Load.WholeLists, "whole-lists", false, "have readers fetch every list whole, instead of its changes")
 	profiles := flags.String("profile", "", "write a CPU profile of each node, and of the generator, into `DIR`")
 	logs := flags.String("logs", "", "keep the nodes' logs in `DIR`")
 	cmd.MarkFlagsMutuallyExclusive("find-max", "exchange")

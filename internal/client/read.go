@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -25,6 +26,9 @@ type Query struct {
 	Number uint64
 	Labels wire.LabelForm
 	List   bool
+	// Lists, if set, has the lists that earlier reads got, so that only what has changed since is sent.
+	// A long list then comes back in the version's Shared, instead of its List.
+	Lists *Lists
 }
 
 // Version reads a version at whichever node answers.
@@ -36,11 +40,32 @@ func (c *Client) Version(ctx context.Context, exchange string, q Query) (*wire.V
 
 // VersionAt reads a version at one node, once. The result points into buf.
 func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Query, buf *bytes.Buffer) (*wire.Version, error) {
+	if q.Lists == nil || !q.List || q.Number != 0 {
+		return c.fetchVersion(ctx, node, exchange, q, nil, buf)
+	}
+	held, done := q.Lists.get(ctx, q.Shard)
+	defer done()
+	v, err := c.fetchVersion(ctx, node, exchange, q, held, buf)
+	if err != nil {
+		if _, isGarbled := errors.AsType[*Garbled](err); isGarbled {
+			q.Lists.forget(q.Shard) // it may be the cause, and the next try can do without it
+		}
+		return nil, err
+	}
+	q.Lists.note(v)
+	return v, nil
+}
+
+// fetchVersion asks for the changes since the list that is held, unless that is nil, and rebuilds the whole list from them.
+func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q Query, held *wire.SharedList, buf *bytes.Buffer) (*wire.Version, error) {
 	path := fmt.Appendf(nil, "%s/shards/%d", ExchangePath(exchange), q.Shard)
 	if q.Number != 0 {
 		path = fmt.Appendf(path, "/versions/%d", q.Number)
 	}
 	path = fmt.Appendf(path, "?labels=%s&list=%t", q.Labels, q.List)
+	if held != nil {
+		path = fmt.Appendf(path, "&since=%d", held.Number())
+	}
 	r, err := c.NewRequest(ctx, node, http.MethodGet, string(path), nil)
 	if err != nil {
 		return nil, err
@@ -61,6 +86,16 @@ func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Que
 	}
 	if v.Form != q.Labels || v.HasList != q.List {
 		return nil, garbled("%s gave labels=%s and list=%t", path, v.Form, v.HasList)
+	}
+	if v.Changes == nil {
+		return v, nil
+	}
+	if held == nil {
+		return nil, garbled("%s gave changes", path)
+	}
+	v.Shared, err = held.Rebuild(v)
+	if err != nil {
+		return nil, garbled("%s: %v", path, err)
 	}
 	return v, nil
 }

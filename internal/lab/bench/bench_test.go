@@ -83,6 +83,12 @@ func TestSitesAtTheirQuotaWaitAndMissNothing(t *testing.T) {
 	}
 }
 
+func TestCrowdedShardsKeepTheirMeaningThroughFailures(t *testing.T) {
+	if r := runClean(t, "crowded.toml"); r.Counted == 0 {
+		t.Error("nothing was counted")
+	}
+}
+
 func TestOneNodeAndTheSmallestShape(t *testing.T) {
 	if r := runClean(t, "tiny.toml"); r.Counted == 0 {
 		t.Error("nothing was counted")

@@ -45,7 +45,7 @@ type sample struct {
 }
 
 func newAuditor(l *Load, c *client.Client) *auditor {
-	return &auditor{caller: caller{l: l, client: c}, arrived: make(chan struct{}, 1)}
+	return &auditor{caller: l.newCaller(c, readerListBytes), arrived: make(chan struct{}, 1)}
 }
 
 func (a *auditor) anywhere(except int) client.Route {

@@ -17,7 +17,23 @@ type caller struct {
 	l       *Load
 	client  *client.Client
 	limited bool
+	// lists is nil for a client that always asks for whole lists.
+	lists *client.Lists
 }
+
+// newCaller gives a client so much memory for the lists that it has read.
+func (l *Load) newCaller(c *client.Client, listBytes int) caller {
+	if l.WholeLists {
+		return caller{l: l, client: c}
+	}
+	return caller{l: l, client: c, lists: client.NewLists(listBytes)}
+}
+
+// A run has few readers and may have thousands of sites.
+const (
+	readerListBytes = 64 << 20
+	siteListBytes   = 2 << 20
+)
 
 // call describes a finished call for the record, and records its answer if that was garbled.
 func (c caller) call(node int, sent, done time.Time, err error) history.Call {
@@ -40,6 +56,7 @@ type fetched struct {
 
 // fetch reads a version, and looks in it for the receipt with the given version.
 func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, receipt uint64) (fetched, error) {
+	q.Lists = c.lists
 	return client.Along(ctx, c.client, route, func(ctx context.Context, node int) (fetched, error) {
 		buf := buffers.Get().(*bytes.Buffer)
 		defer buffers.Put(buf)
@@ -51,8 +68,8 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 			record = c.l.recorder.ReadList
 		}
 		record(c.call(node, sent, f.at, err), q.Shard, q.Number, v, err)
-		for i := 0; err == nil && receipt != 0 && i < len(v.List) && !f.lists; i++ {
-			f.lists = v.List[i].Version == receipt
+		if err == nil && receipt != 0 {
+			f.lists = v.Lists(receipt)
 		}
 		return f, err
 	})

@@ -30,6 +30,8 @@ type Options struct {
 	ClockError time.Duration
 	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site.
 	WithdrawAt time.Duration
+	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
+	WholeLists bool
 }
 
 // Load is one run. Call New, Prefill, Run and Sweep in that order, and then Close.

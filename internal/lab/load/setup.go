@@ -186,7 +186,7 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 			if c, err = add(fmt.Sprintf("reader-%d", index), spec.Rate); err != nil {
 				return err
 			}
-			r := l.newReader(caller{l: l, client: c}, spec.Count, spec.Rate, spec.Pick, curve, l.random("reader", index))
+			r := l.newReader(l.newCaller(c, readerListBytes), spec.Count, spec.Rate, spec.Pick, curve, l.random("reader", index))
 			r.picker.startApart(index-1, readers)
 			l.readers = append(l.readers, r)
 		}

@@ -58,7 +58,8 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	if err != nil {
 		return nil, err
 	}
-	s.caller = caller{l: l, client: c, limited: g.limited()}
+	s.caller = l.newCaller(c, siteListBytes)
+	s.limited = g.limited()
 	s.home = index / l.Parts % c.Nodes()
 	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home}
 	if frugal {
