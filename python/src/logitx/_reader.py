@@ -18,10 +18,21 @@ from ._cache import Cache, Dataset
 from ._errors import RefusedError, UnreachableError
 from ._exchange import Credentials, Exchange, Shard
 from ._link import Link, side_by_side
+from ._lists import HeldLists
 from ._progress import Meter
 from ._reference import Reference
 from ._values import Floats
-from ._version import MEDIA_VERSION, Calibration, Listed, Version, parse_version, split_versions
+from ._version import (
+    MEDIA_VERSION,
+    Calibration,
+    HeldList,
+    Listed,
+    Version,
+    WrongBaseError,
+    parse_version,
+    rebuild_version,
+    split_versions,
+)
 
 log = logging.getLogger("logitx")
 
@@ -68,6 +79,7 @@ class Reader:
         self.name: str = self._credentials.name
         self.exchange: Exchange = self._credentials.exchange
         self._calibrations: dict[int, Calibration] = {}
+        self._lists = HeldLists()
 
     def __enter__(self: Self) -> Self:
         return self
@@ -86,9 +98,23 @@ class Reader:
         """A shard's newest version, or the one of this number: exact labels and the receipts in them.
 
         It always comes from the cluster. A shard with no upload yet raises `RefusedError`, with reason `no_version`.
+        When a shard with a long list is read again, only what has changed in the list is fetched.
         """
-        path = f"/shards/{self.exchange.shard(shard)}" + ("" if number is None else f"/versions/{number}")
-        return parse_version(self._fetch(path + "?labels=exact&list=true", timeout_s), self.exchange)
+        wanted = self.exchange.shard(shard)
+        if number is not None:
+            path = f"/shards/{wanted}/versions/{number}?labels=exact&list=true"
+            return parse_version(self._fetch(path, timeout_s), self.exchange)
+        try:
+            return self._newest(wanted, self._lists.get(wanted), timeout_s)
+        except WrongBaseError as error:
+            log.warning("fetching the whole list again: %s", error)
+            return self._newest(wanted, HeldList(), timeout_s)
+
+    def _newest(self, shard: Shard, held: HeldList, timeout_s: float) -> Version:
+        data = self._fetch(f"/shards/{shard}?labels=exact&list=true&since={held.number}", timeout_s)
+        version, rebuilt = rebuild_version(data, self.exchange, held)
+        self._lists.put(shard, rebuilt)
+        return version
 
     def calibrations(self, version: Version, *, timeout_s: float = 30.0) -> dict[int, Calibration]:
         """The calibrations that a version's receipts name, by id. Only those not fetched before cost a request.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import struct
 import zlib
 from dataclasses import dataclass, field
@@ -16,9 +17,11 @@ from ._values import FINE, Floats
 MEDIA_VERSION = "application/vnd.logitx.version"
 
 _EXACT, _COMPACT = 1, 2
-_NO_LIST, _LIST_FOLLOWS = 0, 2
+_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
 _HEADER = struct.Struct("<BBBxIQIIIII")
 _LISTED = struct.Struct("<QQIQBBB")
+_CHANGES = struct.Struct("<Q32sI")
+_CHANGE = struct.Struct("<I?")
 _SIGMOID = 1 / (1 + np.exp(np.arange(256, dtype=np.uint8).view(np.int8) * -FINE))
 
 
@@ -69,9 +72,31 @@ class Version:
     receipts: list[Listed] = field(repr=False)
 
 
+@dataclass(frozen=True)
+class HeldList:
+    """A version's list, in the form to which the changes of a later version are applied. It is never changed."""
+
+    number: int = 0
+    receipts: dict[int, Listed] = field(default_factory=dict)
+    """By place, which is a site's number in the order of enrolment, and in that order."""
+    hashes: dict[int, int] = field(default_factory=dict)
+    """The SHA-256 of each place with its receipt."""
+    digest: int = 0
+    """The exclusive or of the hashes."""
+
+
+class WrongBaseError(LogitxError):
+    """A version's changes do not lead from the list that is held to the list that the cluster has."""
+
+
 def parse_version(data: bytes, exchange: Exchange) -> Version:
+    return rebuild_version(data, exchange, HeldList())[0]
+
+
+def rebuild_version(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, HeldList | None]:
+    """A version that was asked for since `held`, and the list to hold next, which is None if the list came whole."""
     try:
-        return _parse(data, exchange)
+        return _parse(data, exchange, held)
     except (struct.error, zlib.error, ValueError, IndexError) as error:
         raise LogitxError(f"cannot read a version of {exchange.name}: {error}") from error
 
@@ -86,11 +111,11 @@ def split_versions(data: bytes) -> list[bytes]:
     return versions
 
 
-def _parse(data: bytes, exchange: Exchange) -> Version:
+def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, HeldList | None]:
     format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
     if format_ != FORMAT or form not in (_EXACT, _COMPACT):
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
-    if has_list not in (_NO_LIST, _LIST_FOLLOWS):
+    if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")
     if (items, classes) != (exchange.items_per_shard, len(exchange.classes)):
         raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
@@ -107,17 +132,54 @@ def _parse(data: bytes, exchange: Exchange) -> Version:
 
     at += size
     receipts = []
-    for _ in range(count if has_list else 0):
-        version, revision, trained, calibration, pool, group, length = _LISTED.unpack_from(data, at)
-        at += _LISTED.size + length
-        site = data[at - length : at].decode()
-        positives = tuple(1 << code >> 1 for code in data[at : at + classes])
-        quality_weight = tuple(data[at + classes : at + 2 * classes])
-        at += 2 * classes
-        receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
-        receipts.append(
-            Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
-        )
-    if at != len(data):
+    rebuilt = None
+    if has_list == _CHANGES_FOLLOW:
+        rebuilt, at = _apply_changes(data, at, exchange, shard, number, held)
+        receipts = list(rebuilt.receipts.values())
+    elif has_list == _LIST_FOLLOWS:
+        for _ in range(count):
+            receipt, at = _parse_receipt(data, at, exchange, shard)
+            receipts.append(receipt)
+    if at != len(data) or (has_list and len(receipts) != count):
         raise ValueError("its length does not match its header")
-    return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts)
+    return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts), rebuilt
+
+
+def _parse_receipt(data: bytes, at: int, exchange: Exchange, shard: int) -> tuple[Listed, int]:
+    """The receipt that begins at `at`, and where it ends."""
+    classes = len(exchange.classes)
+    version, revision, trained, calibration, pool, group, length = _LISTED.unpack_from(data, at)
+    at += _LISTED.size + length
+    site = data[at - length : at].decode()
+    positives = tuple(1 << code >> 1 for code in data[at : at + classes])
+    quality_weight = tuple(data[at + classes : at + 2 * classes])
+    receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
+    receipt = Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
+    return receipt, at + 2 * classes
+
+
+def _apply_changes(
+    data: bytes, at: int, exchange: Exchange, shard: int, number: int, held: HeldList
+) -> tuple[HeldList, int]:
+    """The list that the changes which begin at `at` lead to, and where they end."""
+    base, expected, count = _CHANGES.unpack_from(data, at)
+    at += _CHANGES.size
+    if base == 0:
+        held = HeldList()
+    receipts = held.receipts.copy()
+    hashes = held.hashes.copy()
+    digest = held.digest
+    for _ in range(count):
+        place, is_filled = _CHANGE.unpack_from(data, at)
+        at += _CHANGE.size
+        digest ^= hashes.pop(place, 0)
+        if not is_filled:
+            receipts.pop(place, None)
+            continue
+        receipts[place], end = _parse_receipt(data, at, exchange, shard)
+        hashes[place] = int.from_bytes(hashlib.sha256(place.to_bytes(4, "little") + data[at:end]).digest(), "big")
+        digest ^= hashes[place]
+        at = end
+    if base != held.number or digest != int.from_bytes(expected, "big"):
+        raise WrongBaseError(f"the list of version {number} of shard {shard} does not match its digest")
+    return HeldList(number, {place: receipts[place] for place in sorted(receipts)}, hashes, digest), at

@@ -1,0 +1,81 @@
+"""Long lists, of which a reader fetches only what has changed."""
+
+import dataclasses
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import logitx
+from lab.cluster import Cluster, Link
+
+CROWD = """
+duration = "10ms"
+drain = "120s"
+
+[exchange]
+shards = 1
+items_per_shard = 20
+classes = 3
+prefill = {sites}
+
+[[sites]]
+count = 1
+rate = 1.0
+"""
+
+
+def upload(file: Path) -> None:
+    with logitx.Site(file) as site:
+        site.submit(site.new_model(generation=site.generation()), 0, logits=np.ones((20, 3)))
+        assert [type(answer) for answer in site.flush(timeout_s=120)] == [logitx.Receipt]
+
+
+def newest(reader: logitx.Reader) -> logitx.Version:
+    """Reads the newest version, and compares it with the same version fetched whole, by its number."""
+    version = reader.version(0)
+    whole = reader.version(0, version.number)
+    assert version.receipts == whole.receipts
+    np.testing.assert_array_equal(version.probabilities, whole.probabilities)
+    return version
+
+
+@pytest.mark.parametrize("sites", [300, 1100], ids=["copied for each read", "followed"])
+def test_a_list_is_rebuilt_from_its_changes_even_across_a_restore(
+    sites: int, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        workload = tmp_path / "crowd.toml"
+        workload.write_text(CROWD.format(sites=sites))
+        cluster.run("bench", workload, "--cluster", tmp_path / "cluster" / "admin.json", "--exchange", "crowd")
+        first, second, third = (cluster.enrol("crowd", tmp_path / f"{name}.json") for name in "abc")
+        file = cluster.enrol("crowd", tmp_path / "student.json", "reader")
+        with logitx.Reader(file) as reader:
+            crowd = len(newest(reader).receipts)
+            assert crowd >= sites
+            upload(second)
+            upload(first)
+            assert [receipt.site for receipt in newest(reader).receipts[-2:]] == ["a", "b"]
+            upload(first)
+            cluster.run("site", "withdraw", "b", "--exchange", "crowd")
+            assert len(newest(reader).receipts) == crowd + 1
+
+            cluster.run("backup", tmp_path / "backup")
+            upload(third)
+            assert len(newest(reader).receipts) == crowd + 2
+            cluster.restore(tmp_path / "backup")
+            upload(first)
+            assert len(newest(reader).receipts) == crowd + 1
+            assert "whole list" not in caplog.text
+
+            reader._lists.put(0, dataclasses.replace(reader._lists.get(0), digest=1))
+            assert len(newest(reader).receipts) == crowd + 1
+            assert "whole list" in caplog.text
+
+        with closing(Link(file)) as link, logitx.Reader(file) as reader:
+            reader.version(0)
+            whole_bytes = sum(link.bytes())
+            upload(first)
+            reader.version(0)
+            assert sum(link.bytes()) - whole_bytes < whole_bytes / 3
