@@ -39,6 +39,7 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	seed := flags.Int64("seed", 0, "override the file's seed")
 	nodes := flags.Int("nodes", 0, "override the file's number of nodes")
 	zones := flags.Int("zones", 0, "override the file's number of zones")
+	diskMBPerS := flags.Float64("disk-mb-s", 0, "override the file's limit on how many `MB` each node's disk writes a second")
 	historyFile := flags.String("history", "", "keep the record in `FILE` for \"logitx check\"; compressed if it ends in .zst")
 	asJSON := flags.Bool("json", false, "print one JSON object")
 	running := flags.String("cluster", "", "drive a running cluster, with the administrator's credentials in `FILE`")
@@ -66,6 +67,9 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 		}
 		if flags.Changed("zones") {
 			w.Cluster.Zones = *zones
+		}
+		if flags.Changed("disk-mb-s") {
+			w.Cluster.DiskMBPerS = *diskMBPerS
 		}
 		if !(o.Scale > 0) || math.IsInf(o.Scale, 0) {
 			return misuse(cmd, errors.New("--scale must be a number above 0"))

@@ -36,6 +36,8 @@ type Options struct {
 	Zones int
 	// Link lies between each two nodes.
 	Link link.Spec
+	// DiskBytesPerS, if not 0, is how fast each node's disk writes.
+	DiskBytesPerS float64
 	// Plan has every kind of fault that may be injected, and the greatest Age. Nodes get only the hooks that these
 	// need, so with no plan and no link they run on the plain file system and plain sockets.
 	Plan []Fault

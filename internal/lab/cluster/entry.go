@@ -42,6 +42,7 @@ type launch struct {
 	Seed                              uint64
 	MarkerPlace                       string
 	ScrubEvery                        time.Duration
+	DiskBytesPerS                     float64
 }
 
 // RunIfNode never returns in a process that a Cluster started. Call it first in main, or in TestMain.
@@ -95,8 +96,11 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 		}
 		env.FS = data
 	}
-	if l.Trouble {
+	if l.Trouble || l.DiskBytesPerS > 0 {
 		troubled := disk.Troubled{FS: env.FS, Root: cfg.DataDir, Trouble: &s.trouble[self]}
+		if l.DiskBytesPerS > 0 {
+			troubled.Speed = &disk.Speed{BytesPerS: l.DiskBytesPerS}
+		}
 		if l.SkipSyncsIn != "" {
 			troubled.SkipSyncsIn = filepath.Join(cfg.DataDir, l.SkipSyncsIn)
 		}

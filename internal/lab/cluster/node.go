@@ -86,7 +86,7 @@ func (n *node) start() error {
 		ProfileDir: c.options.ProfileDir, SkipSyncsIn: c.options.SkipSyncsIn, KeepLogBytes: c.options.KeepLogBytes,
 		ScrubEvery:   c.options.ScrubEvery,
 		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
-		Link: c.options.Link, Seed: c.options.Seed,
+		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS,
 	})
 	if err != nil {
 		return err

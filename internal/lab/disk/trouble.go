@@ -39,6 +39,8 @@ type Troubled struct {
 	Root        string
 	Trouble     *Trouble
 	SkipSyncsIn string
+	// Speed is nil for no limit.
+	Speed *Speed
 }
 
 func (t Troubled) Unwrap() vfs.FS { return t.FS }
@@ -96,7 +98,7 @@ func (t Troubled) wrap(name string) func(vfs.File, error) (vfs.File, error) {
 			return f, err
 		}
 		skips := t.SkipSyncsIn != "" && below(t.SkipSyncsIn, name)
-		return &troubledFile{File: f, name: name, trouble: t.Trouble, maySkip: skips}, nil
+		return &troubledFile{File: f, name: name, trouble: t.Trouble, speed: t.Speed, maySkip: skips}, nil
 	}
 }
 
@@ -104,7 +106,10 @@ type troubledFile struct {
 	vfs.File
 	name    string
 	trouble *Trouble
+	speed   *Speed
 	maySkip bool
+	// unsynced is how many bytes have been written since the last sync.
+	unsynced atomic.Int64
 	// reserved is where the preallocated space ends.
 	reserved atomic.Int64
 }
@@ -116,6 +121,7 @@ func (f *troubledFile) Write(b []byte) (int, error) {
 			return 0, err
 		}
 	}
+	f.unsynced.Add(int64(len(b)))
 	return f.File.Write(b)
 }
 
@@ -123,6 +129,7 @@ func (f *troubledFile) WriteAt(b []byte, offset int64) (int, error) {
 	if err := f.grow(offset + int64(len(b))); err != nil {
 		return 0, err
 	}
+	f.unsynced.Add(int64(len(b)))
 	return f.File.WriteAt(b, offset)
 }
 
@@ -154,6 +161,9 @@ func (f *troubledFile) SyncData() error { return f.sync(f.File.SyncData) }
 func (f *troubledFile) sync(sync func() error) error {
 	if f.maySkip && f.trouble.SkippingSyncs.Load() > 0 {
 		return nil
+	}
+	if f.speed != nil {
+		f.speed.write(f.unsynced.Swap(0))
 	}
 	// The wait is in steps, so that it ends when the fault does.
 	for start := time.Now(); ; {

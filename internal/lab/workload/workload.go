@@ -34,6 +34,8 @@ type Cluster struct {
 	// Zones, if not 0, is how many the nodes are dealt into, in turn.
 	Zones int  `toml:"zones"`
 	Link  Link `toml:"link"`
+	// DiskMBPerS, if not 0, is how fast each node's disk writes, in 1,000,000 bytes a second.
+	DiskMBPerS float64 `toml:"disk_mb_s"`
 }
 
 // Link is a network path. The zero value has no limit, delay or loss.
