@@ -6,23 +6,21 @@
 package admit
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Limits are a gate's bounds.
 type Limits struct {
-	// Bytes is the room for uploads that have been read and not yet answered.
-	Bytes int64
+	// The room for uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
+	// Within those, it follows the rate at which they are answered.
+	MinBytes, MaxBytes int64
 	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that room.
 	Streams, SiteStreams int
 	// Waiting is how many sites may wait for room before new requests are turned away.
-	Waiting int64
+	Waiting int
 }
 
 // crowdedStreams is how many requests a site may have open while it waits for room. They share its turn, so more
@@ -31,9 +29,8 @@ const crowdedStreams = 3
 
 // Gate admits uploads.
 type Gate struct {
-	limits  Limits
-	room    *semaphore.Weighted
-	waiting atomic.Int64
+	limits Limits
+	room   *room
 
 	mu      sync.Mutex
 	streams int
@@ -48,7 +45,7 @@ type site struct {
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: semaphore.NewWeighted(limits.Bytes), sites: map[uint64]*site{}}
+	return &Gate{limits: limits, room: newRoom(limits.MinBytes, limits.MaxBytes), sites: map[uint64]*site{}}
 }
 
 // Stream is one open request of a site.
@@ -63,7 +60,8 @@ func (g *Gate) Open(key uint64) (*Stream, *wire.Refusal) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sites[key]
-	switch waiting := g.waiting.Load(); {
+	_, waiting := g.room.load()
+	switch {
 	case g.streams >= g.limits.Streams || waiting >= g.limits.Waiting:
 		return nil, wire.Refuse(wire.Overloaded, "%d requests are open here, and %d sites are waiting", g.streams, waiting).
 			With("open", uint64(g.streams)).With("waiting", uint64(waiting))
@@ -90,25 +88,23 @@ func (s *Stream) Close() {
 	}
 }
 
-// Take waits for room for one upload.
-func (s *Stream) Take(bytes int) {
-	g := s.gate
-	if g.room.TryAcquire(int64(bytes)) { // fails while anyone waits
-		return
+// Take waits for room for one upload, and returns when it got it.
+func (s *Stream) Take(bytes int) (taken time.Time) {
+	if !s.gate.room.tryTake(int64(bytes)) {
+		s.site.turn <- struct{}{}
+		s.gate.room.take(int64(bytes))
+		<-s.site.turn
 	}
-	s.site.turn <- struct{}{}
-	g.waiting.Add(1)
-	_ = g.room.Acquire(context.Background(), int64(bytes)) // fails only when the context ends
-	g.waiting.Add(-1)
-	<-s.site.turn
+	return time.Now()
 }
 
 // Free gives back what Take took.
-func (g *Gate) Free(bytes int) { g.room.Release(int64(bytes)) }
+func (g *Gate) Free(bytes int, taken time.Time) { g.room.free(int64(bytes), taken) }
 
-// Load is how many requests are open, and how many sites are waiting for room.
-func (g *Gate) Load() (streams, waiting int) {
+// Load is how many requests are open, how many sites are waiting for room, and how large the room now is.
+func (g *Gate) Load() (streams, waiting int, roomBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.streams, int(g.waiting.Load())
+	roomBytes, waiting = g.room.load()
+	return g.streams, waiting, roomBytes
 }

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(Limits{Bytes: 1, Streams: 100, SiteStreams: 10, Waiting: 2})
+		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 100, SiteStreams: 10, Waiting: 2})
 		var streams []*Stream
 		for _, site := range []uint64{1, 1, 1, 1, 2} {
 			s, _ := g.Open(site)
@@ -28,7 +29,7 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 		var order []uint64
 		for range streams {
 			order = append(order, <-served)
-			g.Free(1)
+			g.Free(1, time.Now())
 		}
 		if want := []uint64{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
@@ -37,7 +38,7 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 }
 
 func TestRequestsAreBounded(t *testing.T) {
-	g := New(Limits{Bytes: 1, Streams: 3, SiteStreams: 2, Waiting: 1})
+	g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 3, SiteStreams: 2, Waiting: 1})
 	opens := func(site uint64) bool { _, refusal := g.Open(site); return refusal == nil }
 	first, _ := g.Open(1)
 	if got := []bool{opens(1), opens(1), opens(2), opens(3)}; !slices.Equal(got, []bool{true, false, true, false}) {
@@ -50,7 +51,7 @@ func TestRequestsAreBounded(t *testing.T) {
 
 func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(Limits{Bytes: 1, Streams: 100, SiteStreams: 10, Waiting: 10})
+		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 100, SiteStreams: 10, Waiting: 10})
 		retries, _ := g.Open(1)
 		retries.Take(1)
 		go retries.Take(1)
@@ -58,6 +59,6 @@ func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 		if _, refusal := g.Open(1); refusal != nil {
 			t.Error(refusal)
 		}
-		g.Free(1)
+		g.Free(1, time.Now())
 	})
 }

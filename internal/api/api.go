@@ -109,10 +109,11 @@ func (a *API) routes() []route {
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	a.memory = admit.NewMemory(bufferBytes)
-	// At 7 kB an upload, the room is a fifth of a second of a node's work at its peak, which grows with its cores.
+	// At 7 kB an upload, the largest room is a fifth of a second of a node's work at its peak, which grows with its cores.
 	// More would only be a longer queue for a site that sends little.
-	room := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * (4 << 20)
-	a.gate = admit.New(admit.Limits{Bytes: room, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	const roomBytesPerCore = 4 << 20
+	maxRoomBytes := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * roomBytesPerCore
+	a.gate = admit.New(admit.Limits{MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
 	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})
 	// An earlier version is rebuilt, and may be blended from nothing, which for a crowded shard takes tenths of a second.

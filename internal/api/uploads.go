@@ -26,6 +26,7 @@ type pending struct {
 	revision uint64
 	digest   wire.Digest
 	arrived  time.Time
+	admitted time.Time
 
 	version  uint64
 	refusal  *wire.Refusal
@@ -33,7 +34,7 @@ type pending struct {
 }
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
-	p.stream.api.gate.Free(len(*p.content))
+	p.stream.api.gate.Free(len(*p.content), p.admitted)
 	p.settle(version, refusal)
 }
 
@@ -146,7 +147,7 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		}
 		// What arrived whole counts even if the client has gone, and room always comes: every upload
 		// that holds some is answered within the node's patience.
-		admitted.Take(len(f.Content))
+		p.admitted = admitted.Take(len(f.Content))
 		arriving.Release()
 		body.restart()
 		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)

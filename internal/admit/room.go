@@ -1,0 +1,146 @@
+package admit
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// drainTime is how much work the room holds. It is enough to keep the disks and links busy. More would only be
+	// a queue inside the cluster, where it is not fair, and where a site cannot tell a busy node from a dead one.
+	drainTime = 250 * time.Millisecond
+	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
+	maxDrainTime = 750 * time.Millisecond
+	// resizeEvery is the longest that one measurement lasts while uploads are being answered.
+	resizeEvery = 250 * time.Millisecond
+	// idleLatencySpan is about how long it takes to believe that the cluster has become slower when idle.
+	idleLatencySpan = 4 * time.Second
+)
+
+// room bounds the bytes of the uploads that have been read and not yet answered, and hands them out first come,
+// first served. Its size follows the rate at which uploads are answered, so that it drains in about drainTime.
+//
+// That rule finds the cluster's capacity by itself. While uploads are answered sooner than drainTime, a full room
+// turns over more than once in that time, and so it grows. Once they take longer, it shrinks.
+type room struct {
+	minBytes, maxBytes int64
+
+	mu        sync.Mutex
+	sizeBytes int64
+	// usedBytes may pass sizeBytes by one upload, so that an upload of any size has its turn.
+	usedBytes int64
+	// line is empty unless the room is full.
+	line         []waiter
+	waitingBytes int64
+	// idleLatency is how long an upload holds room when there is no queue to wait in.
+	idleLatency time.Duration
+	measurement measurement
+}
+
+type waiter struct {
+	bytes    int64
+	admitted chan struct{}
+}
+
+// measurement is what has happened since the room was last resized.
+type measurement struct {
+	began      time.Time
+	freed      int
+	freedBytes int64
+	held       time.Duration // in all, by those that were freed
+	peakBytes  int64
+}
+
+func newRoom(minBytes, maxBytes int64) *room {
+	return &room{minBytes: minBytes, maxBytes: maxBytes, sizeBytes: minBytes, measurement: measurement{began: time.Now()}}
+}
+
+// tryTake fails if the room is full, as it is while anyone waits.
+func (r *room) tryTake(bytes int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.fit(bytes)
+}
+
+// take waits for its turn.
+func (r *room) take(bytes int64) {
+	r.mu.Lock()
+	if r.fit(bytes) {
+		r.mu.Unlock()
+		return
+	}
+	w := waiter{bytes: bytes, admitted: make(chan struct{})}
+	r.line = append(r.line, w)
+	r.waitingBytes += bytes
+	r.mu.Unlock()
+	<-w.admitted
+}
+
+// fit takes room, unless it is full. The caller holds r.mu.
+func (r *room) fit(bytes int64) bool {
+	if r.usedBytes >= r.sizeBytes {
+		return false
+	}
+	r.usedBytes += bytes
+	r.measurement.peakBytes = max(r.measurement.peakBytes, r.usedBytes)
+	return true
+}
+
+// free gives back bytes that were taken at the given time.
+func (r *room) free(bytes int64, taken time.Time) {
+	held := time.Since(taken)
+	now := taken.Add(held)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.usedBytes -= bytes
+	m := &r.measurement
+	m.freed++
+	m.freedBytes += bytes
+	m.held += held
+	// A room that has turned over twice is resized early, so that a burst does not wait for it to grow.
+	if now.Sub(m.began) >= resizeEvery || m.freedBytes >= 2*r.sizeBytes {
+		r.resize(now)
+	}
+	for len(r.line) > 0 && r.fit(r.line[0].bytes) {
+		r.waitingBytes -= r.line[0].bytes
+		close(r.line[0].admitted)
+		r.line = r.line[1:]
+	}
+}
+
+// resize ends a measurement. The caller holds r.mu.
+func (r *room) resize(now time.Time) {
+	m := r.measurement
+	r.measurement = measurement{began: now, peakBytes: r.usedBytes}
+	elapsed := max(now.Sub(m.began), time.Microsecond)
+	r.noteLatency(m, elapsed)
+
+	// Where nodes are far apart, uploads take long without any queue, and the room must hold more to keep them busy.
+	target := min(max(drainTime, r.idleLatency*3/2), maxDrainTime)
+	wanted := int64(float64(m.freedBytes) * target.Seconds() / elapsed.Seconds())
+	// All nodes fill the same disks, so the rate alone would let each keep whatever share it happened to have.
+	// This term moves the shares towards the nodes where more sites are waiting.
+	wanted += min(r.waitingBytes/2, r.minBytes)
+	// Answers come in bursts, and an election stops them altogether, so one measurement changes only so much.
+	wanted = min(max(wanted, r.sizeBytes*3/4), 2*r.sizeBytes)
+	r.sizeBytes = min(max(wanted, r.minBytes), r.maxBytes)
+}
+
+// noteLatency lets idleLatency fall at once. It rises only slowly, and only while this node adds no queue of its own:
+// otherwise a queue would be taken for distance, and would justify a longer queue.
+func (r *room) noteLatency(m measurement, elapsed time.Duration) {
+	mean := m.held / time.Duration(m.freed)
+	if mean < r.idleLatency {
+		r.idleLatency = mean
+	} else if m.peakBytes <= r.minBytes/2 {
+		weight := min(elapsed, resizeEvery).Seconds() / idleLatencySpan.Seconds()
+		r.idleLatency += time.Duration(weight * float64(mean-r.idleLatency))
+	}
+}
+
+// load is the room's present size, and how many wait for it.
+func (r *room) load() (sizeBytes int64, waiting int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.sizeBytes, len(r.line)
+}
