@@ -48,6 +48,10 @@ type Uploader struct {
 	window int       // how many may be in flight now
 	resume time.Time // the end of the wait that an overloaded cluster asked for
 	warned time.Time // when the user was last told of the quota
+	// quickest is the least time that a final answer has taken; 0 before the first.
+	quickest time.Duration
+	// fairAnswers counts those that were neither prompt nor slow, since the window was last widened.
+	fairAnswers int
 }
 
 // firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
@@ -178,16 +182,50 @@ func (u *Uploader) putBack(up *Upload) {
 
 // pace moves the window by how long an answer took. When a cluster is slow, more in flight gains nothing: it
 // waits in socket buffers, and those of hundreds of sites run the kernel short, which stalls every connection
-// for many seconds. So the rest of a backlog waits here. The caller holds u.mu.
+// for many seconds. And if the node fails, all of it must go again. So the rest of a backlog waits here.
+// The caller holds u.mu.
 func (u *Uploader) pace(took time.Duration, flying int) {
-	const leastBytes = 128 << 10
-	least := min(leastBytes/u.FrameBytes+firstWindow, 32)
-	switch slow := took > slowAnswer+2*u.Path.RTT; {
-	case u.window < least, !slow && 2*flying > u.window: // a window that is not in use has proved nothing
-		u.window = min(u.window+1, u.maxWindow)
-	case slow && u.window > least:
-		u.window--
+	if u.quickest == 0 || took < u.quickest {
+		u.quickest = took
 	}
+	// A cluster whose nodes are far apart is slow however little is in flight, and that is no sign of a queue.
+	slow := max(slowAnswer+2*u.Path.RTT, u.quickest*3/2)
+	prompt := max(slowAnswer/2, u.quickest*9/8)
+	least := u.leastWindow()
+	switch {
+	case u.window < least:
+		u.widen()
+	case took > slow:
+		u.window = max(u.window-1, least)
+	case 2*flying <= u.window:
+		// A window that is not in use has proved nothing.
+	case took <= prompt || u.Path.BytesPerS > 0:
+		u.widen()
+	default:
+		// A queue is forming. To widen at each answer would double the window before a slow one could say so.
+		u.fairAnswers++
+		if u.fairAnswers >= u.window {
+			u.widen()
+		}
+	}
+}
+
+func (u *Uploader) widen() {
+	u.window = min(u.window+1, u.maxWindow)
+	u.fairAnswers = 0
+}
+
+// leastWindow is how far slow answers may narrow the window. On a fast link they can only mean a queue at the cluster.
+// On a slow one they may also mean a lost packet, and a narrow window would then leave the link idle.
+func (u *Uploader) leastWindow() int {
+	const (
+		slowLinkBytes  = 128 << 10
+		slowLinkFrames = 32
+	)
+	if u.Path.BytesPerS == 0 {
+		return firstWindow
+	}
+	return min(slowLinkBytes/u.FrameBytes+firstWindow, slowLinkFrames)
 }
 
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
