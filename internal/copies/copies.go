@@ -46,8 +46,9 @@ type Copies struct {
 	ownProgress progress
 
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
-	fetching *semaphore.Weighted
-	suspects chan []wire.Digest
+	fetching   *semaphore.Weighted
+	repairPace *repairPace
+	suspects   chan []wire.Digest
 
 	mu    sync.Mutex
 	links map[address]*link
@@ -65,6 +66,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	c := &Copies{
 		self: self, store: store, network: network, cluster: cluster, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
+		repairPace: newRepairPace(),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	store.SetWitness(cluster.Witness)

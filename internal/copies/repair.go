@@ -89,12 +89,15 @@ func (c *Copies) suspect(tried []payload.Item) {
 func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
 	var count atomic.Int64
 	var workers errgroup.Group
-	workers.SetLimit(repairWorkers)
 	for batch := range slices.Chunk(items, repairBatchItems) {
 		if c.ctx.Err() != nil || !c.store.HasRoomForRepair() {
 			break
 		}
-		workers.Go(func() error { return c.repairBatch(batch, &count) })
+		c.repairPace.begin()
+		workers.Go(func() error {
+			defer c.repairPace.end()
+			return c.repairBatch(batch, &count)
+		})
 	}
 	err = workers.Wait()
 	return count.Load(), err
@@ -133,7 +136,12 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 			written(err)
 		}
 	})
+	queued := time.Now()
 	writes.Wait()
+	if len(rest) < len(wanted) {
+		_, counted := c.cluster.Replica()
+		c.repairPace.note(time.Since(queued), counted)
+	}
 	if len(rest) > 0 {
 		return err
 	} else if err := failure.Load(); err != nil {
