@@ -74,7 +74,7 @@ func (a *API) report(r metrics.Report) {
 	streams, waiting, roomBytes := a.gate.Load()
 	r.Gauge("upload_room_bytes", "How many bytes of unanswered uploads the node now admits. It follows the rate of answers.", float64(roomBytes))
 	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
-	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 only under overload.", float64(waiting))
+	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 under overload, and briefly in a burst.", float64(waiting))
 
 	type summary struct {
 		name              string
