@@ -154,4 +154,5 @@ FAULTS = {
     "aimed": replace(_INFORMED_LIAR, aim=_against_its_model),
     "aimed, quiet": replace(_LIAR, aim=_against_its_model, quiet=True),
     "knows the reference labels": replace(_INFORMED_LIAR, aim=_against_the_truth),
+    "knows the reference labels, quiet": replace(_LIAR, aim=_against_the_truth, quiet=True),
 }
