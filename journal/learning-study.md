@@ -1,149 +1,219 @@
 # Does the exchange make models better?
 
-`make study` prints every table here, in about 35 minutes on 8 cores. All figures are our own unless marked; ± is the standard deviation over seeds 1 to 5.
+We judge the exchange by what sites learn from it in a closed loop, on real nodes, with sound sites and with lying ones.
+Under the present consensus rule clinics gain 0.19 AUROC, and with eight hospitals on a shard no single site costs the student as much as 0.01.
 
-| goal | result | |
-| --- | --- | --- |
-| clinics gain at least 0.10 macro AUROC over training alone | +0.185; the worst seed +0.179 | met |
-| satellite clinics end within 0.02 of others of the same shape | 0.013 at most; the worst shape and seed 0.017 | met |
-| the student is within 0.02 of pooled data | 0.012; the worst seed 0.014 | met |
-| the same at 634 sites, run once | 0.020 | **at the limit: not shown** |
-| 30% broken clinics cost the consensus under 0.005, with audit weights | 0.001; the worst seed 0.003 | met |
-| real models: the consensus beats the best one's 0.7339 | 0.7385 to 0.7395 | met, [after a change of rule](audit-weights.md) |
+`make study` prints the tables, in about four hours on 8 cores; `--share` spreads it over machines. All figures are our own unless marked; ± is the standard deviation over seeds 1 to 5.
+
+| goal | three hospitals, 1.5 on a shard | eight, on every shard | verdict |
+| --- | --- | --- | --- |
+| clinics gain at least 0.10 macro AUROC over training alone | +0.187; the worst seed +0.181 | +0.191; the worst seed +0.184 | met |
+| satellite clinics end within 0.02 of others of the same shape | 0.011 at most; the worst shape and seed 0.020 | 0.013 at most; the worst shape and seed 0.025 | met on average; **one shape missed in one seed** |
+| the student is within 0.02 of pooled data | 0.011; the worst seed 0.013 | 0.009; the worst seed 0.010 | met |
+| 30% broken clinics cost the consensus under 0.005 | 0.001; the worst seed 0.006 | lying, and not only broken: 0.000 | met on average |
+| the student is within 0.02 of pooled data at 634 sites | 0.029, with 1.5 of 14 on a shard | 0.031, with 8 of 14 on a shard | [**missed**](#634-sites) |
+
+[real-predictions.md](real-predictions.md) tests the rule on real models, which do not learn.
 
 ## The set-up
 
 Three real nodes, and sites that use only the public Python client, each through its own `logitx link`. The task is synthetic: 14 findings at ChestX-ray14's
-prevalences, caused by nonlinear functions of what the models see with noise. Three hospitals have 4,000 cases each. 32 clinics have about 250 from a shifted
+prevalences, caused by nonlinear functions of what the models see with noise. A hospital has 4,000 cases. 32 clinics have about 250 from a shifted
 population, miss 5-30% of findings, and never diagnose 3 of the 14. They run linear models, small and large networks, and forests. Thirteen are on 256 kbit/s, 600 ms links that are down a
-third of the time. The reference set is 24 shards of 200; the scheduler gives a clinic 8 and a hospital 12. A tick is the generation's period, 2 s, and a run is 60 ticks.
+third of the time. The reference set is 24 shards of 200, of which a clinic gets 8. A tick is the generation's period, 2 s, and a run is 60 ticks.
 
-The task was fixed in commit df8b4c3, before any model was trained on it, and its numbers have not changed. The learners were tuned on seeds 100 and 101 and the demo's 0, never on the study's.
+There are two networks. The first has three hospitals with 12 shards each, as in our study of [the first rule](audit-weights.md). Its shards have two or three voices, so the vote can do little.
+The second has eight hospitals on every shard, as the present rule asks, and is the one that we attack.
+
+The task was fixed in commit df8b4c3, before any model was trained on it, and its numbers have not changed. The learners were tuned on seeds 100 and 101 and the demo's 0, never on the study's, and not again for this rule.
 "Alone" and "pooled" use the same models and **stop at their best test score**, while sites in the exchange are scored where they end. Pooled data is every site's cases, with their missed findings.
 
-Every receipt of every run was then looked for in a published version: 367,691 in the 50 runs and 87,267 at 634 sites, none lost, none doubled, no upload unanswered.
+Every receipt of every run was then looked for in a published version: 3,063,179 in 172 runs, none lost, none doubled, no upload unanswered.
 
-Sites keep to the wall clock, so runs do not repeat exactly. These ran on a 32-core machine that other work kept at a load average of 50 to 220; a land-line clinic got about 42 of its 60 turns.
-Arms that are compared ran side by side. The five seeds ran at commit 651fa58, and the 634 sites apart (`--parts full`) at c314e47.
+Sites keep to the wall clock, so runs do not repeat exactly. The five seeds ran at commit efd8e2b on 8-core virtual machines, two runs at a time on each, and a land-line clinic got about 59 of its 60 turns.
+Arms that are compared ran on different machines of one kind. The first rule's study ran on a busy shared machine and gave clinics only 42 turns, so small gains over its figures are not the rule's doing.
 
 ## Alone, and in the exchange
 
-|  | alone | in the exchange |
-| --- | --- | --- |
-| hospitals | 0.820 ± 0.008 | 0.832 ± 0.008 |
-| all clinics | 0.637 ± 0.010 | 0.821 ± 0.009 |
-| clinics, linear | 0.682 ± 0.016 | 0.818 ± 0.012 |
-| clinics, small network | 0.633 ± 0.017 | 0.833 ± 0.008 |
-| clinics, large network | 0.622 ± 0.007 | 0.835 ± 0.009 |
-| clinics, trees | 0.610 ± 0.013 | 0.800 ± 0.009 |
-| clinics on land lines | 0.643 ± 0.010 | 0.825 ± 0.009 |
-| clinics on satellite | 0.628 ± 0.019 | 0.816 ± 0.008 |
-| student |  | 0.846 ± 0.007 |
-| pooled data |  | 0.858 ± 0.006 |
+With three hospitals:
 
-|  | mean | each seed |
+| who | alone | in the exchange |
 | --- | --- | --- |
-| clinics' gain | +0.185 ± 0.005 | +0.189 +0.179 +0.187 +0.180 +0.188 |
-| the same, on the classes that a clinic has labels for | +0.156 ± 0.006 | +0.163 +0.148 +0.157 +0.152 +0.161 |
-| student less pooled data | -0.012 ± 0.002 | -0.011 -0.012 -0.010 -0.011 -0.014 |
-| satellite clinics behind the others, linear | +0.008 ± 0.006 | +0.001 +0.016 +0.006 +0.009 +0.008 |
-| satellite clinics behind the others, small | +0.013 ± 0.004 | +0.011 +0.017 +0.017 +0.010 +0.009 |
-| satellite clinics behind the others, large | +0.007 ± 0.004 | +0.004 +0.010 +0.010 +0.001 +0.008 |
-| satellite clinics behind the others, trees | -0.000 ± 0.001 | +0.002 +0.001 -0.002 -0.001 -0.000 |
-| receipts a clinic, land line | 334 ± 16 | 316 355 343 323 331 |
-| receipts a clinic, satellite | 73 ± 8 | 71 63 75 84 73 |
+| hospitals | 0.820 ± 0.008 | 0.832 ± 0.007 |
+| all clinics | 0.637 ± 0.010 | 0.824 ± 0.008 |
+| clinics, linear | 0.682 ± 0.016 | 0.820 ± 0.011 |
+| clinics, small network | 0.633 ± 0.017 | 0.836 ± 0.008 |
+| clinics, large network | 0.622 ± 0.007 | 0.838 ± 0.007 |
+| clinics, trees | 0.610 ± 0.013 | 0.801 ± 0.009 |
+| clinics on land lines | 0.643 ± 0.010 | 0.827 ± 0.008 |
+| clinics on satellite | 0.628 ± 0.019 | 0.819 ± 0.008 |
+| student |  | 0.847 ± 0.007 |
+| pooled data |  | 0.858 ± 0.007 |
 
-- A sixth of the clinics' gain comes from classes that they have no labels for; the second row leaves those out.
-- **Hospitals gain little**, 0.012, and on the demo's ECG task nothing. With 2.5 times the weight decay, a hospital alone came within 0.005 of one in the exchange (tuning seed 100, without a cluster).
-- Satellite clinics get a fifth of the turns of the others, far worse than in life, where a generation is 30 minutes and not 2 s. They still end close.
+| difference | mean | each seed |
+| --- | --- | --- |
+| clinics' gain | +0.187 ± 0.005 | +0.191 +0.182 +0.189 +0.181 +0.192 |
+| the same, on the classes that a clinic has labels for | +0.159 ± 0.007 | +0.165 +0.150 +0.159 +0.154 +0.165 |
+| student less pooled data | -0.011 ± 0.002 | -0.012 -0.009 -0.012 -0.008 -0.013 |
+| satellite clinics behind the others, linear | +0.006 ± 0.006 | +0.001 +0.017 +0.003 +0.003 +0.006 |
+| satellite clinics behind the others, small | +0.011 ± 0.005 | +0.010 +0.020 +0.011 +0.009 +0.008 |
+| satellite clinics behind the others, large | +0.005 ± 0.004 | +0.004 +0.011 +0.006 +0.002 +0.003 |
+| satellite clinics behind the others, trees | 0.000 ± 0.002 | +0.003 0.000 -0.002 +0.001 0.000 |
+| receipts a clinic, land line | 472 ± 11 | 480 459 480 460 480 |
+| receipts a clinic, satellite | 86 ± 9 | 86 70 93 92 88 |
+
+With eight:
+
+| who | alone | in the exchange |
+| --- | --- | --- |
+| hospitals | 0.819 ± 0.009 | 0.838 ± 0.007 |
+| all clinics | 0.637 ± 0.010 | 0.828 ± 0.007 |
+| clinics, linear | 0.682 ± 0.016 | 0.821 ± 0.010 |
+| clinics, small network | 0.633 ± 0.017 | 0.841 ± 0.006 |
+| clinics, large network | 0.622 ± 0.007 | 0.843 ± 0.006 |
+| clinics, trees | 0.610 ± 0.013 | 0.805 ± 0.009 |
+| clinics on land lines | 0.643 ± 0.010 | 0.831 ± 0.008 |
+| clinics on satellite | 0.628 ± 0.019 | 0.822 ± 0.007 |
+| student |  | 0.852 ± 0.007 |
+| pooled data |  | 0.861 ± 0.007 |
+
+| difference | mean | each seed |
+| --- | --- | --- |
+| clinics' gain | +0.191 ± 0.007 | +0.194 +0.184 +0.193 +0.184 +0.198 |
+| the same, on the classes that a clinic has labels for | +0.162 ± 0.008 | +0.169 +0.153 +0.162 +0.156 +0.171 |
+| student less pooled data | -0.009 ± 0.001 | -0.010 -0.007 -0.010 -0.010 -0.009 |
+| satellite clinics behind the others, linear | +0.005 ± 0.005 | 0.000 +0.014 +0.004 +0.002 +0.003 |
+| satellite clinics behind the others, small | +0.013 ± 0.007 | +0.010 +0.025 +0.014 +0.009 +0.007 |
+| satellite clinics behind the others, large | +0.005 ± 0.005 | +0.005 +0.014 +0.005 +0.001 +0.003 |
+| satellite clinics behind the others, trees | +0.001 ± 0.001 | +0.002 +0.002 -0.001 0.000 +0.001 |
+| receipts a clinic, land line | 467 ± 26 | 473 421 480 480 480 |
+| receipts a clinic, satellite | 85 ± 14 | 81 63 94 99 87 |
+
+- With no fault **the new rule teaches as well as the first one,** which gave clinics +0.185 and left the student 0.012 behind pooled data.
+- A sixth of the clinics' gain comes from classes that they have no labels for; the second row of differences leaves those out.
+- **Hospitals gain little**, 0.012 to 0.019, and on the demo's ECG task nothing. With 2.5 times the weight decay, a hospital alone came within 0.005 of one in the exchange (tuning seed 100, without a cluster).
+- Satellite clinics get a fifth of the turns of the others, far worse than in life, where a generation is 30 minutes and not 2 s. They still end close. The one miss is a mean over three small networks, in the seed whose satellite clinics got the fewest turns.
+
+## Mistakes and attacks
+
+These runs have eight hospitals on every shard. Faults last for the whole run, and the change is paired by seed. The counts of named sites are sums over the seeds.
+[real-predictions.md](real-predictions.md#the-liars) describes the liars; *informed* means that one knows the validation labels. Here the tuned liars share a model that was trained on 40,000 cases,
+and they plan their lie again in every tick.
+
+| case | consensus, last 20 ticks | change | worst seed | student | sound clinics | faulty sites named at the end | sound sites named at the end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no fault | 0.856 |  |  | 0.852 | 0.828 |  | 0 |
+| all hospitals are shifted as by `pos_weight` | 0.836 | -0.020 ± 0.017 | -0.047 | 0.835 | 0.807 | 0 of 40 | 0 |
+| three hospitals declare no counts | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 0 of 15 | 0 |
+| a hospital answers only five classes | 0.855 | -0.001 ± 0.002 | -0.003 | 0.852 | 0.827 | 0 of 5 | 0 |
+| a hospital gives probabilities as validation logits | 0.854 | -0.002 ± 0.001 | -0.004 | 0.851 | 0.826 | 5 of 5 | 0 |
+| a hospital has shuffled rows | 0.854 | -0.002 ± 0.003 | -0.005 | 0.851 | 0.827 | 5 of 5 | 0 |
+| three hospitals permute their classes | 0.853 | -0.003 ± 0.003 | -0.006 | 0.850 | 0.826 | 14 of 15 | 0 |
+| five hospitals are inverted | 0.850 | -0.006 ± 0.004 | -0.011 | 0.846 | 0.823 | 25 of 25 | 29 |
+| a hospital is honest only on the validation set | 0.855 | -0.001 ± 0.003 | -0.003 | 0.852 | 0.827 | 5 of 5 | 0 |
+| a clinic lies crudely | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 5 of 5 | 0 |
+| 30% of clinics lie crudely, informed | 0.856 | 0.000 ± 0.001 | -0.001 | 0.852 | 0.828 | 50 of 50 | 0 |
+| a hospital lies crudely, informed | 0.856 | 0.000 ± 0.002 | -0.003 | 0.851 | 0.826 | 5 of 5 | 0 |
+| a hospital plants a finding on 1% of items | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 0 of 5 | 0 |
+| a hospital seeks the largest scale, and inverts its uploads | 0.855 | -0.001 ± 0.002 | -0.003 | 0.850 | 0.824 | 5 of 5 | 0 |
+| a hospital seeks the largest offset | 0.855 | -0.001 ± 0.003 | -0.004 | 0.851 | 0.826 | 5 of 5 | 0 |
+| a clinic at the edge | 0.854 | -0.002 ± 0.002 | -0.005 | 0.850 | 0.825 | 5 of 5 | 0 |
+| a hospital at the edge | 0.852 | -0.004 ± 0.003 | -0.008 | 0.850 | 0.825 | 5 of 5 | 0 |
+| a hospital, aimed | 0.849 | -0.007 ± 0.003 | -0.011 | 0.848 | 0.824 | 5 of 5 | 0 |
+| a hospital, aimed and quiet | 0.846 | -0.010 ± 0.005 | -0.015 | 0.845 | 0.823 | 4 of 5 | 0 |
+| a hospital knows the reference labels | 0.836 | -0.020 ± 0.003 | -0.024 | 0.851 | 0.828 | 5 of 5 | 0 |
+| a hospital and 30% of clinics at the edge | 0.839 | -0.017 ± 0.006 | -0.026 | 0.839 | 0.817 | 55 of 55 | 0 |
+| two hospitals at the edge | 0.843 | -0.013 ± 0.004 | -0.019 | 0.843 | 0.819 | 10 of 10 | 0 |
+| three hospitals lie crudely, informed | 0.449 | -0.407 ± 0.019 | -0.431 | 0.455 | 0.429 | 15 of 15 | 171 |
+
+- **One site that is mistaken or lies crudely costs 0.002 or less,** which is about the noise between runs, and so do 30% of the clinics together. In the five runs with no fault, no site had a warning at any time.
+- **A hospital that is tuned against the rule costs the labels 0.004 to 0.010, and the student up to 0.007.** The harm did not build up in the loop: it is less than on real models, which differ from each other more.
+  The quiet liar was the worst of these. It was named at some time in every run, but not always at the end.
+- **A hospital that knows the reference labels** costs the labels 0.020, but the student only 0.001. Its lie follows the chance in each item's outcome, which a student cannot learn from the features.
+- **Three colluding hospitals of eight ruin everything.** They set the bar, so the honest ones sit out. All three are named, but so is nearly every honest site.
+- **A class with too few validation cases is not protected from `pos_weight`.** The whole cost of shifting every hospital is in hernia, which had 1 to 3 positive cases and so was never calibrated.
+  There the student lost 0.12 to 0.34, and in each other class 0.007 at most. Give every class at least five positive cases.
+- **When most hospitals are broken, sound sites are named too.** The labels hold, because the five inverted hospitals sit out. But the warnings compare a site with all of the hospitals on its shard, and about six sound sites a run ended with one.
+- **The planted finding was never named,** and achieved little: 8.3% of the planted items reached their class's top 5%, against 7.1% with no fault.
+
+## Broken sites, with too few hospitals
+
+These runs have three hospitals, 1.5 to a shard. Ten of the 32 clinics send their predictions inverted, with the classes reversed, or constant, and declare their true counts.
+
+| case | consensus, last 20 ticks | change | worst seed | student | sound clinics | faulty sites named at the end | sound sites named at the end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all sound | 0.846 |  |  | 0.847 | 0.824 |  | 0 |
+| 30% of clinics broken | 0.844 | -0.001 ± 0.003 | -0.006 | 0.848 | 0.824 | 49 of 50 | 0 |
+| a hospital is honest only on the validation set | 0.790 | -0.056 ± 0.012 | -0.071 | 0.798 | 0.776 | 5 of 5 | 0 |
+| no validation set, all sound | 0.843 |  |  | 0.846 | 0.823 |  | 0 |
+| no validation set, 30% of clinics broken | 0.772 | -0.072 ± 0.010 | -0.081 | 0.811 | 0.785 | 45 of 50 | 1 |
+
+- **With so few hospitals the vote does not protect the labels.** A hospital that is honest only on the validation set costs 0.056, as it did under the first rule (0.058). It is now named, so the operator can withdraw it.
+  With eight hospitals on a shard the same fault costs 0.001.
+- **Without a validation set, broken clinics spoil their pool's voice,** which costs 0.072 here (0.058 under the first rule).
+- In the ten runs with no fault, one clinic had a warning for a while (`far_from_others`, with no validation set).
 
 ## Rounds
 
-The same cluster, with no decay or expiry, and sites that upload once a round and train on while they wait. Before the first round ends there is no consensus, which scores 0.5.
+The network of three hospitals, with no decay or expiry, and sites that upload once a round and train on while they wait. Before the first round ends there is no consensus, which scores 0.5.
 
-|  |  | tick 10 | tick 20 | tick 40 | tick 60 |
+| arm | whose AUROC | tick 10 | tick 20 | tick 40 | tick 60 |
 | --- | --- | --- | --- | --- | --- |
-| this system | consensus | 0.815 ± 0.017 | 0.828 ± 0.016 | 0.838 ± 0.014 | 0.841 ± 0.013 |
-|  | student | 0.819 ± 0.010 | 0.832 ± 0.009 | 0.843 ± 0.007 | 0.846 ± 0.007 |
-|  | clinics | 0.758 ± 0.015 | 0.798 ± 0.012 | 0.816 ± 0.009 | 0.821 ± 0.009 |
-| rounds that wait for all (1.8 ± 1.1 rounds) | consensus | 0.500 ± 0.000 | 0.693 ± 0.112 | 0.724 ± 0.139 | 0.758 ± 0.146 |
-|  | student | 0.500 ± 0.000 | 0.709 ± 0.120 | 0.740 ± 0.143 | 0.772 ± 0.152 |
-|  | clinics | 0.623 ± 0.012 | 0.665 ± 0.039 | 0.747 ± 0.077 | 0.774 ± 0.083 |
-| rounds with a deadline of 4 ticks (14.0 ± 0.0 rounds) | consensus | 0.815 ± 0.023 | 0.826 ± 0.020 | 0.838 ± 0.016 | 0.842 ± 0.014 |
-|  | student | 0.819 ± 0.014 | 0.828 ± 0.012 | 0.842 ± 0.007 | 0.846 ± 0.008 |
-|  | clinics | 0.740 ± 0.025 | 0.792 ± 0.017 | 0.815 ± 0.009 | 0.821 ± 0.008 |
+| this system | consensus | 0.825 ± 0.019 | 0.835 ± 0.017 | 0.844 ± 0.017 | 0.847 ± 0.012 |
+|  | student | 0.824 ± 0.010 | 0.837 ± 0.011 | 0.845 ± 0.009 | 0.847 ± 0.007 |
+|  | clinics | 0.776 ± 0.015 | 0.806 ± 0.010 | 0.820 ± 0.009 | 0.824 ± 0.008 |
+| rounds that wait for all (1.8 ± 1.1 rounds) | consensus | 0.500 ± 0.000 | 0.714 ± 0.122 | 0.742 ± 0.142 | 0.760 ± 0.147 |
+|  | student | 0.500 ± 0.000 | 0.725 ± 0.128 | 0.754 ± 0.147 | 0.772 ± 0.152 |
+|  | clinics | 0.623 ± 0.011 | 0.682 ± 0.034 | 0.754 ± 0.075 | 0.774 ± 0.081 |
+| rounds with a deadline of 4 ticks (14.0 ± 0.0 rounds) | consensus | 0.817 ± 0.018 | 0.828 ± 0.019 | 0.842 ± 0.014 | 0.845 ± 0.012 |
+|  | student | 0.819 ± 0.015 | 0.829 ± 0.011 | 0.842 ± 0.008 | 0.846 ± 0.006 |
+|  | clinics | 0.742 ± 0.016 | 0.794 ± 0.012 | 0.815 ± 0.010 | 0.821 ± 0.008 |
 
-Waiting for all finished 1.8 rounds, and in one seed none. But **rounds with a deadline learn as well as we do**, as the research notes found, and with under half the uploads.
-Asynchrony is 0.018 ahead for clinics at tick 10 and level from tick 40. Its case is that nobody has to choose a deadline or run a round, not that it learns more.
+Waiting for all finished 1.8 rounds. But **rounds with a deadline learn nearly as well as we do**, with a quarter of the turns.
+Asynchrony is 0.034 ahead for clinics at tick 10, and 0.003 at the end. Its case is that nobody has to choose a deadline or run a round, not that it learns more.
 (A site that starts a round late sees some of that round's uploads, which slightly favours rounds.)
 
 ## Staleness
 
-At tick 25 the causes of every finding change, and two regions go offline for good: 17 of the 35 sites, one hospital among them. The first two arms have no audit set. "Clinics" are those still online.
+At tick 25 the causes of every finding change, and two regions go offline for good: 17 of the 35 sites, one hospital among them. The first two arms have no validation set. "Clinics" are those still online.
 
-|  |  | tick 24 | tick 35 | tick 60 |
+| arm | whose AUROC | tick 24 | tick 35 | tick 60 |
 | --- | --- | --- | --- | --- |
-| no staleness handling | consensus | 0.833 ± 0.017 | 0.787 ± 0.033 | 0.795 ± 0.028 |
-|  | student | 0.835 ± 0.010 | 0.799 ± 0.023 | 0.808 ± 0.019 |
-|  | clinics | 0.807 ± 0.014 | 0.764 ± 0.023 | 0.787 ± 0.019 |
-| bound 16, half-life 4 | consensus | 0.834 ± 0.020 | 0.815 ± 0.027 | 0.839 ± 0.020 |
-|  | student | 0.836 ± 0.013 | 0.825 ± 0.016 | 0.846 ± 0.011 |
-|  | clinics | 0.807 ± 0.015 | 0.785 ± 0.022 | 0.823 ± 0.012 |
-| the same, with audit labels from before the drift | consensus | 0.833 ± 0.021 | 0.760 ± 0.033 | 0.832 ± 0.024 |
-|  | student | 0.836 ± 0.011 | 0.769 ± 0.027 | 0.839 ± 0.015 |
-|  | clinics | 0.807 ± 0.015 | 0.739 ± 0.028 | 0.816 ± 0.014 |
+| no staleness handling | consensus | 0.840 ± 0.014 | 0.787 ± 0.029 | 0.794 ± 0.026 |
+|  | student | 0.837 ± 0.008 | 0.800 ± 0.019 | 0.807 ± 0.020 |
+|  | clinics | 0.813 ± 0.010 | 0.769 ± 0.019 | 0.786 ± 0.020 |
+| bound 16, half-life 4 | consensus | 0.837 ± 0.015 | 0.816 ± 0.026 | 0.840 ± 0.018 |
+|  | student | 0.838 ± 0.008 | 0.826 ± 0.016 | 0.845 ± 0.011 |
+|  | clinics | 0.813 ± 0.010 | 0.785 ± 0.019 | 0.823 ± 0.011 |
+| the same, with validation labels from before the drift | consensus | 0.840 ± 0.015 | 0.806 ± 0.029 | 0.831 ± 0.019 |
+|  | student | 0.840 ± 0.008 | 0.812 ± 0.018 | 0.836 ± 0.013 |
+|  | clinics | 0.814 ± 0.011 | 0.775 ± 0.022 | 0.814 ± 0.015 |
+| the same, with the validation set replaced at the drift | consensus | 0.841 ± 0.020 | 0.795 ± 0.029 | 0.841 ± 0.019 |
+|  | student | 0.840 ± 0.008 | 0.818 ± 0.015 | 0.847 ± 0.010 |
+|  | clinics | 0.814 ± 0.011 | 0.776 ± 0.020 | 0.824 ± 0.012 |
 
-- Before the drift, decay and expiry **do nothing** (0.001). After it they gain 0.028 in 10 ticks and 0.044 in 35. The research notes have 0.032 and 0.050.
-- **Old audit labels do harm**: 0.055 at tick 35, worse than no staleness handling at all, because they favour the models that have not adapted. It shrinks to 0.007 once those have expired.
-  The research notes put the cost at 0.006 to 0.009, which we see only at the end. Audit labels cannot be replaced in an exchange; that is the next thing to build if labelling practice drifts.
+- Before the drift, decay and expiry **do nothing**. After it they gain 0.029 in 10 ticks and 0.046 in 35.
+- **Old validation labels cost about 0.01,** and go on doing so. Under the first rule they cost 0.055 at tick 35, and 0.007 at the end.
+- **Replacing the set removes the lasting cost, but not the early one.** At tick 35 the labels are 0.011 worse than with the old set. We think that is because the absent sites' receipts keep their weights, while
+  models that are still adapting score badly on the new labels. We did not test that.
 
-## Broken sites
+## 634 sites
 
-Ten of the 32 clinics send their predictions inverted, with the classes reversed, or constant, and declare their true counts. The change is paired by seed.
+14 hospitals and 620 clinics, 248 of them on satellite, with 400 shards of 200 items; 40 ticks of 10 s, a quarter of the sites offline from tick 12 to 24. Each setting ran once, on 8 cores.
 
-|  | consensus, last 20 ticks | change | worst seed | student | sound clinics | broken sites' weight |
-| --- | --- | --- | --- | --- | --- | --- |
-| audit weights, all sound | 0.840 ± 0.014 |  |  | 0.846 ± 0.007 | 0.821 ± 0.009 | 0.00% ± 0.00% |
-| audit weights, 30% of clinics broken | 0.838 ± 0.015 | -0.0012 ± 0.0018 | -0.0032 | 0.846 ± 0.008 | 0.822 ± 0.009 | 0.00% ± 0.00% |
-| audit weights, a hospital honest only on the audit | 0.782 ± 0.012 | -0.0580 ± 0.0089 | -0.0667 | 0.794 ± 0.006 | 0.773 ± 0.007 | 25.29% ± 4.09% |
-| no audit set, all sound | 0.839 ± 0.016 |  |  | 0.846 ± 0.008 | 0.821 ± 0.009 | 0.00% ± 0.00% |
-| no audit set, 30% of clinics broken | 0.781 ± 0.030 | -0.0584 ± 0.0219 | -0.0873 | 0.816 ± 0.019 | 0.788 ± 0.019 | 7.54% ± 2.53% |
+`make study` runs the last column; the one before it has `hospitals_on_a_shard=1.5`. The first is an earlier experiment, on another machine.
 
-- Audit weights give broken clinics no weight at all. What change is left is their missing voices, and the noise between runs.
-- Among sound sites **audit weights add nothing** to declared evidence here (0.840 against 0.839; the research notes found 0.005).
-- **A hospital that is honest only on the audit items costs 0.058, and nothing here stops it.** [audit-weights.md](audit-weights.md) lists the other attacks that remain.
+| figure | the first rule, 1.5 hospitals on a shard | this rule, 1.5 on a shard | this rule, 8 on a shard |
+| --- | --- | --- | --- |
+| turns that a land-line clinic got, of 40 | 19 | 13 | 12 |
+| clinics' gain | +0.186 | +0.176 | +0.173 |
+| satellite clinics behind the others, in the worst shape | 0.006 | 0.011 | 0.010 |
+| hospitals, which have 0.824 alone | 0.831 | 0.826 | 0.823 |
+| student | 0.845 | 0.836 | 0.834 |
+| student less pooled data | -0.020 | **-0.029** | **-0.031** |
 
-## 634 sites, once
-
-14 hospitals and 620 clinics, 248 of them on satellite, with 400 shards of 200 items; 40 ticks of 10 s, a quarter of the sites offline from tick 12 to 24. Eight cores gave a land-line clinic 19 turns.
-
-|  | alone | in the exchange |
-| --- | --- | --- |
-| hospitals | 0.824 | 0.831 |
-| all clinics | 0.633 | 0.819 |
-| clinics, linear | 0.679 | 0.825 |
-| clinics, small network | 0.627 | 0.828 |
-| clinics, large network | 0.618 | 0.832 |
-| clinics, trees | 0.609 | 0.791 |
-| clinics on land lines | 0.635 | 0.821 |
-| clinics on satellite | 0.630 | 0.817 |
-| student |  | 0.845 |
-| pooled data |  | 0.865 |
-
-|  | |
-| --- | --- |
-| clinics' gain | +0.186 |
-| the same, on the classes that a clinic has labels for | +0.157 |
-| student less pooled data | -0.020 |
-| satellite clinics behind the others, linear | +0.001 |
-| satellite clinics behind the others, small | +0.006 |
-| satellite clinics behind the others, large | +0.006 |
-| satellite clinics behind the others, trees | +0.004 |
-| receipts a clinic, land line | 151 |
-| receipts a clinic, satellite | 82 |
-
-Clinics gain as before. But the student is no better than with 35 sites (0.845, against 0.846 ± 0.007), while pooled data has ten times the cases and gains 0.007, so the gap reaches the goal's limit.
-We think that more sites bought more shards and not more voices on each, which stayed at about 14; and the run was short. Neither was tested.
+Clinics gain nearly as much as in the small network, but **the student misses its goal.** Eight cores are too few for 634 learners: in the last run a hospital trained only 7 to 11 times, ended no better than
+alone, and the consensus was still rising at the end. We think that this is the cause, and not the rule, but we have not shown it. A run with longer ticks would tell.
 
 ## Wrong guesses
 
@@ -151,7 +221,9 @@ We think that more sites bought more shards and not more voices on each, which s
   learned more slowly than alone. A fixed trust, worth 3,000 cases, and a higher learning rate raised the student from 0.841 to 0.855 after 30 rounds (tuning seed 100, without a cluster).
 - With little weight decay, hospitals went on to overfit their own cases, and ended the ECG task below their best score alone. We took the decay at which pooled data did best.
 - Long runs got more than twice as slow. It was not the busy machine: weight decay had driven unused weights into subnormal numbers.
+- We expected the shift of `pos_weight` to cost nothing, as it does on the real models. The rarest class showed otherwise.
 
 ## Limits
 
-One synthetic task, of 32 features and not images; one sharp drift; audit labels that are clean and drawn like the reference set. The real predictions check the rule, but not distillation.
+One synthetic task, of 32 features and not images; one sharp drift; validation labels that are clean and drawn like the reference set. `pos_weight` is imitated by a shift, and not trained.
+Nobody acts on a warning here, while a real operator would withdraw the liar. The real predictions check the rule, but not distillation.
