@@ -20,7 +20,7 @@ def single(tmp_path: Path) -> Iterator[Cluster]:
 
 
 def lose_every_payload(cluster: Cluster, file: Path, losses: int) -> None:
-    """Returns once the site's count of lost receipts has reached `losses`. The spool must be closed."""
+    """Returns once the site's count of lost receipts has reached `losses`."""
     cluster.kill("node1")
     shutil.rmtree(cluster.directory / "node1" / "payloads")
     cluster.restart("node1")
@@ -54,6 +54,22 @@ def test_a_lost_upload_is_sent_again_as_a_new_revision(single: Cluster, tmp_path
                 assert_holds(site, old.shard, seed=1, number=losses + 1)
             assert drain(site) == []
         receipts = again
+
+
+def test_the_first_flush_after_a_loss_waits_for_the_new_receipts(single: Cluster, tmp_path: Path) -> None:
+    """A program that only opens its site, flushes and ends must not leave a lost upload unsent."""
+    file = single.enrol(single.exchange(), tmp_path / "clinic.json")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0, 1])
+        drain(site)
+    lose_every_payload(single, file, 2)
+    with logitx.Site(file) as site:
+        assert outcomes(drain(site)) == [(0, 3), (1, 3)]
+
+        # A site that stays open learns of a loss from `generation`.
+        lose_every_payload(single, file, 4)
+        site.generation()
+        assert outcomes(drain(site)) == [(0, 5), (1, 5)]
 
 
 def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Cluster, tmp_path: Path) -> None:

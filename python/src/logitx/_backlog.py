@@ -118,6 +118,10 @@ class Backlog:
             for upload, answer in answers:
                 _save(db, upload, dict(answer))
 
+    def has_receipts(self) -> bool:
+        with self._database.read() as db:
+            return db.execute("SELECT 1 FROM uploads WHERE receipt IS NOT NULL LIMIT 1").fetchone() is not None
+
     def unhandled_losses(self) -> int:
         """The cluster's count of this site's lost receipts if it has risen since `send_again`, and otherwise 0."""
         with self._database.read() as db:

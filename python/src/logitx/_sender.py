@@ -55,6 +55,8 @@ class Sender:
         self._inherited_in: dict[int, int] = {}
         """For each pending model that was not scored because it came too soon, the generation in which that was."""
         self._backlog = Backlog(spool.database)
+        self._must_ask_about_losses = self._backlog.has_receipts()
+        """True until the first attempt to learn the site's standing has ended, if there are receipts to lose."""
         self._blocked = BlockedShards()
         self._lanes = Lanes(link, classes, self.wake, self._blocked)
         self._standing: dict[str, Any] = {}
@@ -73,6 +75,10 @@ class Sender:
         self._saved.wait(timeout_s)
         self._saved.clear()
 
+    def may_have_losses(self) -> bool:
+        """Whether uploads that the cluster has lost may be about to become pending. Ask before counting those."""
+        return self._must_ask_about_losses or self._backlog.unhandled_losses() > 0
+
     def stop(self) -> None:
         """Does not wait for the network: what is in flight is in doubt on disk, as after a crash."""
         self._closed.set()
@@ -86,12 +92,16 @@ class Sender:
         while not self._closed.is_set():
             try:
                 self.wake.clear()
-                if not (self._turn.take() and self._step()):
+                has_turn = self._turn.take()
+                if not has_turn:
+                    self._must_ask_about_losses = False  # the sender that has the turn does that
+                if not (has_turn and self._step()):
                     self._hurry.wait(_LINGER_S)
                     if time.monotonic() > self._attended_until:
                         self._hurry.clear()
                     self.wake.wait(_POLL_S)
             except Exception as error:
+                self._must_ask_about_losses = False  # offline, nobody should wait for that
                 self._recover(error)
 
     def _step(self) -> bool:
@@ -138,6 +148,7 @@ class Sender:
         self._spool.observe(standing)
         self._spool.remember("fault", None)
         self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
+        self._must_ask_about_losses = False
         told = parse_standing(standing)
         self._adviser.log_warnings(told)
         # A model that is still on its way has no score yet, so advice about its weights would be wrong.

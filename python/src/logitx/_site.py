@@ -178,18 +178,22 @@ class Site(Reader):
     def flush(self, timeout_s: float | None = 30.0) -> list[Answer]:
         """Waits until every upload has its answer or the time is up, and returns the answers not returned before.
 
+        That includes uploads which the cluster has lost, and which are about to be sent again.
         Uploads with no answer yet stay in the spool; `pending` counts them. If they wait for something that
         only a person can mend, and there is no answer to return, it raises a `SetupError` that says what.
         """
         deadline = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+        unsure = self._sender.may_have_losses()
         left = total = self.pending
         earlier = self._sender.fault  # it may have been mended, so wait for another attempt
         with self._meter() as report:
-            while left and self._fault() in (None, earlier) and (now := time.monotonic()) < deadline:
+            while (left or unsure) and self._fault() in (None, earlier) and (now := time.monotonic()) < deadline:
                 self._sender.wait_for_answers(min(deadline - now, 0.2))
+                unsure = self._sender.may_have_losses()
                 done, left = total - left, self.pending
                 total = max(total, done + left)
-                report(Progress("uploads", total - left, total))
+                if total:
+                    report(Progress("uploads", total - left, total))
         answers = self._spool.take_answers()
         if left and not answers and (fault := self._fault()):
             raise fault
