@@ -72,6 +72,9 @@ after the shortage would expire all the others on its shard.
 
 One exception is deliberate. If no node is in sync and the leader has no room for repair, uploads still expire whatever has filled the disks.
 Nothing is served in that state, and expiry is the only way out of it that needs no operator. It can cost labels that an operator who freed space would have kept.
+That exception was too narrow. Once the leader had got in sync, the generations stopped, although the nodes that still lacked uploads could be a majority.
+Torture's `zones/full-disks/6` (seed 1376063182) found it, once with two of six nodes in sync and nothing served. Now any node that lacks uploads and has no room for repair
+records refusals, provided that some shards take no uploads. The price is that one such node, on a cluster whose disks are all full, can cost labels that were still being served.
 A program that goes on taking what the nodes free also still costs labels, until too few uploads are left to make room.
 
 Test: `TestNothingAgesWhileSomethingElseFillsTheDisks` in `internal/copies`.

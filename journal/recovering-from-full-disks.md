@@ -34,7 +34,7 @@ With room on the disks, or with no site trying, nobody ages. We did not let a fu
 
 A refusal counts only if expiry can cure it. [A later reading](reading-payloads.md#disks-that-something-else-had-filled-cost-the-shards-their-labels) added that rule.
 
-When no node is in sync, a site never gets as far as sending an upload. Any request that the leader refuses then counts, if the leader has no room for repair.
+When no node is in sync, a site never gets as far as sending an upload. Any request that a node refuses then counts, if that node has no room for repair and the cluster takes no uploads for some shards.
 
 ## Shards whose uploads are all stale
 

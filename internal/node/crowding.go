@@ -62,20 +62,41 @@ func (t *crowdedOut) take() map[exchange.Principal]struct{} {
 
 // RefusedWhileCatchingUp is told of each request of a site that is refused because this node is not in sync.
 //
-// If no node can get in sync for lack of room, sites never get as far as sending an upload, so any request counts.
-// Only the leader counts them: it would have handed over the lead if any voter were in sync, and so a single full
-// node beside a cluster that serves counts nobody.
+// If too few nodes can get in sync for lack of room, sites never get as far as sending an upload, so any request counts.
 func (n *Node) RefusedWhileCatchingUp(site exchange.Principal) {
-	if n.wedged() {
+	if n.keptOutByRoom() {
 		n.crowdedOut.add(site)
 	}
 }
 
-// wedged says whether this node leads, and has no room to fetch what keeps it out of sync. Nothing is served then, not
-// even labels. Expiry ends that whatever has filled the disks, because a node need not fetch an upload that has expired.
-func (n *Node) wedged() bool {
+// keptOutByRoom says whether this node has the log, but is not in sync and has no room to fetch what it lacks.
+func (n *Node) keptOutByRoom() bool {
 	_, inSync := n.Ledger.Replica()
-	return !inSync && n.Ledger.Leads() && n.Ledger.Follows() && !n.Payloads.HasRoomForRepair()
+	return !inSync && n.Ledger.Follows() && !n.Payloads.HasRoomForRepair()
+}
+
+// wedged says whether this node is kept out by a lack of room while the cluster refuses uploads. Expiry gets it in sync
+// whatever has filled the disks, because a node need not fetch an upload that has expired.
+// A single full node beside a cluster that serves is not wedged: the generations go on without its help.
+func (n *Node) wedged(ctx context.Context) bool {
+	if !n.keptOutByRoom() {
+		return false
+	}
+	if n.Ledger.Leads() { // it would have handed over the lead if any voter were in sync
+		return true
+	}
+	if n.Payloads.Stats().Missing == 0 { // it is waiting for something that expiry cannot give
+		return false
+	}
+	membership := n.Ledger.Membership()
+	var mayTakeUploads []uint64
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+		// Ageing can cost labels, so a node that does not answer is given the benefit of the doubt.
+		if polled.err != nil || !polled.answer.DiskFull && polled.answer.State == wire.NodeSound {
+			mayTakeUploads = append(mayTakeUploads, membership.Members[i].Replica)
+		}
+	}
+	return !membership.Uncovered(mayTakeUploads).IsZero()
 }
 
 func (n *Node) recordTurnedAway(ctx context.Context) {
@@ -94,7 +115,7 @@ func (n *Node) recordTurnedAway(ctx context.Context) {
 		if len(records) == 0 {
 			continue
 		}
-		if !n.wedged() && !n.expiryCanMakeRoom(ctx, crowdedAt) {
+		if !n.wedged(ctx) && !n.expiryCanMakeRoom(ctx, crowdedAt) {
 			pace.Sleep(ctx, futilePause)
 			continue
 		}
