@@ -83,8 +83,14 @@ func (s *State) WouldScore(r *ScoreRequest) (bool, *wire.Refusal) {
 	if refusal := e.checkModel(site, r.Generation); refusal != nil {
 		return false, refusal
 	}
-	belowAllThatAreKept := !known && i == 0 && len(site.Scores) == keptScores
-	return !belowAllThatAreKept && e.scoresLeft(r.By.ID) > 0, nil
+	return !e.BelowKeptScores(r.By.ID, r.Revision) && e.scoresLeft(r.By.ID) > 0, nil
+}
+
+// BelowKeptScores says whether a site has so many scores of higher revisions that none is kept for this one.
+// The state then no longer shows whether the revision was ever scored.
+func (e *Exchange) BelowKeptScores(site uint32, revision uint64) bool {
+	scores := e.Sites[site].Scores
+	return len(scores) == keptScores && revision < scores[0].Revision
 }
 
 // scoresLeft is how many more of a site's models can be scored in this generation.

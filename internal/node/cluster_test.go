@@ -42,6 +42,8 @@ type testNode struct {
 	t        *testing.T
 	syncs    gate
 	applying gate
+	// applyingScores holds the log up only once it comes to a score.
+	applyingScores gate
 	// noRoomForLog makes the file system refuse every write to the log, as a quota does while the disk has space.
 	noRoomForLog atomic.Bool
 
@@ -98,7 +100,11 @@ type watchedMachine struct {
 func (m watchedMachine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.n.applying.pass()
 	for _, e := range entries {
-		if c, err := exchange.Decode(e.Command); err == nil && c.Record != nil {
+		c, err := exchange.Decode(e.Command)
+		if err == nil && c.RecordScore != nil {
+			m.n.applyingScores.pass()
+		}
+		if err == nil && c.Record != nil {
 			m.n.mu.Lock()
 			m.n.records = append(m.n.records, *c.Record)
 			m.n.mu.Unlock()
@@ -193,6 +199,7 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	t.Cleanup(func() {
 		n.syncs.open()
 		n.applying.open()
+		n.applyingScores.open()
 		stop()
 		running.Wait()
 	})

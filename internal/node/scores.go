@@ -74,11 +74,22 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		}
 		return asError(refusal)
 	}
+	// After a long stall, the score just recorded may have lapsed, which read refuses, or have been pushed out by later ones.
+	// An answer with no score says that nothing was recorded, which would then be untrue.
+	readAgain := func(s *exchange.State) error {
+		if err := read(s); err != nil {
+			return err
+		}
+		if s.Exchanges[c.Exchange].BelowKeptScores(c.ID, f.Revision) {
+			return wire.Refuse(wire.Unavailable, "revision %d may have been scored, but later models have already taken its place", f.Revision)
+		}
+		return nil
+	}
 	err := n.current(read)
 	if err == nil && wanted {
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
-			err = n.current(read) // after a long stall, even the score just recorded may have lapsed
+			err = n.current(readAgain)
 		}
 	}
 	standing.Addresses = n.addresses()

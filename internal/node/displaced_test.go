@@ -1,0 +1,56 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// An answer with no score tells the site that nothing was recorded. A node that stalls after its command has been
+// committed must not say that, even if the site's later scores have pushed the recorded one out meanwhile.
+func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
+	const name, laterScores = "scored", 8
+	nodes := startCluster(t, 3)
+	leader := nodes[0]
+	stalled := nodes[1]
+	settings := wire.Settings{
+		Name: name, Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
+		GenerationPeriod: wire.Duration(50 * time.Millisecond), ParticipationPercent: new(uint32(0)),
+		StalenessBound: new(uint32(100_000)), HalfLife: new(uint32(0)),
+	}
+	leader.administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}})
+	enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
+	leader.administer(name, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
+	site := node.Caller{Principal: stalled.principal(name), Of: name}
+	set, shape, err := leader.ValidationSet(site, "initial")
+	require(t, err)
+	score := func(n *testNode, revision uint64) (wire.Standing, error) {
+		return n.Score(site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
+	}
+
+	stalled.applyingScores.shut()
+	var standing wire.Standing
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		standing, err = score(stalled, 1)
+		answered <- err
+	}()
+	waitUntil(t, "the score is committed", stalled.applyingScores.holdsSomeone)
+	for later := range uint64(laterScores) {
+		revision := 2 + later
+		waitUntil(t, "a later model is scored", func() bool {
+			got, err := score(leader, revision)
+			return err == nil && got.ScoredRevision == revision
+		})
+	}
+	stalled.applyingScores.open()
+
+	err = <-answered
+	if wire.IsFinal(err) || err == nil && standing.ScoredRevision != 1 {
+		t.Errorf("the answer names the score of revision %d, with the error %v; want revision 1, or a retryable refusal", standing.ScoredRevision, err)
+	}
+}
