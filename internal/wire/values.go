@@ -19,7 +19,8 @@ var (
 		w, _ := flate.NewWriter(nil, flate.HuffmanOnly) // fails only for an unknown level
 		return w
 	}}
-	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	inflaters      = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	literalReaders = sync.Pool{New: func() any { return new(literalReader) }}
 )
 
 // AppendPacked appends the packed encoding of class-major values. Centring each class lets one
@@ -34,9 +35,9 @@ func AppendPacked(dst, values []byte, classes int) []byte {
 		}
 		centre := byte(sum / items)
 		centred[c] = centre
-		for i, v := range row {
-			centred[classes+c*items+i] = v - centre
-		}
+		centredRow := centred[classes+c*items:][:items]
+		copy(centredRow, row)
+		addToEach(centredRow, -centre)
 	}
 	out := bytes.NewBuffer(dst)
 	w := deflaters.Get().(*flate.Writer)
@@ -50,29 +51,61 @@ func AppendPacked(dst, values []byte, classes int) []byte {
 // Unpack fills values from their packed encoding. It never inflates more than one byte beyond them,
 // so a decompression bomb costs nothing.
 func Unpack(values, packed []byte, classes int) *Refusal {
+	centres := make([]byte, classes)
+	if !inflateLiterals(centres, values, packed) {
+		if refusal := inflateAnything(centres, values, packed); refusal != nil {
+			return refusal
+		}
+	}
+	items := len(values) / classes
+	for c, centre := range centres {
+		addToEach(values[c*items:][:items], centre)
+	}
+	return nil
+}
+
+// inflateLiterals is the quick way for what clients send. If it is false, the stream may still be valid.
+func inflateLiterals(centres, values, packed []byte) bool {
+	r := literalReaders.Get().(*literalReader)
+	defer literalReaders.Put(r)
+	r.reset(packed)
+	defer r.reset(nil) // the pool must not keep the frame alive
+	return r.read(centres) && r.read(values) && r.atEnd()
+}
+
+// inflateAnything takes any DEFLATE stream of the right length, and is the judge of all others.
+func inflateAnything(centres, values, packed []byte) *Refusal {
 	r := inflaters.Get().(io.ReadCloser)
 	defer inflaters.Put(r)
 	in := bytes.NewReader(packed)
 	_ = r.(flate.Resetter).Reset(in, nil) // cannot fail
-	centres := make([]byte, classes+1)
-	_, err := io.ReadFull(r, centres[:classes])
+	_, err := io.ReadFull(r, centres)
 	if err == nil {
 		_, err = io.ReadFull(r, values)
 	}
 	if err != nil {
 		return Refuse(WrongShape, "the packed values are damaged or fewer than %d: %v", len(values), err)
 	}
-	if n, err := r.Read(centres[classes:]); n > 0 {
+	var beyond [1]byte
+	if n, err := r.Read(beyond[:]); n > 0 {
 		return Refuse(WrongShape, "the packed values are more than %d", len(values))
 	} else if err != io.EOF || in.Len() > 0 {
 		return Refuse(Malformed, "the packed values do not end where their frame does")
 	}
-	items := len(values) / classes
-	for c, centre := range centres[:classes] {
-		row := values[c*items:][:items]
-		for i := range row {
-			row[i] += centre
-		}
-	}
 	return nil
+}
+
+// addToEach adds a byte to each value, modulo 256.
+func addToEach(values []byte, addend byte) {
+	// Eight are added at once. Their top bits are left out of the sum, so that no carry reaches the next value.
+	const eachByte, topBits = 0x0101010101010101, 0x8080808080808080
+	addends := uint64(addend) * eachByte
+	for ; len(values) >= 8; values = values[8:] {
+		eight := le.Uint64(values)
+		sums := eight&^topBits + addends&^topBits
+		le.PutUint64(values, sums^(eight^addends)&topBits)
+	}
+	for i := range values {
+		values[i] += addend
+	}
 }
