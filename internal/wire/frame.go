@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 )
 
 var le = binary.LittleEndian
@@ -127,6 +128,31 @@ func (fr *FrameReader) Announced() (f Frame, memoryBytes int) {
 // maxBodyBytes has slack that lets a frame of a somewhat wrong shape be skipped, so that those after it still count.
 func maxBodyBytes(contentBytes int) int { return 4*contentBytes + 1024 }
 
+// spareBodies has buffers for the bodies that cannot be read in place. Without it, packed frames are a node's largest source of garbage.
+// A buffer's capacity is a multiple of bodyStepBytes, and it is used only for bodies that round up to that. So a frame
+// that arrives slowly holds little more than Announced has said. Larger bodies are rare, and are left to the collector.
+var spareBodies [64]sync.Pool
+
+const bodyStepBytes = 1 << 10
+
+// borrowBody gives a buffer of this length, whose bytes are left over from an earlier frame.
+func borrowBody(size int) *[]byte {
+	steps := (size + bodyStepBytes - 1) / bodyStepBytes
+	if steps < len(spareBodies) {
+		if spare, ok := spareBodies[steps].Get().(*[]byte); ok {
+			*spare = (*spare)[:size]
+			return spare
+		}
+	}
+	return new(make([]byte, size, steps*bodyStepBytes))
+}
+
+func returnBody(body *[]byte) {
+	if steps := cap(*body) / bodyStepBytes; steps < len(spareBodies) {
+		spareBodies[steps].Put(body)
+	}
+}
+
 // Read decodes the frame that Next found into buf, which must be ContentBytes long.
 // With a refusal, the frame has its shard and revision if the header could be trusted.
 func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
@@ -147,7 +173,9 @@ func (fr *FrameReader) Read(buf []byte) (Frame, *Refusal) {
 	}
 	body := buf[generationBytes:]
 	if Encoding(h[1]) != Plain || size != uint64(len(body)) {
-		body = make([]byte, size)
+		spare := borrowBody(int(size))
+		defer returnBody(spare)
+		body = *spare
 	}
 	_, err := io.ReadFull(fr.r, body)
 	if err == nil {
