@@ -13,6 +13,9 @@ var hasAVX2 = cpu.X86.HasAVX2
 // avx2Items is the width of an AVX2 register, and the fewest items that those kernels can take.
 const avx2Items = 32
 
+// avx2Quotients is how many totals divideAVX2 takes in one turn.
+const avx2Quotients = 8
+
 // The assembly checks no bounds, so each function here first cuts its slices to the length that the assembly will touch.
 
 func calibrate(dst, values []byte, scale uint8, offset int8) {
@@ -36,6 +39,9 @@ func translate(dst, values []byte, table *[256]uint16) {
 func accumulate(totals []uint64, values []byte, weight uint64) {
 	if hasAVX512 {
 		accumulateAVX512(totals[:len(values)], values, weight, &sigmoid)
+	} else if whole := len(values) - len(values)%avx2Items; hasAVX2 && whole > 0 {
+		accumulateAVX2(totals[:whole], values[:whole], weight, &lowerSigmoid)
+		accumulatePortably(totals[whole:], values[whole:], weight)
 	} else {
 		accumulatePortably(totals, values, weight)
 	}
@@ -44,6 +50,9 @@ func accumulate(totals []uint64, values []byte, weight uint64) {
 func divide(labels []byte, totals []uint64, weight uint64) {
 	if hasAVX512 {
 		divideAVX512(labels[:2*len(totals)], totals, weight, 1/float64(weight))
+	} else if whole := len(totals) - len(totals)%avx2Quotients; hasAVX2 && whole > 0 {
+		divideAVX2(labels[:2*whole], totals[:whole], weight, 1/float64(weight))
+		dividePortably(labels[2*whole:], totals[whole:], weight)
 	} else {
 		dividePortably(labels, totals, weight)
 	}
@@ -87,6 +96,24 @@ func clampToBand(dst, values, lower, upper []byte) {
 		clampToBandPortably(dst, values, lower, upper)
 	}
 }
+
+// A splitTable has the low and the high bytes of its entries apart, since AVX2 looks up only bytes, among 16 at a time.
+type splitTable struct {
+	low  [6 * 16]byte
+	high [3 * 16]byte
+}
+
+// lowerSigmoid has the probability of the value -i at index i. The bytes that it has no room for are all 0.
+// The probability of +i is 65535 less that of -i, so half of the table is enough.
+var lowerSigmoid = func() (table splitTable) {
+	for i := range table.low {
+		table.low[i] = byte(sigmoid[128-i])
+	}
+	for i := range table.high {
+		table.high[i] = byte(sigmoid[128-i] >> 8)
+	}
+	return table
+}()
 
 // searchTree finds a label's compact form in eight comparisons. The search starts at node 1, and goes from node k to 2k+1
 // if the label is at least the node's entry, and otherwise to 2k. It ends at 256 plus the biased value.
@@ -135,6 +162,12 @@ func clampAVX512(dst, values, lower, upper []byte, width int64)
 
 //go:noescape
 func calibrateAVX2(dst, values []byte, scale, biasedOffset int64)
+
+//go:noescape
+func accumulateAVX2(totals []uint64, values []byte, weight uint64, table *splitTable)
+
+//go:noescape
+func divideAVX2(labels []byte, totals []uint64, weight uint64, reciprocal float64)
 
 //go:noescape
 func orderAVX2(low, high []byte)
