@@ -52,6 +52,14 @@ func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 	if id == wire.Identity {
 		return nil
 	}
+	// A read looks up the calibration of every receipt in its list, under the state's lock. Ids are given out one after
+	// another and recent ones have seldom been dropped, so counting back from the newest nearly always finds the place.
+	if kept := len(e.calibrations); kept > 0 {
+		newer := uint64(e.calibrations[kept-1].id - id)
+		if newer < uint64(kept) && e.calibrations[kept-1-int(newer)].id == id {
+			return &e.calibrations[kept-1-int(newer)]
+		}
+	}
 	i, found := slices.BinarySearchFunc(e.calibrations, id, func(k keptCalibration, id wire.CalibrationID) int { return cmp.Compare(k.id, id) })
 	if !found {
 		return nil
