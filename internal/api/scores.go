@@ -16,7 +16,12 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if err != nil {
 		return err
 	}
-	set, shape, err := a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
+	// One barrier serves the whole request. A site's uploads wait for this answer, and each barrier is a round trip to a majority.
+	barrier, err := a.node.Barrier()
+	if err != nil {
+		return err
+	}
+	set, shape, err := a.node.ValidationSet(barrier, c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
 	if err != nil {
 		return err
 	}
@@ -35,7 +40,7 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if frames.Next() || f.Shard != 0 || f.Revision != revision {
 		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
 	}
-	standing, err := a.node.Score(c, set, shape, f)
+	standing, err := a.node.Score(barrier, c, set, shape, f)
 	return reply(w, standing, err)
 }
 

@@ -48,8 +48,8 @@ func takeTurn(ctx context.Context, turns chan struct{}) error {
 }
 
 // ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
-func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
-	err = n.Read(c, func(e *exchange.Exchange) error {
+func (n *Node) ValidationSet(b Barrier, c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
+	err = n.readAfter(b, c, func(e *exchange.Exchange) error {
 		set = e.Validation
 		shape = e.ValidationShape()
 		return asError(e.CheckValidationSet(name))
@@ -58,8 +58,8 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 }
 
 // Score has a model scored by its predictions for a validation set, and gives its standing.
-// A retry, and a model that inherits its site's last score, cost one read and no fit.
-func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
+// A retry, and a model that inherits its site's last score, cost no fit, and no barrier but the one that the request has passed.
+func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
 	request := exchange.ScoreRequest{
 		By: c.Principal, ValidationSerial: set.Serial,
 		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),
@@ -74,7 +74,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		}
 		return asError(refusal)
 	}
-	err := n.current(read)
+	err := n.after(b, read)
 	if err == nil && wanted {
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
