@@ -121,6 +121,72 @@ func TestDecodersAgreeOnDamagedStreams(t *testing.T) {
 	}
 }
 
+// bitString builds streams that no encoder would write.
+type bitString struct {
+	data []byte
+	bits int
+}
+
+func (s *bitString) number(value, bits int) {
+	for i := range bits {
+		if s.bits%8 == 0 {
+			s.data = append(s.data, 0)
+		}
+		s.data[s.bits/8] |= byte(value >> i & 1 << (s.bits % 8))
+		s.bits++
+	}
+}
+
+// lastBlockOfZeros writes a block that says it is the last. Its code has one bit for the value 0, and one for the end.
+func (s *bitString) lastBlockOfZeros(zeros, literalCodes int, offsetLengths []int) {
+	s.number(1, 1)
+	s.number(dynamicBlock, 2)
+	s.number(literalCodes-endOfBlock-1, 5)
+	s.number(len(offsetLengths)-1, 5)
+	s.number(len(lengthCodeOrder)-4, 4)
+	for _, symbol := range lengthCodeOrder {
+		if symbol <= 1 {
+			s.number(1, 3) // so each length below takes one bit, which is the length itself
+		} else {
+			s.number(0, 3)
+		}
+	}
+	lengths := make([]int, literalCodes)
+	lengths[0] = 1
+	lengths[endOfBlock] = 1
+	for _, length := range append(lengths, offsetLengths...) {
+		s.number(length, 1)
+	}
+	s.number(0, zeros)
+	s.number(1, 1)
+}
+
+// Damage to a real stream seldom leaves it whole but for one rule, so these are built by hand.
+func TestDecodersAgreeOnStreamsThatBreakOneRule(t *testing.T) {
+	const zeros = 10
+	for name, c := range map[string]struct {
+		blocks, literalCodes int
+		offsetLengths        []int
+		valid                bool
+	}{
+		"no code for offsets":        {1, maxLiteralCodes, []int{0}, true},
+		"one code for offsets":       {1, maxLiteralCodes, []int{1}, true},
+		"the most offsets":           {1, maxLiteralCodes, make([]int, maxOffsetCodes), true},
+		"too many offsets":           {1, endOfBlock + 1, make([]int, maxOffsetCodes+1), false},
+		"too many literals":          {1, maxLiteralCodes + 1, []int{1}, false},
+		"three codes of one bit":     {1, maxLiteralCodes, []int{1, 1, 1}, false},
+		"a block after the last one": {2, maxLiteralCodes, []int{1}, false},
+	} {
+		var stream bitString
+		for range c.blocks {
+			stream.lastBlockOfZeros(zeros, c.literalCodes, c.offsetLengths)
+		}
+		if taken := checkDecodersAgree(t, stream.data, c.blocks*zeros-2); taken != c.valid {
+			t.Errorf("%s: the quick decoder took the stream: %v", name, taken)
+		}
+	}
+}
+
 // FuzzDecodersAgree tries each stream with the number of values that it really holds, which a fuzzer would seldom guess.
 func FuzzDecodersAgree(f *testing.F) {
 	for _, packed := range shortStreams(200) {
