@@ -124,7 +124,7 @@ With AVX2 kernels for the byte operations, the servers' processor time under `la
 | requests to score a model | 9 to 10% |
 | of which fitting and recording | 3 to 4% |
 
-The hospitals wait longest. We did not find out why. The next thing to try in the blend is a vector form of the addition for AVX2.
+The hospitals wait longest. [processor-time.md](processor-time.md) says why, and what has since been done about unpacking and the addition.
 
 ## What is left
 
