@@ -25,10 +25,16 @@ func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
 	enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
 	leader.administer(name, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
 	site := node.Caller{Principal: stalled.principal(name), Of: name}
-	set, shape, err := leader.ValidationSet(site, "initial")
+	barrier, err := leader.Barrier()
+	require(t, err)
+	set, shape, err := leader.ValidationSet(barrier, site, "initial")
 	require(t, err)
 	score := func(n *testNode, revision uint64) (wire.Standing, error) {
-		return n.Score(site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
+		barrier, err := n.Barrier()
+		if err != nil {
+			return wire.Standing{}, err
+		}
+		return n.Score(barrier, site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
 	}
 
 	stalled.applyingScores.shut()
