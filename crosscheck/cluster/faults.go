@@ -19,6 +19,7 @@ type scene struct {
 	name          string
 	victims, rest []int
 	others        [][]int // the rest, by zone
+	spared        []int   // those that a challenge strikes last, and asks nothing of
 	random        *rand.Rand
 	faults        []record.Fault
 }
@@ -81,6 +82,11 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 			return faults, c.Err
 		}
 		play := scenes[names[i]]
+		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes} {
+			if play == nil {
+				play = more[names[i]]
+			}
+		}
 		if _, err := os.Stat(c.path(0, ".disk")); play == nil && err == nil {
 			play = spaceScenes[names[i]]
 		}

@@ -117,8 +117,13 @@ func (s *scene) restartBesideDead() {
 
 // trap leaves receipts on a bare majority. One of it forgets them and the others freeze, just as those who never had them return.
 func (s *scene) trap(h harm) {
+	s.backUp(s.others[0], h)
+	s.springTrap(h)
+}
+
+// springTrap is the trap once the old disk, if the harm needs one, has been copied.
+func (s *scene) springTrap(h harm) {
 	forgetful, frozen := s.others[0], slices.Concat(s.others[1:]...)
-	s.backUp(forgetful, h)
 	s.sever(s.victims, s.rest, true, true)
 	s.hold(record.Fault{CutOff: s.victims}, short)
 	s.during(record.Fault{Name: ": the others freeze", Down: s.all(), NoMajority: true}, func() {

@@ -20,6 +20,8 @@ var spaceScenes = map[string]func(*scene){
 	"brim-by-dead": func(s *scene) { s.fullBesideDead(0) },
 	"restart-full": func(s *scene) { s.restartFull(restart) },
 	"wipe-full":    func(s *scene) { s.restartFull(wipeReboot) },
+	"claims-hung":  func(s *scene) { s.challenge(s.hung) },
+	"claims-full":  func(s *scene) { s.challenge(s.filled) },
 }
 
 // nearly is the free space of a disk that is within the node's reserve.
