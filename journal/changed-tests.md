@@ -173,6 +173,20 @@ The tests of `blend`, which were rewritten with the rule, were not compared line
 - **Under load, neither checker knows the bar.** A quality weight that is wrongly low would pass there. Only the probes and the transcripts have the exact weights.
 - **The dashboard may have 1,268 elements with 634 sites, not 634.** This was not reported, and is no fault test. It still rules out an element for each shard, or a row for each site.
 
+## The replacements that made the suite pass, and the checkers' rules on scores
+
+The writer of the [second independent check](independent-check.md#the-second-check) read these, and wrote none of them.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Both checkers let a slow answer say that its model had no score (4ba159c, 7af12a2). | **No.** The rule was right, and the node was wrong. | **No,** and it was rightly taken out again (e2b6085). The excuse was narrow: in one run it applied to none of 9,517 answers. But it covered exactly a defect that was still in the node, which the next runs found. |
+| A slow refusal as `stale` may have been scored (e2b6085). | Outdated, since the node now answers so. | Yes. It holds only if more generations than the bound can have passed during that one request, and the receipt's calibration must still be that model's exact fit. |
+| In generation 1 the crosscheck counts all of a site's earlier scores (4ba159c). | Wrong. It compared with the end of a generation 0 that never was. | Yes. Until generation 2 has been seen, every earlier score can be of the current one. |
+| The keepsake divides by the uploads that the shards show (9cbe6d9). | Wrong, as said above. | Yes. The divisor now comes from other answers than the figures. It passed after four restores and an override. |
+| The test of the scrub repeats the removal of `damaged/` (f6869b5). | Wrong. It raced with the node, in a step that asserts nothing. | Yes. Only "directory not empty" is repeated. |
+| `TestFullDisksAreToldApart` saves again if a peer was silent for 1.5 s (f6869b5). | Wrong. It assumed a timing that a busy machine does not give, and the refusal was right. | For what it is named for, yes. It would no longer fail at once if a full node fell silent now and then; the crosscheck's faults with full disks ask for answers throughout. |
+| The test of floods runs after the other Go tests, not beside them (1cba017). | Partly. Its limit of 5 s depended on what else ran, and the docs promise nothing when the processors are full. | **Not quite.** Its floods and limits are the same, but it was moved after a failure, and to an easier setting. The node was also [made faster](caller-limits.md#a-reader-that-had-no-answer), and the failure is on record. No test now floods a node that is short of processor time. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
