@@ -70,7 +70,9 @@ func (s *Store) commit(l lane, taken []*chunk) {
 func (s *Store) write(g *segment, taken []*chunk) error {
 	records := g.records
 	for _, c := range taken {
-		records = finishRecords(records, c.data, g.mark, uint32(g.end))
+		offset := uint32(g.end)
+		s.queue.move(c, whereabouts{handedOver: true})
+		records = finishRecords(records, c.data, g.mark, offset)
 		n, err := g.writer.Write(append(c.data, make([]byte, -len(c.data)&(pageBytes-1))...))
 		g.end += int64(n)
 		s.writtenBytes.Add(int64(n))
@@ -84,6 +86,7 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 			}
 			return s.fail(err)
 		}
+		s.queue.move(c, whereabouts{handedOver: true, segment: g, offset: offset})
 	}
 	if err := g.writer.SyncData(); err != nil {
 		return s.fail(fmt.Errorf("syncing %s: %w", s.path(g.mark, segmentKind), err))

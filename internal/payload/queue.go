@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -30,6 +32,9 @@ type chunk struct {
 	lane  lane
 	data  []byte
 	calls []*call
+	// digests are those of the records in data.
+	digests     []wire.Digest
+	whereabouts whereabouts
 }
 
 var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chunkBytes)} }}
@@ -43,10 +48,13 @@ type queue struct {
 	chunks []*chunk
 	lanes  lanes
 	closed bool
+	// unsynced points into the chunks that are waiting or being committed.
+	unsynced map[wire.Digest]unsynced
 }
 
 func (q *queue) init(segmentBytes int64) {
 	q.lanes = lanes{segmentBytes: segmentBytes, arrived: map[lane]int64{}}
+	q.unsynced = map[wire.Digest]unsynced{}
 	q.room, q.wake = semaphore.NewWeighted(backlogBytes), make(chan struct{}, 1)
 }
 
@@ -130,7 +138,10 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, why purpose, don
 	this := &call{done: done, roomBytes: roomBytes}
 	for i := range items {
 		c := q.tail(q.lanes.of(&items[i]), headerBytes+len(items[i].Data))
+		start := len(c.data)
 		c.data = appendRecord(c.data, &items[i], stamp(i))
+		c.digests = append(c.digests, items[i].Digest)
+		q.unsynced[items[i].Digest] = unsynced{c, uint32(start), uint32(len(c.data) - start)}
 		if n := len(c.calls); n == 0 || c.calls[n-1] != this {
 			c.calls = append(c.calls, this)
 			this.chunks.Add(1)
@@ -201,6 +212,7 @@ func (q *queue) close() (left []*chunk) {
 func (s *Store) finish(taken []*chunk, err error) {
 	for _, c := range taken {
 		s.space.promisedBytes.Add(-int64(len(c.data)))
+		s.queue.forgetUnsynced(c)
 		for _, call := range c.calls {
 			if err != nil {
 				call.failure.Store(&err)
@@ -217,7 +229,7 @@ func (s *Store) finish(taken []*chunk, err error) {
 		}
 		if cap(c.data) == chunkBytes {
 			clear(c.calls)
-			*c = chunk{data: c.data[:0], calls: c.calls[:0]}
+			*c = chunk{data: c.data[:0], calls: c.calls[:0], digests: c.digests[:0]}
 			chunks.Put(c)
 		}
 	}
