@@ -112,6 +112,21 @@ so the request waited for sixteen round trips to the leader in a row. It now pas
 We ran the two builds at the same time, with both clusters and both floods confined to the same two cores. Over eight floods and two readers, the median
 of a reader's slowest answer fell from 0.94 s to 0.62 s, and the worst from 1.4 s to 1.1 s. `make test` now also runs the floods after the other Go tests, not beside them.
 
+## A node that knows no token
+
+An independent check found that a node with an empty disk closed honest sites' connections in mid-answer, with no flood. Such a node can protect no connection
+and knows of no site, so all of them shared 48 MiB, which is 31 HTTP/2 connections with a request open. In `cmd/logitx/empty_disk_test.go`, 634 sites begin three uploads each at such a node.
+Of the 1,902 requests, 1,871 had no refusal over HTTP/2, and 31 over HTTP/1.1. Now all have one.
+
+A larger limit would not do: by the estimates those sites need 1 GB, and a stranger could really take it. So when a node meets a token that it cannot judge, its port gets an *overdraft*
+for a minute. It then goes by the measured memory of the process, and returns to the estimates as soon as that reaches 192 MiB. A node whose own state is larger than that gets no overdraft.
+
+Our first overdraft failed under 1,200 cheap connections that all turned costly at once: the node took 511 MB. We guessed that too many connections parsed at the same time, and made them
+take turns. That alone did not help, and the worst of nine runs took 846 MB. Connections that had been closed went on to parse what they had already read. With that stopped too, nine runs took 250 to 305 MB.
+
+Idle connections without a valid token are now closed before all others. We rejected, by reasoning, sparing every connection that has a request open:
+a flood keeps its requests open, so only honest newcomers would be left to close.
+
 ## What is left
 
 [docs/security.md](../docs/security.md#limits-on-strangers-and-on-sites) lists what these limits do not stop. The 400 MB is for a node with a small state: a flood adds to whatever

@@ -67,10 +67,16 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 			a.logins.Hold(r.Context(), guard.MaxDelay)
 			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
 		}
+		if a.node.EnrolledSites() == 0 {
+			// This is said before asking the cluster, because all the sites may call while that takes its time.
+			guard.CannotJudge(r.Context())
+		}
 		var err error
 		if p, err = a.node.Authenticate(hash); err != nil {
 			if wire.IsRefusal(err, wire.BadToken) {
 				a.failed(r)
+			} else {
+				guard.CannotJudge(r.Context())
 			}
 			return p, err
 		}

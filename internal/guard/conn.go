@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -72,6 +73,10 @@ type Conn struct {
 	anonymous atomic.Int32
 	// turns is where to give back the handshake's turn, while it has one.
 	turns atomic.Pointer[chan struct{}]
+	// parsing ends the connection's turn to parse, while it has one.
+	parsing atomic.Pointer[func()]
+	// isHTTP1 is set once a request has shown that the connection has no streams.
+	isHTTP1 atomic.Bool
 
 	idle idleTimer
 
@@ -85,6 +90,9 @@ type Conn struct {
 	place      *list.Element
 	charged    int64
 	lingering  int64
+	// restingPlace is nil unless the connection is in the port's list of resting ones.
+	restingPlace *list.Element
+	restingSince time.Time
 }
 
 // Of returns the Conn under any layers such as TLS, or nil if no Port accepted the connection.
@@ -123,6 +131,7 @@ func (c *Conn) groupKey() groupKey {
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
+	c.endTurnToParse()
 	n, err := c.Conn.Read(b)
 	if n == 0 || c.protected.Load() {
 		return n, err
@@ -133,6 +142,12 @@ func (c *Conn) Read(b []byte) (int, error) {
 	costRose := before/receivedStep != after/receivedStep && before*parsedGrowth < maxParsedStreamsBytes
 	if before == 0 || costRose {
 		c.port.update(c, func() { c.stage = max(c.stage, greeting) })
+	}
+	if c.port.overdrawn.Load() {
+		c.awaitTurnToParse()
+	}
+	if c.isClosed() {
+		return 0, net.ErrClosed // parsing what was read would take the memory that closing it was to free
 	}
 	return n, err
 }
@@ -150,6 +165,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 // Close gives the connection's place back to the port.
 func (c *Conn) Close() error {
 	c.endTurn()
+	c.endTurnToParse()
 	c.port.mu.Lock()
 	c.port.forget(c)
 	c.port.mu.Unlock()
@@ -184,6 +200,7 @@ func (c *Conn) Vouch(token wire.Digest) {
 	p := c.port
 	p.update(c, func() {
 		c.token = token
+		p.stopResting(c)
 		if p.protected[token] < protectedPerToken {
 			p.protected[token]++
 			c.protected.Store(true)

@@ -58,8 +58,15 @@ func chargeForState(outer net.Conn, state http.ConnState) {
 	if c.protected.Load() {
 		return
 	}
+	if state == http.StateActive {
+		c.port.wake(c)
+	}
 	secure, isSecure := outer.(*tls.Conn)
 	isHTTP2 := isSecure && secure.ConnectionState().NegotiatedProtocol == "h2"
+	if !isHTTP2 {
+		c.isHTTP1.Store(true)
+		c.endTurnToParse()
+	}
 	switch {
 	case isHTTP2 && !c.greeted.Load():
 		// net/http reports the preface as if it were a request. It is none, and must not wait for room.
@@ -70,9 +77,13 @@ func chargeForState(outer net.Conn, state http.ConnState) {
 		c.port.update(c, func() {
 			c.hasStreams = false
 			c.received.Store(c.unanswered.Load())
+			c.port.beginRest(c)
 		})
 	case state == http.StateIdle:
-		c.port.update(c, func() { c.received.Store(0) })
+		c.port.update(c, func() {
+			c.received.Store(0)
+			c.port.beginRest(c)
+		})
 	}
 }
 
@@ -85,6 +96,14 @@ func connOf(ctx context.Context) *Conn {
 func Vouch(ctx context.Context, token wire.Digest) {
 	if c := connOf(ctx); c != nil {
 		c.Vouch(token)
+	}
+}
+
+// CannotJudge records that the node cannot tell whether a request's token is valid. The caller may then be any of its
+// sites, so the port keeps connections beyond its limit for as long as the process has memory to spare.
+func CannotJudge(ctx context.Context) {
+	if c := connOf(ctx); c != nil {
+		c.port.allowOverdraft()
 	}
 }
 

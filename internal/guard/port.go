@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -17,6 +18,10 @@ const protectedPerToken = 16
 // maxPause is the longest that a connection waits for closed ones to give their memory back. It is bounded because
 // their handlers may be waiting for the ledger.
 const maxPause = 250 * time.Millisecond
+
+// minRest is how long a connection must have been idle to be closed before all others. By then its last answer has left
+// the buffers of net/http.
+const minRest = time.Second
 
 // Limits are the bounds of one port.
 type Limits struct {
@@ -35,6 +40,7 @@ type Limits struct {
 // to a group of its like: those from one address that have come equally far, or those of one token that already protects
 // as many as it may. The connection to close is the oldest of the group that costs the most. A flood therefore displaces
 // itself, unless it both comes from an honest caller's address and behaves as that caller does.
+// Before any of those, the port closes the connections that have had their answers, are idle, and have shown no valid token.
 //
 // Closing a connection does not free its memory at once: its goroutines have yet to run and find out, and a flood keeps
 // the processors busy. So while too much lingers, the connections that are not protected pause before they grow.
@@ -42,6 +48,11 @@ type Port struct {
 	net.Listener
 	// Evictions counts the connections that were closed to make room.
 	Evictions Hits
+
+	// overdrawn is true while bytes is over its limit, which only an overdraft allows.
+	overdrawn atomic.Bool
+	// parsers has an element for each connection that has a turn to parse.
+	parsers chan struct{}
 
 	mu     sync.Mutex
 	limits Limits
@@ -56,6 +67,9 @@ type Port struct {
 	groups    map[groupKey]*group
 	costliest groupHeap
 	protected map[wire.Digest]int
+	// resting has the idle connections that have had an answer and shown no valid token. The longest idle is first.
+	resting   list.List
+	overdraft overdraft
 }
 
 // groupKey has either a token, or an address and a stage.
@@ -79,6 +93,8 @@ func Limit(inner net.Listener, limits Limits) *Port {
 		limits:    limits,
 		groups:    map[groupKey]*group{},
 		protected: map[wire.Digest]int{},
+		parsers:   make(chan struct{}, overdraftParsers),
+		overdraft: overdraft{measure: memoryInUse},
 	}
 }
 
@@ -124,11 +140,12 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		change()
 		p.regroup(c)
 	}
-	for len(p.costliest) > 0 && (p.open > p.limits.Connections || p.bytes > p.limits.Bytes) {
-		oldest := p.costliest[0].conns.Front().Value.(*Conn)
+	for len(p.costliest) > 0 && p.lacksRoom() {
+		oldest := p.nextToClose()
 		p.forget(oldest)
 		evicted = append(evicted, oldest)
 	}
+	p.overdrawn.Store(p.bytes > p.limits.Bytes)
 	grew = c.charged > before
 	p.mu.Unlock()
 	for _, oldest := range evicted {
@@ -138,11 +155,60 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 	return grew
 }
 
+func (p *Port) lacksRoom() bool {
+	if p.open > p.limits.Connections {
+		return true
+	}
+	return p.bytes > p.limits.Bytes && !p.overdraft.holds()
+}
+
+// nextToClose does not put off every connection that has a request open. A flood keeps its requests open, so that would
+// leave only the honest newcomers to be closed.
+func (p *Port) nextToClose() *Conn {
+	if first := p.resting.Front(); first != nil {
+		c := first.Value.(*Conn)
+		if time.Since(c.restingSince) >= minRest {
+			return c
+		}
+	}
+	return p.costliest[0].conns.Front().Value.(*Conn)
+}
+
+// beginRest records that a connection has had all its answers.
+func (p *Port) beginRest(c *Conn) {
+	p.stopResting(c)
+	if !c.vouched.Load() {
+		c.restingPlace = p.resting.PushBack(c)
+		c.restingSince = time.Now()
+	}
+}
+
+// wake records that a connection has a request again.
+func (p *Port) wake(c *Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stopResting(c)
+}
+
+func (p *Port) stopResting(c *Conn) {
+	if c.restingPlace != nil {
+		p.resting.Remove(c.restingPlace)
+		c.restingPlace = nil
+	}
+}
+
+func (p *Port) allowOverdraft() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.overdraft.extend()
+}
+
 func (p *Port) awaitDrained(c *Conn) {
 	p.mu.Lock()
 	drained := p.drained
+	mustPause := drained != nil && !p.overdraft.holds()
 	p.mu.Unlock()
-	if drained == nil {
+	if !mustPause {
 		return
 	}
 	select {
@@ -170,7 +236,7 @@ func (p *Port) openStreams(c *Conn) {
 func (p *Port) hasRoomForStreams() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.bytes+streamsBytes <= p.limits.Bytes/4*3
+	return p.bytes+streamsBytes <= p.limits.Bytes/4*3 || p.overdraft.holds()
 }
 
 // linger sets how much memory a forgotten connection still holds.
@@ -239,6 +305,7 @@ func (p *Port) forget(c *Conn) {
 	}
 	c.forgotten = true
 	close(c.closed)
+	p.stopResting(c)
 	// A protected connection's first handler is not counted. In a failover every site hangs up on one that is waiting
 	// for the ledger, and that must not make the port pause just as they all connect again.
 	const itselfAndOneHandler = 2

@@ -165,3 +165,37 @@ func TestSitesThatHangUpTogetherDoNotPauseThePort(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverdraftEndsWhenMemoryIsReallyUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPortRig(t, Limits{Connections: 1000, Bytes: 10 * ConnectionBytes})
+		var inUse int64
+		r.overdraft.measure = func() int64 { return inUse }
+		r.allowOverdraft()
+		for range 100 {
+			r.connect(carrier, helloBytes)
+		}
+		if hits, _ := r.Evictions.Read(); hits != 0 {
+			t.Errorf("%d connections were closed with memory to spare", hits)
+		}
+		inUse = overdraftBytes
+		_, _ = r.all[0].Read(make([]byte, 1))
+		if open, _ := r.Load(); open != 10 {
+			t.Errorf("%d connections are open with no memory to spare", open)
+		}
+	})
+}
+
+func TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPortRig(t, Limits{Connections: 2, Bytes: 1 << 30})
+		awaiting := r.connect(carrier, 16<<10)
+		idle := r.connect("192.0.2.2", helloBytes)
+		r.update(idle, func() { r.beginRest(idle) })
+		time.Sleep(minRest)
+		r.connect("192.0.2.3", helloBytes)
+		if evicted(awaiting) || !evicted(idle) {
+			t.Errorf("closed the one that awaits its answer: %v; closed the idle one: %v", evicted(awaiting), evicted(idle))
+		}
+	})
+}

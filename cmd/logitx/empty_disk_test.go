@@ -1,0 +1,166 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// newEmptyRig sets up three nodes and starts none.
+func newEmptyRig(d desk) *floodRig {
+	// The test binary may have the race detector, which multiplies memory.
+	r := &floodRig{desk: d, binary: d.file("logitx")}
+	must(exec.Command("go", "build", "-o", r.binary, ".").Output())
+	addresses := must(local.Addresses(3))
+	r.public = strings.TrimPrefix(addresses[0].Public, "https://")
+	setUp := "init --dir . --data-dir {name}"
+	for _, a := range addresses {
+		setUp += " " + a.Public + "," + a.Peer
+	}
+	d.run(setUp)
+	return r
+}
+
+// startEmpty starts node1 alone and with an empty disk, so that it waits for the others and knows no token.
+func (r *floodRig) startEmpty() {
+	r.restart(1, 0)
+	admin := r.client("admin.json")
+	await(r.T, "the node to listen", func() bool {
+		_, err := askNode1(r.Context(), admin, http.MethodGet, "/healthz", nil)
+		return err == nil
+	})
+}
+
+// expectRefusal begins a stream of uploads with a token that node1 cannot know, and requires a whole, retryable refusal.
+func (r *floodRig) expectRefusal(transport *http.Transport) error {
+	const uploadBytes = 7 << 10
+	rest, sender := io.Pipe()
+	defer sender.Close()
+	const patience = time.Minute
+	defer time.AfterFunc(patience, func() { sender.Close() }).Stop()
+	body := struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(make([]byte, uploadBytes)), rest), rest}
+	request := must(http.NewRequestWithContext(r.Context(), http.MethodPost, "https://"+r.public+"/v1/exchanges/x/uploads", body))
+	request.Header.Set("Authorization", "Bearer "+wire.NewToken())
+	resp, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	var refusal wire.Refusal
+	err = json.Unmarshal(answer, &refusal)
+	if err != nil || refusal.Reason == "" || refusal.Final {
+		return fmt.Errorf("answered %s: %s", resp.Status, answer)
+	}
+	return nil
+}
+
+func TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason(t *testing.T) {
+	rig := newEmptyRig(newDesk(t))
+	admin := must(config.LoadCredentials(rig.file("admin.json")))
+	for _, protocol := range []string{"HTTP/1.1", "HTTP/2"} {
+		rig.startEmpty()
+		var unanswered atomic.Int64
+		var sites sync.WaitGroup
+		for range floodSites {
+			transport := &http.Transport{TLSClientConfig: must(client.TLSConfig(admin)), ForceAttemptHTTP2: protocol == "HTTP/2"}
+			t.Cleanup(transport.CloseIdleConnections)
+			sites.Go(func() {
+				const attempts = 3
+				for range attempts {
+					err := rig.expectRefusal(transport)
+					if err != nil && unanswered.Add(1) == 1 {
+						t.Errorf("over %s, the first request without a refusal: %v", protocol, err)
+					}
+				}
+			})
+		}
+		sites.Wait()
+		if unanswered.Load() > 0 {
+			t.Errorf("over %s, %d requests had no refusal", protocol, unanswered.Load())
+		}
+	}
+	if strings.Contains(rig.read("node1.log"), "public_connections") {
+		t.Error("the node closed connections to make room")
+	}
+}
+
+// The name makes this run with the other floods, and not beside the other tests.
+func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
+	rig := newEmptyRig(anotherDesk(t))
+	token := wire.NewToken()
+	for _, f := range []flood{
+		{name: "zero window", connections: 4000, abuse: func(f *flooder) { f.stallStreams(token, longList) }},
+		{name: "declared trailers", connections: 1000, churns: true, abuse: func(f *flooder) { f.stallWithIndexedTrailers(token) }},
+		{name: "unfinished headers", connections: 2000, abuse: func(f *flooder) {
+			f.send(f.http1(), request("GET", longList, token, 0), "GET / HTTP/1.1\r\n", manyFields)
+		}},
+		{name: "cheap connections that all turn costly at once", connections: 1200, abuse: func(f *flooder) {
+			var cheap []net.Conn
+			for range f.keep {
+				c := f.http2()
+				f.send(c, string(http2Frame(http2Headers, endStreamAndHeaders, 1, http2Get(token, longList))))
+				cheap = append(cheap, c)
+			}
+			frames := indexedTrailers()
+			for _, c := range cheap {
+				f.send(c, frames)
+			}
+		}},
+	} {
+		rig.startEmpty()
+		t.Run(f.name, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			var background sync.WaitGroup
+			var peakMB atomic.Int64
+			atHeight := make(chan struct{})
+			background.Go(func() { rig.watchMemory(ctx, &peakMB) })
+			background.Go(func() { f.run(ctx, rig, atHeight) })
+			<-atHeight
+			time.Sleep(floodHold)
+			stop()
+			background.Wait()
+			t.Logf("peak memory %d MB", peakMB.Load())
+			if peakMB.Load() > floodLimitMB || rig.nodes[0].Ended() {
+				t.Errorf("the node took %d MB; it ended: %v", peakMB.Load(), rig.nodes[0].Ended())
+			}
+		})
+	}
+}
+
+// indexedTrailers are the streams after a connection's first. They take few bytes to send and the most memory to hold.
+func indexedTrailers() string {
+	const addToTable, newestInTable = 0x40, 0x80 | 62
+	plain := http2Get("", "/healthz", "connection", "close")
+	first := http2Get("", "/healthz", "connection", "close", "trailer", strings.Join(shortNames(1330), ","))
+	first[len(plain)] = addToTable
+	later := append(plain, newestInTable)
+	frames := http2Frame(http2Headers, endStreamAndHeaders, 3, first)
+	for i := range uint32(14) {
+		frames = append(frames, http2Frame(http2Headers, endStreamAndHeaders, 2*i+5, later)...)
+	}
+	return string(frames)
+}
