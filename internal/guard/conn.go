@@ -147,7 +147,10 @@ func (c *Conn) Read(b []byte) (int, error) {
 		c.awaitTurnToParse()
 	}
 	if c.isClosed() {
-		return 0, net.ErrClosed // parsing what was read would take the memory that closing it was to free
+		// Parsing what was read would take the memory that closing was to free. The socket may still be open for a
+		// moment, in which net/http would answer the failed read with a 400.
+		_ = c.Conn.Close()
+		return 0, net.ErrClosed
 	}
 	return n, err
 }

@@ -199,3 +199,14 @@ func TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer(t *testing.T) {
 		}
 	})
 }
+
+// net/http answers a failed read with a 400, which a client would take as final.
+func TestNothingCanBeWrittenAfterAReadFailsForEviction(t *testing.T) {
+	r := newPortRig(t, Limits{Connections: 1, Bytes: 1 << 30})
+	c := r.connect(carrier, helloBytes)
+	r.forget(c) // as an eviction does, a moment before it closes the socket
+	_, err := c.Read(make([]byte, 1))
+	if err == nil || !evicted(c) {
+		t.Errorf("the read gave the error %v; the socket is closed: %v", err, evicted(c))
+	}
+}
