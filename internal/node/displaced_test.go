@@ -12,6 +12,11 @@ import (
 // An answer with no score tells the site that nothing was recorded. A node that stalls after its command has been
 // committed must not say that, even if the site's later scores have pushed the recorded one out meanwhile.
 func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
+	t.Run("and nothing else happened", func(t *testing.T) { pushScoreOutDuringStall(t, false) })
+	t.Run("and the site was withdrawn", func(t *testing.T) { pushScoreOutDuringStall(t, true) })
+}
+
+func pushScoreOutDuringStall(t *testing.T, withdraw bool) {
 	const name, laterScores = "scored", 8
 	nodes := startCluster(t, 3)
 	leader := nodes[0]
@@ -47,6 +52,8 @@ func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
 			return err == nil && got.ScoredRevision == revision
 		})
 	}
+	amend := exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: wire.Amendment{Withdraw: &withdraw}}
+	leader.administer(name, exchange.Act{Amend: &amend})
 	stalled.applyingScores.open()
 
 	err = <-answered

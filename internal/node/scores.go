@@ -75,15 +75,13 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		return asError(refusal)
 	}
 	// After a long stall, the score just recorded may have lapsed, which read refuses, or have been pushed out by later ones.
-	// An answer with no score says that nothing was recorded, which would then be untrue.
+	// An answer with no score would then say that nothing was recorded, and so would a refusal such as "withdrawn".
 	readAgain := func(s *exchange.State) error {
-		if err := read(s); err != nil {
-			return err
-		}
-		if s.Exchanges[c.Exchange].BelowKeptScores(c.ID, f.Revision) {
+		e, refusal := c.enter(s)
+		if refusal == nil && e.BelowKeptScores(c.ID, f.Revision) {
 			return wire.Refuse(wire.Unavailable, "revision %d may have been scored, but later models have already taken its place", f.Revision)
 		}
-		return nil
+		return read(s)
 	}
 	err := n.current(read)
 	if err == nil && wanted {
