@@ -1,8 +1,11 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // settledWindow is where the window of a site with a backlog ends up, given how long an answer takes at each window.
@@ -48,5 +51,54 @@ func TestTheWindowWidensCautiouslyOnceAQueueForms(t *testing.T) {
 	}
 	if u.window != before+1 {
 		t.Errorf("one window of answers took it from %d to %d", before, u.window)
+	}
+}
+
+func TestMovesStayRareUntilTheBacklogIsGone(t *testing.T) {
+	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x"})
+	s := &stream{Uploader: u}
+	u.moves = 3
+	u.Submit(new(Upload))
+	s.moveIfCrowded()
+	if u.moves != 3 {
+		t.Error("a prompt answer amid a backlog made the site eager to move again")
+	}
+	u.take()
+	s.moveIfCrowded()
+	if u.moves != 0 {
+		t.Error("the site is still slow to move, with its backlog gone")
+	}
+}
+
+func TestABusySiteGoesHomeWithoutSendingTwice(t *testing.T) {
+	t.Parallel()
+	var back, home atomic.Bool
+	c := &fakeCluster{onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+		switch {
+		case node == 0 && !back.Load():
+			return wire.Refuse(wire.CatchingUp, "")
+		case node == 0:
+			home.Store(true)
+		default:
+			time.Sleep(20 * time.Millisecond) // so that an upload is nearly always in flight
+		}
+		return nil
+	}}
+	s := startSite(t, c, Path{})
+	s.upload(1)
+	back.Store(true)
+	for deadline := time.Now().Add(time.Minute); !home.Load(); s.upload(1) {
+		if time.Now().After(deadline) {
+			t.Fatal("the site stayed away")
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seen := map[uint64]bool{}
+	for _, f := range c.frames {
+		if seen[f.revision] && f.revision > 1 {
+			t.Errorf("revision %d was sent twice", f.revision)
+		}
+		seen[f.revision] = true
 	}
 }

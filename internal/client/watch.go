@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (
@@ -45,6 +47,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 		case s.moveIfCrowded():
 		case s.conn.node != s.Home && time.Now().After(homeAt):
 			if next := s.tryHome(ctx); next != nil {
+				s.finish(ctx)
 				return next
 			}
 			homeAt = time.Now().Add(awayFromHome + rand.N(awayFromHome))
@@ -59,13 +62,26 @@ func (s *stream) watch(ctx context.Context) *conn {
 	}
 }
 
+// finish sends no more, and waits a while for the answers to what is in flight. A busy cluster would
+// otherwise store those uploads twice, just when a node has come back and has its catching up to do.
+func (s *stream) finish(ctx context.Context) {
+	s.mu.Lock()
+	s.leaving = true
+	flying := len(s.flight)
+	s.mu.Unlock()
+	if flying > 0 {
+		pace.Sleep(ctx, silence/2) // the last answer ends ctx
+	}
+}
+
 // moveIfCrowded now and then makes another node the home of a site whose backlog waits on a slow one, so that
 // load drains from the weakest machine. Each move makes the next rarer: when all are crowded, none helps.
 func (s *stream) moveIfCrowded() bool {
 	const maxMoves = 4
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.crowded {
+	// One prompt answer is not the end of an overload. If it counted as such, all sites would keep moving, each time with a handshake.
+	if len(s.queue) == 0 {
 		s.moves = 0
 	}
 	if !s.crowded || s.leaving || len(s.flight) == 0 || s.c.Nodes() == 1 || rand.N(4<<s.moves) != 0 {
