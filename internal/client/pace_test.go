@@ -102,3 +102,14 @@ func TestABusySiteGoesHomeWithoutSendingTwice(t *testing.T) {
 		seen[f.revision] = true
 	}
 }
+
+func TestUploadsThatMustGoAgainWidenTheWindowEvenAtASlowCluster(t *testing.T) {
+	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+	u.pace(10*time.Millisecond, 1)
+	u.window = firstWindow
+	u.putBack(new(Upload))
+	u.pace(2*slowAnswer, u.window)
+	if u.window == firstWindow {
+		t.Error("they would go two at a time")
+	}
+}

@@ -217,12 +217,13 @@ func (u *Uploader) widen() {
 
 // leastWindow is how far slow answers may narrow the window. On a fast link they can only mean a queue at the cluster.
 // On a slow one they may also mean a lost packet, and a narrow window would then leave the link idle.
+// Nor is it narrow while uploads wait to go again: they have used up part of their 3 s already.
 func (u *Uploader) leastWindow() int {
 	const (
 		slowLinkBytes  = 128 << 10
 		slowLinkFrames = 32
 	)
-	if u.Path.BytesPerS == 0 {
+	if u.Path.BytesPerS == 0 && len(u.again) == 0 {
 		return firstWindow
 	}
 	return min(slowLinkBytes/u.FrameBytes+firstWindow, slowLinkFrames)
