@@ -1424,7 +1424,7 @@ components:
         state: {type: string, enum: [sound, waiting, catching_up, stalled, diverged, unreachable]}
         why: {type: string, description: Explains any state but sound.}
         needs_operator: {type: boolean, description: "It will not become sound by itself, even when every other node is running."}
-        unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for two seconds.}
+        unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for about two seconds on its link for the log or on that for payloads.}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
         marker_trouble: {type: string, description: "Why its rollback marker, which has gone, cannot be written again."}
         slow: {type: string, enum: [processor, disk, link], description: What makes it much slower than the other nodes. Absent if nothing does.}

@@ -246,6 +246,21 @@ func (c *Copies) BeyondReach() ledger.Slices {
 	return m.Uncovered(heard)
 }
 
+// Unheard names the members that this node would not ask for a payload now, because its link to them is silent.
+func (c *Copies) Unheard() []string {
+	m := c.cluster.Membership()
+	if m == nil {
+		return nil
+	}
+	var names []string
+	for i := range m.Members {
+		if !c.hears(&m.Members[i]) {
+			names = append(names, m.Members[i].Name)
+		}
+	}
+	return names
+}
+
 func (c *Copies) hears(member *ledger.Member) bool {
 	return member.Name == c.self || c.linkTo(member).quiet() <= silence
 }

@@ -21,6 +21,9 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	l, p := n.Ledger.Status(), n.Payloads.Stats()
 	lag, maxLag := n.Copies.RepairLag()
 	stateSize := n.Machine.Size()
+	// The log and the payloads travel on separate connections, and after a cut either may be the last to come back.
+	unheard := slices.Concat(l.Unheard, n.Copies.Unheard())
+	slices.Sort(unheard)
 	own := wire.NodeStatus{
 		Name:    n.Self.Name,
 		Address: n.Self.Public,
@@ -29,7 +32,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		State:         string(l.State),
 		Why:           l.Why,
 		NeedsOperator: l.NeedsOperator,
-		Unheard:       l.Unheard,
+		Unheard:       slices.Compact(unheard),
 		Voter:         l.Voter,
 		Leads:         l.Leads,
 		Term:          l.Term,

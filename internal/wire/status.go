@@ -62,7 +62,7 @@ type NodeStatus struct {
 	Why string `json:"why,omitempty"`
 	// NeedsOperator is true if the node will not become sound by itself, even when every other node is running.
 	NeedsOperator bool `json:"needs_operator,omitempty"`
-	// Unheard names the members from which the node has heard nothing for two seconds.
+	// Unheard names the members from which the node has heard nothing for about two seconds, on its link for the log or on that for payloads.
 	Unheard []string `json:"unheard,omitempty"`
 	Voter   bool     `json:"voter"`
 	Leads   bool     `json:"leads"`
