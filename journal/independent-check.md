@@ -6,6 +6,8 @@ Receipts never stopped for more than 1.35 s while a majority stood. A cut-off no
 those already under way were only checked against 5 s. The 19 runs had too wide an allowance for hanging up, so [some were made again](#again-with-a-stricter-rule-on-hanging-up) without it.
 Each of the three commits fully checked before it [failed](#the-checks-that-failed), as did a trial on a fourth, and [some things are not checked](#not-checked).
 
+All that was before lost uploads, clean reboots, quotas and the vote. [A second check](#the-second-check) covers those, and found three more defects.
+
 ## The runs on 5b4e251
 
 Each frame of a request is an operation. The rate is of new receipts, in the median second. The slowest refusal is among requests sent with over 5 s of a cut left. The machine has 32 cores. Each VM has 8, and a disk of 8 GB; the speed of their
@@ -222,6 +224,8 @@ Fifteen earlier runs, from 0a193a9 to f7dac7f, had 52 million operations. Four f
 
 ## Not checked
 
+This is as of 5b4e251. The second check has [its own list](#what-the-second-check-left-out).
+
 - **Nodes that are short of processor time**, which finding 7 and run 5 on e51fa92 suggest may be slow to refuse or resume. The heavy runs had the machine, or 8 cores a node, to themselves.
 - Whether a cut-off node hangs up on a request that has a damaged frame.
 - How long a request waits if it is sent in the last 5 s of a cut, or to a node that is catching up after one.
@@ -233,3 +237,132 @@ Fifteen earlier runs, from 0a193a9 to f7dac7f, had 52 million operations. Four f
 - Whether the reason that a waiting cluster gives is the right one.
 - That space returns has no rule of its own. It shows only when a disk fills, or in the sizes above.
 - The Python and Go clients, and the full size: these runs have 96 sites and at most 1,000 shards, for minutes.
+
+## The second check
+
+Someone else, who had read neither the server nor its clients, listed what the docs now promise, and added fault scenes and [drills](../crosscheck/README.md#drills) for what the crosscheck lacked.
+**Its first 22 runs recorded 60.9 million operations and 6.8 million receipts under 1,004 faults. No receipt was lost or doubled, and no version or label was wrong, but eight runs broke a rule.**
+Two defects of the node explain those, and the drills found a third in the Python client.
+
+| | defect | evidence |
+| --- | --- | --- |
+| 15 | **A node that waits with an empty disk closed honest sites' connections in mid-answer,** with no flood, and logged that `public_connections` had been reached. | 9,816 frames got no reason, in five runs. `local -rate 1500 -seed 1411 -faults trap-wipe,trap-wipe,trap-wipe` shows it. |
+| 16 | **A node that had been paused denied a score that it had recorded,** once eight later scores had pushed it out. It said that the model had no score. After a first fix (86e2787) it could still say `stale` or `withdrawn`. | 77 answers and lines of lists, in five runs. `local -rate 2000 -seed 1403 -faults flap,flap,flap,flap,flap,flap` shows it, but not every time. |
+| 17 | The Python client's first `flush` after a loss returned nothing, so a short program closed before it had sent the upload again. | The drills `lost` and `all_lost` fail at a861b03, and pass at 8b33551. |
+
+We traced 15 and 16 in some of those runs, and attribute the others by the rule that they broke. They were fixed in 3a01cb1 and 1686cd7.
+**Only some runs were repeated after those fixes, and two of them still broke a rule.** In both we suspect the check and not the node, but no rule has been changed, and they count as failed.
+All seven drills pass at 3a01cb1. The long runs on 3 and 5 nodes were begun there too, but our time on the VMs ended before their verdicts.
+
+| | open | |
+| --- | --- | --- |
+| 18 | Three frames failed with "http2: client conn could not be established", within 34 µs, and 3 ms after their node had begun to start. | It looks like an unused connection to the process that was killed. At that moment the rule excuses only a refused connection. |
+| 19 | One receipt had no score. The site's highest scored revision below it had lapsed, but a lower one, which a paused node had recorded later, had not. | The judge expects the lower score. The node gives none, which api.md can be read to say. |
+
+### The runs
+
+Each run had an 8-core VM to itself, but for those on separate VMs, where three nodes had a 4-core VM each. The VMs' speed varies. Each was made once for each commit.
+
+| run | commit | operations | receipts | faults | longest gap | slowest refusal | defects |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | a861b03 | 2,827,864 | 351,329 | 60 | 0.98 s | 1.96 s | 15, 16 |
+| 5 nodes | a861b03 | 2,399,732 | 239,518 | 62 | 1.41 s | 2.60 s | 16 |
+| 6 in 3 zones | a861b03 | 2,674,729 | 267,632 | 60 | 0.83 s | 2.53 s | none |
+| restores | a861b03 | 2,606,288 | 112,056 | 19 | 0.91 s | 1.98 s | 15 |
+| full disks | a861b03 | 1,330,615 | 124,379 | 9 | 0.25 s | no cut | none |
+| heavy | a861b03 | 6,624,714 | 921,836 | 18 | 0.84 s | 1.99 s | none |
+| reboots and claims, 3 nodes | a861b03 | 2,740,664 | 316,664 | 58 | 0.24 s | 1.06 s | none |
+| reboots and claims, 5 nodes | a861b03 | 3,550,520 | 344,742 | 64 | 0.47 s | 1.06 s | none |
+| reboots and claims, zones | a861b03 | 2,863,038 | 268,010 | 58 | 0.30 s | 1.06 s | none |
+| separate VMs | a861b03 | 4,232,812 | 566,334 | 16 | 0.87 s | 1.93 s | 15 |
+| 3 nodes | 8b33551 | 2,824,942 | 351,175 | 60 | 1.01 s | 2.00 s | 15, 16 |
+| 5 nodes | 8b33551 | 2,487,337 | 250,768 | 62 | 1.03 s | 2.63 s | none |
+| 6 in 3 zones | 8b33551 | 2,875,212 | 288,928 | 60 | 1.04 s | 2.62 s | 16 |
+| full disks | 8b33551 | 1,322,835 | 122,964 | 9 | 0.26 s | no cut | none |
+| heavy | 8b33551 | 6,548,466 | 901,115 | 18 | 0.86 s | 2.01 s | none |
+| reboots and claims, 3 nodes | 8b33551 | 2,781,990 | 331,998 | 58 | 0.21 s | 1.06 s | none |
+| reboots and claims, 5 nodes | 8b33551 | 3,498,683 | 341,074 | 64 | 0.47 s | 0.01 s | none |
+| reboots and claims, zones | 8b33551 | 2,818,395 | 260,307 | 58 | 0.23 s | 1.06 s | none |
+| separate VMs, markers on a device | 8b33551 | 2,300,373 | 273,144 | 11 | 1.12 s | 1.89 s | 15 |
+| flap, seed 1401 | 86e2787 | 550,903 | 74,780 | 60 | 0.79 s | no cut | none |
+| flap, seed 1402 | 86e2787 | 530,314 | 72,588 | 60 | 0.82 s | no cut | none |
+| flap, seed 1403 | 86e2787 | 493,063 | 66,683 | 60 | 1.63 s | no cut | 16 |
+| restores | 3a01cb1 | 2,555,084 | 105,866 | 19 | 0.87 s | 2.01 s | none |
+| full disks | 3a01cb1 | 1,317,077 | 124,288 | 9 | 0.30 s | no cut | none |
+| separate VMs, the trap alone | 3a01cb1 | 945,407 | 104,766 | 3 | 0.25 s | 1.81 s | none |
+| trap, seed 1411 | 3a01cb1 | 346,577 | 30,061 | 9 | 0.96 s | 1.06 s | none |
+| trap, seed 1412 | 3a01cb1 | 347,199 | 29,169 | 9 | 0.72 s | 1.06 s | 18 |
+| trap, seed 1413 | 3a01cb1 | 343,439 | 27,801 | 9 | 0.71 s | 1.06 s | none |
+| flap, seed 1401 | 1686cd7 | 558,209 | 75,829 | 60 | 0.84 s | no cut | none |
+| flap, seed 1402 | 1686cd7 | 579,939 | 78,783 | 60 | 1.06 s | no cut | none |
+| flap, seed 1403 | 1686cd7 | 501,380 | 68,659 | 60 | 1.13 s | no cut | none |
+| flap, seed 1404 | 1686cd7 | 530,256 | 71,847 | 60 | 1.44 s | no cut | none |
+| flap, seed 1405 | 1686cd7 | 489,236 | 67,844 | 60 | 0.84 s | no cut | 19 |
+| flap, seed 1406 | 1686cd7 | 524,084 | 70,441 | 60 | 0.91 s | no cut | none |
+
+```sh
+crosscheck local -rate 2000 -seed 1401                       # 3 nodes
+crosscheck local -rate 1200 -seed 1402 -nodes 5
+crosscheck local -rate 1200 -seed 1403 -nodes 6 -zones 3
+crosscheck local -rate 1500 -seed 1411 -restores 4 \
+  -faults kill,wipe,cut,pause,trap-wipe,storm,rot-payloads,remove-add,replace,relay,mute,long-pause,blackout,rollback
+crosscheck local -rate 1500 -seed 1413 -disk 8G -faults full,brim,all-full,full-by-dead,brim-by-dead,restart-full,wipe-full
+crosscheck local -rate 12000 -classes 14 -items 500 -shards 1000 -seed 1404 -generation 2s -window 6s \
+  -faults kill,wipe,relay,trap-reboot,long-pause,rot-payloads,blackout,cut,clean-reboot-by-dead     # heavy: about 8,400 receipts a second
+NEW=clean-reboot,clean-reboot-by-dead,trap-deposit,claims-wiped,claims-payloads,claims-behind,claims-dead,claims-link,claims-hung,claims-full
+crosscheck local -rate 1500 -seed 1421 -disk 4G -faults $NEW
+crosscheck local -rate 1000 -seed 1422 -disk 4G -faults $NEW -nodes 5
+crosscheck local -rate 1000 -seed 1423 -disk 4G -faults $NEW -nodes 6 -zones 3
+crosscheck drive -rate 4000 -classes 14 -items 500 -shards 256 -window 10s -seed 1431     # separate VMs; 1432 with markers on a device
+for drill in flood liar lost all_lost fork quota full; do python crosscheck/drills $drill --dir out/$drill; done
+```
+
+On separate VMs a power loss drops unsynced writes. With markers in memory, each node lost power in turn (one returned empty), and each was split off (one only one way). Then came a blackout,
+two clean reboots beside a dead node, the trap and a pause. With markers on a device, two nodes in turn lost power beside a dead one, and one stayed down after a blackout; a split and the trap followed.
+
+### Each promise, again
+
+Counts are over the first 22 runs. The drills' figures are from 8b33551.
+
+| promise | how it was checked | checks | result |
+| --- | --- | --- | --- |
+| **P1** A receipt survives, and counts once | each is in the replayed version that it names | 6,848,024 | held |
+| A retry gets the same receipt; other content is refused | every answer about a known upload | 40,055,338 | held |
+| A cut-off or finally refused upload is never listed | damaged frames, and the final lookups | 8,930,561 | held |
+| "Too old" only past the horizon | an exchange with a horizon of 20 s | 148,253 | held |
+| **P2** Versions only increase, in real time | each read, against all that was answered before it | 51,309,055 | held |
+| A version lists exactly its receipts, and none past the bound | every list, against the replay | 10,143,854 | held |
+| Labels follow from the list, bit for bit | the vote and the calibrations, as consensus.md has them | 2,563,517 | held |
+| A receipt has the calibration that was due to it, for good | every model is fitted again | 6,009,335 | **defect 16** |
+| Replicas that differ are found, and the node stops answering | drill `fork`: a second `create`; a restart of the node that differs; `salvage` | 10 | held: 0.1 s |
+| **P3** Stale and future models are refused, with a true reason | every receipt and refusal | 15,183,729 | held |
+| The generation never falls or outruns its period | reads at every node | 8,407,898 | held |
+| A receipt stays until it ends, and the site is told how | fates, against the replay | 540,381 | held |
+| A loss is recorded and told, not while a node is silent, and the shard carries on | drills `lost` and `all_lost`: 401 receipts destroyed on every disk | 23 | held: 0.8 s; but **defect 17** |
+| **P4** Receipts resume within 3 s | gaps in every shard of the pulse | 705,798 | held: 1.63 s |
+| A cut-off node refuses within 5 s, and gives nothing new | its uploads and newest reads | 450,553 | held: 2.63 s |
+| It gives a reason, and does not hang up | its uploads | 1,398,963 | **defect 15** |
+| A node with an old or empty disk does not answer; the cluster says why, and resumes | the traps, also with a disk that was copied during a clean reboot | 130,244 | held |
+| A clean reboot beside a dead node needs no operator | each other node or zone in turn, under load; all must serve from 3 s after its start | in 9 runs | held |
+| With markers on a device, neither does a power cut | separate VMs | 3 | held |
+| **`status`** claims only what the cluster survives | one node or zone is dead, empty, behind, without payloads, hung, full or has a broken link; its claim is then inflicted | 78 claims, and 48 times none | held |
+| **Full disks** refuse uploads, and serve reads and retries | disks filled from outside | 62,883 | held |
+| They recover by a withdrawal, or by waiting | drill `full`: 6,213 uploads of 280 kB, and two power cuts | 11 | held: 6 s, and 30 s with generations of 3 s |
+| **Quotas** are exact, the client keeps its uploads, and a withdrawal frees the space | a probe in each run; drill `quota`, with the leader killed twice | 22 and 9 | held: freed in 11 s |
+| **No caller stops the others** | drill `flood`: 90,326 hostile connections of six kinds, and the leader killed | 11 | held: 183 MB, and a gap of 0.13 s |
+| **One site cannot ruin the consensus**, and is named within 10 s | drill `liar`: five crude liars among 16 Python sites, with the leader killed each time | 30 | held: 0.7 s, and at most 0.003 of AUROC |
+| **Backups**, restores and an override keep one instant, and use no number twice | four restores and an override | 1,981,426 | held |
+
+**The checks can fail.** The planted breaches of `go test ./crosscheck` are all found, and `planted-rollback` broke 28 rules. With SIGTERM in place of SIGUSR2,
+`clean-reboot-by-dead` broke a rule. Inflicting one stop more than `status` claimed broke two. The drills have no planted faults. The first draft of `full` looked up
+receipts that did not exist, and so could not have seen a loss; it was mended before the run at 8b33551.
+
+### What the second check left out
+
+- Replicas whose *states* or archives differ, and a fork with no majority. Only a forked log was made.
+- Lost uploads, forks, liars, quotas and floods on five nodes, with zones or under a heavy load. A drill has three nodes, and one site or sixteen.
+- Careful or colluding liars, real predictions, replacing the validation set, and every kind of warning by itself. The liar drill accepts any warning.
+- Floods over HTTP/2 or on the monitoring port. Unreadable sectors. A real reboot under systemd: the signal was sent by hand.
+- On five nodes the claim was always 1, since four others were sound. The moment at which it returns to 2 was not challenged.
+- Nodes that are short of processor time.
+- Wall clocks that jump, slow disks and slow links, which the first check tried. Rates above 8,500 receipts a second, and the full size.
