@@ -23,10 +23,18 @@ Each row is one run on a quiet 32-core machine. No run missed an upload or broke
 | `slow-node.toml` | first version | 579 | 741 | 149 | 2,354 | yes |
 | five nodes | first version | 2,562 | 2,610 | 1,007 | 4,426 | no |
 | zones | first version | 537 | 453 | 280 | 1,807 | yes |
+| `slow-node.toml` | final | 365 | 429 | 120 | 1,794 | yes |
+| five nodes | final | 729 | 709 | 535 | 1,643 | yes |
+| zones | final | 428 | 292 | 200 | 1,777 | yes |
+| followers | final | 903 | 1,025 | 93 | 2,071 | no |
 
-The two variants last 45 s, with three faults of 8 s, so a wait counts for twice as much in their p99. Their data was in memory.
+The final code also has the changes to reads, overload and processor time that were made alongside, so not all of its gain over the first version is ours.
+The variants last 45 s, with three faults of 8 s, so a wait counts for twice as much in their p99. Their data was in memory.
 *Five nodes* runs at scale 0.8: two nodes throttled to 100 Mbit/s, the leader starved to half a core, and 400 ms on the leader's syncs.
 *Zones* has six nodes in three zones: the leader throttled to 200 Mbit/s, any node starved to 0.3 cores, and 400 ms on any node's syncs.
+*Followers* spares the leader: one node throttled to 800 Mbit/s, another starved to half a core, and 80 ms on the first one's syncs.
+
+The followers' run missed by 25 ms on the hot shard. Each verdict came once, the two that mattered within 0.8 s, but the starved node's sites waited up to 2.1 s.
 
 ## The choices
 
@@ -53,7 +61,7 @@ taking it, the work is to blame, so the next verdict waits for a respite that do
   while a node waits 200 ms for its processor and hears too few peers.
 - **Two peers were enough to blame a node's link.** Of five nodes with two throttled, a healthy third also shed its clients, since it had a delay with both.
   It now takes more peers than can be slow at once.
-- **Every verdict doubled the respite.** Those three verdicts made it 20 s, so the next real fault went unanswered for 4.6 s. That is the failed run above.
+- **Every verdict doubled the respite.** Those three verdicts made it 20 s, so the next real fault went unanswered for 4.6 s. That is the failed run of five nodes above.
   A node that is still slow 2 s after giving up its work now ends the respite.
 - **The ratio alone would tell overload from a slow node.** With all three nodes starved, two of them once saw about 500 ms against the others' 80, and both shed their clients.
   No node is now judged while most wait 50 ms for their processors. The leader, which runs short first, may still hand over once as an overload begins.
@@ -64,5 +72,6 @@ taking it, the work is to blame, so the next verdict waits for a respite that do
 - A starved node is the slowest to notice its own state, and to get its refusals out. Its sites had the longest waits in every run.
 - Reads that a node has begun are not given up when it sheds its clients. A reader asks another node after a second.
 - A slow node's own repair still fills its link. It is what keeps the third copies coming, but it is not paced.
+- When all three nodes were starved to half a core on a shared machine, sites went 8 s without a receipt, with and without this work.
 - With zones, a partition stays with a slow owner. The other zones serve it meanwhile.
 - The lab's throttle shares a link fairly and loses no packets. Nothing here has been run on separate machines.
