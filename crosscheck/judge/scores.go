@@ -105,21 +105,25 @@ func (h *history) checkLines() {
 }
 
 // explains says whether a line fits one of the scores that its receipt can have been given, or none if that was possible.
+// A score that was certainly recorded before the receipt hides those of all lower revisions, even once it has lapsed.
 func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibration, line *record.Op) bool {
 	generation := h.shards[r.Shard].clocks[r.version]
 	upTo := sort.Search(len(scores), func(i int) bool { return scores[i].Revision > r.Revision })
 	mayHaveNone, certain := false, false
 	for i := upTo - 1; i >= 0 && !certain; i-- {
 		op := scores[i]
-		if op.Start > r.known || wasScored(op) && h.ceiling(op.End) < generation-h.x.Bound {
+		if op.Start > r.known {
 			continue
+		}
+		if wasScored(op) && h.ceiling(op.End) < generation-h.x.Bound { // it has certainly lapsed
+			break
 		}
 		if s := h.scoreOf(op.Upload); bytes.Equal(s.calibration, given) && possibleWeights(line.Quality, s.losses) {
 			return true
 		}
 		mayHaveLapsed := max(op.Generation, h.clock.at(op.Start)) < generation-h.x.Bound
 		mayHaveNone = mayHaveNone || mayHaveLapsed || begunBy(scores[i+1:], r.known) >= scoresKept
-		certain = wasScored(op) && op.End < r.sent && !mayHaveLapsed
+		certain = wasScored(op) && op.End < r.sent
 	}
 	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0
 }

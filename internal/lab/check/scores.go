@@ -189,6 +189,7 @@ func checkScoresPerGeneration(f *findings, models []*scoredModel) {
 
 // possibleScores lists the models whose score an upload can have been given, the likeliest first.
 // It also says whether the upload can have been given none.
+// A score that was certainly recorded before the upload hides those of all lower revisions, even once it has lapsed.
 func (s *shard) possibleScores(u *upload) (models []*scoredModel, orNone bool) {
 	counted := never
 	generation := uint64(math.MaxUint32)
@@ -199,13 +200,16 @@ func (s *shard) possibleScores(u *upload) (models []*scoredModel, orNone bool) {
 	sentIn, _ := s.clock.reached.before(u.first)
 	upTo, above := s.scores.split(u.Site, u.Revision)
 	for i, m := range slices.Backward(upTo) {
-		if m.first.Sent > counted || m.latest+s.bound < sentIn {
+		if m.first.Sent > counted {
 			continue
 		}
+		if m.latest+s.bound < sentIn { // it has certainly lapsed
+			break
+		}
 		models = append(models, m)
-		mayHaveLapsed := m.earliest+s.bound < generation
-		if m.confirmed < u.first.Sent && !mayHaveLapsed {
-			return models, len(above) > 0 && s.crowdedOut(s.scores.models[u.Site][i+1:], counted)
+		orNone = orNone || m.earliest+s.bound < generation
+		if m.confirmed < u.first.Sent {
+			return models, orNone || len(above) > 0 && s.crowdedOut(s.scores.models[u.Site][i+1:], counted)
 		}
 	}
 	return models, true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	plain "github.com/lanternway/logitx/crosscheck/rule"
 	"github.com/lanternway/logitx/internal/lab/history"
@@ -206,6 +207,37 @@ func TestPlantedBugsInScoresAndVoicesAreFound(t *testing.T) {
 				t.Errorf("%d calibrations were checked, and the broken rules are %v; want %q", result.CalibrationsChecked, result.Broken, want.name)
 			}
 		})
+	}
+}
+
+// A paused node can record the score of a lower revision after that of a higher one, so that it lapses later.
+func TestALapsedScoreDoesNotBringBackALowerRevisions(t *testing.T) {
+	const bound, generation = 4, 6
+	record := &history.Record{}
+	record.Exchange.GenerationPeriod = wire.Duration(time.Hour)
+	for _, at := range []time.Duration{10, 40} {
+		read := history.GenerationRead{Call: history.Call{Sent: at, Done: at + 1, Outcome: history.OK}, Generation: generation}
+		record.Generations = append(record.Generations, read)
+	}
+	u := &upload{Upload: history.Upload{Revision: 3}, first: &history.Call{Sent: 20}, receipt: &history.Attempt{Call: history.Call{Done: 30}}}
+	recordedIn := func(revision, earliest, latest uint64) *scoredModel {
+		return &scoredModel{Model: history.Model{Revision: revision}, first: &history.Call{Sent: 1}, confirmed: 2, earliest: earliest, latest: latest}
+	}
+	for name, c := range map[string]struct {
+		higher *scoredModel
+		models int
+		orNone bool
+	}{
+		"it has not lapsed":  {recordedIn(2, 2, 2), 1, false},
+		"it may have lapsed": {recordedIn(2, 1, 2), 1, true},
+		"it has lapsed":      {recordedIn(2, 1, 1), 0, true},
+	} {
+		x := &scores{models: [][]*scoredModel{{recordedIn(1, 3, 3), c.higher}}}
+		s := &shard{run: &run{clock: newGenerations(record), bound: bound, scores: x}}
+		models, orNone := s.possibleScores(u)
+		if len(models) != c.models || len(models) > 0 && models[0] != c.higher || orNone != c.orNone {
+			t.Errorf("%s: %d scores are possible, and whether none is possible is judged %v", name, len(models), orNone)
+		}
 	}
 }
 
