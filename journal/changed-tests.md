@@ -187,6 +187,31 @@ The writer of the [second independent check](independent-check.md#the-second-che
 | `TestFullDisksAreToldApart` saves again if a peer was silent for 1.5 s (f6869b5). | Wrong. It assumed a timing that a busy machine does not give, and the refusal was right. | For what it is named for, yes. It would no longer fail at once if a full node fell silent now and then; the crosscheck's faults with full disks ask for answers throughout. |
 | The test of floods runs after the other Go tests, not beside them (1cba017). | Partly. Its limit of 5 s depended on what else ran, and the docs promise nothing when the processors are full. | **Not quite.** Its floods and limits are the same, but it was moved after a failure, and to an easier setting. The node was also [made faster](caller-limits.md#a-reader-that-had-no-answer), and the failure is on record. No test now floods a node that is short of processor time. |
 
+## The changes that came with slow nodes, overload and reads of what has changed
+
+Someone who wrote none of them read the reported changes, and every change that this work made to an existing test, the checkers, the recorder
+and torture, up to 2b96168. None weakens a test. They were judged by reading, and not run again. The checkers' rule on
+[lapsed scores](independent-check.md#a-lapsed-score) was replaced afterwards.
+
+| change | was the old test wrong or outdated? | is the new one as strict? |
+| --- | --- | --- |
+| The test of the scrub rots `*.log2`, and the test of another format renames a log to format 1 (a0fe183). | Outdated: the log's format is now 2. | Yes. A new test also requires that the refused directory is untouched. A log of a *later* format is no longer tried. |
+| The script of `TestSavingAndLoadingChangeNoOutcomeAndNoHash` has five sites and more kinds of commands (7f2bc1c). | Outdated. It left out the new commands. | Stricter. Its 12 seeds of 1,500 commands now play differently, but the four old situations must still arise, with six more and two more checks. |
+| The test of an override by another fork sets `Forks`, not `Fork` (bb02fe6). | The field is gone. | Yes. The position and the assertions are the same. |
+| Half of torture's random schedules gain narrow links or starved processors (11ad89d). | No. | Stricter. They have their own random stream, excuse no gap, and give `status` no more time. Challenges count such a node as untroubled, so a seed may strike another node. |
+| `TestTheLeadLeavesASlowNodeAndStatusSaysWhy` gives the starved node a third of what it needs, not 0.02 cores, and asks that node for the status (11af603). | By its author's account, 0.02 cores stops a node under the race detector, so that it is no longer a slow node. The failure also showed a defect, which was fixed. | **It cannot be compared,** since it was changed before its first commit. It is sound for what it is named for. See the gaps below. |
+| The gate's tests set `MinBytes` and `MaxBytes`, and pass a time to `Free` (e31c083). Not reported. | The signatures changed. | Yes. The room is still one byte, and the assertions are the same. |
+| The test of a score that is pushed out during a stall passes its own barrier (8ed5746). Not reported. | The signatures changed. | Yes. The node stalls at the same place, and the assertion is the same. |
+| The lab's readers ask for what has changed in a list, and the recorder takes the list that they rebuild (91cb8c9). Not reported. | No. The workload follows the client. | Yes. The checker still gets every line of the whole list, also one that is listed twice. The crosscheck is unchanged, and reads whole lists. |
+| After `zones/full-disks/6` failed, the node was changed (1ed0294). | No. | The test is unchanged. |
+
+### Gaps that remain
+
+- **The test of a slow leader does not show that its peers report it as slow,** since it asks the slow node itself. Nor does it cover a node that is starved almost to a stop.
+- **Seven random schedules broke the limit of 3 s on gaps during this work,** by their authors' accounts: 6 of 30 with the new faults, and seed 910656319, whose gap was 5.3 s.
+  The shared 32-core machine had a load of 160 to 300, and 22 of 22 schedules passed at a load of 110. No limit was changed. But passing on a quieter
+  machine does not show that the load was the cause, so these count as failures that have not been explained.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

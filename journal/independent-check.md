@@ -251,13 +251,32 @@ Two defects of the node explain those, and the drills found a third in the Pytho
 | 17 | The Python client's first `flush` after a loss returned nothing, so a short program closed before it had sent the upload again. | The drills `lost` and `all_lost` fail at a861b03, and pass at 8b33551. |
 
 We traced 15 and 16 in some of those runs, and attribute the others by the rule that they broke. They were fixed in 3a01cb1 and 1686cd7.
-**Only some runs were repeated after those fixes, and two of them still broke a rule.** In both we suspect the check and not the node, but no rule has been changed, and they count as failed.
+**Only some runs were repeated after those fixes, and two of them still broke a rule.** In 19 the check was wrong, and [its rule has been replaced](#a-lapsed-score). In 18 we suspect the check too, but no rule has been changed, and that run counts as failed.
 All seven drills pass at 3a01cb1. The long runs on 3 and 5 nodes were begun there too, but our time on the VMs ended before their verdicts.
 
 | | open | |
 | --- | --- | --- |
 | 18 | Three frames failed with "http2: client conn could not be established", within 34 µs, and 3 ms after their node had begun to start. | It looks like an unused connection to the process that was killed. At that moment the rule excuses only a refused connection. |
-| 19 | One receipt had no score. The site's highest scored revision below it had lapsed, but a lower one, which a paused node had recorded later, had not. | The judge expects the lower score. The node gives none, which api.md can be read to say. |
+| 19 | One receipt had no score. The site's highest scored revision below it had lapsed, but a lower one, which a paused node had recorded later, had not. | Settled below: the node was right to give none. |
+
+### A lapsed score
+
+Someone who wrote neither the server nor the checkers judged finding 19. Revision 176 was scored in generation 17. Revision 172 was sent earlier, but
+a paused node recorded it three generations later. An upload of revision 177 came when only 176's score had lapsed, and got no score. The judge expected 172's.
+
+The judge was wrong. By api.md, an upload has the score of the highest scored revision that is not above its own, which was 176. Nothing there falls
+back on a lower one, and that would calibrate a model by an older model's fit, which the site had already replaced. api.md now says so outright.
+
+The lab's checker had the same mistake. In both, a score that was certainly recorded before the upload now hides all lower revisions. If it has certainly
+lapsed, the receipt must have no score. If it may have lapsed, the receipt may have that score or none.
+
+| the record of seed 1405 | old judge | new judge |
+| --- | --- | --- |
+| as it was recorded | breaks the rule on calibrations | breaks no rule |
+| with 172's calibration and weights planted in that line | keeps the rule on calibrations | breaks it |
+
+The run was not repeated: the same record was judged again. The planted faults of both checkers are still found, and each checker has a new
+`TestALapsedScoreDoesNotBringBackALowerRevisions`, which fails with the old rule.
 
 ### The runs
 
