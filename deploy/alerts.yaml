@@ -32,10 +32,6 @@ groups:
         expr: avg_over_time(logitx_disk_trouble[2m]) > 0.5
         labels: {severity: warning}
         annotations: {summary: "A disk of {{ $labels.instance }} is hung, failing or very slow, so the cluster survives one failure less."}
-      - alert: LogitxNodeIsSlow
-        expr: avg_over_time(logitx_slow[10m]) > 0.5
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} is much slower than the other nodes, which do its work. `logitx status` says why."}
       # A healthy cluster of one or two nodes tolerates nothing either, and needs no alert to say so.
       - alert: LogitxCannotSurviveAFailure
         expr: max by (failure) (logitx_cluster_tolerates{failure!="reboot"}) == 0 and on () max(logitx_cluster_serving) > max(logitx_cluster_healthy)

@@ -145,14 +145,6 @@ tests:
       - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxDiskIsFailingReads"})', eval_time: 35m, exp_samples: *once}
       - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxStateIsDamaged"})', eval_time: 35m, exp_samples: *once}
 
-  - name: a node that stays slow is reported, and one that was slow for a minute is not
-    interval: 1m
-    input_series:
-      - {series: 'logitx_slow{instance="stays"}', values: 1x40}
-      - {series: 'logitx_slow{instance="once"}', values: 0x34 1 0x5}
-    promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxNodeIsSlow"})', eval_time: 35m, exp_samples: *once}
-
   - name: a certificate is reported three weeks before it ends
     interval: 1m
     input_series:

@@ -1427,9 +1427,6 @@ components:
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for about two seconds on its link for the log or on that for payloads.}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
         marker_trouble: {type: string, description: "Why its rollback marker, which has gone, cannot be written again."}
-        slow: {type: string, enum: [processor, disk, link], description: What makes it much slower than the other nodes. Absent if nothing does.}
-        slow_why: {type: string, description: "The same in words, with the figures."}
-        shedding: {type: boolean, description: True while a slow node sends sites and readers to the other nodes.}
         disk_trouble: {type: string, description: "Names a disk that is hung, failing or very slow, and says how."}
         disk_wait_s: {type: number, description: How long the oldest unfinished write or sync has been outstanding.}
         voter: {type: boolean}

@@ -160,9 +160,6 @@ func (a *API) handler(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		c, err := a.caller(rt, r)
-		if err == nil && (c.Role == wire.RoleSite || c.Role == wire.RoleReader) {
-			err = a.node.Shedding()
-		}
 		if err == nil {
 			err = a.handle(rt, w, r, c)
 		}

@@ -48,12 +48,10 @@ func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) erro
 // report gives what this node knows without asking another.
 func (a *API) report(r metrics.Report) {
 	own, payloads := a.node.OwnStatus(), a.node.Payloads.Stats()
-	r.Readiness(a.node.Ledger.Ready() == nil, own.State == wire.NodeDiverged)
+	r.Readiness(a.node.Ready() == nil, own.State == wire.NodeDiverged)
 	r.Counter("mismatches_total", "The times that this node has found a peer's ledger or state to differ from its own.", float64(a.node.Ledger.Status().Mismatches))
 	r.Flag("leader", "1 while this node leads the ledger.", own.Leads)
 	r.Gauge("peers_unheard", "Members from which this node has heard nothing for 2 s.", float64(len(own.Unheard)))
-	r.Flag("slow", "1 while this node's processor, disk or link makes it much slower than the others.", own.Slow != "")
-	r.Flag("shedding", "1 while this node is so slow that it sends its clients to the others.", own.Shedding)
 	r.Gauge("ledger_term", "Rises with every election.", float64(own.Term))
 	r.Gauge("ledger_applied", "The last entry that this node has applied.", float64(own.Applied))
 

@@ -39,30 +39,20 @@ type link struct {
 	heard    atomic.Pointer[time.Time]
 	fetches  idle.Pool
 	progress progress
-	pings    pings
-	// slow and congested follow the verdicts on the nodes. A link is congested if the node at either end is.
-	slow, congested atomic.Bool
 
-	mu              sync.Mutex
-	queue           []queued
-	queueBytes      int
-	unanswered      map[uint64]sent // by number, on the present connection
-	unansweredBytes int
+	mu         sync.Mutex
+	queue      []queued
+	queueBytes int
+	unanswered map[uint64]waiter // by number, on the present connection
 }
 
 type queued struct {
 	push   *push
 	waiter waiter
-	since  time.Time
-}
-
-type sent struct {
-	waiter waiter
-	bytes  int
 }
 
 func newLink(ctx context.Context, network *peer.Network, to address) *link {
-	l := &link{network: network, to: to, wake: make(chan struct{}, 1), unanswered: map[uint64]sent{}}
+	l := &link{network: network, to: to, wake: make(chan struct{}, 1), unanswered: map[uint64]waiter{}}
 	l.ctx, l.stop = context.WithCancel(ctx)
 	l.hear() // a new peer has the benefit of the doubt
 	return l
@@ -73,9 +63,6 @@ func (l *link) hear() { l.heard.Store(new(time.Now())) }
 // quiet is for how long the peer has said nothing.
 func (l *link) quiet() time.Duration { return time.Since(*l.heard.Load()) }
 
-// prompt says whether the peer can be expected to answer a request soon.
-func (l *link) prompt() bool { return l.quiet() <= 2*heartbeat && !l.slow.Load() }
-
 // offer queues a push, whether or not the link is connected. If there is no room, it is lost.
 func (l *link) offer(p *push, w waiter) {
 	l.mu.Lock()
@@ -85,11 +72,7 @@ func (l *link) offer(p *push, w waiter) {
 		return
 	}
 	p.users.Add(1)
-	l.queue, l.queueBytes = append(l.queue, queued{p, w, time.Now()}), l.queueBytes+len(p.data)
-	l.wakeSender()
-}
-
-func (l *link) wakeSender() {
+	l.queue, l.queueBytes = append(l.queue, queued{p, w}), l.queueBytes+len(p.data)
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -116,27 +99,16 @@ func (l *link) drop(which func(*push) bool) {
 	})
 }
 
-// pop returns the next push that may go now, or nil. It goes out under the given number.
+// pop returns the next push, or nil. It goes out under the given number.
 func (l *link) pop(number uint64) *push {
-	congested := l.congested.Load()
-	if congested {
-		l.drop(func(p *push) bool { return p.settled.Load() && time.Since(p.born) > neededAfter/2 })
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) == 0 {
 		return nil
 	}
 	q := l.queue[0]
-	needed := !q.push.settled.Load() && time.Since(q.push.born) > neededAfter
-	if congested && l.unansweredBytes >= congestedBytes && !needed {
-		return nil
-	}
 	l.queue[0] = queued{}
-	l.queue = l.queue[1:]
-	l.queueBytes -= len(q.push.data)
-	l.unanswered[number] = sent{q.waiter, len(q.push.data)}
-	l.unansweredBytes += len(q.push.data)
+	l.queue, l.queueBytes, l.unanswered[number] = l.queue[1:], l.queueBytes-len(q.push.data), q.waiter
 	return q.push
 }
 
@@ -205,27 +177,18 @@ func (l *link) stream(conn net.Conn) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range l.unanswered {
-		s.waiter.tell(0, lost)
+	for _, w := range l.unanswered {
+		w.tell(0, lost)
 	}
 	clear(l.unanswered)
-	l.unansweredBytes = 0
-	l.pings.reset()
 }
 
 // send may block for as long as the peer's disk does: the peer's heartbeats show that it is there.
 func (l *link) send(ctx context.Context, conn net.Conn) {
 	w := bufio.NewWriterSize(conn, writeBufferBytes)
-	beat := time.NewTimer(pingEvery)
+	beat := time.NewTimer(heartbeat)
 	defer beat.Stop()
-	var pinged time.Time
 	for number := uint64(1); ; {
-		if time.Since(pinged) >= pingEvery {
-			pinged = time.Now()
-			beat.Reset(pingEvery)
-			l.pings.sent()
-			_, _ = w.Write(make([]byte, pushHeaderBytes)) // the next Write or Flush reports any error
-		}
 		if p := l.pop(number); p != nil {
 			number++
 			_, err := w.Write(p.data)
@@ -237,9 +200,11 @@ func (l *link) send(ctx context.Context, conn net.Conn) {
 		if w.Flush() != nil {
 			return
 		}
+		beat.Reset(heartbeat)
 		select {
 		case <-l.wake:
 		case <-beat.C:
+			_, _ = w.Write(make([]byte, pushHeaderBytes)) // Flush reports any error
 		case <-ctx.Done():
 			return
 		}
@@ -255,23 +220,16 @@ func (l *link) readAnswers(conn net.Conn) {
 		number := le.Uint64(b)
 		if number == 0 {
 			l.hear()
-			if le.Uint64(b[8:]) == echo {
-				l.pings.echoed()
-			}
 			continue
 		}
 		l.mu.Lock()
-		s, ok := l.unanswered[number]
+		w, ok := l.unanswered[number]
 		delete(l.unanswered, number)
-		l.unansweredBytes -= s.bytes
 		l.mu.Unlock()
 		if !ok {
 			return
 		}
 		l.progress.note(outcome(b[16]))
-		s.waiter.tell(le.Uint64(b[8:]), outcome(b[16]))
-		if l.congested.Load() {
-			l.wakeSender()
-		}
+		w.tell(le.Uint64(b[8:]), outcome(b[16]))
 	}
 }

@@ -23,8 +23,7 @@ import (
 //	push:   size u32, of its items | stamp u64 | for each item: size u32 | group u32 | cohort u32 | digest [32] | data
 //	answer: number u64, of the push, from 1 | replica u64 | outcome u8
 //
-// A push with no items and an answer numbered 0 are heartbeats, which are not numbered. The caller's are
-// answered at once, by a heartbeat that has echo in place of the replica.
+// A push with no items and an answer numbered 0 are heartbeats, which are neither numbered nor answered.
 //
 // On fetchService the caller asks, and reads the whole reply before it asks again:
 //
@@ -44,7 +43,6 @@ const (
 	pinService     = "payloads/pin/1"
 	inquiryService = "payloads/inquiry/1"
 
-	echo     = 1
 	askAgain = 2
 	lacksIt  = 1
 
@@ -138,8 +136,8 @@ func (pr *pushReader) next() (items []payload.Item, stamp uint64, err error) {
 	if size > maxPushBytes {
 		return nil, 0, errProtocol
 	}
-	if size == 0 && len(pr.body) == 0 {
-		pr.body, pr.items = nil, nil // two heartbeats in a row: the sender is idle
+	if size == 0 {
+		pr.body, pr.items = nil, nil // the sender is idle
 	}
 	pr.body = slices.Grow(pr.body[:0], int(size))[:size]
 	if _, err := io.ReadFull(pr.r, pr.body); err != nil {

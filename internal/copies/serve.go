@@ -34,7 +34,6 @@ func (c *Copies) servePushes(_ string, raw net.Conn) {
 			return
 		}
 		if len(items) == 0 {
-			answers.add(0, echo, 0)
 			continue
 		}
 		count++

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 // ErrUnreachable means that a payload is on none of the nodes that answered, and that some did not.
@@ -25,21 +24,9 @@ const viewPatience = 150 * time.Millisecond
 //
 // It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
 func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
-	return c.view(ctx, c.store.ViewEarly, items, use)
-}
-
-// ViewStored is View, but finds only what some node has synced. It is for a caller that asks whether a copy is safe.
-func (c *Copies) ViewStored(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
-	return c.view(ctx, c.store.View, items, use)
-}
-
-func (c *Copies) view(ctx context.Context, read func(wire.Digest, func([]byte)) error, items []payload.Item, use func(int, []byte)) error {
-	viewHere := func(i int) bool {
-		return read(items[i].Digest, func(data []byte) { use(i, data) }) == nil
-	}
 	var wanted []int
 	for i := range items {
-		if !viewHere(i) {
+		if !c.viewHere(items, i, use) {
 			wanted = append(wanted, i)
 		}
 	}
@@ -48,7 +35,7 @@ func (c *Copies) view(ctx context.Context, read func(wire.Digest, func([]byte)) 
 	}
 	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
 	// They may have arrived meanwhile.
-	if wanted = slices.DeleteFunc(wanted, viewHere); len(wanted) > 0 {
+	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
 			err = fmt.Errorf("%w: %w", ErrUnreachable, payload.ErrUnreadable) // this node's own copy may be intact
 		}
@@ -58,7 +45,11 @@ func (c *Copies) view(ctx context.Context, read func(wire.Digest, func([]byte)) 
 	return nil
 }
 
-// Keeper is a peer that is better placed than this node to read a group, and that is there and not slow; or nil. If this node
+func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
+	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+}
+
+// Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
 // does not hold the group, that is if possible the one in its zone. If it does but has fallen behind, fetching
 // what it lacks for each reader would take the bandwidth that it needs to catch up.
 func (c *Copies) Keeper(group uint32) *ledger.Member {
@@ -70,7 +61,7 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 	var keepers []*ledger.Member
 	for i := range m.Members {
 		member := &m.Members[i]
-		if member.Name == c.self || !member.Kept().Has(group) || !c.linkTo(member).prompt() {
+		if member.Name == c.self || !member.Kept().Has(group) || c.linkTo(member).quiet() > 2*heartbeat {
 			continue
 		} else if m.Zoned() && member.Zone == self.Zone {
 			return member
@@ -171,7 +162,7 @@ func (c *Copies) sources(group uint32) (links []*link, all bool) {
 			all = false
 		case !members[i].Held().Has(group):
 			others = append(others, l)
-		case !l.prompt() || !members[i].Kept().Has(group):
+		case l.quiet() > 2*heartbeat || !members[i].Kept().Has(group):
 			late = append(late, l)
 		default:
 			prompt = append(prompt, l)

@@ -46,7 +46,6 @@ type Watcher struct {
 func New(fs vfs.FS, dataDir string) *Watcher {
 	w := &Watcher{FS: fs, dataDir: dataDir}
 	w.timer.init(time.Now)
-	w.timer.dataDir = dataDir
 	w.files.init(fs, dataDir)
 	return w
 }

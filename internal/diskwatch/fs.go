@@ -101,11 +101,11 @@ func (f *timedFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f *timedFile) Sync() error {
-	defer f.timer.begin(syncOperation, f.name)()
+	defer f.timer.begin("sync", f.name)()
 	return f.File.Sync()
 }
 
 func (f *timedFile) SyncData() error {
-	defer f.timer.begin(syncOperation, f.name)()
+	defer f.timer.begin("sync", f.name)()
 	return f.File.SyncData()
 }

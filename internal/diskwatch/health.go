@@ -33,34 +33,6 @@ func (w *Watcher) Health() Health {
 	return health
 }
 
-// SyncTime is the mean time of the syncs in the data directory that have finished since it was last called. If there
-// were none, it is the last such mean, or the age of an unfinished sync if that is more. It never waits for the disk.
-func (w *Watcher) SyncTime() time.Duration {
-	t := &w.timer
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.syncs > 0 {
-		t.meanSync = t.syncsTook / time.Duration(t.syncs)
-		t.syncs = 0
-		t.syncsTook = 0
-		return t.meanSync
-	}
-	longest := t.meanSync
-	for op := range t.running {
-		if t.syncsData(op) {
-			longest = max(longest, t.now().Sub(op.began))
-		}
-	}
-	return longest
-}
-
-const syncOperation = "sync"
-
-// syncsData leaves out the rollback marker, which is synced often and mostly lies in memory.
-func (t *timer) syncsData(op *operation) bool {
-	return op.what == syncOperation && within(t.dataDir, op.path)
-}
-
 // diskOf is the directory by which an operator knows a file's disk. Only the rollback marker is outside the data directory.
 func (w *Watcher) diskOf(path string) string {
 	if within(w.dataDir, path) {
@@ -77,17 +49,13 @@ type operation struct {
 
 // timer knows which operations are in progress. A node writes in batches, so there are far fewer of them than uploads.
 type timer struct {
-	now     func() time.Time
-	dataDir string
+	now func() time.Time
 
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	running map[*operation]struct{}
 	// lastSlow is the last operation to finish that took SlowAfter or more.
 	lastSlow operation
-	// syncs have finished since the last call of SyncTime, and took syncsTook together.
-	syncs               int
-	syncsTook, meanSync time.Duration
 }
 
 func (t *timer) init(now func() time.Time) {
@@ -106,10 +74,6 @@ func (t *timer) begin(what, path string) (end func()) {
 		defer t.mu.Unlock()
 		delete(t.running, op)
 		op.took = t.now().Sub(op.began)
-		if t.syncsData(op) {
-			t.syncs++
-			t.syncsTook += op.took
-		}
 		if op.took >= SlowAfter {
 			t.lastSlow = *op
 		}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
@@ -55,17 +54,6 @@ func (l *Ledger) Replica() (id uint64, sound bool) {
 
 // Membership is cheap. It returns the one applied here, which is empty on an empty disk.
 func (l *Ledger) Membership() *Membership { return l.membership.Load() }
-
-// ShareHealth gives what this node is to tell the others of its speed. A leader that is slow passes the lead on.
-func (l *Ledger) ShareHealth(own health.Report) {
-	l.step(func(r *replica.Replica) { r.ShareHealth(own) })
-}
-
-// PeerHealth returns what the other members say of their speed, if they are ready and have not gone quiet.
-func (l *Ledger) PeerHealth() (peers map[string]health.Report) {
-	l.step(func(r *replica.Replica) { peers = r.PeerHealth() })
-	return peers
-}
 
 // State is a word for how a node is doing.
 type State string

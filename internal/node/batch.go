@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -53,11 +52,7 @@ func (b *batch) run() {
 	defer b.passTurn()
 	ctx, cancel := b.n.inContact()
 	defer cancel()
-	defer b.n.health.noteBatch(time.Now())
-	// A node that has turned slow gives up what it holds, which would take longer here than sending it again elsewhere.
-	welcome := b.n.health.welcome.Load().ctx
-	defer context.AfterFunc(welcome, cancel)()
-	open, err := b.uploads, cmp.Or(welcome.Err(), ctx.Err())
+	open, err := b.uploads, ctx.Err()
 	for err == nil {
 		if open, err = b.try(ctx, open); len(open) == 0 {
 			return
@@ -66,7 +61,7 @@ func (b *batch) run() {
 			err = ctx.Err()
 		}
 	}
-	refusal := wire.AsRefusal(b.n.refusal(cmp.Or(context.Cause(welcome), err)))
+	refusal := wire.AsRefusal(b.n.refusal(err))
 	for _, u := range open {
 		u.sink.Answered(0, refusal)
 	}

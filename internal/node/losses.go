@@ -170,7 +170,7 @@ func (n *Node) search(ctx context.Context, uploads []*Upload) (found, notFound [
 	for i, u := range uploads {
 		items[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard}
 	}
-	_ = n.Copies.ViewStored(ctx, items, func(i int, _ []byte) { read[i] = true }) // read says all that matters
+	_ = n.Copies.View(ctx, items, func(i int, _ []byte) { read[i] = true }) // read says all that matters
 	for i, u := range uploads {
 		if read[i] {
 			found = append(found, u)

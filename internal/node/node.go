@@ -47,8 +47,6 @@ type Parts struct {
 	MarkerPlace string
 	// DiskHealth must not wait for the disk. If it is nil, the disks are taken to be well.
 	DiskHealth func() diskwatch.Health
-	// SyncTime says how long a sync has taken since it was last called, without waiting for the disk. It may be nil.
-	SyncTime func() time.Duration
 	// Damage says what is known of damage to the disk, without waiting for it. It may be nil.
 	Damage func() Damage
 	// AdminTokenHash lets the operator ask why a node with an empty disk is waiting.
@@ -70,7 +68,6 @@ type Node struct {
 	fitting    *fitting
 	fits       atomic.Uint64
 	contact    atomic.Pointer[contact]
-	health     ownHealth
 	// lastLoss is why the last contact ended.
 	lastLoss atomic.Pointer[error]
 
@@ -95,7 +92,6 @@ type contact struct {
 func New(p Parts) *Node {
 	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes), fitting: newFitting()}
 	n.queue.arrived = make(chan struct{}, 1)
-	n.health.init()
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
 	n.delegates = delegate.New(p.Network, n.blendHere)
@@ -108,7 +104,6 @@ func New(p Parts) *Node {
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { n.watch(ctx) })
-	wg.Go(func() { n.watchHealth(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
 	wg.Go(func() { n.inquire(ctx) })
@@ -139,13 +134,8 @@ func (n *Node) watch(ctx context.Context) {
 	n.contact.Load().end(ledger.ErrClosed)
 }
 
-// Ready refuses if this node cannot serve now, or is sending its clients away.
-func (n *Node) Ready() error {
-	if err := n.Ledger.Ready(); err != nil {
-		return n.refusal(err)
-	}
-	return n.Shedding()
-}
+// Ready refuses if this node cannot serve now.
+func (n *Node) Ready() error { return n.refusal(n.Ledger.Ready()) }
 
 // inContact gives the context for one request.
 func (n *Node) inContact() (context.Context, context.CancelFunc) {

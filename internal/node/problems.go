@@ -61,12 +61,6 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.MarkerTrouble != "" {
 		add(gradeStores, "%s has lost its rollback marker and cannot write it again (%s), so even a restart would count as a power cut.", n.Name, n.MarkerTrouble)
 	}
-	// A slow node goes back to work as soon as the others need it, so it counts for as much as before.
-	if n.Shedding {
-		add(gradeComplete, "%s is slow: %s. It sends its clients to the other nodes, and takes them back by itself.", n.Name, n.SlowWhy)
-	} else if n.Slow != "" {
-		add(gradeComplete, "%s is slow: %s. It still answers clients, but leaves the lead to the other nodes.", n.Name, n.SlowWhy)
-	}
 	if n.StateDamage != "" { // it cannot give a snapshot, and may not be able to start again
 		add(gradeStores, "%s has a bad file in its saved state, and replaces the state as soon as a healthy node can give it one (%s).", n.Name, n.StateDamage)
 	}

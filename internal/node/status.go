@@ -61,10 +61,6 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 	if l.MarkerMissing != nil {
 		own.MarkerTrouble = l.MarkerMissing.Error()
 	}
-	verdict := n.Health().Verdict
-	own.Slow = string(verdict.Cause)
-	own.SlowWhy = verdict.String()
-	own.Shedding = verdict.Sheds
 	n.describeDamage(&own, p)
 	return own
 }

@@ -174,7 +174,6 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 		DiskHealth: disks.Health,
-		SyncTime:   disks.SyncTime,
 		Damage:     damage.status,
 	})
 	face := api.New(n, log)

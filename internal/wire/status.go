@@ -80,12 +80,6 @@ type NodeStatus struct {
 	// MarkerTrouble says why the marker, which has gone from there, cannot be written again.
 	MarkerTrouble string `json:"marker_trouble,omitempty"`
 
-	// Slow is "processor", "disk" or "link" while that makes the node much slower than the others. SlowWhy has the figures.
-	Slow    string `json:"slow,omitempty"`
-	SlowWhy string `json:"slow_why,omitempty"`
-	// Shedding is true while a slow node sends sites and readers to the other nodes.
-	Shedding bool `json:"shedding,omitempty"`
-
 	// DiskTrouble names a disk that is hung, failing or very slow, and says how.
 	DiskTrouble string `json:"disk_trouble,omitempty"`
 	// DiskWaitS is for how long the oldest unfinished write or sync has been outstanding.

@@ -58,22 +58,3 @@ def test_a_damaged_list_is_passed_over(file: Path) -> None:
     Path(f"{file}.spool/addresses.json").write_bytes(b'{"owner": [\xff')
     with logitx.Reader(file) as reader:
         assert reader.generation() == 1
-
-
-def test_a_site_and_a_reader_leave_a_node_that_says_it_is_slow(file: Path, proxy: Proxy) -> None:
-    refusal = {"status": 503, "reason": "unavailable", "final": False, "detail": "node is slow", "retry_after_ms": 200}
-    slow: list[int | None] = []
-
-    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        if not slow and request.url.path.endswith("/uploads"):
-            slow.append(request.url.port)  # whichever node the site has chosen turns slow
-        if request.url.port in slow:
-            return httpx.Response(503, json=refusal, headers={"Content-Type": "application/problem+json"})
-        return forward()
-
-    proxy.meddle = meddle
-    with logitx.Site(file) as site:
-        submit(site, 1, [0])
-        assert outcomes(drain(site)) == [(0, 1)]
-        assert site.refresh([0]) == 1
-    assert slow

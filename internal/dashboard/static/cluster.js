@@ -40,7 +40,6 @@ function nodeCard(node) {
     element("b", {}, node.name), " ", state(NODE_TONES[node.state] ?? "warn", words),
     Boolean(node.disk_full) && state("bad", "disk full"),
     Boolean(node.disk_trouble) && state("bad", "disk trouble"),
-    Boolean(node.slow) && state("warn", `slow ${node.slow}`),
     node.overdue_payloads > 0 && state("warn", `lacks ${counted(node.overdue_payloads, "upload")}`),
     element("p", { class: "hint" }, node.state === "unreachable" ? "No answer" : space));
 }

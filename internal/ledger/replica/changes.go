@@ -139,7 +139,7 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*r
 	case !enough(current): // or two removals in a row could leave a payload on a minority
 		return nil, nil
 	case !next.Votes(r.id):
-		r.handOver(r.successor(), "this node is to leave")
+		r.handOver(r.successor(0), "this node is to leave")
 		return nil, nil
 	}
 	return next, nil

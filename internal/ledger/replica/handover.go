@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 
@@ -26,17 +25,11 @@ func (r *Replica) Stalled(ticks int) {
 	}
 }
 
-// considerHandover passes the lead on if this node has been judged slow, if its log is written much later than
-// another's, if it keeps being stopped, if it is still fenced, or if its state is damaged.
+// considerHandover passes the lead on if this node's disk is much slower than another's,
+// if it keeps being stopped, if it is still fenced, or if its state is damaged.
 func (r *Replica) considerHandover() {
-	if r.health.Slow() {
-		if to := r.successorAmong(0, isWell); to != raft.None {
-			r.handOver(to, "this node is slow: "+r.health.Verdict.String())
-			return
-		}
-	}
 	if l := &r.leading; l.stalled >= unfitTicks {
-		if to := r.successorAmong(0, r.hasMoreProcessor); to != raft.None {
+		if to := r.successor(0); to != raft.None {
 			l.stalled = 0
 			r.handOver(to, "this node keeps being stopped")
 			return
@@ -46,11 +39,11 @@ func (r *Replica) considerHandover() {
 	var to uint64
 	why := "this node has not caught up"
 	if r.fence.Trust() != fence.Sound || r.behind() {
-		to = r.successor()
+		to = r.successor(0)
 	} else if r.machine.damaged {
-		to, why = r.successor(), "this node's state is damaged"
+		to, why = r.successor(0), "this node's state is damaged"
 	} else if w := r.writes.pending; len(w) > 0 && r.now-w[0].since >= slowWriteTicks {
-		to, why = r.successorAmong(w[len(w)/2].last, isWell), "this node's disk is slow"
+		to, why = r.successor(w[len(w)/2].last), "this node's disk is slow"
 	}
 	if l := &r.leading; to == raft.None {
 		l.unfit = max(l.unfit-1, 0)
@@ -60,29 +53,14 @@ func (r *Replica) considerHandover() {
 	}
 }
 
-func isWell(peer health.Report) bool { return !peer.Slow() }
-
-// hasMoreProcessor is false of a peer that is starved much as this node is. The lead would only come back from there.
-func (r *Replica) hasMoreProcessor(peer health.Report) bool {
-	return isWell(peer) && peer.Processor < max(health.Noticeable, r.health.Processor/2)
-}
-
-// successor is for a leader that must go. It is a slow node only if no other will do.
-func (r *Replica) successor() uint64 {
-	if to := r.successorAmong(0, isWell); to != raft.None {
-		return to
-	}
-	return r.successorAmong(0, func(health.Report) bool { return true })
-}
-
-// successorAmong is the sound and fit voter with the longest durable log, if that reaches index.
-func (r *Replica) successorAmong(index uint64, fit func(health.Report) bool) uint64 {
+// successor is the sound voter with the longest durable log, if that reaches index.
+func (r *Replica) successor(index uint64) uint64 {
 	var best uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == r.id || p.IsLearner || p.Match < index || p.State != tracker.StateReplicate {
 			return
 		}
-		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready && !report.StateDamaged && fit(report.Health) {
+		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready && !report.StateDamaged {
 			best, index = id, p.Match
 		}
 	})

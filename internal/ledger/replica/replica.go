@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -75,7 +74,6 @@ type Replica struct {
 	request   request
 	agreement agreement
 	shutdown  shutdown
-	health    health.Report
 
 	reportSoon bool
 	out        Output

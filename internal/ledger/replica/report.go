@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 
-	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -25,8 +24,6 @@ type Report struct {
 	Ready bool `json:",omitzero"`
 	// StateDamaged says that the sender cannot give a snapshot.
 	StateDamaged bool `json:",omitzero"`
-	// Health says how fast the sender is.
-	Health health.Report `json:",omitzero"`
 	// Whole is an index up to which the sender misses no payload.
 	Whole uint64
 
@@ -119,7 +116,6 @@ func (r *Replica) report() Report {
 		Check:    r.latestCheck(),
 
 		StateDamaged: r.machine.damaged,
-		Health:       r.health,
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/logitx/internal/health"
 )
 
 func TestFailover(t *testing.T) {
@@ -105,33 +103,6 @@ func TestALeaderThatKeepsBeingStoppedHandsOver(t *testing.T) {
 			w.fail("stalls", "the leader kept the lead")
 		}
 		w.awaitAnswers(time.Second, others...)
-	})
-}
-
-func TestTheLeadLeavesASlowNodeForOneThatIsWell(t *testing.T) {
-	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
-		slow := health.Report{Verdict: health.Verdict{Cause: health.Link}}
-		others[0].process.do(func() { others[0].process.replica.ShareHealth(slow) })
-		w.run(200 * ms)
-		leader.process.do(func() { leader.process.replica.ShareHealth(slow) })
-		if !w.runUntil(500*ms, func() bool { return others[1].process.replica.Leads() }) {
-			w.fail("slow", "the node that is well did not get the lead")
-		}
-	})
-}
-
-func TestALeaderKeepsTheLeadIfEveryNodeIsStarved(t *testing.T) {
-	eachSeed(t, 3, ms, func(w *world, leader *node, _ []*node) {
-		for _, n := range w.nodes {
-			n.process.do(func() { n.process.replica.ShareHealth(health.Report{Delays: health.Delays{Processor: 300 * ms}}) })
-		}
-		w.run(200 * ms)
-		for range 20 {
-			leader.process.do(func() { leader.process.replica.Stalled(6) })
-			if w.run(60 * ms); !leader.process.replica.Leads() {
-				w.fail("stalls", "the lead went to a node that is no better")
-			}
-		}
 	})
 }
 
