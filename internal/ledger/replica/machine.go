@@ -110,6 +110,10 @@ func (r *Replica) trim() {
 	case index <= r.machine.durable:
 		r.log.trim(index)
 		r.saveChanges()
+	case r.machine.durable > r.log.base.Index:
+		// The log has grown past the last checkpoint. That can happen to every checkpoint, so take what this one allows.
+		r.log.trim(r.machine.durable)
+		r.saveChanges()
 	case index <= r.machine.applied && r.now >= r.machine.checkpointAfter:
 		r.machine.checkpointAfter = r.now + 20
 		r.out.Checkpoint = true
