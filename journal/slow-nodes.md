@@ -1,7 +1,27 @@
 # Slow nodes
 
-Every node measures how long work waits for its processor, its disk and its links, compares that with what its peers report, and gives one verdict on itself.
-The lead, the clients, the copying of payloads and `status` all follow that verdict, and no node counts as slow unless the others can do its work.
+We built a way to move the lead, the clients and the payloads away from a slow node, and it met the workload's goal. We then took it out again,
+because it failed two fault checks, so the problem is still open.
+
+The design is in 150e1c2 and 11af603, with torture's new faults in 11ad89d and its documentation in cf9d4e2 and 234820a. Commit 5670288 removed the code;
+reverting that brings it back. The lab's `throttle` and `starve`, and reads of payloads that wait for their sync, have stayed.
+
+## Why it was taken out
+
+Both failures were at 2b96168, on 8-core VMs that ran nothing else. Neither lost a receipt or gave a wrong label.
+
+1. **A node went on refusing after its fault had ended.** A one-way cut makes a node's links look slow. Once the cut healed, the node served its
+   probation, and refused reads as `unavailable` for over 4 s. The black-box check allows 3 s, so its rule "with no fault in force, labels and
+   content can be had" broke 172 times in the run with restores (seed 1411), and 537 times on five nodes (seed 1402). We looked at the first run's
+   log, and at only one refusal of the second. What to try: a node that has been out of touch starts again with no verdict, and a node on
+   probation refuses only as many requests as it takes to move the sites that stream to it.
+2. **A throttled leader that the majority needed stalled receipts for 8.1 s** (torture seed 940041, the only failure of its kind in 260 schedules).
+   One node of three was catching up after a rollback, and the leader's link was narrowed to 20 Mbit/s. The schedule's uploads alone come to about
+   28 Mbit/s, so the fault may be beyond what torture should ask. But receipts should then slow down rather than stop, and we did not find out why they
+   stopped. No node logged a verdict, so the same probably happens without this design. **Torture does not draw these two faults now,** and so no longer shows it.
+
+The rest of this page describes the design as it was built: every node measures how long work waits for its processor, its disk and its links,
+compares that with what its peers report, and gives one verdict on itself. The lead, the clients, the copying of payloads and `status` all follow that verdict.
 
 ## The problem
 
