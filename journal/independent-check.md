@@ -339,6 +339,26 @@ for drill in flood liar lost all_lost fork quota full; do python crosscheck/dril
 On separate VMs a power loss drops unsynced writes. With markers in memory, each node lost power in turn (one returned empty), and each was split off (one only one way). Then came a blackout,
 two clean reboots beside a dead node, the trap and a pause. With markers on a device, two nodes in turn lost power beside a dead one, and one stayed down after a blackout; a split and the trap followed.
 
+### After the last fixes
+
+Eight of those commands and the seven drills were repeated at 09b9cfd, with the same seeds, each on an 8-core VM of its own.
+**They recorded 24.5 million operations under 344 faults, and broke no rule.** The runs across separate VMs, the short runs of `flap` and `trap-wipe`,
+and reboots and claims on five nodes were not repeated. Finding 18 is still open.
+
+| run | operations | receipts | faults | longest gap | slowest refusal |
+| --- | --- | --- | --- | --- | --- |
+| 3 nodes | 2,929,222 | 362,768 | 60 | 1.46 s | 1.99 s |
+| 5 nodes | 2,506,568 | 251,718 | 62 | 1.33 s | 2.61 s |
+| 6 in 3 zones | 2,875,029 | 287,059 | 60 | 0.95 s | 2.62 s |
+| restores | 2,692,883 | 108,758 | 19 | 0.82 s | 1.96 s |
+| full disks | 1,317,063 | 124,405 | 9 | 0.26 s | no cut |
+| heavy | 6,545,001 | 897,483 | 18 | 0.77 s | 1.98 s |
+| reboots and claims, 3 nodes | 2,745,702 | 317,892 | 58 | 0.23 s | 1.06 s |
+| reboots and claims, zones | 2,856,535 | 274,788 | 58 | 0.24 s | 1.06 s |
+
+The candidate before it, 2b96168, failed two of the three runs that reached a verdict, because a node that had been cut off went on
+calling itself slow. The other runs were stopped, and [that design was taken out](slow-nodes.md#why-it-was-taken-out).
+
 ### Each promise, again
 
 Counts are over the first 22 runs. The drills' figures are from 8b33551.

@@ -79,3 +79,28 @@ After lanes and the state's new layout, on one 32-core machine with `TMPDIR=/dev
 | **5b4e251, the final code** | 200, from 343446120 | 60, from 1114135825 |
 
 On both of the last two, `failover.toml` had no violation or miss, and a longest gap of 1.38 s; nor had `storm.toml`. Torture's load is too light to have shown that a restart held back space.
+
+## With read errors, hung disks, clean reboots and the claims of status
+
+These ran on 8-core VMs that did nothing else, three or four schedules at once, with `TMPDIR=/dev/shm` and new seeds for each commit.
+
+| commit | without zones | with zones | failures |
+| --- | --- | --- | --- |
+| 452222a | 210, from 820000 | 60, from 1000820000 | none |
+| 08b739e | 180, from 830300 | 60, from 1000830000 | none |
+| 2b96168, with scored models, throttles and starved processors | 200, from 940000 | 60, from 1000940000 | 940041 and 940108 |
+| fa775fa, stopped after about 110 schedules | | | 950368 |
+| **09b9cfd**, with scored models | 200, from 960000 | 60, from 1000960000 | none |
+
+At 09b9cfd torture inflicted 76 failures that `status` had said could be survived, and 162 schedules passed through a snapshot.
+
+**Seeds 940108 and 950368 found a log that was never trimmed.** Their scenario needs a snapshot and met none. Our first guess was that it did not wait long enough.
+In fact the log was trimmed only if a checkpoint reached all the way to the part that is kept. With a short log, slow syncs and scores in the load,
+more than that was appended during every checkpoint. The log is now trimmed as far as the checkpoint allows, and each seed then passed four times of four, with snapshots.
+
+**Seed 940041 is not fixed.** A throttled leader that the majority needed stalled receipts for 8.1 s. That fault left torture together with the
+[design for slow nodes](slow-nodes.md#why-it-was-taken-out), so the last row of the table does not include it.
+
+Seven other schedules had broken the limit on gaps on a 32-core machine at a load average of 160 to 300 (seeds 8001, 8010, 8013, 8015, 8035, 8039 and 910656319).
+At 09b9cfd on quiet VMs each passed four times of four. That supports the guess that the machine was to blame, but does not prove it, since the code had changed too.
+Seed 8015 came close, with gaps of 1.9 to 2.8 s.
