@@ -18,7 +18,8 @@ Both failures were at 2b96168, on 8-core VMs that ran nothing else. Neither lost
 2. **A throttled leader that the majority needed stalled receipts for 8.1 s** (torture seed 940041, the only failure of its kind in 260 schedules).
    One node of three was catching up after a rollback, and the leader's link was narrowed to 20 Mbit/s. The schedule's uploads alone come to about
    28 Mbit/s, so the fault may be beyond what torture should ask. But receipts should then slow down rather than stop, and we did not find out why they
-   stopped. No node logged a verdict, so the same probably happens without this design. **Torture does not draw these two faults now,** and so no longer shows it.
+   stopped. The design is not the cause: without it the seed failed twice of two times, with gaps of 7.9 and 8.3 s.
+   The revert at first took these two faults out of torture too, which hid the failure. They are back, and **the seed still fails.**
 
 The rest of this page describes the design as it was built: every node measures how long work waits for its processor, its disk and its links,
 compares that with what its peers report, and gives one verdict on itself. The lead, the clients, the copying of payloads and `status` all follow that verdict.

@@ -101,6 +101,7 @@ func NewSchedule(seed uint64) Schedule {
 	}
 	if s.script == nil {
 		s.addReadErrors(nodes)
+		s.addSlowNodes(nodes)
 	}
 	s.addScoredModels()
 	if strings.Contains(s.Name, byLog) {
