@@ -4,7 +4,8 @@ We built a way to move the lead, the clients and the payloads away from a slow n
 because it failed two fault checks, so the problem is still open.
 
 The design is in 150e1c2 and 11af603, with torture's new faults in 11ad89d and its documentation in cf9d4e2 and 234820a. Commit 5670288 removed the code;
-reverting that brings it back. The lab's `throttle` and `starve`, and reads of payloads that wait for their sync, have stayed.
+reverting that brings it back. The lab's `throttle` and `starve` have stayed, in torture too. So has `Store.ViewEarly`, which finds a payload that waits
+for its sync, but its only caller went with the revert: either call it from `copies` again, or remove it.
 
 ## Why it was taken out
 
