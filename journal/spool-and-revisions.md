@@ -85,6 +85,21 @@ taken only from a node that is in it under the address that was asked.
 The Python client still ignores the placement. Following it saved a sixth of the nodes' CPU under the whole load ([zones.md](zones.md)), but a
 hospital sends 10 shards a second, and a clinic would pay a handshake with each holder.
 
+## Which models are scored
+
+The client sends the validation predictions that a waiting upload needs, whichever model they belong to, and those of the newest model first.
+It sends them once, to one node, and asks small questions meanwhile to learn whether that node still answers.
+
+It used to send each pending model's own predictions, oldest first. Outside testing found three faults in that, and we found a fourth while mending them:
+
+- After four runs offline, the generation's three scores went to models that had been replaced. The labels' mean error was 0.196, against 0.014 after three runs.
+  Skipping those models is not enough, since an old run may keep a shard that no later one has. Scoring strictly from the newest down would leave the oldest
+  with no score at all. So the newest goes first and the rest go in order, and those in between inherit.
+- A model that was replaced within one process was never scored, so a successor with no predictions of its own had nothing to inherit.
+- Predictions with a flipped bit were sent until the model was stale. And 267 kB took 97 s at 256 kbit/s, because a request with no answer is repeated at the other nodes.
+  A time-out in proportion to the size would have to guess the link's speed: too short for a slower link, or minutes at a frozen node.
+- A model that came too soon was offered again whenever the spool had run empty, which can be before every upload.
+
 ## Bugs on the way
 
 - The first search skipped models whose uploads had all been replaced, as they could not be sent again. But their answers were

@@ -30,6 +30,9 @@ _UPLOADS = """SELECT u.id, u.model, u.shard, m.revision + u.raised, m.generation
               FROM uploads u INDEXED BY pending JOIN models m ON m.id = u.model LEFT JOIN bodies b ON b.upload = u.id
               WHERE u.answer IS NULL AND u.model = :model"""
 
+_SOURCE_OF_SCORE = "(SELECT max(s.id) FROM models s WHERE s.id <= m.id AND s.validation IS NOT NULL)"
+"""The model whose score the model `m` is to have: itself, or else the last before it with validation predictions."""
+
 
 @dataclass(frozen=True)
 class Upload:
@@ -49,14 +52,13 @@ class Backlog:
         self._database = database
 
     def models(self) -> list[sqlite3.Row]:
-        """Those with pending uploads, oldest first."""
+        """Those with pending uploads, oldest first. One whose uploads have all been replaced is not `sendable`."""
+        pending = "SELECT 1 FROM uploads u INDEXED BY pending {} WHERE u.model = m.id AND u.answer IS NULL"
         with self._database.read() as db:
             return db.execute(
-                """SELECT id, revision, fixed, generation, positives, validation_set,
-                          validation IS NOT NULL AND NOT scored AS unscored
-                   FROM models m
-                   WHERE EXISTS (SELECT 1 FROM uploads INDEXED BY pending WHERE model = m.id AND answer IS NULL)
-                   ORDER BY id"""
+                f"""SELECT id, fixed, generation,
+                           EXISTS ({pending.format("CROSS JOIN bodies ON upload = u.id")}) AS sendable
+                    FROM models m WHERE EXISTS ({pending.format("")}) ORDER BY id"""
             ).fetchall()
 
     def unfixed(self, limit: int) -> list[sqlite3.Row]:
@@ -77,9 +79,24 @@ class Backlog:
                 if answer["known"]:
                     db.execute("UPDATE uploads SET sent = 1, doubt = 1 WHERE model = ? AND answer IS NULL", (model,))
 
-    def validation(self, model: int) -> bytes:
+    def to_score_for(self, model: int) -> sqlite3.Row | None:
+        """The model whose score this one is to have, unless it has been scored. It need have no uploads itself."""
         with self._database.read() as db:
-            return bytes(db.execute("SELECT validation FROM models WHERE id = ?", (model,)).fetchone()[0])
+            row: sqlite3.Row | None = db.execute(
+                f"""SELECT id, revision, generation, positives, validation_set FROM models
+                    WHERE NOT scored AND id = (SELECT {_SOURCE_OF_SCORE} FROM models m WHERE m.id = ?)""",
+                (model,),
+            ).fetchone()
+        return row
+
+    def validation(self, model: int) -> bytes | None:
+        """If the disk has damaged the predictions, they are dropped, and the model is like one that never had any."""
+        with self._database.write() as db:
+            sealed = bytes(db.execute("SELECT validation FROM models WHERE id = ?", (model,)).fetchone()[0])
+            if is_intact(sealed):
+                return sealed
+            db.execute("UPDATE models SET validation = NULL WHERE id = ?", (model,))
+            return None
 
     def scored(self, model: int) -> None:
         with self._database.write() as db:
@@ -136,20 +153,27 @@ class Backlog:
             notes.put(db, "losses_handled", losses)
 
     def trim(self) -> None:
-        """Forgets old answers, but never a pending upload, a shard's newest receipt or a model not yet numbered."""
+        """Forgets old answers, but never a pending upload, a shard's newest receipt or a model not yet numbered.
+
+        Validation predictions stay while a model that may still send something is to have their score.
+        """
         with self._database.write() as db:
             (newest,) = db.execute("SELECT coalesce(max(id), 0) FROM uploads").fetchone()
             old = "DELETE FROM uploads WHERE id <= ? AND answer IS NOT NULL AND id NOT IN (SELECT upload FROM bodies)"
             db.execute(old + " AND returned", (newest - KEEP_ANSWERS,))
             if dropped := db.execute(old, (newest - KEEP_UNRETURNED,)).rowcount:
                 log.warning("forgot %d old answers that flush() was never asked for", dropped)
-            idle = (
-                "id <= (SELECT max(id) FROM models) - ? AND NOT EXISTS (SELECT 1 FROM uploads u {} model = models.id)"
-            )
-            db.execute(f"DELETE FROM models WHERE fixed AND {idle.format('WHERE')}", (KEEP_MODELS,))
-            with_bodies = idle.format("JOIN bodies ON upload = u.id WHERE")
+            is_recent = "m.id > (SELECT max(id) FROM models) - ?"
             db.execute(
-                f"UPDATE models SET validation = NULL WHERE validation IS NOT NULL AND {with_bodies}", (KEEP_MODELS,)
+                f"""UPDATE models SET validation = NULL WHERE validation IS NOT NULL AND id NOT IN (
+                        SELECT coalesce({_SOURCE_OF_SCORE}, 0) FROM models m WHERE {is_recent}
+                        OR EXISTS (SELECT 1 FROM uploads u JOIN bodies ON upload = u.id WHERE u.model = m.id))""",
+                (KEEP_MODELS,),
+            )
+            db.execute(
+                f"""DELETE FROM models AS m WHERE fixed AND validation IS NULL AND NOT {is_recent}
+                    AND NOT EXISTS (SELECT 1 FROM uploads WHERE model = m.id)""",
+                (KEEP_MODELS,),
             )
 
 

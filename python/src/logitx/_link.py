@@ -11,8 +11,8 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,6 +26,10 @@ from ._pace import Pace, backoff_s
 
 _BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
 _SMALL_BYTES = 4096
+_POLL_S = 0.05
+"""How soon a request that waits notices that the link has been closed."""
+_SLOWEST_BYTES_PER_S = 1600
+"""A node gives up on a body that arrives more slowly."""
 _WITH_ADDRESSES = ("/site", "/models", "/shards")
 
 T = TypeVar("T")
@@ -92,7 +96,7 @@ class Link:
                 threading.Thread(target=attempt, args=(idle.popleft(),), daemon=True).start()
                 next_start = now + self.pace.patience_s()
             try:
-                node, outcome = outcomes.get(timeout=min(deadline - now, 0.05))
+                node, outcome = outcomes.get(timeout=min(deadline - now, _POLL_S))
             except queue.Empty:
                 continue
             if isinstance(outcome, httpx.Response):
@@ -109,6 +113,39 @@ class Link:
             raise errors.get(self.node, errors[node])
         why = "; ".join(map(str, errors.values())) or "timed out"
         raise UnreachableError(f"no node answered: {why}", _wait_s(errors.values()))
+
+    def put(self, path: str, frame: bytes, params: Mapping[str, str]) -> httpx.Response:
+        """Sends one frame to one node, however long the link takes over it.
+
+        Buffers on the way hide how far a body has come, so a long silence says nothing about the node. Repeating the
+        body elsewhere, as `ask` does, would only divide the link. Small requests show whether the node still answers.
+        """
+        node, headers = self.node, {"Content-Type": MEDIA_UPLOADS}
+        timeout_s = self._limit_s() + len(frame) / _SLOWEST_BYTES_PER_S
+        outcome: Future[httpx.Response] = Future()
+
+        def attempt() -> None:
+            try:
+                with self._failures(node):
+                    url = node + self._prefix + path
+                    response = self._http.put(url, content=frame, params=params, headers=headers, timeout=timeout_s)
+                    _check(response)
+                outcome.set_result(response)
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=attempt, daemon=True).start()
+        heard_at = time.monotonic()
+        while not wait([outcome], timeout=_POLL_S).done:
+            if self._closed.is_set():
+                raise UnreachableError("the client is closed")
+            if self.node != node:
+                raise SilenceError(f"{httpx.URL(node).netloc.decode()}: another node answers in its place")
+            if time.monotonic() - heard_at > self.pace.patience_s():
+                with suppress(_Overloaded):
+                    self.ask("GET", "/generation")
+                heard_at = time.monotonic()
+        return outcome.result()
 
     def upload(self, node: str, frames: bytes) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""

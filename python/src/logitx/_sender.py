@@ -17,7 +17,7 @@ from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
 from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
-from ._frames import MEDIA_UPLOADS, frame
+from ._frames import frame
 from ._lanes import Lanes
 from ._link import Link, SilenceError, is_verdict
 from ._pace import backoff_s
@@ -53,7 +53,7 @@ class Sender:
         self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
         self._adviser = adviser
         self._inherited_in: dict[int, int] = {}
-        """For each pending model that was not scored because it came too soon, the generation in which that was."""
+        """For each model that was not scored because it came too soon, the generation in which that was."""
         self._backlog = Backlog(spool.database)
         self._must_ask_about_losses = self._backlog.has_receipts()
         """True until the first attempt to learn the site's standing has ended, if there are receipts to lose."""
@@ -124,11 +124,10 @@ class Sender:
         # While a lane is open, an upload in doubt may simply be on its way.
         if not self._lanes.open and any(self._look_up(model) for model in models):
             return True
-        if self._lanes.open < self._link.pace.lanes() and any(self._send(model) for model in models):
+        if self._lanes.open < self._link.pace.lanes() and self._send_next(models):
             return True
         if not models:
             self._failures = 0
-            self._inherited_in.clear()
         return False
 
     def _collect(self) -> None:
@@ -205,12 +204,26 @@ class Sender:
             self._standing_at = -math.inf  # it has changed
         return True
 
-    def _send(self, model: sqlite3.Row) -> bool:
-        if self._is_hopeless(model):
+    def _send_next(self, models: list[sqlite3.Row]) -> bool:
+        """Uploads go oldest first. But a generation has few scores, so the newest model has its score before all."""
+        sendable = [model for model in models if model["sendable"] and not self._is_hopeless(model)]
+        if not sendable:
             return False
-        if model["unscored"] and self._inherited_in.get(model["id"], 0) < self._standing["generation"]:
-            self._send_validation(model)
-            return True
+        return self._score_for(sendable[-1]) or any(self._score_for(m) or self._send_uploads(m) for m in sendable)
+
+    def _score_for(self, model: sqlite3.Row) -> bool:
+        """Offers the predictions whose score this model is to have. False if there is no need."""
+        source = self._backlog.to_score_for(model["id"])
+        if source is None or self._is_hopeless(source):
+            return False
+        generation = self._standing["generation"]
+        self._inherited_in = {earlier: when for earlier, when in self._inherited_in.items() if when >= generation}
+        if source["id"] in self._inherited_in:
+            return False
+        self._send_validation(source)
+        return True
+
+    def _send_uploads(self, model: sqlite3.Row) -> bool:
         held_back = self._blocked.held_back(self._longest_pause_s())
         uploads = self._backlog.take(model["id"], self._link.pace.batch(), held_back)
         if uploads:
@@ -220,15 +233,13 @@ class Sender:
     def _send_validation(self, model: sqlite3.Row) -> None:
         """The model's uploads go ahead whatever the answer is: with its own score, an inherited one, or none."""
         revision = model["revision"]
-        content = frame(self._classes, 0, revision, model["generation"], self._backlog.validation(model["id"]))
+        sealed = self._backlog.validation(model["id"])
+        if sealed is None:
+            log.warning("revision %d was not scored: the spool's copy of its validation_logits is damaged", revision)
+            return
+        content = frame(self._classes, 0, revision, model["generation"], sealed)
         try:
-            answer = self._link.ask(
-                "PUT",
-                f"/revisions/{revision}/validation",
-                params={"set": model["validation_set"]},
-                content=content,
-                headers={"Content-Type": MEDIA_UPLOADS},
-            )
+            answer = self._link.put(f"/revisions/{revision}/validation", content, {"set": model["validation_set"]})
         except RefusedError as error:
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
