@@ -9,7 +9,6 @@ info:
 
     `x-roles` lists who may call a route. A site's or reader's token works only in its own exchange.
     Any route that needs a token may answer 429 `overloaded`, when the token holds its share of the node's memory; send the request again.
-    Over HTTP/2, a connection with 12 requests open that have no valid token gets 429 with no body for any more.
     Answers may gain properties in a later release; a client should ignore those that it does not know.
 servers:
   - url: https://{node}

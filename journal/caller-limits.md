@@ -14,16 +14,13 @@ labels took 2.5 GB. (Those are earlier experiments, which we did not repeat in t
 ## What we chose
 
 **Connections.** Each port keeps an estimate for every connection that no token protects: a little while it is silent, more once it has begun a
-handshake, twenty times the bytes that it has sent and that may still be parsed in memory, and a lump for its streams if it speaks HTTP/2. The estimates share a limit.
-We rejected three simpler ways by reasoning, and did not measure them:
+handshake, and twenty times the bytes that it has sent and that may still be parsed in memory. The estimates share a limit.
+We rejected two simpler ways by reasoning, and did not measure them:
 
 - *A lower cap on connections.* One that is safe for the costliest connection is a few dozen, and 20,000 sites must be able to reconnect together.
   So the limit is in bytes, and it grows by one connection for each enrolled site.
 - *Always closing the oldest.* A flood of silent connections costs its sender nothing, and would push out a clinic whose handshake takes two seconds.
   So connections are grouped by address and by how far they have come, and the costliest group loses its oldest.
-- *Turning HTTP/2 off.* Our clients do not use it, but the API promises it, and HTTP/1.1 turned out to have floods of its own.
-
-Go cannot change a connection's limit on streams once it has shown a token. So every connection has 16, and the handler refuses more than 12 without a token.
 
 **Answers and bodies.** A request reserves an estimate before it builds anything, and once its answer is ready it keeps only the size of that. A token may hold half of what
 remains free. A fixed share for each token would let three or four tokens use up the budget; with this rule, n greedy tokens leave 2/(n+2) of it. A request that
@@ -35,6 +32,18 @@ Two kinds of answer are counted only once they are built, because their size is 
 1,600 bytes a second after its first minute, where one byte a minute used to be enough. `internal/api/deadlines_test.go` plays a clinic against both on a simulated clock.
 The longer deadlines were tried once by hand on a real node: a body that never came was given up after 60 s, a stalled stream of the dashboard was reset after 120 s,
 and idle connections of both protocols were closed after 300 s.
+
+## Only HTTP/1.1
+
+We first kept HTTP/2 because the API promised it, although neither of our clients speaks it. That was a mistake. It needed a limit on streams, a second one on streams without a token,
+a count of unanswered pings, an idle timer of our own, and [an overdraft](#a-node-that-knows-no-token) with turns to parse. All of that is deleted, and the memory for connections without a token
+went from 48 MiB to 80 MiB in the overdraft's place. A browser now opens a few connections for the dashboard, and a client that offers both protocols gets HTTP/1.1.
+
+With 96 MiB and nothing else changed, three of the ported floods failed, with 418 to 493 MB. The estimates had been too low all along, and the smaller limit had hidden that. An answer that is not read
+holds about as much again as its connection. And a header that arrives behind another request is parsed from a buffer, for which nothing was charged. Now a request that is being served is charged for its answer and its
+real header, and not for its body. A connection without a token goes on being charged for what may be in its buffers.
+
+The sections below on what went wrong are from the time of HTTP/2, and show what it would take to bring it back.
 
 ## The floods
 
@@ -118,8 +127,8 @@ An independent check found that a node with an empty disk closed honest sites' c
 and knows of no site, so all of them shared 48 MiB, which is 31 HTTP/2 connections with a request open. In `cmd/logitx/empty_disk_test.go`, 634 sites begin three uploads each at such a node.
 Of the 1,902 requests, 1,871 had no refusal over HTTP/2, and 31 over HTTP/1.1. Now all have one.
 
-A larger limit would not do: by the estimates those sites need 1 GB, and a stranger could really take it. So when a node meets a token that it cannot judge, its port gets an *overdraft*
-for a minute. It then goes by the measured memory of the process, and returns to the estimates as soon as that reaches 192 MiB. A node whose own state is larger than that gets no overdraft.
+A larger limit would not do while we served HTTP/2: by the estimates those sites needed 1 GB, and a stranger could really take it. So when a node met a token that it could not judge, its port got an *overdraft*
+for a minute, and went by the measured memory of the process up to 192 MiB. Without HTTP/2 those sites fit in 80 MiB, and the overdraft is gone.
 
 Our first overdraft failed under 1,200 cheap connections that all turned costly at once: the node took 511 MB. We guessed that too many connections parsed at the same time, and made them
 take turns. That alone did not help, and the worst of nine runs took 846 MB. Connections that had been closed went on to parse what they had already read. With that stopped too, nine runs took 250 to 305 MB.

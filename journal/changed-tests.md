@@ -212,6 +212,31 @@ and torture, up to 2b96168. None weakens a test. They were judged by reading, an
   The shared 32-core machine had a load of 160 to 300, and 22 of 22 schedules passed at a load of 110. No limit was changed. But passing on a quieter
   machine does not show that the load was the cause, so these count as failures that have not been explained.
 
+## The ports from HTTP/2 to HTTP/1.1
+
+None of these tests had failed. The nodes [stopped serving HTTP/2](caller-limits.md#only-http11), so each test that spoke it was ported, or removed if it had
+an HTTP/1.1 twin or tested code that is gone. The floods' limits are unchanged: 400 MB, and 5 s for an honest answer. An HTTP/2 connection could hold 16 requests open and
+an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 times the connections. **This list is its author's, and awaits an independent check.**
+
+| test | what became of it | why |
+| --- | --- | --- |
+| eight floods "zero window, ..." (no token, ever new connections, unknown token, labels twice, version lists, the largest shard, exports) | They are "unread answers, ...", with the same tokens and paths. 6,400 connections (1,600 for the largest shard) each send 32 requests and read nothing. | A full TCP window stalls an answer as a zero stream window did. That is 204,800 requests, against 100,000. Each flood must reach the same limit as before, except that `anonymous_streams` is gone, and the first must reach `public_connections`. |
+| three floods "zero window, declared trailers ..." | They are "declared trailers ...": a chunked request that declares 3,500 trailers and sends no body. | HTTP/1.1 has no compression table, so the second keeps only its ever new connections and the ordinary request that comes first. |
+| "pings with unread replies" | It is "unread answers that net/http gives by itself": `OPTIONS *`, on 4,000 connections and not 1,000. | That is the request which no handler sees. 1,000 such connections would reach no limit. |
+| two floods "rapid resets" | A thousand requests are sent, and the connection is reset. | That is the only way to cancel a request in HTTP/1.1. |
+| "unfinished HTTP/2 frames of a megabyte" | It is "unfinished lines of a megabyte". | The request line is the unit that net/http would buffer. |
+| "idle connections" | The 12,000 connections finish a handshake and send no preface. | |
+| every flood that finishes a handshake | Its TLS records have the full size from the first one on. One flood is new: "unfinished headers in one record with a request". | A large record is read whole, so that a header can hide behind a request. |
+| the honest "reader over HTTP/2" in every flood | Removed. | "A reader of labels" makes the same request on a new connection. |
+| "the dashboard loads with no token" | It asks for all files at once, on as many connections. The check that there are at most 12 files is gone. | So is the limit. |
+| the floods at a node with an empty disk | The same ports. The first two have 12,000 connections, not 4,000 and 1,000. The cheap connections that turn costly are 1,600, not 1,200. | 12,000 is what the open-file limit of the test allows, and seven times what the port holds. 1,600 cheap ones just fit. |
+| `TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason`, `TestSlowReadersLeaveRoomForAnExport`, `TestUploadsOverHTTP`, `TestACutOffNodeEndsTheRequestsThatItHasBegun`, and the five tests in `api/deadlines_test.go` | Each ran over both protocols. The HTTP/2 half is removed, and the other is unchanged. | |
+| `TestTheLargestReadsAreServedToATokenThatAsksForNothingElse` | Its 16 calls at once use 16 connections, not one. | HTTP/2 only saved it handshakes. |
+| "http2 takes one small window" and "http2 does not reset the stream right behind the refusal" | They are "a sender that listens gets the whole refusal before its body is read". It allows 512 KiB of 7 MiB to be sent, not 70 KiB. | The sockets' buffers take the place of the window. The 250 ms are checked by the HTTP/1.1 test beside it, as before. |
+| `TestAnOverdraftEndsWhenMemoryIsReallyUsed`, and the two tests of the idle timer | Removed with their code. | net/http's own idle timer is used again. |
+| `TestSitesThatHangUpTogetherDoNotPauseThePort` | The port forgets each connection, which is never closed. The assertion is the same. | Handlers are no longer counted. In HTTP/1.1 a connection is closed only once its handler has ended. |
+| crosscheck: half of the busy exchange's sites, the brief exchange's callers, the passing readers and the probes' site `a` | They speak HTTP/1.1, like its other clients. The reset of a stream is no longer told from the close of a connection. | No rule of the judge changed. The brief exchange's tokens still share connections, but one request after another. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -1,5 +1,7 @@
 # A refusal has to get through
 
+HTTP/2 was still served when this was written. [It no longer is.](caller-limits.md#only-http11)
+
 ## The problem
 
 P4 gives a cut-off node 5 s to refuse. The [independent check](independent-check.md) of 4db530c saw 80 uploads take longer, some over 8 s,

@@ -81,27 +81,25 @@ func (r *floodRig) expectRefusal(transport *http.Transport) error {
 func TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason(t *testing.T) {
 	rig := newEmptyRig(newDesk(t))
 	admin := must(config.LoadCredentials(rig.file("admin.json")))
-	for _, protocol := range []string{"HTTP/1.1", "HTTP/2"} {
-		rig.startEmpty()
-		var unanswered atomic.Int64
-		var sites sync.WaitGroup
-		for range floodSites {
-			transport := &http.Transport{TLSClientConfig: must(client.TLSConfig(admin)), ForceAttemptHTTP2: protocol == "HTTP/2"}
-			t.Cleanup(transport.CloseIdleConnections)
-			sites.Go(func() {
-				const attempts = 3
-				for range attempts {
-					err := rig.expectRefusal(transport)
-					if err != nil && unanswered.Add(1) == 1 {
-						t.Errorf("over %s, the first request without a refusal: %v", protocol, err)
-					}
+	rig.startEmpty()
+	var unanswered atomic.Int64
+	var sites sync.WaitGroup
+	for range floodSites {
+		transport := &http.Transport{TLSClientConfig: must(client.TLSConfig(admin))}
+		t.Cleanup(transport.CloseIdleConnections)
+		sites.Go(func() {
+			const attempts = 3
+			for range attempts {
+				err := rig.expectRefusal(transport)
+				if err != nil && unanswered.Add(1) == 1 {
+					t.Errorf("the first request without a refusal: %v", err)
 				}
-			})
-		}
-		sites.Wait()
-		if unanswered.Load() > 0 {
-			t.Errorf("over %s, %d requests had no refusal", protocol, unanswered.Load())
-		}
+			}
+		})
+	}
+	sites.Wait()
+	if unanswered.Load() > 0 {
+		t.Errorf("%d requests had no refusal", unanswered.Load())
 	}
 	if strings.Contains(rig.read("node1.log"), "public_connections") {
 		t.Error("the node closed connections to make room")
@@ -113,21 +111,20 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 	rig := newEmptyRig(anotherDesk(t))
 	token := wire.NewToken()
 	for _, f := range []flood{
-		{name: "zero window", connections: 4000, abuse: func(f *flooder) { f.stallStreams(token, longList) }},
-		{name: "declared trailers", connections: 1000, churns: true, abuse: func(f *flooder) { f.stallWithIndexedTrailers(token) }},
+		{name: "unread answers", connections: 12_000, abuse: func(f *flooder) { f.leaveUnread(token, longList) }},
+		{name: "declared trailers", connections: 12_000, churns: true, abuse: func(f *flooder) { f.declareTrailersAfter(token) }},
 		{name: "unfinished headers", connections: 2000, abuse: func(f *flooder) {
-			f.send(f.http1(), request("GET", longList, token, 0), "GET / HTTP/1.1\r\n", manyFields)
+			f.send(f.secure(), request("GET", longList, token, 0), "GET / HTTP/1.1\r\n", manyFields)
 		}},
-		{name: "cheap connections that all turn costly at once", connections: 1200, abuse: func(f *flooder) {
+		{name: "cheap connections that all turn costly at once", connections: 1600, abuse: func(f *flooder) {
 			var cheap []net.Conn
 			for range f.keep {
-				c := f.http2()
-				f.send(c, string(http2Frame(http2Headers, endStreamAndHeaders, 1, http2Get(token, longList))))
+				c := f.secure()
+				f.send(c, request("GET", longList, token, 0))
 				cheap = append(cheap, c)
 			}
-			frames := indexedTrailers()
 			for _, c := range cheap {
-				f.send(c, frames)
+				f.send(c, manyTrailers)
 			}
 		}},
 	} {
@@ -149,18 +146,4 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 			}
 		})
 	}
-}
-
-// indexedTrailers are the streams after a connection's first. They take few bytes to send and the most memory to hold.
-func indexedTrailers() string {
-	const addToTable, newestInTable = 0x40, 0x80 | 62
-	plain := http2Get("", "/healthz", "connection", "close")
-	first := http2Get("", "/healthz", "connection", "close", "trailer", strings.Join(shortNames(1330), ","))
-	first[len(plain)] = addToTable
-	later := append(plain, newestInTable)
-	frames := http2Frame(http2Headers, endStreamAndHeaders, 3, first)
-	for i := range uint32(14) {
-		frames = append(frames, http2Frame(http2Headers, endStreamAndHeaders, 2*i+5, later)...)
-	}
-	return string(frames)
 }

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -59,8 +58,8 @@ func shortNames(count int) (names []string) {
 
 var (
 	manyFields = strings.Join(shortNames(3000), ":\r\n") + ":\r\n"
-	// manyTrailers goes with a field that HTTP/2 forbids, so that net/http answers without calling a handler.
-	manyTrailers = []string{"trailer", strings.Join(shortNames(3500), ","), "connection", "close"}
+	// manyTrailers is a request that declares thousands of trailers, and whose body never comes.
+	manyTrailers = "POST /healthz HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\nTrailer: " + strings.Join(shortNames(3500), ",") + "\r\n\r\n"
 	// emptyLookups is just under the limit on a body, and has 349,001 elements.
 	emptyLookups = `{"uploads":[` + strings.Repeat("{},", 349_000) + "{}]}"
 	mostLookups  = `{"uploads":[` + strings.Repeat("{},", wire.MaxLookups-1) + "{}]}"
@@ -72,71 +71,69 @@ var (
 )
 
 var floods = []flood{
-	{name: "zero window, no token", connections: 400, limit: "anonymous_streams",
-		abuse: func(f *flooder) { f.stallStreams("", dashboardFile) }},
-	{name: "zero window, no token, ever new connections", connections: 400, churns: true, limit: "public_connections",
-		abuse: func(f *flooder) { f.stallStreams("", dashboardFile) }},
-	{name: "zero window, unknown token", connections: 400, limit: "public_connections",
-		abuse: func(f *flooder) { f.stallStreams(wire.NewToken(), longList) }},
-	{name: "zero window, labels, a reader", connections: 400, limit: "buffers",
-		abuse: func(f *flooder) { f.stallStreams(f.reader.Token, allLabels) }},
-	{name: "zero window, labels, a site", connections: 400, limit: "buffers",
-		abuse: func(f *flooder) { f.stallStreams(f.site.Token, allLabels) }},
-	{name: "zero window, version lists", connections: 400, limit: "buffers",
-		abuse: func(f *flooder) { f.stallStreams(f.reader.Token, longList) }},
-	{name: "zero window, the largest shard as JSON", connections: 100, limit: "buffers",
-		abuse: func(f *flooder) { f.stallStreams(f.largeReader.Token, "/v1/exchanges/large/shards/0") }},
-	{name: "zero window, exports", connections: 400,
-		abuse: func(f *flooder) { f.stallStreams(f.largeReader.Token, "/v1/exchanges/large/export") }},
-	{name: "zero window, declared trailers", connections: 400, limit: "public_connections",
-		abuse: func(f *flooder) { f.stallStreams("", "/healthz", manyTrailers...) }},
-	{name: "zero window, declared trailers from the compression table", connections: 400, churns: true, limit: "public_connections",
-		abuse: func(f *flooder) { f.stallWithIndexedTrailers("") }},
-	{name: "zero window, declared trailers after a token", connections: 400, churns: true, limit: "public_connections",
-		abuse: func(f *flooder) { f.stallWithIndexedTrailers(f.reader.Token) }},
-	{name: "pings with unread replies", connections: 1000, limit: "public_connections",
-		abuse: func(f *flooder) {
-			f.send(f.http2(), strings.Repeat(string(http2Frame(http2Ping, 0, 0, make([]byte, 8))), 18_000))
-		}},
+	{name: "unread answers, no token", connections: 6400, limit: "public_connections",
+		abuse: func(f *flooder) { f.leaveUnread("", dashboardFile) }},
+	{name: "unread answers, no token, ever new connections", connections: 6400, churns: true, limit: "public_connections",
+		abuse: func(f *flooder) { f.leaveUnread("", dashboardFile) }},
+	{name: "unread answers, unknown token", connections: 6400, limit: "public_connections",
+		abuse: func(f *flooder) { f.leaveUnread(wire.NewToken(), longList) }},
+	{name: "unread answers, labels, a reader", connections: 6400, limit: "buffers",
+		abuse: func(f *flooder) { f.leaveUnread(f.reader.Token, allLabels) }},
+	{name: "unread answers, labels, a site", connections: 6400, limit: "buffers",
+		abuse: func(f *flooder) { f.leaveUnread(f.site.Token, allLabels) }},
+	{name: "unread answers, version lists", connections: 6400, limit: "buffers",
+		abuse: func(f *flooder) { f.leaveUnread(f.reader.Token, longList) }},
+	{name: "unread answers, the largest shard as JSON", connections: 1600, limit: "buffers",
+		abuse: func(f *flooder) { f.leaveUnread(f.largeReader.Token, "/v1/exchanges/large/shards/0") }},
+	{name: "unread answers, exports", connections: 6400,
+		abuse: func(f *flooder) { f.leaveUnread(f.largeReader.Token, "/v1/exchanges/large/export") }},
+	{name: "declared trailers", connections: 6400, limit: "public_connections",
+		abuse: func(f *flooder) { f.send(f.secure(), manyTrailers) }},
+	{name: "declared trailers, ever new connections", connections: 6400, churns: true, limit: "public_connections",
+		abuse: func(f *flooder) { f.declareTrailersAfter("") }},
+	{name: "declared trailers after a token", connections: 6400, churns: true, limit: "public_connections",
+		abuse: func(f *flooder) { f.declareTrailersAfter(f.reader.Token) }},
+	{name: "unread answers that net/http gives by itself", connections: 4000, limit: "public_connections",
+		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat("OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n", 2000)) }},
 	{name: "rapid resets", connections: 400, churns: true,
-		abuse: func(f *flooder) { f.resetStreams("", dashboardFile) }},
+		abuse: func(f *flooder) { f.askAndReset("", dashboardFile) }},
 	{name: "rapid resets, labels", connections: 100, churns: true,
-		abuse: func(f *flooder) { f.resetStreams(f.reader.Token, allLabels) }},
-	{name: "unfinished HTTP/2 frames of a megabyte", connections: 1000,
-		abuse: func(f *flooder) {
-			const unknownType = 0xff
-			whole := http2Frame(unknownType, 0, 0, make([]byte, 1<<20))
-			f.send(f.http2(), string(whole[:len(whole)-1]))
-		}},
+		abuse: func(f *flooder) { f.askAndReset(f.reader.Token, allLabels) }},
+	{name: "unfinished lines of a megabyte", connections: 1000,
+		abuse: func(f *flooder) { f.send(f.secure(), "GET /", strings.Repeat("x", 1<<20)) }},
 	{name: "pipelined and unread, no token", connections: 3000, limit: "public_connections",
-		abuse: func(f *flooder) { f.send(f.http1(), strings.Repeat(request("GET", dashboardFile, "", 0), 100)) }},
+		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat(request("GET", dashboardFile, "", 0), 100)) }},
 	{name: "pipelined and unread, labels", connections: 1000, limit: "buffers",
-		abuse: func(f *flooder) { f.send(f.http1(), strings.Repeat(request("GET", allLabels, f.reader.Token, 0), 8)) }},
+		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat(request("GET", allLabels, f.reader.Token, 0), 8)) }},
 	{name: "JSON bodies that stop short", connections: 1000, limit: "buffers",
-		abuse: func(f *flooder) { f.send(f.http1(), request("POST", lookups, f.site.Token, 1<<20), emptyLookups) }},
+		abuse: func(f *flooder) { f.send(f.secure(), request("POST", lookups, f.site.Token, 1<<20), emptyLookups) }},
 	{name: "JSON bodies of empty elements", connections: 200, churns: true,
 		abuse: func(f *flooder) {
-			f.send(f.http1(), request("POST", lookups, f.site.Token, len(emptyLookups)), emptyLookups)
+			f.send(f.secure(), request("POST", lookups, f.site.Token, len(emptyLookups)), emptyLookups)
 		}},
 	{name: "lookups with unread answers", connections: 1000, limit: "buffers",
 		abuse: func(f *flooder) {
-			f.send(f.http1(), strings.Repeat(request("POST", lookups, f.site.Token, len(mostLookups))+mostLookups, 4))
+			f.send(f.secure(), strings.Repeat(request("POST", lookups, f.site.Token, len(mostLookups))+mostLookups, 4))
 		}},
 	{name: "packed frames that inflate", connections: 100, churns: true,
 		abuse: func(f *flooder) {
 			const neverEnds = 1 << 40
-			f.send(f.http1(), request("POST", "/v1/exchanges/large/uploads", f.largeSite.Token, neverEnds), inflatingFrames())
+			f.send(f.secure(), request("POST", "/v1/exchanges/large/uploads", f.largeSite.Token, neverEnds), inflatingFrames())
 		}},
 	{name: "unfinished headers of many fields", connections: 4000, limit: "public_connections",
-		abuse: func(f *flooder) { f.send(f.http1(), "GET / HTTP/1.1\r\n", manyFields) }},
+		abuse: func(f *flooder) { f.send(f.secure(), "GET / HTTP/1.1\r\n", manyFields) }},
 	{name: "unfinished headers after a token", connections: 4000, limit: "public_connections",
 		abuse: func(f *flooder) {
-			f.send(f.http1(), request("GET", "/v1/exchanges/x/generation", f.reader.Token, 0), "GET / HTTP/1.1\r\n", manyFields)
+			f.send(f.secure(), request("GET", "/v1/exchanges/x/generation", f.reader.Token, 0), "GET / HTTP/1.1\r\n", manyFields)
+		}},
+	{name: "unfinished headers in one record with a request", connections: 4000, limit: "public_connections",
+		abuse: func(f *flooder) {
+			f.send(f.secure(), request("GET", "/healthz", "", 0)+"GET / HTTP/1.1\r\n"+manyFields)
 		}},
 	{name: "unfinished hellos", connections: 8000, limit: "public_connections",
 		abuse: func(f *flooder) { f.send(f.dial(f.public), unfinishedHello) }},
 	{name: "idle connections", connections: 12_000, limit: "public_connections",
-		abuse: func(f *flooder) { f.http2() }},
+		abuse: func(f *flooder) { f.secure() }},
 	{name: "silent connections to every port, past the open-file limit", connections: 3000, churns: true,
 		openFiles: 1024, restartsPeers: true, limit: "public_connections",
 		abuse: func(f *flooder) { f.dial([]string{f.public, f.peer, f.monitor}[f.opened%3]) }},
@@ -211,13 +208,12 @@ func (f *flooder) dial(address string) net.Conn {
 	return c
 }
 
-func (f *flooder) secure(protocol string) net.Conn {
-	c := tls.Client(f.dial(f.public), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
+// secure returns a connection to the public port whose handshake is over.
+func (f *flooder) secure() *tls.Conn {
+	c := tls.Client(f.dial(f.public), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 	_ = c.Handshake()
 	return c
 }
-
-func (f *flooder) http1() net.Conn { return f.secure("http/1.1") }
 
 // send gives up soon on a node that has stopped reading, to get on with the next connection.
 func (f *flooder) send(c net.Conn, parts ...string) {
@@ -251,81 +247,19 @@ func (f *flooder) sayHello(address string) {
 	_ = tls.Client(deaf{f.dial(address)}, &tls.Config{InsecureSkipVerify: true}).Handshake()
 }
 
-// These are the types of HTTP/2's frames. The frames are written by hand, since no client library would misbehave so.
-const (
-	http2Headers  = 1
-	http2Reset    = 3
-	http2Settings = 4
-	http2Ping     = 6
-)
-
-func http2Frame(kind, flags byte, stream uint32, payload []byte) []byte {
-	head := binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind))
-	head = binary.BigEndian.AppendUint32(append(head, flags), stream)
-	return append(head, payload...)
+// leaveUnread asks for a path many times on one connection, and takes none of the answers.
+func (f *flooder) leaveUnread(token, path string) {
+	f.send(f.secure(), strings.Repeat(request("GET", path, token, 0), 32))
 }
 
-// http2 opens a connection whose streams have a flow-control window of 0, so that no answer's body can be sent.
-func (f *flooder) http2() net.Conn {
-	const initialWindowSize = 4
-	c := f.secure("h2")
-	f.send(c, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", string(http2Frame(http2Settings, 0, 0, []byte{0, initialWindowSize, 0, 0, 0, 0})))
-	return c
+// declareTrailersAfter sends manyTrailers behind an ordinary request.
+func (f *flooder) declareTrailersAfter(token string) {
+	f.send(f.secure(), request("GET", "/v1/exchanges/x/generation", token, 0)+manyTrailers)
 }
 
-// http2Get encodes the fields of a GET as literals. Further fields are given as names and values in turn.
-func http2Get(token, path string, more ...string) (block []byte) {
-	const longString = 127
-	fields := []string{":method", "GET", ":scheme", "https", ":authority", "x", ":path", path, "authorization", "Bearer " + token}
-	for i, s := range append(fields, more...) {
-		if i%2 == 0 {
-			block = append(block, 0)
-		}
-		block = append(block, byte(min(len(s), longString)))
-		if len(s) >= longString {
-			block = binary.AppendUvarint(block, uint64(len(s)-longString))
-		}
-		block = append(block, s...)
-	}
-	return block
-}
-
-const endStreamAndHeaders = 0x1 | 0x4
-
-// stallStreams asks for a path on as many streams as Go allows by default, and takes none of the answers.
-func (f *flooder) stallStreams(token, path string, more ...string) {
-	block := http2Get(token, path, more...)
-	var frames bytes.Buffer
-	for i := range uint32(250) {
-		frames.Write(http2Frame(http2Headers, endStreamAndHeaders, 2*i+1, block))
-	}
-	f.send(f.http2(), frames.String())
-}
-
-// stallWithIndexedTrailers sends a long list of trailers once, into the table of header compression. After that,
-// one byte in each request stands for the list.
-func (f *flooder) stallWithIndexedTrailers(token string) {
-	const addToTable, newestInTable = 0x40, 0x80 | 62
-	plain := http2Get("", "/healthz", "connection", "close")
-	first := http2Get("", "/healthz", "connection", "close", "trailer", strings.Join(shortNames(1330), ","))
-	first[len(plain)] = addToTable
-	later := append(plain, newestInTable)
-	frames := http2Frame(http2Headers, endStreamAndHeaders, 1, http2Get(token, "/v1/exchanges/x/generation"))
-	frames = append(frames, http2Frame(http2Headers, endStreamAndHeaders, 3, first)...)
-	for i := range uint32(31) {
-		frames = append(frames, http2Frame(http2Headers, endStreamAndHeaders, 2*i+5, later)...)
-	}
-	f.send(f.http2(), string(frames))
-}
-
-// resetStreams asks for a path a thousand times, and cancels each request at once.
-func (f *flooder) resetStreams(token, path string) {
-	const cancel = 8
-	block := http2Get(token, path)
-	var frames bytes.Buffer
-	for i := range uint32(1000) {
-		frames.Write(http2Frame(http2Headers, endStreamAndHeaders, 2*i+1, block))
-		frames.Write(http2Frame(http2Reset, 0, 2*i+1, []byte{0, 0, 0, cancel}))
-	}
-	f.send(f.http2(), frames.String())
+// askAndReset asks for a path a thousand times, and resets the connection at once.
+func (f *flooder) askAndReset(token, path string) {
+	c := f.secure()
+	f.send(c, strings.Repeat(request("GET", path, token, 0), 1000))
+	c.NetConn().Close()
 }

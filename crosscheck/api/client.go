@@ -51,15 +51,15 @@ func Open(path string) (*Client, error) {
 	if err := json.Unmarshal(data, &c); err != nil {
 		return nil, fmt.Errorf("reading %s: %w", path, err)
 	}
-	return c.As(c.Token, false), nil
+	return c.As(c.Token), nil
 }
 
 // As gives a client with another token and connections of its own.
-func (c *Client) As(token string, http2 bool) *Client {
+func (c *Client) As(token string) *Client {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.CA))
 	return &Client{c.Addresses, c.CA, token, &http.Client{Timeout: Patience, Transport: &http.Transport{
-		TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: http2,
+		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		MaxIdleConnsPerHost: 128, IdleConnTimeout: 10 * time.Second,
 	}}}
 }
@@ -69,7 +69,7 @@ func (c *Client) Sharing(token string) *Client { return &Client{c.Addresses, c.C
 
 // Patient gives a client for long answers, with connections of its own.
 func (c *Client) Patient() *Client {
-	patient := c.As(c.Token, false)
+	patient := c.As(c.Token)
 	patient.http.Timeout = 2 * time.Minute
 	return patient
 }

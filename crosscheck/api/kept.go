@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strings"
 	"sync/atomic"
 )
 
@@ -23,8 +22,8 @@ func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 	if err == nil || !reused.Load() || begun.Load() {
 		return response, err
 	}
-	// Neither a timeout nor the reset of one HTTP/2 stream, whose type net/http keeps to itself, is a close.
-	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() || strings.Contains(err.Error(), "stream error") {
+	// A timeout is not a close.
+	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
 		return nil, err
 	}
 	return nil, fmt.Errorf("%w: %w", ErrKeptClosed, err)
@@ -32,6 +31,6 @@ func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 
 // Afresh gives the same client with no connections yet, and a function that closes those it made.
 func (c *Client) Afresh() (*Client, func()) {
-	fresh := c.As(c.Token, c.http.Transport.(*http.Transport).ForceAttemptHTTP2)
+	fresh := c.As(c.Token)
 	return fresh, fresh.http.CloseIdleConnections
 }

@@ -19,7 +19,7 @@ func TestOnlyTheSilentCloseOfAKeptConnectionIsMarked(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	c := (&Client{Addresses: []string{server.URL}}).As("", false)
+	c := (&Client{Addresses: []string{server.URL}}).As("")
 	marked := func(c *Client, path string) bool {
 		_, err := c.Do(0, "POST", path, strings.NewReader(""))
 		return errors.Is(err, ErrKeptClosed)

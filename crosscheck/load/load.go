@@ -63,13 +63,13 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 		}
 		l.clocks[i].Store(1)
 		l.listed[i] = newListed(x.Shards)
-		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"), i == record.Brief)
+		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"))
 		for site := range x.Sites {
 			token := admin.TokenOf(x.Name, record.SiteName(site))
 			if i == record.Brief {
 				l.sites[i] = append(l.sites[i], l.readers[i].Sharing(token))
 			} else {
-				l.sites[i] = append(l.sites[i], admin.As(token, i == record.Busy && site%2 == 0))
+				l.sites[i] = append(l.sites[i], admin.As(token))
 			}
 		}
 	}

@@ -137,7 +137,7 @@ func (l *Load) playTokens(ctx context.Context) {
 	x := l.Record.Exchanges[record.Busy].Name
 	for n := 0; rest(ctx, l.options.Period/2); n++ {
 		name := fmt.Sprint("passing-", n)
-		reader := l.admin.As(l.admin.TokenOf(x, name), true)
+		reader := l.admin.As(l.admin.TokenOf(x, name))
 		try := func(kind string) {
 			done := make(chan error, l.Record.Nodes)
 			for node := range l.Record.Nodes {

@@ -88,7 +88,7 @@ func (t *trial) create(settings api.Object) {
 		return errors.Join(t.admin.JSON(node, "POST", "/v1/exchanges", all, nil),
 			t.admin.Enrol(node, t.name, "site", "a", "b"), t.admin.Enrol(node, t.name, "reader", "reader"))
 	}))
-	as := func(name string) *api.Client { return t.admin.As(t.admin.TokenOf(t.name, name), name == "a") }
+	as := func(name string) *api.Client { return t.admin.As(t.admin.TokenOf(t.name, name)) }
 	t.a, t.b, t.reader = as("a"), as("b"), as("reader")
 }
 

@@ -12,7 +12,7 @@ func roles(t *trial) {
 	other.create(nil)
 	t.want("an upload", t.send(t.a, frame(0, 1, 1)), "0:1:a")
 	callers := map[string]*api.Client{"owner": t.a, "site": t.b, "reader": t.reader, "admin": t.admin,
-		"foreigner": other.a, "stranger": t.admin.As("unknown", false)}
+		"foreigner": other.a, "stranger": t.admin.As("unknown")}
 	receipt := "/receipts/" + t.name + ":0:1:a"
 	for route, allowed := range map[string]string{
 		"/shards/0": "owner site reader admin", "/shards/0/versions/1": "owner site reader admin",
@@ -58,5 +58,5 @@ func revokedWhileOpen(t *trial) {
 	t.want("after the enrolment is repeated", t.send(t.a, frame(0, 3, 1)), "bad_token")
 	t.want("the receipt from before stays", t.newest(0).Number, 1)
 	t.amend("a", api.Object{"token_hash": api.Digest([]byte(t.a.Token + "2"))})
-	t.want("a retry with a new token", t.send(t.a.As(t.a.Token+"2", false), frame(0, 1, 1)), "0:1:a")
+	t.want("a retry with a new token", t.send(t.a.As(t.a.Token+"2"), frame(0, 1, 1)), "0:1:a")
 }

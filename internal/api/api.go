@@ -19,9 +19,8 @@ import (
 // API serves one node.
 type API struct {
 	Metrics *metrics.Metrics
-	// MemoryHits counts the requests that were refused for lack of memory, and StreamHits those that
-	// were dropped because their connection had too many without a token.
-	MemoryHits, StreamHits guard.Hits
+	// MemoryHits counts the requests that were refused for lack of memory.
+	MemoryHits guard.Hits
 
 	memory *admit.Memory
 	node   *node.Node
@@ -136,21 +135,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// A cache between us and a reader would make versions go back.
 	w.Header()["Cache-Control"] = noCache
-	if r.ProtoMajor == 1 || a.hasKnownToken(r) {
-		a.mux.ServeHTTP(w, r)
-		return
-	}
-	if !guard.BeginAnonymous(r.Context()) {
-		// A refusal with a body would wait for the caller to read it, and be one more open stream.
-		a.StreamHits.Add(r.RemoteAddr)
-		w.Header().Set("Retry-After", "1")
-		w.WriteHeader(http.StatusTooManyRequests)
-		return
-	}
-	defer guard.EndAnonymous(r.Context())
 	a.mux.ServeHTTP(w, r)
-	// A short answer would otherwise be sent after the request has stopped counting.
-	_ = http.NewResponseController(w).Flush()
 }
 
 var noCache = []string{"private, no-cache"}

@@ -49,16 +49,6 @@ func bearerToken(r *http.Request) string {
 	return token
 }
 
-// hasKnownToken asks only this node's own state. It decides how a request is counted, and never what it may do.
-func (a *API) hasKnownToken(r *http.Request) bool {
-	token := bearerToken(r)
-	if token == "" {
-		return false
-	}
-	_, known := a.node.Known(wire.HashToken(token))
-	return known
-}
-
 // authenticate looks at the address only once a token is unknown here, so failures never count against a valid one.
 func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principal, error) {
 	p, known := a.node.Known(hash)
@@ -67,16 +57,10 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 			a.logins.Hold(r.Context(), guard.MaxDelay)
 			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
 		}
-		if a.node.EnrolledSites() == 0 {
-			// This is said before asking the cluster, because all the sites may call while that takes its time.
-			guard.CannotJudge(r.Context())
-		}
 		var err error
 		if p, err = a.node.Authenticate(hash); err != nil {
 			if wire.IsRefusal(err, wire.BadToken) {
 				a.failed(r)
-			} else {
-				guard.CannotJudge(r.Context())
 			}
 			return p, err
 		}

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// Window is how much of a body a sender may have on its way before the node can refuse it.
-	// A cut-off node refuses thousands.
-	Window = 64 << 10
+	// smallBodyBytes is the most that is likely to be on its way already when a request is refused.
+	smallBodyBytes = 64 << 10
 	// timeToHangUp is how long a refused sender has to read its refusal and go, before its body is read after all.
 	timeToHangUp = 250 * time.Millisecond
 )
@@ -66,7 +65,7 @@ func (b *patientBody) renewDeadlines() {
 	b.renewed = now
 	b.behind = max(now.Sub(b.began)-timeFor(b.received), 0)
 	_ = b.rc.SetReadDeadline(now.Add(b.patience + b.slack() - b.behind))
-	// HTTP/2 resets a stream at its write deadline even if nothing is being written.
+	// A body may take longer than WriteTimeout, and what is written after it must not find the deadline passed.
 	_ = b.rc.SetWriteDeadline(now.Add(WriteTimeout))
 }
 
@@ -99,15 +98,12 @@ func (b *patientBody) drain() {
 // dismiss follows the refusal of a whole request. It keeps the body off the link, where it would hold up other
 // refusals and the retries at other nodes. Left unread, it waits on the sender's side.
 func (b *patientBody) dismiss() {
-	if size := b.r.ContentLength; 0 < size && size <= Window {
+	if size := b.r.ContentLength; 0 < size && size <= smallBodyBytes {
 		b.drain()
 		return
 	}
 	_ = b.rc.Flush()
 	pace.Sleep(b.r.Context(), timeToHangUp)
-	if b.r.ProtoMajor != 1 {
-		return // which resets the stream. Had we done so at once, curl would have dropped the refusal's text.
-	}
 	// A sender that has hung up answers our last word with a reset, and drops the rest.
 	// One that has not is still sending, and reads only afterwards.
 	guard.CloseWrite(b.r.Context())
@@ -116,7 +112,7 @@ func (b *patientBody) dismiss() {
 
 // abandon lets a response that has begun end at once, though more of the body may be on its way.
 func (b *patientBody) abandon() {
-	if b.over || b.r.ProtoMajor != 1 {
+	if b.over {
 		return
 	}
 	_ = b.rc.SetReadDeadline(time.Now())

@@ -23,7 +23,7 @@ func largeExchange(t *testing.T) (context.Context, *client.Client) {
 	x := need(admin.CreateExchange(ctx, wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: uint32(shape.Items)}}))
 	site := admin.NewCredentials(wire.RoleSite, "ann", x)
 	need(admin.EnrolSites(ctx, "x", []wire.Enrolment{{Name: site.Name, TokenHash: wire.HashToken(site.Token)}}))
-	r := &uploadRig{t: t, site: site, http: httpClient(site, false)}
+	r := &uploadRig{t: t, site: site, http: httpClient(site)}
 	for shard := range uint32(shards) {
 		for r.upload(0, frame(shard, 1, shape, 0, wire.Plain))[0] != "1" {
 			need(0, ctx.Err())
@@ -39,14 +39,14 @@ func need[T any](v T, err error) T {
 	return v
 }
 
-func httpClient(c wire.Credentials, http2 bool) *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: need(client.TLSConfig(c)), ForceAttemptHTTP2: http2}}
+func httpClient(c wire.Credentials) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: need(client.TLSConfig(c))}}
 }
 
 // begin asks for a long answer, and reads none of it.
-func begin(ctx context.Context, t *testing.T, admin *client.Client, path string, http2 bool) io.Reader {
+func begin(ctx context.Context, t *testing.T, admin *client.Client, path string) io.Reader {
 	t.Helper()
-	resp := need(httpClient(admin.Credentials(), http2).Do(need(admin.NewRequest(ctx, 0, http.MethodGet, path, nil))))
+	resp := need(httpClient(admin.Credentials()).Do(need(admin.NewRequest(ctx, 0, http.MethodGet, path, nil))))
 	t.Cleanup(func() { resp.Body.Close() })
 	if resp.StatusCode != http.StatusOK {
 		t.Fatalf("%s: %s", path, need(io.ReadAll(resp.Body)))
@@ -68,30 +68,27 @@ func readParts(r io.Reader, media string) error {
 
 func TestSlowReadersLeaveRoomForAnExport(t *testing.T) {
 	const path = "/v1/exchanges/x/export"
-	for protocol, http2 := range map[string]bool{"http1": false, "http2": true} {
-		t.Run(protocol, func(t *testing.T) {
-			ctx, admin := largeExchange(t)
-			slow := []io.Reader{begin(ctx, t, admin, path, http2), begin(ctx, t, admin, path, http2), begin(ctx, t, admin, path, http2)}
-			if err := admin.Download(ctx, path, time.Minute, func(r io.Reader) error { return readParts(r, wire.MediaExport) }); err != nil {
-				t.Fatalf("beside slow readers: %v", err)
-			}
-			whole := 0
-			for _, r := range slow {
-				if readParts(r, wire.MediaExport) == nil {
-					whole++
-				}
-			}
-			if whole != 2 {
-				t.Errorf("%d of the slow readers got their exports", whole)
-			}
-		})
+	ctx, admin := largeExchange(t)
+	slow := []io.Reader{begin(ctx, t, admin, path), begin(ctx, t, admin, path), begin(ctx, t, admin, path)}
+	if err := admin.Download(ctx, path, time.Minute, func(r io.Reader) error { return readParts(r, wire.MediaExport) }); err != nil {
+		t.Fatalf("beside slow readers: %v", err)
+	}
+	whole := 0
+	for _, r := range slow {
+		if readParts(r, wire.MediaExport) == nil {
+			whole++
+		}
+	}
+	if whole != 2 {
+		t.Errorf("%d of the slow readers got their exports", whole)
 	}
 }
+
 func TestAReplacedTokenEndsWhatItBegan(t *testing.T) {
 	ctx, admin := largeExchange(t)
 	open := map[string]io.Reader{
-		wire.MediaBackup: begin(ctx, t, admin, "/v1/backup", false),
-		wire.MediaExport: begin(ctx, t, admin, "/v1/exchanges/x/export", false),
+		wire.MediaBackup: begin(ctx, t, admin, "/v1/backup"),
+		wire.MediaExport: begin(ctx, t, admin, "/v1/exchanges/x/export"),
 	}
 	if err := admin.RotateAdmin(ctx, wire.HashToken(wire.NewToken())); err != nil && !wire.IsRefusal(err, wire.BadToken) {
 		t.Fatal(err)

@@ -35,39 +35,32 @@ func (l pipeListener) dial(context.Context, string, string) (net.Conn, error) {
 	return near, nil
 }
 
-// overBothProtocols runs a caller against a handler. It checks whether the handler failed, and that it ended in time.
-func overBothProtocols(t *testing.T, handle func(http.ResponseWriter, *http.Request) error, call func(*http.Client), fails bool, within time.Duration) {
-	for name, http2 := range map[string]bool{"http1": false, "http2": true} {
-		scenario := func(t *testing.T) {
-			protocols := new(http.Protocols)
-			protocols.SetHTTP1(!http2)
-			protocols.SetUnencryptedHTTP2(http2)
-			ended := make(chan error, 1)
-			server := &http.Server{
-				Handler:      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ended <- handle(w, r) }),
-				ReadTimeout:  ReadTimeout,
-				WriteTimeout: WriteTimeout,
-				Protocols:    protocols,
-			}
-			listener := make(pipeListener)
-			go func() { _ = server.Serve(listener) }()
-			transport := &http.Transport{DialContext: listener.dial, Protocols: protocols, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: Window}}
-			go call(&http.Client{Transport: transport})
-			select {
-			case err := <-ended:
-				if (err != nil) != fails {
-					t.Errorf("the handler ended with the error %v", err)
-				}
-			case <-time.After(within):
-				t.Errorf("the handler is still running after %v", within)
-			}
-			time.Sleep(time.Minute) // for the caller to take the last of its answer
-			_ = server.Close()
-			time.Sleep(time.Hour) // for the caller to give up
-			transport.CloseIdleConnections()
+// overPipe runs a caller against a handler. It checks whether the handler failed, and that it ended in time.
+func overPipe(t *testing.T, handle func(http.ResponseWriter, *http.Request) error, call func(*http.Client), fails bool, within time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		ended := make(chan error, 1)
+		server := &http.Server{
+			Handler:      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ended <- handle(w, r) }),
+			ReadTimeout:  ReadTimeout,
+			WriteTimeout: WriteTimeout,
 		}
-		t.Run(name, func(t *testing.T) { synctest.Test(t, scenario) })
-	}
+		listener := make(pipeListener)
+		go func() { _ = server.Serve(listener) }()
+		transport := &http.Transport{DialContext: listener.dial}
+		go call(&http.Client{Transport: transport})
+		select {
+		case err := <-ended:
+			if (err != nil) != fails {
+				t.Errorf("the handler ended with the error %v", err)
+			}
+		case <-time.After(within):
+			t.Errorf("the handler is still running after %v", within)
+		}
+		time.Sleep(time.Minute) // for the caller to take the last of its answer
+		_ = server.Close()
+		time.Sleep(time.Hour) // for the caller to give up
+		transport.CloseIdleConnections()
+	})
 }
 
 // slowLink carries so many bytes a second, and after each stallEvery bytes it carries nothing for stall.
@@ -129,22 +122,22 @@ func takeBody(w http.ResponseWriter, r *http.Request) error {
 
 func TestAClinicGetsAnAnswerThatTakesAnHour(t *testing.T) {
 	read := func(body io.Reader) { _, _ = io.Copy(io.Discard, clinicLink(body)) }
-	overBothProtocols(t, sendLongAnswer, get(read), false, 2*time.Hour)
+	overPipe(t, sendLongAnswer, get(read), false, 2*time.Hour)
 }
 
 func TestACallerThatStopsReadingIsDroppedHoweverLongItsAnswer(t *testing.T) {
 	read := func(io.Reader) { time.Sleep(30 * time.Minute) }
-	overBothProtocols(t, sendLongAnswer, get(read), true, 90*time.Second)
+	overPipe(t, sendLongAnswer, get(read), true, 90*time.Second)
 }
 
 func TestAClinicCanSendTheLargestBody(t *testing.T) {
 	body := func() io.Reader { return clinicLink(io.LimitReader(zeros{}, maxSiteBody)) }
-	overBothProtocols(t, takeBody, post(body), false, time.Hour)
+	overPipe(t, takeBody, post(body), false, time.Hour)
 }
 
 func TestABodyThatTricklesIsCutOff(t *testing.T) {
 	body := func() io.Reader { return &slowLink{Reader: zeros{}, bytesPerS: 10, stallEvery: 1 << 30} }
-	overBothProtocols(t, takeBody, post(body), true, 90*time.Second)
+	overPipe(t, takeBody, post(body), true, 90*time.Second)
 }
 
 func TestAStreamOfOccasionalFramesStaysOpen(t *testing.T) {
@@ -164,5 +157,5 @@ func TestAStreamOfOccasionalFramesStaysOpen(t *testing.T) {
 		all := io.LimitReader(zeros{}, frames*frameBytes)
 		return &slowLink{Reader: all, bytesPerS: frameBytes, stallEvery: frameBytes, stall: 50 * time.Second}
 	}
-	overBothProtocols(t, takeFrames, post(body), false, 2*time.Hour)
+	overPipe(t, takeFrames, post(body), false, 2*time.Hour)
 }

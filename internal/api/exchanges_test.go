@@ -11,8 +11,8 @@ import (
 func TestARequestThatNamesAnotherExchangeHasNoEffect(t *testing.T) {
 	t.Parallel()
 	c := cluster.StartTest(t, cluster.Options{Nodes: 1})
-	r := newUploadRig(t, c.Admin(), "own", false)
-	newUploadRig(t, c.Admin(), "other", false)
+	r := newUploadRig(t, c.Admin(), "own")
+	newUploadRig(t, c.Admin(), "other")
 
 	for name, status := range map[string]int{"other": http.StatusForbidden, "unknown": http.StatusNotFound} {
 		for route, body := range map[string]string{

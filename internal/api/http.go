@@ -47,7 +47,7 @@ func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if refusal.Reason == wire.BadToken {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
-	if r.ContentLength != 0 && r.ProtoMajor == 1 {
+	if r.ContentLength != 0 {
 		// Else net/http would first read on in the body, and a stream's sender is waiting for us.
 		h.Set("Connection", "close")
 	}

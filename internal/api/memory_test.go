@@ -44,7 +44,9 @@ func TestTheLargestReadsAreServedToATokenThatAsksForNothingElse(t *testing.T) {
 		content := wire.NewContent(1, bytes.Repeat([]byte{1}, shape.Classes), make([]byte, shape.Values()))
 		frames = wire.AppendFrame(frames, wire.Frame{Shard: shard, Revision: 1, Content: content}, shape.Classes, wire.Plain)
 	}
-	connections := httpClient(admin.Credentials(), true)
+	const callsAtOnce = 16
+	connections := httpClient(admin.Credentials())
+	connections.Transport.(*http.Transport).MaxIdleConnsPerHost = callsAtOnce
 	call := func(token, method, path string, body []byte) (int, []byte) {
 		request := need(admin.NewRequest(ctx, 0, method, "/v1/exchanges/x"+path, bytes.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -53,7 +55,7 @@ func TestTheLargestReadsAreServedToATokenThatAsksForNothingElse(t *testing.T) {
 		return response.StatusCode, need(io.ReadAll(response.Body))
 	}
 	var uploading errgroup.Group
-	uploading.SetLimit(16)
+	uploading.SetLimit(callsAtOnce)
 	for _, site := range credentials {
 		uploading.Go(func() error {
 			for receipts := 0; receipts < shards; {

@@ -82,7 +82,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return refusal
 	}
 	defer admitted.Close()
-	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 always is
+	_ = http.NewResponseController(w).EnableFullDuplex() // answers leave while frames still arrive
 	w.Header().Set("Content-Type", wire.MediaAnswers)
 	w.Header().Set("X-Accel-Buffering", "no")
 

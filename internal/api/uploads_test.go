@@ -31,7 +31,7 @@ type uploadRig struct {
 
 var rigShape = wire.Shape{Classes: 2, Items: 100}
 
-func newUploadRig(t *testing.T, admin wire.Credentials, name string, http2 bool) *uploadRig {
+func newUploadRig(t *testing.T, admin wire.Credentials, name string) *uploadRig {
 	c, err := client.New(admin, client.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -49,8 +49,7 @@ func newUploadRig(t *testing.T, admin wire.Credentials, name string, http2 bool)
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.NextProtos = nil
-	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: http2}}
+	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
 	t.Cleanup(r.http.CloseIdleConnections)
 	return r
 }
@@ -113,10 +112,8 @@ func bomb() []byte {
 
 func TestUploadsOverHTTP(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 3}).Admin()
-	for _, protocol := range []string{"http1", "http2"} {
-		t.Run("bad input over "+protocol, func(t *testing.T) { badInput(t, newUploadRig(t, admin, protocol, protocol == "http2")) })
-	}
-	t.Run("retries and reads", func(t *testing.T) { retriesAndReads(t, newUploadRig(t, admin, "reads", false)) })
+	t.Run("bad input", func(t *testing.T) { badInput(t, newUploadRig(t, admin, "bad")) })
+	t.Run("retries and reads", func(t *testing.T) { retriesAndReads(t, newUploadRig(t, admin, "reads")) })
 }
 
 func badInput(t *testing.T, r *uploadRig) {
@@ -188,7 +185,7 @@ func retriesAndReads(t *testing.T, r *uploadRig) {
 		"/revisions/2/receipts":                        `"id":"reads:0:1:ann"`,
 		"/revisions/3/receipts":                        `"answers":[]`,
 		"/site":                                        `"highest_revision":4`,
-		"/v1/exchanges/http1/shards/0?list=1":          `"forbidden"`,
+		"/v1/exchanges/bad/shards/0?list=1":            `"forbidden"`,
 	} {
 		if _, body := r.do(2, "GET", path, nil); !strings.Contains(string(body), want) {
 			t.Errorf("%s: got %.300s, want %s", path, body, want)

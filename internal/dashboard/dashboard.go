@@ -1,7 +1,5 @@
 // Package dashboard serves the page that docs/dashboard.md describes. The files hold no data: the page logs in with an
 // administrator's token and uses the ordinary API, so there is no cookie to steal or to forge requests with.
-//
-// A browser may ask for all the files at once, so there must be no more of them than guard.MaxAnonymousStreams.
 package dashboard
 
 import (

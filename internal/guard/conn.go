@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,22 +16,16 @@ const (
 	silentBytes = 12 << 10
 	// ConnectionBytes adds the state of TLS, the buffers, and a request of ordinary size.
 	ConnectionBytes = 48 << 10
+	// answerBytes is added while a request is served: a deeper stack, and the buffers of an answer that is not being read.
+	answerBytes = 48 << 10
 	// What a caller sends grows by up to parsedGrowth when it is parsed. The worst case is a header of many short fields.
 	parsedGrowth = 20
 	// Received bytes are charged in whole steps, so that a handshake and an ordinary request cost nothing more.
 	receivedStep = 2 << 10
-	// maxParsedBytes is the most that is charged for them. Beyond it, what is read is a body, and is not kept.
+	// maxParsedBytes is the most that is charged for them. Neither a hello nor a header can grow beyond it.
 	maxParsedBytes = 1 << 20
-	// With streams open it is more, since each of them keeps its own header.
-	maxParsedStreamsBytes = MaxStreams * MaxHeaderBytes * parsedGrowth
-	// streamBytes is one open request. An ordinary one takes a third of this. One whose header is the whole table of
-	// HTTP/2's compression, for which a few bytes on the wire can stand, takes half as much again.
-	streamBytes = 96 << 10
-	// streamsBytes is charged to an HTTP/2 connection as soon as it has one stream open. We cannot count its streams,
-	// because net/http answers some of them without calling a handler.
-	streamsBytes = MaxStreams * streamBytes
-	// handlerBytes is a request that has a token, beside what it reserves for its answer.
-	handlerBytes = 32 << 10
+	// maxReadAheadBytes is how much of the next request may have been read by the time one ends.
+	maxReadAheadBytes = 32 << 10
 	// From heavyBytes on, a connection is no longer grouped with those that behave as an honest newcomer does.
 	heavyBytes = 4 * ConnectionBytes
 )
@@ -59,37 +52,22 @@ type Conn struct {
 	protected atomic.Bool
 	// vouched is set by the first valid token, whether or not that could protect the connection.
 	vouched atomic.Bool
-	// greeted is set once an HTTP/2 connection has sent its preface.
-	greeted atomic.Bool
 	// received is how many bytes have been read since the connection last had nothing in memory.
 	received atomic.Int64
-	// unanswered rises with what is read and falls, to no less than 0, with what is written.
-	// It bounds the replies that HTTP/2 has queued for a caller that sends pings and does not read.
-	unanswered atomic.Int64
-	// users is the number of handlers that run, and one more until Close is called. At 0 the memory is free.
-	users     atomic.Int32
-	closeOnce sync.Once
-	// anonymous is how many requests are being served that have shown no valid token.
-	anonymous atomic.Int32
 	// turns is where to give back the handshake's turn, while it has one.
 	turns atomic.Pointer[chan struct{}]
-	// parsing ends the connection's turn to parse, while it has one.
-	parsing atomic.Pointer[func()]
-	// isHTTP1 is set once a request has shown that the connection has no streams.
-	isHTTP1 atomic.Bool
-
-	idle idleTimer
 
 	// The rest is guarded by the port's lock.
-	stage      stage
-	hasStreams bool
-	token      wire.Digest
-	trusted    bool
-	forgotten  bool
-	group      *group // nil if it is protected or forgotten
-	place      *list.Element
-	charged    int64
-	lingering  int64
+	stage stage
+	// headerBytes is the size of the header of the request that is being served, and 0 between requests.
+	headerBytes int64
+	token       wire.Digest
+	trusted     bool
+	forgotten   bool
+	group       *group // nil if it is protected or forgotten
+	place       *list.Element
+	charged     int64
+	lingering   int64
 	// restingPlace is nil unless the connection is in the port's list of resting ones.
 	restingPlace *list.Element
 	restingSince time.Time
@@ -113,11 +91,15 @@ func (c *Conn) cost() int64 {
 	if c.stage == silent {
 		return silentBytes
 	}
-	parsed := c.received.Load() / receivedStep * receivedStep * parsedGrowth
-	if c.hasStreams {
-		return ConnectionBytes + min(max(parsed, streamsBytes), maxParsedStreamsBytes)
+	if c.headerBytes > 0 {
+		// What else has been received is not parsed meanwhile. If it is a body, the route reserves memory for it.
+		return ConnectionBytes + answerBytes + parsedBytes(c.headerBytes)
 	}
-	return ConnectionBytes + min(parsed, maxParsedBytes)
+	return ConnectionBytes + parsedBytes(c.received.Load())
+}
+
+func parsedBytes(received int64) int64 {
+	return min(received/receivedStep*receivedStep*parsedGrowth, maxParsedBytes)
 }
 
 func (c *Conn) groupKey() groupKey {
@@ -131,20 +113,15 @@ func (c *Conn) groupKey() groupKey {
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
-	c.endTurnToParse()
 	n, err := c.Conn.Read(b)
 	if n == 0 || c.protected.Load() {
 		return n, err
 	}
-	c.unanswered.Add(int64(n))
 	after := c.received.Add(int64(n))
 	before := after - int64(n)
-	costRose := before/receivedStep != after/receivedStep && before*parsedGrowth < maxParsedStreamsBytes
+	costRose := before/receivedStep != after/receivedStep && before*parsedGrowth < maxParsedBytes
 	if before == 0 || costRose {
 		c.port.update(c, func() { c.stage = max(c.stage, greeting) })
-	}
-	if c.port.overdrawn.Load() {
-		c.awaitTurnToParse()
 	}
 	if c.isClosed() {
 		// Parsing what was read would take the memory that closing was to free. The socket may still be open for a
@@ -157,23 +134,16 @@ func (c *Conn) Read(b []byte) (int, error) {
 
 func (c *Conn) Write(b []byte) (int, error) {
 	c.endTurn()
-	n, err := c.Conn.Write(b)
-	if !c.protected.Load() {
-		// Only one goroutine writes at a time, and a read meanwhile can only raise the count.
-		c.unanswered.Add(-min(int64(n), c.unanswered.Load()))
-	}
-	return n, err
+	return c.Conn.Write(b)
 }
 
-// Close gives the connection's place back to the port.
+// Close gives the connection's place back to the port. Its user calls it last of all, so its memory is then free.
 func (c *Conn) Close() error {
 	c.endTurn()
-	c.endTurnToParse()
 	c.port.mu.Lock()
 	c.port.forget(c)
+	c.port.linger(c, 0)
 	c.port.mu.Unlock()
-	c.idle.end()
-	c.closeOnce.Do(c.leave)
 	return c.Conn.Close()
 }
 
@@ -183,15 +153,6 @@ func (c *Conn) isClosed() bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// leave ends one use of the connection.
-func (c *Conn) leave() {
-	if c.users.Add(-1) == 0 {
-		c.port.mu.Lock()
-		defer c.port.mu.Unlock()
-		c.port.linger(c, 0)
 	}
 }
 

@@ -47,7 +47,7 @@ func TestStrangersCannotShutASiteOut(t *testing.T) {
 	}))
 	port := Limit(s.Listener, Limits{Connections: 3, Bytes: 1 << 30})
 	s.Listener = port
-	Attach(s.Config, time.Hour)
+	Attach(s.Config)
 	s.Start()
 	defer s.Close()
 	dial := func() net.Conn {

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -49,11 +48,6 @@ type Port struct {
 	// Evictions counts the connections that were closed to make room.
 	Evictions Hits
 
-	// overdrawn is true while bytes is over its limit, which only an overdraft allows.
-	overdrawn atomic.Bool
-	// parsers has an element for each connection that has a turn to parse.
-	parsers chan struct{}
-
 	mu     sync.Mutex
 	limits Limits
 	open   int
@@ -68,8 +62,7 @@ type Port struct {
 	costliest groupHeap
 	protected map[wire.Digest]int
 	// resting has the idle connections that have had an answer and shown no valid token. The longest idle is first.
-	resting   list.List
-	overdraft overdraft
+	resting list.List
 }
 
 // groupKey has either a token, or an address and a stage.
@@ -93,8 +86,6 @@ func Limit(inner net.Listener, limits Limits) *Port {
 		limits:    limits,
 		groups:    map[groupKey]*group{},
 		protected: map[wire.Digest]int{},
-		parsers:   make(chan struct{}, overdraftParsers),
-		overdraft: overdraft{measure: memoryInUse},
 	}
 }
 
@@ -119,7 +110,6 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: raw, port: p, address: subnetOf(raw.RemoteAddr().String()), closed: make(chan struct{})}
-	c.users.Store(1)
 	p.update(c, func() { p.open++ })
 	return c, nil
 }
@@ -145,7 +135,6 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		p.forget(oldest)
 		evicted = append(evicted, oldest)
 	}
-	p.overdrawn.Store(p.bytes > p.limits.Bytes)
 	grew = c.charged > before
 	p.mu.Unlock()
 	for _, oldest := range evicted {
@@ -156,10 +145,7 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 }
 
 func (p *Port) lacksRoom() bool {
-	if p.open > p.limits.Connections {
-		return true
-	}
-	return p.bytes > p.limits.Bytes && !p.overdraft.holds()
+	return p.open > p.limits.Connections || p.bytes > p.limits.Bytes
 }
 
 // nextToClose does not put off every connection that has a request open. A flood keeps its requests open, so that would
@@ -183,13 +169,6 @@ func (p *Port) beginRest(c *Conn) {
 	}
 }
 
-// wake records that a connection has a request again.
-func (p *Port) wake(c *Conn) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stopResting(c)
-}
-
 func (p *Port) stopResting(c *Conn) {
 	if c.restingPlace != nil {
 		p.resting.Remove(c.restingPlace)
@@ -197,18 +176,11 @@ func (p *Port) stopResting(c *Conn) {
 	}
 }
 
-func (p *Port) allowOverdraft() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.overdraft.extend()
-}
-
 func (p *Port) awaitDrained(c *Conn) {
 	p.mu.Lock()
 	drained := p.drained
-	mustPause := drained != nil && !p.overdraft.holds()
 	p.mu.Unlock()
-	if !mustPause {
+	if drained == nil {
 		return
 	}
 	select {
@@ -216,27 +188,6 @@ func (p *Port) awaitDrained(c *Conn) {
 	case <-c.closed:
 	case <-time.After(maxPause):
 	}
-}
-
-// openStreams charges an HTTP/2 connection for its streams, before the first is opened. Only a few dozen such charges fit,
-// and an honest caller needs its own just for the moment that it takes to show a token. So it waits briefly for room, and
-// a crowd of honest callers takes turns. The wait is short because, under a flood, waiting only brings its eviction nearer.
-// For the same reason it does not pause once it has been charged.
-func (p *Port) openStreams(c *Conn) {
-	const maxWait = 40 * time.Millisecond
-	const lookEvery = 4 * time.Millisecond
-	for giveUp := time.Now().Add(maxWait); time.Now().Before(giveUp) && !p.hasRoomForStreams(); {
-		time.Sleep(lookEvery)
-	}
-	p.awaitDrained(c)
-	p.apply(c, func() { c.hasStreams = true })
-}
-
-// hasRoomForStreams leaves a quarter of the limit for the connections that arrive meanwhile.
-func (p *Port) hasRoomForStreams() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.bytes+streamsBytes <= p.limits.Bytes/4*3 || p.overdraft.holds()
 }
 
 // linger sets how much memory a forgotten connection still holds.
@@ -306,11 +257,9 @@ func (p *Port) forget(c *Conn) {
 	c.forgotten = true
 	close(c.closed)
 	p.stopResting(c)
-	// A protected connection's first handler is not counted. In a failover every site hangs up on one that is waiting
+	// A protected connection is charged nothing. In a failover every site hangs up on a request that is waiting
 	// for the ledger, and that must not make the port pause just as they all connect again.
-	const itselfAndOneHandler = 2
-	furtherHandlers := max(int64(c.users.Load())-itselfAndOneHandler, 0)
-	p.linger(c, max(c.charged, furtherHandlers*handlerBytes))
+	p.linger(c, c.charged)
 	p.leaveGroup(c)
 	if c.trusted {
 		return

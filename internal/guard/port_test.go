@@ -156,32 +156,10 @@ func TestSitesThatHangUpTogetherDoNotPauseThePort(t *testing.T) {
 		for site := range byte(200) {
 			c := r.connect(carrier, helloBytes)
 			c.Vouch(wire.Digest{1, site})
-			c.users.Add(1) // a handler, which outlives the connection
-			defer c.leave()
-			c.Close()
+			r.forget(c) // and it is not closed, because its handler is still waiting
 		}
 		if paused := time.Since(began); paused != 0 {
 			t.Errorf("the port paused for %v", paused)
-		}
-	})
-}
-
-func TestAnOverdraftEndsWhenMemoryIsReallyUsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newPortRig(t, Limits{Connections: 1000, Bytes: 10 * ConnectionBytes})
-		var inUse int64
-		r.overdraft.measure = func() int64 { return inUse }
-		r.allowOverdraft()
-		for range 100 {
-			r.connect(carrier, helloBytes)
-		}
-		if hits, _ := r.Evictions.Read(); hits != 0 {
-			t.Errorf("%d connections were closed with memory to spare", hits)
-		}
-		inUse = overdraftBytes
-		_, _ = r.all[0].Read(make([]byte, 1))
-		if open, _ := r.Load(); open != 10 {
-			t.Errorf("%d connections are open with no memory to spare", open)
 		}
 	})
 }

@@ -31,8 +31,9 @@ func serveMonitor(ctx context.Context, cfg *config.Node, env Env, handler http.H
 		Handler:      handler,
 		ReadTimeout:  10 * time.Second,
 		WriteTimeout: api.WriteTimeout,
+		IdleTimeout:  2 * time.Minute,
 	}
-	guard.Attach(server, 2*time.Minute)
+	guard.Attach(server)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(port); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serving the port for monitoring: %w", err)

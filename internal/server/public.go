@@ -21,13 +21,11 @@ import (
 const (
 	// unprotectedBytes is the memory for connections that have shown no token, or more of one than it protects.
 	// Room for one more connection is added for each enrolled site, so that all of them can reconnect at once.
-	unprotectedBytes = 48 << 20
+	unprotectedBytes = 80 << 20
 	// unsentBytes is how much of an answer waits in the kernel for a slow caller.
 	unsentBytes = 128 << 10
 	// idleTimeout is long, because a new connection costs a satellite site seconds.
 	idleTimeout = 5 * time.Minute
-	// maxFrameBytes is the least that HTTP/2 allows. A connection keeps a buffer as large as its largest frame.
-	maxFrameBytes = 16 << 10
 )
 
 // servePublic serves clients until ctx ends, and returns once no request is being handled.
@@ -36,7 +34,8 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 	if err != nil {
 		return err
 	}
-	tlsConfig.Time, tlsConfig.NextProtos = env.WallClock, []string{"h2", "http/1.1"}
+	tlsConfig.Time = env.WallClock
+	tlsConfig.NextProtos = []string{"http/1.1"}
 	port, err := listen(cfg.PublicListen, guard.Limits{Connections: guard.PublicConnections(), Bytes: unprotectedBytes}, env.Log, env.WrapListener)
 	if err != nil {
 		return fmt.Errorf("opening the port for clients: %w", err)
@@ -60,16 +59,10 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 		ReadHeaderTimeout: 30 * time.Second,
 		ReadTimeout:       api.ReadTimeout,
 		WriteTimeout:      api.WriteTimeout,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:      guard.MaxStreams,
-			MaxReadFrameSize:          maxFrameBytes,
-			MaxReceiveBufferPerStream: api.Window,
-			// A stream's deadline is enforced by sending a reset, which a caller that reads nothing would hold up for ever.
-			WriteByteTimeout: api.WriteTimeout,
-		},
-		ErrorLog: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug),
 	}
-	guard.Attach(server, idleTimeout)
+	guard.Attach(server)
 	watchLimit(ctx, env.Log, handler.Metrics, "public_connections", &port.Evictions)
 	handler.Metrics.Watch(func(r metrics.Report) {
 		open, bytes := port.Load()

@@ -182,7 +182,6 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 
 	group, ctx := errgroup.WithContext(ctx)
 	watchLimit(ctx, log, face.Metrics, "peer_connections", network.Evictions())
-	watchLimit(ctx, log, face.Metrics, "anonymous_streams", &face.StreamHits)
 	watchLimit(ctx, log, face.Metrics, "buffers", &face.MemoryHits)
 	group.Go(func() error { m.Run(ctx); return nil })
 	group.Go(func() error { n.Run(ctx); return nil })
