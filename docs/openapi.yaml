@@ -1427,6 +1427,7 @@ components:
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for about two seconds on its link for the log or on that for payloads.}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
         marker_trouble: {type: string, description: "Why its rollback marker, which has gone, cannot be written again."}
+        reboot_needs: {type: array, items: {type: string}, description: The nodes without a vote that must answer before a sole voter that has lost its marker goes on.}
         disk_trouble: {type: string, description: "Names a disk that is hung, failing or very slow, and says how."}
         disk_wait_s: {type: number, description: How long the oldest unfinished write or sync has been outstanding.}
         voter: {type: boolean}

@@ -147,7 +147,7 @@ func (f *fork) recoverC() {
 	}
 
 	end(f.nodes[f.c], syscall.SIGTERM)
-	ensure(os.Rename(f.file("node%d", f.c), f.file("diverged")))
+	f.setLedgerAside(f.c, "diverged")
 	f.serve(f.c)
 	f.survives(1)
 	f.run("site revoke other --exchange xray")

@@ -53,6 +53,16 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// within is await for something that may never happen.
+func within(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil

@@ -28,6 +28,7 @@ In a cluster with zones, end HOST with @ZONE. The node takes over an even share 
 		Use: "replace NAME HOST --dir DIR", Short: "Give a node's place to a new machine at another address", Args: arguments(2),
 		Long: `Give a node's name and place to a new machine at another address, and write its file into the set-up directory.
 The old machine is out at once, dead or alive, so until the new one has caught up the cluster survives one failure fewer.
+Keep its disk until "logitx status --wait" returns.
 A new machine at the same address needs no command: start it with the old file and an empty disk.`,
 		Example: "  logitx node replace node2 lx7.example.org --dir setup",
 	}
@@ -72,8 +73,9 @@ func placeCommand(cmd *cobra.Command, replace bool) *cobra.Command {
 func removeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "remove NAME", Short: "Take a node out of the cluster, dead or alive", Args: arguments(1),
-		Long: `Take a node out of the cluster, dead or alive. That is refused if too few sound nodes would remain.
-Its certificate stays valid until it expires, so destroy its file along with its disk.
+		Long: `Take a node out of the cluster, dead or alive. That is refused if too few sound nodes would remain, and it
+waits until a majority of those that stay hold every upload. Keep the node's disk until "logitx status --wait" returns.
+Its certificate stays valid until it expires, so then destroy its file along with its disk.
 
 In a cluster with zones, the others of its zone first take over its uploads, and its vote if it has one.
 If it is alive, keep it running until "logitx status" no longer lists it.`,
@@ -106,7 +108,9 @@ func overrideCommand() *cobra.Command {
 		Long: `The last resort when the disks of a majority are lost for good: node NAME goes on as the only voter, in a new history.
 Receipts that it does not have are given up. So are uploads whose content is on no node that answers: first start
 every node whose disk may be good. Without --confirm, this only says what may be lost, and counts those uploads.
-The other nodes rejoin by themselves; remove or replace those that will not come back. The audit log records it.
+The other nodes rejoin by themselves, unless they differ from NAME or hold later entries. Never empty the disk of such
+a node, whose copies the count relies on: follow "When replicas differ" in docs/operations.md, which keeps its payloads.
+Remove or replace the nodes that will not come back. The audit log records the override.
 
 A cluster that is merely waiting for nodes needs none of this, and resumes when they are back.`,
 	}

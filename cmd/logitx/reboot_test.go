@@ -6,10 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/volume"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // foundThree sets up three nodes by hand, starts them, and enrols a site.
@@ -125,8 +127,53 @@ func TestAnEmptyNodeInADeadOnesPlaceEndsTheWait(t *testing.T) {
 
 func (d desk) awaitStatus(words string) {
 	d.Helper()
-	await(d.T, "status to say "+words, func() bool {
-		stdout, _, _ := d.try("status")
-		return strings.Contains(stdout, words)
-	})
+	await(d.T, "status to say "+words, func() bool { return strings.Contains(d.summary(), words) })
+}
+
+// summary is what status prints, whatever its exit code.
+func (d desk) summary() string {
+	stdout, _, _ := d.try("status")
+	return stdout
+}
+
+// A sole voter that reboots waits for a node that was added and never started.
+func TestStatusDoesNotPromiseARebootToASoleVoterWithAnAbsentMember(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	a := must(local.Addresses(1))[0]
+	d.run(fmt.Sprintf("node add node2 %s,%s --dir . --data-dir {name} --timeout 2m", a.Public, a.Peer), "is a member")
+	status := parse[wire.Status](d.run("status --json"))
+	words := strings.Join(status.Summary, "\n")
+	if status.Tolerates.Reboots != 0 || !strings.Contains(words, "may stop until node2") {
+		t.Errorf("status tolerates %+v, and says:\n%s", status.Tolerates, words)
+	}
+
+	d.run("node remove node2")
+	if status := parse[wire.Status](d.run("status --json")); status.Tolerates.Reboots != 1 {
+		t.Errorf("without that member, status tolerates %+v", status.Tolerates)
+	}
+}
+
+// The marker that node1 leaves behind must be compared with the disk that it comes back with.
+func TestACleanRebootDoesNotVouchForAnOlderImage(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	site := d.client("site.json")
+	end(nodes[0], syscall.SIGTERM)
+	ensure(os.CopyFS(d.file("image"), os.DirFS(d.file("node1"))))
+	nodes[0] = d.serve(1)
+	d.survives(1)
+	end(nodes[2], syscall.SIGKILL)
+	d.upload(site, 0, 0, 1)
+
+	end(nodes[0], syscall.SIGUSR2)
+	d.contains("the log", d.read("node1.log"), "left the rollback marker with another node")
+	d.loseMemory(1)
+	ensure(os.RemoveAll(d.file("node1")))
+	ensure(os.Rename(d.file("image"), d.file("node1")))
+	d.serve(1)
+	d.awaitStatus("after a reboot this node cannot tell")
+	if within(5*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "shows that its log is current") }) {
+		t.Error("a disk from before a receipt was taken for current")
+	}
 }

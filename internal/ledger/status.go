@@ -75,6 +75,8 @@ type Status struct {
 	NeedsOperator bool
 	// Unheard names the members that have gone quiet.
 	Unheard []string
+	// RebootNeeds names the nodes without a vote that would have to answer after a reboot.
+	RebootNeeds []string
 	// Leader is empty unless the node is in touch with one that has a majority.
 	Leader        string
 	Leads, Voter  bool
@@ -104,6 +106,7 @@ func (l *Ledger) Status() Status {
 		s.Why, s.Leader, s.Voter, s.Term = status.Why, status.Leader, status.Voter, status.Term
 		s.NeedsOperator = status.NeedsOperator
 		s.Unheard = status.Unheard
+		s.RebootNeeds = status.RebootNeeds
 		s.Mismatches = r.Mismatches()
 		s.Leads = status.Leader == l.cfg.Self.Name
 		if len(status.Members) > 0 {

@@ -116,15 +116,36 @@ func (a *assessment) tolerance() wire.Tolerance {
 	}
 
 	// A voter that comes back without its rollback marker is readmitted by a leader, which needs a majority that
-	// kept running or kept its markers. Failing that, it needs an answer from every voter (docs/fence.md).
+	// kept running or kept its markers. Failing that, it needs every answer of its roll call (docs/fence.md).
 	keepsMarker := func(i int) bool { return reliable(i) && a.nodes[i].RollbackMarker == wire.MarkerOnDevice }
-	everyVoterAnswers := a.voters(reliable) == a.membership.Seats()
-	if everyVoterAnswers || a.spareVotes(keepsMarker) >= 0 {
+	switch {
+	case completeCopies < 1:
+		// A node that has rebooted is not in sync until it has every payload, and there may be one that no node can give.
+		t.Reboots = max(a.spare(reliable), 0)
+	case len(a.absentFromRollCall()) == 0 || a.spareVotes(keepsMarker) >= 0:
 		t.Reboots = a.units()
-	} else {
+	default:
 		t.Reboots = max(a.spareVotes(reliable), 0)
 	}
 	return t
+}
+
+// absentFromRollCall names the nodes that a roll call would ask, and that cannot be relied on to answer.
+func (a *assessment) absentFromRollCall() []string {
+	var asked []string
+	for i, member := range a.membership.Members {
+		if member.Voter || member.Heir {
+			asked = append(asked, member.Name)
+		}
+		if member.Voter {
+			asked = append(asked, a.nodes[i].RebootNeeds...)
+		}
+	}
+	slices.Sort(asked)
+	return slices.DeleteFunc(slices.Compact(asked), func(name string) bool {
+		i := slices.IndexFunc(a.membership.Members, func(member ledger.Member) bool { return member.Name == name })
+		return i >= 0 && a.grades[i] >= gradeReliable && !a.membership.Members[i].Heir
+	})
 }
 
 // wholeZones counts the zones in which every node that has work to do is doing it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -266,6 +267,10 @@ func (s survey) String() string {
 	if s.lost == 0 {
 		return fmt.Sprintf("The content of all %d live uploads in that ledger is on the nodes that answer.", s.receipts)
 	}
-	return fmt.Sprintf("%d of the %d live uploads in that ledger have their content on no node that answers. "+
+	words := fmt.Sprintf("%d of the %d live uploads in that ledger have their content on no node that answers. "+
 		"They will be declared lost, and their sites told.", s.lost, s.receipts)
+	if len(s.silent) > 0 {
+		words += fmt.Sprintf(" They may be on %s, so first bring back any whose disk may be good, even one that has diverged.", strings.Join(s.silent, " or "))
+	}
+	return words
 }

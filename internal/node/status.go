@@ -39,6 +39,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		Applied:       l.Applied,
 
 		RollbackMarker: n.MarkerPlace,
+		RebootNeeds:    l.RebootNeeds,
 
 		PayloadBytes:    p.Bytes,
 		StateBytes:      stateSize.Bytes,

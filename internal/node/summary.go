@@ -146,11 +146,14 @@ func (a *assessment) rebootWarning(s *wire.Status) []string {
 	if !s.Serving || s.Tolerates.Reboots == a.units() {
 		return nil
 	}
-	var absent []string
-	for i, member := range a.membership.Members {
-		if (member.Voter || member.Heir) && a.grades[i] < gradeReliable {
-			absent = append(absent, member.Name)
-		}
+	absent := a.absentFromRollCall()
+	if len(absent) == 0 {
+		return []string{"Reboot nothing while uploads are under-replicated: a node that has rebooted waits for every upload that it lacks."}
+	}
+	if voters := a.membership.Voters(); len(voters) == 1 {
+		return []string{fmt.Sprintf("If %s reboots or loses power now, the cluster may stop until %s can take part, because the only voter cannot prove "+
+			"that its disk is not from before the cluster grew. To avoid this, start what is missing, take out a member that will not come "+
+			"with `logitx node remove`, or keep the rollback marker on a second device.", voters[0], strings.Join(absent, " and "))}
 	}
 	who := "another node reboots or loses power"
 	if reboots := s.Tolerates.Reboots; reboots > 0 && a.membership.Zoned() {

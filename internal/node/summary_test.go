@@ -57,6 +57,15 @@ func TestWhatStatusSaysTheClusterCanSurvive(t *testing.T) {
 			want:   [3]int{0, 0, 3}, says: "may not survive the loss of a node",
 		},
 		{
+			name: "a payload that may be on no node that can read it", size: 3,
+			change: func(n nodes) { n[0].UnreadablePayloads, n[1].OverduePayloads, n[2].OverduePayloads = 1, 1, 1 },
+			want:   [3]int{0, 0, 1}, says: "Reboot nothing while",
+		},
+		{
+			name: "a sole voter whose file names a stranger", size: 1, change: func(n nodes) { n[0].RebootNeeds = []string{"node2"} },
+			healthy: true, says: "If node1 reboots or loses power now, the cluster may stop until node2",
+		},
+		{
 			name: "a marker that cannot be written again", size: 3, change: func(n nodes) { n[2].MarkerTrouble = "unmounted" },
 			says: "node3 has lost its rollback marker",
 		},

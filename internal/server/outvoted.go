@@ -18,8 +18,8 @@ import (
 // nothing can change its disk, and it does not open the port for clients. To the ledger it is a dead node. It keeps
 // running only to tell `logitx status` and the monitoring why, which a process that had exited could not do.
 func runOutvoted(ctx context.Context, cfg *config.Node, env Env, outvoted *ledger.Outvoted) error {
-	why := outvoted.Why + ". It has stopped, and keeps its disk as it is, which may hold receipts that the other nodes lack. " +
-		"`logitx node salvage` lists those; see \"When replicas differ\" in docs/operations.md"
+	why := outvoted.Why + ". It has stopped, and keeps its disk as it is, which may hold receipts that the other nodes lack, " +
+		"and the last copies of uploads. `logitx node salvage` lists the receipts. Do not empty its disk; see \"When replicas differ\" in docs/operations.md"
 	env.Log.Error("this node has diverged, and answers nothing until an operator acts", "why", why)
 
 	peerTLS, err := cfg.PeerTLS()

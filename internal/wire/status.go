@@ -79,6 +79,8 @@ type NodeStatus struct {
 	RollbackMarker string `json:"rollback_marker,omitempty"`
 	// MarkerTrouble says why the marker, which has gone from there, cannot be written again.
 	MarkerTrouble string `json:"marker_trouble,omitempty"`
+	// RebootNeeds names the nodes without a vote that must answer before a sole voter that has lost its marker goes on.
+	RebootNeeds []string `json:"reboot_needs,omitempty"`
 
 	// DiskTrouble names a disk that is hung, failing or very slow, and says how.
 	DiskTrouble string `json:"disk_trouble,omitempty"`

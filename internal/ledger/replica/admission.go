@@ -46,26 +46,35 @@ func (r *Replica) callRoll() {
 	if r.fence.Question() == 0 || !r.member() {
 		return
 	}
-	// A sole voter's disk may be from before the cluster grew, and then no voter that it
-	// knows of can say so. It gives strangers time to call, and asks all that it has a name for.
-	var others []string
-	if len(r.known.Voters()) == 1 {
-		if r.now < patienceTicks {
-			return
-		}
-		for _, member := range r.known.Members {
-			others = append(others, member.Name)
-		}
-		for _, seed := range r.Seeds {
-			if !slices.Contains(r.known.Former, seed.Name) {
-				others = append(others, seed.Name)
-			}
-		}
+	if len(r.known.Voters()) == 1 && r.now < patienceTicks {
+		return // strangers get time to call; see askedBesideVoters
 	}
 	r.fence.Hear(r.Self.Name, r.fence.Question(), r.answer())
-	if term := r.fence.Count(r.known, others...); term > r.term() {
+	if term := r.fence.Count(r.known, r.askedBesideVoters()...); term > r.term() {
 		// Raft moves to the term of any message, and has nothing else to do for this one.
 		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
 		r.drain()
 	}
+}
+
+// askedBesideVoters names the nodes without a vote whose answers a roll call needs. There are none unless the cluster
+// has a sole voter. Its disk may be from before the cluster grew, and then no voter that it knows of can say so. So it
+// asks all that it has a name for, except those that an operator has given up: by a removal, or by an override.
+func (r *Replica) askedBesideVoters() []string {
+	if len(r.known.Voters()) != 1 {
+		return nil
+	}
+	var names []string
+	for _, member := range r.known.Members {
+		if !member.Voter && !member.WrittenOff {
+			names = append(names, member.Name)
+		}
+	}
+	for _, seed := range r.Seeds {
+		_, listed := r.known.Named(seed.Name)
+		if !listed && !slices.Contains(r.known.Former, seed.Name) {
+			names = append(names, seed.Name)
+		}
+	}
+	return names
 }

@@ -9,6 +9,10 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
+// howToRejoin tells an operator how to bring back a node whose ledger the cluster has gone on without. Payloads are
+// named by their digests, so they are right in any history, and there is never a reason to give them up with the ledger.
+const howToRejoin = "stop it, move only the folders state and ledger out of its data directory, keep the payloads folder in place, and start it"
+
 // PlanOverride says what may be lost if this node goes on as the only voter, or why it should not.
 func (r *Replica) PlanOverride() (string, error) {
 	r.drain()
@@ -26,8 +30,11 @@ func (r *Replica) PlanOverride() (string, error) {
 		return "", errors.New(r.why())
 	}
 	var sound []uint64
-	var absent []string
+	var absent, differing []string
 	for _, member := range r.known.Members {
+		if member.Name != r.Self.Name && r.peer(member.Name).compared.differs() {
+			differing = append(differing, member.Name)
+		}
 		report, ok := r.recent(member.Name)
 		switch {
 		case !ok: // which includes a node whose log differs, since its reports are not taken
@@ -46,12 +53,17 @@ func (r *Replica) PlanOverride() (string, error) {
 		risk = fmt.Sprintf("%s did not answer, and may hold later entries; if still running out of reach, they may even be adding more.", strings.Join(absent, " and "))
 	}
 	if r.known.Zoned() {
-		risk += " No node has all of the uploads, so those for a shard resume only once its nodes run in a majority of the zones, if need be with empty disks."
+		risk += " No node has all of the uploads, so those for a shard resume only once its nodes run in a majority of the zones."
+	}
+	others := "The other nodes discard their ledgers, keep their payloads and rejoin as they come within reach, " +
+		"except that one with later entries keeps them and waits for you."
+	if len(differing) > 0 {
+		others += fmt.Sprintf(" %s will stop for differing from this node.", strings.Join(differing, " and "))
 	}
 	return fmt.Sprintf("%s goes on as the only voter, with the ledger up to entry %d of term %d. %s "+
-		"Receipts, versions and administrative acts after that entry are given up. "+
-		"The other nodes discard their ledgers and rejoin as they come within reach, except that one with later entries keeps them and waits for you.",
-		r.Self.Name, last.Index, last.Term, risk), nil
+		"Receipts, versions and administrative acts after that entry are given up. %s "+
+		"A node that stops or waits may have the last copy of an upload, so to bring it back, %s.",
+		r.Self.Name, last.Index, last.Term, risk, others, howToRejoin), nil
 }
 
 // Known is the newest membership that this node knows to be committed, which an override goes on from.
@@ -104,7 +116,7 @@ func (r *Replica) meetLineage(from string, report *Report) {
 	case r.log.lastIndex() == 0:
 		r.known = m
 	case !report.Leads:
-	case r.diverged() || r.peer(from).compared.logDiffers:
+	case r.mayDifferFrom(from):
 		r.stopForGood("it differed from another node, and an operator's override has since gone on without it")
 	case r.stranded || m.MayLack(r.lineageOfLog(), r.log.last()):
 		// The whole log counts, and not only what is known to be committed. The commit index reaches the disk only with
@@ -120,9 +132,20 @@ func (r *Replica) meetLineage(from string, report *Report) {
 		r.out.Committed, r.out.ResetMachine = nil, true
 		r.log, r.known, r.membership = newMemoryLog(Blank()), m, Origin().Membership
 		r.agreement.ancestry = Ancestry{}
+		if r.contested() {
+			r.remember(Divergence{})
+		}
 		r.id, r.fence = nobody, fence.New(fence.Lost, r.nonce())
 		r.enqueue(Write{State: r.state(), Replace: true}, r.thaw)
 	}
+}
+
+// mayDifferFrom says whether this node must keep its disk as it is, now that a peer leads after an override. A node that
+// was in doubt over some third node has no reason to, if it has shown the same hashes as that peer since the doubt began.
+func (r *Replica) mayDifferFrom(leader string) bool {
+	compared := r.peer(leader).compared
+	agrees := compared.stateAgreesAt != 0 && compared.stateAgreesAt >= r.agreement.ContestedAt
+	return compared.differs() || r.diverged() && !agrees
 }
 
 // lineageOfLog is the lineage of the log's last entry.

@@ -62,9 +62,11 @@ type Status struct {
 	NeedsOperator bool
 	// Unheard names the members that have gone quiet.
 	Unheard []string
-	Leader  string
-	Term    uint64
-	Voter   bool
+	// RebootNeeds names the nodes without a vote that would have to answer after a reboot.
+	RebootNeeds []string
+	Leader      string
+	Term        uint64
+	Voter       bool
 	// Members are the newest known to be committed.
 	Members []roster.Member
 }
@@ -72,6 +74,7 @@ type Status struct {
 // Status is for people.
 func (r *Replica) Status() Status {
 	s := Status{Condition: r.Condition(), Term: r.term(), Voter: r.membership.Votes(r.id), Members: r.known.Members}
+	s.RebootNeeds = r.askedBesideVoters()
 	if r.inContact() {
 		s.Leader = r.nameOf(r.election.leader)
 	}
@@ -91,11 +94,11 @@ func (r *Replica) Status() Status {
 func (r *Replica) why() string {
 	self, listed := r.known.Named(r.Self.Name)
 	switch trust := r.fence.Trust(); {
+	case r.stranded && !r.agreement.Outvoted:
+		return "this node holds entries that an operator's override gave up; to have it rejoin, " + howToRejoin +
+			". Then list those entries' receipts with `logitx node salvage --data-dir`"
 	case r.diverged():
 		return r.whyDiverged()
-	case r.stranded:
-		return "this node holds entries that an operator's override gave up; " +
-			"stop it, list their receipts with `logitx node salvage`, move its data directory aside, and start it to rejoin"
 	case r.frozen > 0:
 		return "this node is carrying out an operator's override"
 	case r.known.Epoch == 0:

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// overrideAt waits until a node accepts the override, and returns what the command printed.
+func (d desk) overrideAt(node int) (plan string) {
+	d.Helper()
+	await(d.T, "the override", func() bool {
+		var err error
+		plan, _, err = d.try(fmt.Sprintf("node override node%d --confirm", node))
+		return err == nil
+	})
+	return plan
+}
+
+// setLedgerAside does to a stopped node what "When replicas differ" in docs/operations.md says: its payloads stay.
+func (d desk) setLedgerAside(node int, aside string) {
+	ensure(os.Mkdir(d.file("%s", aside), 0o700))
+	for _, part := range []string{server.StateDir, server.LedgerDir} {
+		ensure(os.Rename(d.file("node%d/%s", node, part), d.file("%s/%s", aside, part)))
+	}
+}
+
+// After an override the survivor is the only voter, and the nodes that were given up are still members.
+func TestTheSurvivorOfAnOverrideServesAgainAfterAReboot(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	site := d.client("site.json")
+	d.upload(site, 0, 0, 1)
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.overrideAt(1)
+	d.upload(site, 0, 1, 1)
+	if status := parse[wire.Status](d.run("status --json")); status.Tolerates.Reboots != 1 {
+		t.Errorf("status tolerates %+v, and says:\n%s", status.Tolerates, strings.Join(status.Summary, "\n"))
+	}
+
+	d.reboot(1, nodes[0])
+	served := within(30*time.Second, func() bool {
+		_, err := d.uploadAt(site, 0, 2, 1)
+		return err == nil
+	})
+	if !served {
+		t.Errorf("no receipt in 30 s after a clean reboot:\n%s", d.summary())
+	}
+}
+
+// divergedZones is six nodes in three zones. Zone a has nodes 1 and 4, zone b has 2 and 5, and zone c has 3 and 6.
+// Nodes 1 to 3 vote, and own one half of the shards. Nodes 4 to 6 own the other half.
+type divergedZones struct {
+	desk
+	nodes map[int]*local.Process
+}
+
+const divergedUploads = 20
+
+// newDivergedZones returns once the cluster needs an operator, because some nodes have a wrong row and others have
+// lost their disks. Node 2 must be in neither list.
+func newDivergedZones(t *testing.T, wrong, wiped []int) *divergedZones {
+	old := newDesk(t)
+	old.dev("--nodes 1")
+	old.withSite()
+	site := old.client("site.json")
+	for shard := range uint32(divergedUploads) {
+		old.upload(site, 0, shard, 1)
+	}
+	old.run("backup monday")
+
+	// A restored cluster has no log from before its backup, like one that has run for long enough to trim its log.
+	z := &divergedZones{desk: anotherDesk(t), nodes: map[int]*local.Process{}}
+	hosts := ""
+	for i, a := range must(local.Addresses(6)) {
+		hosts += fmt.Sprintf(" %s,%s@%c", a.Public, a.Peer, "abc"[i%3])
+	}
+	z.run(fmt.Sprintf("restore --dir . --data-dir {name} --new-authority --backup %s%s", old.file("monday"), hosts))
+	for node := 1; node <= 6; node++ {
+		z.run(fmt.Sprintf("create --config node%d.json --backup %s", node, old.file("monday")))
+	}
+	for node := 1; node <= 6; node++ {
+		z.nodes[node] = z.serve(node)
+	}
+	z.survives(1)
+
+	for _, node := range wiped {
+		end(z.nodes[node], syscall.SIGKILL)
+		ensure(os.RemoveAll(z.file("node%d", node)))
+	}
+	for _, node := range wrong {
+		end(z.nodes[node], syscall.SIGKILL)
+	}
+	for _, node := range wrong {
+		z.corrupt(node, func(s *exchange.State, c *exchange.Changes) {
+			slot, _ := s.Exchanges[0].Trail(0, 0)
+			slot.Weights[0]++
+			c.Slots.Add(slot.Row)
+		})
+		z.nodes[node] = z.serve(node)
+	}
+	z.awaitStatus("no majority of the nodes has shown which is right")
+	for _, node := range wiped {
+		z.nodes[node] = z.serve(node)
+	}
+	z.awaitStatus("It will not resume until an operator acts")
+	return z
+}
+
+// choose overrides at node 2, whose plan must say that nothing will be lost, and waits for the nodes that are wrong to stop.
+func (z *divergedZones) choose(wrong ...int) (plan string) {
+	plan = z.overrideAt(2)
+	z.contains("the plan", plan, fmt.Sprintf("The content of all %d live uploads", divergedUploads))
+	for _, node := range wrong {
+		await(z.T, "a node that is wrong to stop", func() bool { return z.stoppedForGood(node) })
+	}
+	return plan
+}
+
+func (z *divergedZones) wantNothingLost(plan string) {
+	z.survives(1)
+	if lost := z.nodeStatus(2).LostPayloads; lost != 0 {
+		z.Errorf("%d of %d uploads have been declared lost, and the plan was:\n%s", lost, divergedUploads, plan)
+	}
+	z.run("verify", fmt.Sprintf("from the %d uploads", divergedUploads))
+}
+
+// The nodes without a vote agree with the chosen node, and they alone hold half of the uploads.
+func TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride(t *testing.T) {
+	z := newDivergedZones(t, []int{1}, []int{3})
+	plan := z.choose(1)
+	for node := 3; node <= 6; node++ {
+		await(t, "a node to rejoin or stop", func() bool { return z.nodeStatus(node).State == wire.NodeSound || z.stoppedForGood(node) })
+		if z.stoppedForGood(node) {
+			t.Fatalf("node%d does not differ from the chosen node, and has stopped for good", node)
+		}
+	}
+
+	// The node that is wrong has no last copy, so here even an empty disk will do.
+	end(z.nodes[1], syscall.SIGTERM)
+	ensure(os.Rename(z.file("node1"), z.file("aside")))
+	z.serve(1)
+	z.wantNothingLost(plan)
+}
+
+// This follows "If no majority agrees" in docs/operations.md. Node 4 is wrong, and has the last copy of half of the uploads.
+func TestAnOverrideLosesNoUploadThatOnlyANodeThatDiffersHolds(t *testing.T) {
+	z := newDivergedZones(t, []int{1, 4}, []int{3, 5, 6})
+	plan := z.choose(1, 4)
+	z.contains("the plan", plan, "node1 and node4 will stop", "keep the payloads folder")
+	// The nodes that have stopped answered the plan, so nothing may be declared lost without them, however slow the operator.
+	if within(8*time.Second, func() bool { return z.nodeStatus(2).LostPayloads > 0 }) {
+		t.Fatalf("uploads were declared lost before the operator had followed the plan:\n%s", plan)
+	}
+	for _, node := range []int{1, 4} {
+		end(z.nodes[node], syscall.SIGTERM)
+		z.setLedgerAside(node, fmt.Sprint("aside", node))
+		z.serve(node)
+	}
+	z.wantNothingLost(plan)
+	z.run("node salvage --config node4.json --data-dir aside4", "0 receipts and 0 acts")
+}
