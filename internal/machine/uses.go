@@ -129,7 +129,7 @@ func (q *uses) whole(index uint64) bool {
 	return q.payloads.Whole(index)
 }
 
-// votesAlone is true if no other node's copy counts, or is given up, on the strength of this node being whole.
+// votesAlone is true if no voter's copy is given up on the strength of this node being whole.
 // With zones it is never so, because a partition's old owner lets go once the new one is whole.
 func (q *uses) votesAlone() bool {
 	self, _ := q.members.Named(q.self)

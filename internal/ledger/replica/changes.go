@@ -11,6 +11,9 @@ import (
 // Request is a change of membership on its way to the leader.
 type Request struct {
 	ID uint64
+	// Commit is how far the ledger had come when the operator asked. No disk is given up for this request until
+	// those that stay have shown that they hold every payload up to there.
+	Commit uint64
 	roster.Change
 }
 
@@ -36,7 +39,7 @@ func (q *request) hear(refusal *Refusal) {
 func (r *Replica) Ask(change *roster.Change) {
 	r.request, r.reportSoon, r.peer(r.Self.Name).askedAt = request{}, true, r.now
 	if change != nil {
-		r.request.open = &Request{ID: r.nonce(), Change: *change}
+		r.request.open = &Request{ID: r.nonce(), Commit: r.log.commit, Change: *change}
 	}
 }
 
@@ -61,7 +64,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
 			var err error
-			if next, err = r.grant(report.Request.Change, r.peer(member.Name).askedAt); err != nil {
+			if next, err = r.grant(report.Request, r.peer(member.Name).askedAt); err != nil {
 				r.peer(member.Name).refusal = &Refusal{ID: report.Request.ID, Why: err.Error()}
 				r.request.hear(r.peer(member.Name).refusal)
 			}
@@ -81,7 +84,7 @@ func (r *Replica) nextMove() *roster.Membership {
 	m := r.membership
 	for _, member := range m.Members {
 		if next := m.Dismiss(member); next != nil {
-			if next, _ = r.allow(next, member.Name, r.now-quorumTicks); next != nil {
+			if next, _ = r.allow(next, member.Name, r.now-quorumTicks, m.At.Index); next != nil {
 				return next
 			}
 		}
@@ -91,8 +94,13 @@ func (r *Replica) nextMove() *roster.Membership {
 
 // current says whether a member is sound, and has every payload from before the last change.
 func (r *Replica) current(member roster.Member) bool {
+	return r.holdsAllUpTo(member, r.membership.At.Index)
+}
+
+// holdsAllUpTo says whether a member is sound, and missed no payload of the entries up to index once it had applied them.
+func (r *Replica) holdsAllUpTo(member roster.Member, index uint64) bool {
 	report, ok := r.recent(member.Name)
-	return ok && report.Trust == fence.Sound && report.Whole >= r.membership.At.Index
+	return ok && report.Trust == fence.Sound && report.Whole >= index
 }
 
 // mayInherit says whether the heir of a zone's voter has the log. Its vote says nothing of payloads, so the
@@ -103,20 +111,23 @@ func (r *Replica) mayInherit(member roster.Member, report Report) bool {
 }
 
 // grant returns the membership after a change, or neither that nor an error if it has to wait.
-func (r *Replica) grant(change roster.Change, askedAt int64) (*roster.Membership, error) {
-	next, err := change.Apply(r.membership)
+func (r *Replica) grant(request *Request, askedAt int64) (*roster.Membership, error) {
+	next, err := request.Apply(r.membership)
 	if err != nil {
 		return nil, err
 	}
-	return r.allow(next, change.Node.Name, askedAt)
+	return r.allow(next, request.Node.Name, askedAt, max(request.Commit, r.membership.At.Index))
 }
 
 // allow is grant for a membership in which the named node may have lost its seat or its disk.
-func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*roster.Membership, error) {
+// A majority of those that stay must have answered since the tick askedAt, and hold the payloads up to index.
+func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, index uint64) (*roster.Membership, error) {
 	var givenUp roster.Slices
-	was, _ := r.membership.Named(name)
-	if _, stays := next.Replica(was.Replica); !stays {
-		givenUp = was.Holds
+	was, listed := r.membership.Named(name)
+	_, stays := next.Replica(was.Replica)
+	// Even a node without a vote may have the last copy of a payload, unless an override has given its disk up already.
+	if listed && !stays && (was.Zone != "" || !was.WrittenOff) {
+		givenUp = was.Held()
 	}
 	if len(next.Voters()) == len(r.membership.Voters()) && next.Seats() == r.membership.Seats() && givenUp.IsZero() {
 		return next, nil
@@ -129,14 +140,14 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64) (*r
 			sound = append(sound, member.Replica)
 		}
 		// A node that died just before the request still looks well.
-		if r.current(member) && r.ackedAt(member.Name) > askedAt {
+		if r.holdsAllUpTo(member, index) && r.ackedAt(member.Name) > askedAt {
 			current = append(current, member.Replica)
 		}
 	}
 	switch {
 	case !enough(sound) && r.now-r.leading.since > quorumTicks:
 		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", name)
-	case !enough(current): // or two removals in a row could leave a payload on a minority
+	case !enough(current): // the disk that is to go may have the last copy of a payload
 		return nil, nil
 	case !next.Votes(r.id):
 		r.handOver(r.successor(0), "this node is to leave")

@@ -16,12 +16,22 @@ const holdFactor = 8
 // machineProgress is how far the host's machine has come.
 type machineProgress struct {
 	applied, durable uint64
-	// whole is an index up to which no needed payload is missing here.
+	// whole is an index up to which no needed payload was missing here when the host last said so.
 	whole uint64
+	// wholeNext is the index to ask about next. It stays put until the answer is yes, since under load the
+	// payloads of the very latest entries are always on their way. So whole follows applied while the node
+	// misses nothing, and stops as soon as a payload fails to arrive or is found damaged.
+	wholeNext uint64
 	// checkpointAfter is the tick before which no further checkpoint is asked for.
 	checkpointAfter int64
 	// damaged is set while the machine's files are bad, and replacing while a peer's machine is being fetched.
 	damaged, replacing bool
+}
+
+func (m *machineProgress) chooseWholeNext() {
+	if m.wholeNext <= m.whole {
+		m.wholeNext = m.applied
+	}
 }
 
 // commit takes committed entries. Memberships take effect here and now, so that neither
@@ -48,13 +58,19 @@ func (r *Replica) commit(entries []*pb.Entry) {
 // Applied reports how far the machine has come, by entries or by a snapshot.
 func (r *Replica) Applied(index uint64) {
 	r.machine.applied = index
+	r.machine.chooseWholeNext()
 	r.noteCaughtUp()
 }
 
 // WholeWanted is the index about which the host should ask its machine, or 0.
 // The entry must be on the disk, since after a crash the machine keeps payloads only for the log that is found.
 func (r *Replica) WholeWanted() uint64 {
-	if index := r.membership.At.Index; index > r.machine.whole && index <= r.machine.applied && r.onDisk(index) && r.frozen == 0 {
+	// The fence and promotions wait for the membership's entry, and need not wait for later payloads too.
+	index := r.membership.At.Index
+	if index <= r.machine.whole {
+		index = r.machine.wholeNext
+	}
+	if index > r.machine.whole && index <= r.machine.applied && r.onDisk(index) && r.frozen == 0 {
 		return index
 	}
 	return 0
@@ -62,10 +78,13 @@ func (r *Replica) WholeWanted() uint64 {
 
 // Whole reports that the node holds every payload that entries up to index need.
 func (r *Replica) Whole(index uint64) {
-	if r.frozen == 0 {
-		r.machine.whole, r.reportSoon = index, true
-		r.checkSound()
+	if r.frozen > 0 {
+		return
 	}
+	r.reportSoon = r.reportSoon || index == r.membership.At.Index
+	r.machine.whole = index
+	r.machine.chooseWholeNext()
+	r.checkSound()
 }
 
 func (r *Replica) checkSound() {

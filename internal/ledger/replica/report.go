@@ -24,7 +24,7 @@ type Report struct {
 	Ready bool `json:",omitzero"`
 	// StateDamaged says that the sender cannot give a snapshot.
 	StateDamaged bool `json:",omitzero"`
-	// Whole is an index up to which the sender misses no payload.
+	// Whole is an index up to which the sender missed no payload when it last looked. It rises only while none is missing.
 	Whole uint64
 
 	// Ticket asks the leader for readmission.
