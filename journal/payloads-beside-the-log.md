@@ -121,3 +121,17 @@ threads is more than either.
 The slow node does not set the pace, but it falls behind: 64 MiB of backlog every 2 s is less than arrives. It answers reads from its
 peers meanwhile. We first blamed that lag on a pause in the same run, and separating the events showed otherwise. Time spent paused or
 cut off from every peer is left out of the figure; a slow or full disk counts.
+
+## Checking a copy against its digest
+
+The docs said that a payload was checked against its digest at every read, but local reads and the scrub checked only the checksum that was made at the write.
+An independent check flipped one bit before a write. That node then served other labels than its peers for the same version, and nothing noticed.
+
+| where to hash | hashes for each upload on three nodes, beyond the one that makes the digest | what it misses |
+| --- | --- | --- |
+| at every read | one for each read that is not cached | nothing |
+| as each copy is written | always three, on the way to the receipt | nothing |
+| at the first read of each copy in each process (chosen) | none to three, and none on the way to the receipt | nothing is blended wrongly, but a wrong copy counts as stored until something reads it |
+
+Under heavy load most uploads are replaced before every node has read them, so the last is the cheapest, and it needs one place in the code and one spare byte in the table.
+Its weak spot is a bit that flips on the receiving node between the digest and the pushes: all copies are then wrong, the upload is declared lost, and its site sends it again.

@@ -3,7 +3,6 @@ package copies
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
@@ -60,7 +59,7 @@ func fetchOver(c *idle.Conn, items []payload.Item, wanted []int, use func(i int,
 		if _, err := io.ReadFull(c, c.Buffer); err != nil {
 			return err
 		}
-		if sha256.Sum256(c.Buffer) == items[i].Digest {
+		if payload.Matches(items[i].Digest, c.Buffer) {
 			use(i, c.Buffer)
 		}
 	}

@@ -2,7 +2,6 @@ package copies
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
@@ -145,11 +144,9 @@ func (s *search) first() ([]bool, error) {
 				continue
 			}
 		}
-		// A copy can have the right checksum and the wrong content, if memory failed before it was written.
-		wrong := false
-		err := s.store.View(d, func(data []byte) { wrong = sha256.Sum256(data) != d })
+		err := s.store.View(d, func([]byte) {})
 		// Any other error says nothing of what is on the disk.
-		s.lacks[i] = wrong || errors.Is(err, payload.ErrMissing)
+		s.lacks[i] = errors.Is(err, payload.ErrMissing)
 	}
 	return s.lacks, nil
 }

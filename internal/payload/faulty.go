@@ -32,7 +32,7 @@ func (s *Store) markFaulty(d wire.Digest, g *segment, offset uint32) bool {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e := p.entries.find(&d)
-	if e == nil || e.segment != g.id || e.offset != offset {
+	if e == nil || !e.isAt(g, offset) {
 		return false
 	}
 	if p.faulty[d] {
@@ -100,7 +100,7 @@ func (s *Store) retry(d wire.Digest) error {
 	if s.readFromDisk(g, d, e.offset, b) == nil {
 		p := s.table.lock(&d)
 		defer p.mu.Unlock()
-		if now := p.entries.find(&d); now != nil && now.segment == g.id && now.offset == e.offset {
+		if now := p.entries.find(&d); now != nil && now.isAt(g, e.offset) {
 			p.clearFaulty(d, g)
 		}
 		return nil
@@ -124,5 +124,5 @@ func (s *Store) readFromDisk(g *segment, d wire.Digest, offset uint32, b []byte)
 		return err
 	}
 	defer disk.Close()
-	return readRecord(disk, d, offset, b)
+	return s.readCopy(disk, g, d, offset, b)
 }

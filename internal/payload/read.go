@@ -13,13 +13,13 @@ import (
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 var (
-	// errMismatch means that a record was read, and is not what was written.
-	errMismatch = errors.New("a record does not match its checksum")
+	// errMismatch means that a record was read, and is not what was to be written.
+	errMismatch = errors.New("a record does not match its checksum or its digest")
 	// errMoved means that the table no longer points at the copy that was to be read.
 	errMoved = errors.New("the payload is no longer there")
 )
 
-// View calls use with a payload's bytes, checked, which are valid only during the call.
+// View calls use with a payload's bytes, which match the digest and are valid only during the call.
 //
 // It fails with ErrMissing if the payload is absent or turns out to be damaged, and with ErrUnreadable if the disk
 // returned an error. Only the first says that this node lacks the payload.
@@ -58,7 +58,7 @@ func (s *Store) read(g *segment, d wire.Digest, offset uint32, b []byte) error {
 		g.readers.RUnlock()
 		return errMoved
 	}
-	err := readRecord(g.reader, d, offset, b)
+	err := s.readCopy(g.reader, g, d, offset, b)
 	g.readers.RUnlock()
 	switch {
 	case err == nil:

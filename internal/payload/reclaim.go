@@ -214,7 +214,7 @@ func (s *Store) compact(g *segment) bool {
 		})
 	}
 	for _, r := range s.recordsOf(g) {
-		if e := s.table.get(&r.digest); e.segment != g.id || e.offset != r.offset {
+		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
 			continue
 		}
 		if len(buffer)+r.bytes() > chunkBytes && flush() != nil {

@@ -51,11 +51,11 @@ func (s *Store) scrubSegment(g *segment) bool {
 	defer disk.Close()
 	var buffer []byte
 	for _, r := range s.scrubIndex(g) {
-		if e := s.table.get(&r.digest); e.segment != g.id || e.offset != r.offset {
+		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
 			continue
 		}
 		buffer = slices.Grow(buffer[:0], r.bytes())[:r.bytes()]
-		err := readRecord(disk, r.digest, r.offset, buffer)
+		err := s.readCopy(disk, g, r.digest, r.offset, buffer)
 		switch {
 		case err == nil:
 		case s.ctx.Err() != nil, integrity.IsShortage(err):

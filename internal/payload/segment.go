@@ -24,7 +24,7 @@ type segment struct {
 	discardedBytes atomic.Int64
 	keep           atomic.Uint64 // no entry here has a later one
 	sealed         atomic.Bool
-	// damaged is set once a record has not matched its checksum, and readFailed once the disk has returned an error.
+	// damaged is set once a record has not matched its checksum or digest, and readFailed once the disk has returned an error.
 	// Neither kind of file is written over. A damaged one is set aside once the table no longer points at it.
 	damaged, damageReported, readFailed atomic.Bool
 	// outdated is set if the next start could prefer a bad copy here to the good one that has replaced it.

@@ -30,10 +30,10 @@ import (
 const MaxItemBytes = 16 << 20
 
 var (
-	// ErrMissing means that this node lacks a payload: it is absent, or its checksum does not match.
+	// ErrMissing means that this node lacks a payload: it is absent, or its copy is damaged.
 	ErrMissing = errors.New("the payload is missing")
 	// ErrUnreadable means that this node has a copy of a payload, which the disk did not return. The copy may be
-	// intact, so this is never positives that the payload is lost.
+	// intact, so this is never evidence that the payload is lost.
 	ErrUnreadable = errors.New("the payload cannot be read just now")
 	// ErrDiskFull means that a write was refused for lack of space. It passes when space returns.
 	ErrDiskFull = errors.New("the disk is full")
@@ -45,7 +45,7 @@ var (
 
 // Item is one payload.
 type Item struct {
-	// Digest is the SHA-256 of Data. The store takes it on trust.
+	// Digest is the SHA-256 of Data. The store checks that when the copy is first read.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
 	Group  uint32

@@ -16,7 +16,11 @@ type entry struct {
 	offset, size uint32
 	group        uint32
 	references   uint32
+	// matchesDigest is set once this process has hashed the copy at segment and offset.
+	matchesDigest bool
 }
+
+func (e *entry) isAt(g *segment, offset uint32) bool { return e.segment == g.id && e.offset == offset }
 
 func (e *entry) bytes() int64 { return headerBytes + int64(e.size) }
 
@@ -111,6 +115,7 @@ func (s *Store) place(g *segment, records []record) {
 			}
 			e.segment, e.offset, e.size, e.group = g.id, r.offset, r.size, r.group
 			e.stamp, e.keep = r.stamp, max(e.keep, r.stamp)
+			e.matchesDigest = false
 			g.count(e, +1)
 		}
 		p.mu.Unlock()
@@ -122,7 +127,7 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	p := s.table.lock(&d)
 	defer p.mu.Unlock()
 	e := p.entries.find(&d)
-	if e == nil || e.segment != g.id || e.offset != offset {
+	if e == nil || !e.isAt(g, offset) {
 		return false
 	}
 	// The flag goes first, or reclaim could find the segment dead and delete it.

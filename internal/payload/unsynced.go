@@ -31,7 +31,7 @@ func (s *Store) ViewEarly(d wire.Digest, use func(data []byte)) error {
 	}
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
-	if s.readUnsynced(d, buffer) {
+	if s.readUnsynced(d, buffer) && Matches(d, (*buffer)[headerBytes:]) {
 		use((*buffer)[headerBytes:])
 		return nil
 	}

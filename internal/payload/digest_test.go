@@ -1,0 +1,45 @@
+package payload
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// miscopied is an item with one bit flipped, as bad memory would leave it before its checksum is made.
+func miscopied(item Item) Item {
+	item.Data = bytes.Clone(item.Data)
+	item.Data[0] ^= 1
+	return item
+}
+
+func TestACopyThatDoesNotMatchItsDigestIsFoundByWhateverReadsItFirst(t *testing.T) {
+	for name, read := range map[string]func(*testing.T, *Store, Item){
+		"a reader":     func(t *testing.T, s *Store, item Item) { has(t, s, item) },
+		"the scrub":    func(_ *testing.T, s *Store, _ Item) { s.scrubSegment(s.segments.all()[0]) },
+		"a compaction": func(_ *testing.T, s *Store, _ Item) { s.compact(s.segments.all()[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			items := newItems(2, 100)
+			disk, _, _ := sealedDisk(t, []Item{miscopied(items[0]), items[1]})
+			s := openStill(t, disk)
+			recount(s, 0, items...)
+			read(t, s, items[0])
+			if !s.IsMissing(items[0].Digest) || !s.Lacks(items[0].Digest) || s.Stats().Damaged != 1 {
+				t.Fatalf("the copy has not been found damaged: %+v", s.Stats())
+			}
+			must(t, s.Put(items[:1], 1))
+			requireHas(t, s, true, items...)
+		})
+	}
+}
+
+func TestACheckOfOneCopyDoesNotVouchForTheNext(t *testing.T) {
+	s := openStill(t, vfs.NewMem())
+	item := newItem(100)
+	must(t, s.Put([]Item{item}, 1))
+	requireHas(t, s, true, item)
+	must(t, s.Put([]Item{miscopied(item)}, 2))
+	requireHas(t, s, false, item)
+}
