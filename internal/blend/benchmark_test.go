@@ -1,6 +1,7 @@
 package blend
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,11 +12,12 @@ import (
 // BenchmarkRead reads a shard of 500 items and 14 classes. A read "by difference" finds that one in thirty uploads has been replaced.
 func BenchmarkRead(b *testing.B) {
 	for _, network := range []struct{ hospitals, clinics, pools int }{
-		{0, 10, 1}, {0, 10, 10}, {0, 50, 1}, {0, 50, 12}, {14, 20, 1}, {0, 634, 1}, {0, 634, 12}, {14, 620, 1},
+		{0, 10, 1}, {0, 10, 10}, {0, 50, 1}, {0, 50, 12}, {14, 20, 12}, {0, 634, 1}, {0, 634, 12}, {14, 620, 12},
 	} {
 		w := newWorld(1, wire.Shape{Classes: 14, Items: 500}, 4)
 		upload := func(site int) Upload {
 			u := w.uploadOf(1, w.bytes(w.shape.Values(), 64))
+			u.Positives = bytes.Repeat([]byte{4}, w.shape.Classes)
 			if site >= network.hospitals {
 				u.Pool = uint8(1 + site%network.pools)
 			}

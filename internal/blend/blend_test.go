@@ -185,10 +185,10 @@ func TestTheWorkedExample(t *testing.T) {
 		receipt(0, 7, 64, 0, 63),
 		receipt(0, 7, 8, 40, -40),
 		receipt(1, 4, 16, -8, 0),
-		receipt(1, 3, 0, -24, 16),
+		receipt(2, 3, 0, -24, 16),
 	}
 	uploads[1].Calibration = &wire.Calibration{Scale: []uint8{8}, Offset: []int8{-20}}
-	if got, want := w.blend(t, uploads), []uint16{5918, 51690}; !slices.Equal(got, want) {
+	if got, want := w.blend(t, uploads), []uint16{6496, 50673}; !slices.Equal(got, want) {
 		t.Errorf("got %v, but docs/consensus.md says %v", got, want)
 	}
 }
@@ -212,7 +212,7 @@ func TestOneOrTwoSitesGetTheirExactWeightedMean(t *testing.T) {
 	}
 }
 
-// Whatever they declare and upload, one liar, or liars who are outnumbered by two, keep each label within a logit of the honest range.
+// Whatever they declare and upload, one liar, or liars who are outnumbered by two, keep each label within the band of the honest range.
 func TestAMinorityCannotMoveALabelFar(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(seed, wire.Shape{Classes: 1, Items: 120}, 0)
@@ -240,28 +240,67 @@ func TestAMinorityCannotMoveALabelFar(t *testing.T) {
 	}
 }
 
+// nearTruth makes an upload whose values are those of a signal, times a factor, with some noise.
+func (w *world) nearTruth(factor int) Upload {
+	values := w.bytes(w.shape.Values(), 8)
+	for i := range values {
+		values[i] += byte(factor * (int(w.truth[i]%24) - 12))
+	}
+	return w.uploadOf(1, values)
+}
+
 func TestACrudeLiarMightAsWellBeAbsent(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 250}, 0)
-	liar := w.uploadOf(1, w.bytes(w.shape.Values(), 256))
+	liar := w.nearTruth(-9)
 	var honest []Upload
 	for range wire.HospitalGroups - 1 {
-		honest = append(honest, w.uploadOf(1, w.bytes(w.shape.Values(), 24)))
+		honest = append(honest, w.nearTruth(1))
 		if len(honest) >= VoicesForAVote && !slices.Equal(w.blend(t, append([]Upload{liar}, honest...)), w.blend(t, honest)) {
 			t.Errorf("the liar changed the labels of %d honest voices", len(honest))
 		}
 	}
 }
 
+func TestAVoiceThatMovesFurtherThanTheMedianIsKept(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 2}, 0)
+	usual := w.uploadOf(1, signed(-1, 1))
+	labels := w.blend(t, []Upload{usual, usual, usual, w.uploadOf(1, signed(-100, 100))})
+	if want := (3*naiveSigmoid(1) + naiveSigmoid(1+band) + 2) / 4; int(labels[1]) != want {
+		t.Errorf("got %d, want %d, which has the confident voice at the edge of the band", labels[1], want)
+	}
+}
+
+func TestClinicsAreSplitOnlyInClassesThatFewerThanTwoHospitalsKnow(t *testing.T) {
+	hospital := func(codes ...byte) Upload { return Upload{Positives: codes, Quality: []byte{8, 8, 8}} }
+	clinic := func(pool uint8) Upload {
+		return Upload{Pool: pool, Positives: []byte{4, 4, 4}, Quality: []byte{8, 8, 8}}
+	}
+	uploads := []Upload{hospital(2, 7, 0), hospital(2, 1, 0), clinic(1), clinic(1), clinic(2), clinic(16)}
+	if got, want := CountVoices(3, uploads), []int{2 + 1, 2 + 3, 3}; !slices.Equal(got, want) {
+		t.Errorf("got %v voices, want %v", got, want)
+	}
+}
+
 func TestTheOrderOfTheListDoesNotMatter(t *testing.T) {
-	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 2}, 0)
 	var uploads []Upload
-	for _, z := range []int8{-100, -12, 0, 12, 100} { // the two outliers are equally far off
-		uploads = append(uploads, w.uploadOf(1, signed(z)))
+	for _, values := range [][]int8{{-50, -60}, {-30, 30}, {-20, 20}, {-10, 10}, {60, 50}} { // the first and last agree equally little
+		uploads = append(uploads, w.uploadOf(1, signed(values...)))
 	}
 	forwards := w.blend(t, uploads)
 	slices.Reverse(uploads)
 	if backwards := w.blend(t, uploads); !slices.Equal(forwards, backwards) {
 		t.Errorf("got %v forwards and %v backwards", forwards, backwards)
+	}
+}
+
+func TestAgreementOnTheLargestShardDoesNotOverflow(t *testing.T) {
+	const items = 1 << 20
+	rising := slices.Concat(make([]byte, items/2), bytes.Repeat([]byte{255}, items/2))
+	falling := slices.Concat(rising[items/2:], rising[:items/2])
+	const greatest = items * items / 4 * 255 * 510
+	if got := appendAgreements(nil, [][]byte{rising, falling}, rising, rising); !slices.Equal(got, []int64{greatest, -greatest}) {
+		t.Errorf("got %v, want %d and its negative", got, greatest)
 	}
 }
 

@@ -40,7 +40,7 @@ type shard struct {
 	// These are under the cache's lock. A read takes the voices away while it uses them, so eviction never has to wait for one.
 	labelBytes   int64
 	voiceBytes   int64
-	voices       [maxVoices]*voice // by seat
+	voices       [seatCount]*voice // by seat
 	inWithVoices *list.Element     // in withVoices; nil if there are no voices
 
 	// mu makes the reads of this shard take turns, and guards the rest.
@@ -109,7 +109,7 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, upl
 	s.number = number
 	s.uploads = len(uploads)
 
-	var kept [maxVoices]*voice
+	var kept [seatCount]*voice
 	if keepsVoices {
 		kept = b.takeVoicesToKeep()
 	}
@@ -132,7 +132,7 @@ func (s *shard) changedLittle(uploads []Upload) bool {
 
 // takeVoicesToKeep removes the voices that are worth keeping from a blending that is finished.
 // Those are the ones that take about as much memory as their payloads, or less.
-func (b *blending) takeVoicesToKeep() (voices [maxVoices]*voice) {
+func (b *blending) takeVoicesToKeep() (voices [seatCount]*voice) {
 	for s, members := range b.members {
 		if len(members) == 1 || len(members) >= fewestKeptMembers {
 			voices[s] = b.voices[s]
@@ -156,21 +156,21 @@ func (c *Cache) use(key uint64) *shard {
 	return e.Value.(*shard)
 }
 
-func (c *Cache) takeVoices(s *shard) [maxVoices]*voice {
+func (c *Cache) takeVoices(s *shard) [seatCount]*voice {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.removeVoices(s)
 }
 
 // removeVoices needs the cache's lock.
-func (c *Cache) removeVoices(s *shard) [maxVoices]*voice {
+func (c *Cache) removeVoices(s *shard) [seatCount]*voice {
 	voices := s.voices
 	if s.inWithVoices != nil {
 		c.withVoices.Remove(s.inWithVoices)
 	}
 	c.bytes -= s.voiceBytes
 	c.voiceBytes -= s.voiceBytes
-	s.voices = [maxVoices]*voice{}
+	s.voices = [seatCount]*voice{}
 	s.voiceBytes = 0
 	s.inWithVoices = nil
 	return voices
@@ -186,7 +186,7 @@ func (c *Cache) evictVoices(s *shard) {
 }
 
 // store gives voices to s, whose lock is held and which has none. It records the size of s, and evicts what no longer fits.
-func (c *Cache) store(s *shard, voices [maxVoices]*voice) {
+func (c *Cache) store(s *shard, voices [seatCount]*voice) {
 	const (
 		bytesPerLabel = 2 + 1 // an exact label and a compact one
 		overheadBytes = 768

@@ -34,7 +34,7 @@ func (w *world) history(versions, hospitals, clinics, pools int) [][]Upload {
 }
 
 func TestCacheAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
-	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 1}, {0, 45, 3}, {22, 20, 1}} {
+	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 1}, {0, 45, 3}, {22, 20, 1}, {2, 45, 3}} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
 		history := w.history(1000, network.hospitals, network.clinics, network.pools)
 		cache := NewCache(1 << 20)
@@ -81,18 +81,29 @@ func TestCacheFetchesOnlyWhatChanged(t *testing.T) {
 	expect("the same number with other weights", 2)
 	uploads[5].Calibration = &wire.Calibration{Scale: []uint8{3, 4}, Offset: []int8{5, 6}}
 	expect("the same number with another calibration", 2)
-	uploads = append(uploads, w.upload(30, 0, 0), w.upload(30, 0, 1))
-	expect("two hospitals join", 2)
-	uploads[4] = w.upload(30, 1, 0)
-	expect("one clinic replaced beside two hospitals", 2)
-	uploads[len(uploads)-1] = w.upload(30, 0, 1)
-	expect("one hospital replaced", 1)
 	uploads = append(uploads, w.upload(30, 2, 0))
 	expect("a second pool begins", 1)
 	uploads = append(uploads, w.upload(30, 2, 0))
 	expect("it gets a second member, and with that its totals", 2)
 	uploads = uploads[:len(uploads)-2]
 	expect("it ends", 0)
+	hospital := func(positives ...byte) Upload {
+		u := w.upload(30, wire.HospitalPool, 0)
+		u.Positives = positives
+		return u
+	}
+	uploads = append(uploads, hospital(7, 7))
+	expect("a hospital joins", 1)
+	uploads = append(uploads, hospital(7, 1))
+	expect("with a second, the clinics are one voice in one class, and both of their voices start again", 1+2*11)
+	uploads[4] = w.upload(30, 1, 0)
+	expect("one clinic replaced in both of its voices", 4)
+	uploads[len(uploads)-1] = hospital(7, 7)
+	expect("no class is split any more", 1+11)
+	uploads[4] = w.upload(30, 5, 0)
+	expect("one clinic replaced beside two hospitals", 2)
+	uploads[len(uploads)-1] = hospital(7, 7)
+	expect("one hospital replaced", 1)
 	delete(w.payloads, uploads[0].Digest)
 	uploads = uploads[1:]
 	expect("what left is gone", 1+12)

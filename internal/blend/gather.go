@@ -2,6 +2,7 @@ package blend
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -15,11 +16,12 @@ type blending struct {
 	list     records
 
 	// These are set by formVoices.
-	members [maxVoices][]int // indices in the list
-	ballots []ballot         // by class
+	members  [seatCount][]int // indices in the list
+	ballots  []ballot         // by class
+	division division
 
 	// voices is complete after gather. Before that it may hold voices that were kept from an earlier version.
-	voices [maxVoices]*voice
+	voices [seatCount]*voice
 
 	unmatched map[uint64]int
 	scratch   scratch
@@ -77,7 +79,26 @@ func (b *blending) formVoices() {
 		r := b.list.at(i)
 		s := seats.next(r[poolAt], r[groupAt])
 		b.members[s] = append(b.members[s], i)
+		if !s.isHospital() {
+			b.members[allClinics] = append(b.members[allClinics], i)
+		}
 		enter(b.ballots, s, r.positives(), r.quality())
+	}
+	b.divideClasses()
+	for s := range b.members {
+		if !b.division.uses(seat(s)) {
+			b.members[s] = b.members[s][:0]
+		}
+	}
+}
+
+// divideClasses follows the ballots in dividing the classes among the seats. It drops the kept voices that have other classes.
+func (b *blending) divideClasses() {
+	b.division.set(b.ballots)
+	for s, v := range b.voices {
+		if v != nil && !slices.Equal(v.classes, b.division.classesOf(seat(s))) {
+			b.dropVoice(seat(s))
+		}
 	}
 }
 
@@ -136,7 +157,7 @@ func (b *blending) startAnew(joining []part) []part {
 		if b.voices[s] != nil || len(members) == 0 {
 			continue
 		}
-		b.voices[s] = newVoice(b.shape, b.base, len(members) > 1)
+		b.voices[s] = newVoice(b.shape, b.division.classesOf(seat(s)), b.base, len(members) > 1)
 		for _, i := range members {
 			joining = append(joining, part{voice: b.voices[s], record: b.list.at(i), sign: add, index: i})
 		}

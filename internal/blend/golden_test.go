@@ -9,8 +9,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The vectors were made by a NumPy prototype of the vote, which was written before this package and by someone else.
-// They stay within what both define alike: at least three voices, no decay, no logit beyond 9, and no voice to set aside.
+// The vectors were made by a NumPy prototype of the rule, which was written before this package and by someone else.
+// They have split classes, dropped voices and voices that are set aside. The prototype has no decay and no groups of hospitals.
 func TestVoteAgreesWithTheNumPyPrototype(t *testing.T) {
 	file, err := os.ReadFile("testdata/numpy.json")
 	if err != nil {

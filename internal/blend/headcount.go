@@ -24,7 +24,6 @@ func (h *Headcount) Voices(class int) int { return h.ballots[class].voters().cou
 
 // Hospitals counts the hospitals' voices that take part in a class, and those that answer it but sit out.
 func (h *Headcount) Hospitals(class int) (voting, sittingOut int) {
-	const hospitalSeats seatSet = 1<<wire.HospitalGroups - 1
 	b := h.ballots[class]
 	voting = (b.voters() & hospitalSeats).count()
 	return voting, (b.answering & hospitalSeats).count() - voting

@@ -91,18 +91,15 @@ func orderPortably(low, high []byte) {
 	}
 }
 
-// distancePortably adds up how far a voice's values are from both medians. No voice lies strictly between the medians,
-// so this is the sum of |2*v - lo - hi|.
-func distancePortably(values, lower, upper []byte) uint64 {
+// momentsPortably adds up a voice's values, and their products with the sum of both medians.
+func momentsPortably(values, lower, upper []byte) (sum, products int64) {
 	lower = lower[:len(values)]
 	upper = upper[:len(values)]
-	sum := 0
 	for i, value := range values {
-		fromLower := int(value) - int(lower[i])
-		fromUpper := int(value) - int(upper[i])
-		sum += max(fromLower, -fromLower) + max(fromUpper, -fromUpper)
+		sum += int64(value)
+		products += int64(value) * (int64(lower[i]) + int64(upper[i]))
 	}
-	return uint64(sum)
+	return sum, products
 }
 
 // clampToBandPortably brings each value to within the band around its medians.

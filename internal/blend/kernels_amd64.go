@@ -76,15 +76,14 @@ func order(low, high []byte) {
 	}
 }
 
-func distance(values, lower, upper []byte) uint64 {
-	if hasAVX512 {
-		return distanceAVX512(values, lower[:len(values)], upper[:len(values)])
+func moments(values, lower, upper []byte) (sum, products int64) {
+	whole := len(values) - len(values)%avx2Items
+	if !hasAVX2 || whole == 0 {
+		return momentsPortably(values, lower, upper)
 	}
-	if whole := len(values) - len(values)%avx2Items; hasAVX2 && whole > 0 {
-		rest := distancePortably(values[whole:], lower[whole:], upper[whole:])
-		return distanceAVX2(values[:whole], lower[:whole], upper[:whole]) + rest
-	}
-	return distancePortably(values, lower, upper)
+	sum, products = momentsAVX2(values[:whole], lower[:whole], upper[:whole])
+	restSum, restProducts := momentsPortably(values[whole:], lower[whole:], upper[whole:])
+	return sum + restSum, products + restProducts
 }
 
 func clampToBand(dst, values, lower, upper []byte) {
@@ -155,9 +154,6 @@ func compactAVX512(dst, labels []byte, tree *[256]uint16, highest int64)
 func orderAVX512(low, high []byte)
 
 //go:noescape
-func distanceAVX512(values, lower, upper []byte) uint64
-
-//go:noescape
 func clampAVX512(dst, values, lower, upper []byte, width int64)
 
 //go:noescape
@@ -173,7 +169,7 @@ func divideAVX2(labels []byte, totals []uint64, weight uint64, reciprocal float6
 func orderAVX2(low, high []byte)
 
 //go:noescape
-func distanceAVX2(values, lower, upper []byte) uint64
+func momentsAVX2(values, lower, upper []byte) (sum, products int64)
 
 //go:noescape
 func clampAVX2(dst, values, lower, upper []byte, width int64)

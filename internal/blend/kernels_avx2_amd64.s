@@ -87,34 +87,55 @@ loop:
 	VMOVDQU  Y0, (DI)(AX*1)
 	NEXT_TURN
 
-// func distanceAVX2(values, lower, upper []byte) uint64
+// ADD_LANES leaves the sum of a register's four 64-bit lanes in AX. It takes the register by both of its names, and uses X0.
+#define ADD_LANES(x, y) \
+	VEXTRACTI128 $1, y, X0 \
+	VPADDQ       X0, x, x  \
+	VPSRLDQ      $8, x, X0 \
+	VPADDQ       X0, x, x  \
+	VMOVQ        x, AX
+
+// PRODUCTS multiplies 16 values by the sums of their medians, and leaves the sum of each two neighbours in a 32-bit lane.
+#define PRODUCTS(offset, into) \
+	VPMOVZXBW offset(R8)(AX*1), Y0 \
+	VPMOVZXBW offset(R9)(AX*1), Y1 \
+	VPADDW    Y1, Y0, Y0           \
+	VPMOVZXBW offset(SI)(AX*1), Y1 \
+	VPMADDWD  Y1, Y0, into
+
+// func momentsAVX2(values, lower, upper []byte) (sum, products int64)
 //
 // A sum must not cover an item twice, so this one needs a multiple of 32 items.
-TEXT ·distanceAVX2(SB), NOSPLIT, $0-80
+TEXT ·momentsAVX2(SB), NOSPLIT, $0-88
 	MOVQ  values_base+0(FP), SI
 	MOVQ  values_len+8(FP), CX
 	MOVQ  lower_base+24(FP), R8
 	MOVQ  upper_base+48(FP), R9
-	VPXOR Y4, Y4, Y4
+	VPXOR Y4, Y4, Y4 // the sum
+	VPXOR Y5, Y5, Y5 // the products
+	VPXOR Y6, Y6, Y6 // zero
 	XORQ  AX, AX
 
 loop:
-	VMOVDQU (SI)(AX*1), Y0
-	VPSADBW (R8)(AX*1), Y0, Y1
-	VPSADBW (R9)(AX*1), Y0, Y2
-	VPADDQ  Y1, Y4, Y4
-	VPADDQ  Y2, Y4, Y4
-	ADDQ    $32, AX
-	CMPQ    AX, CX
-	JLT     loop
+	VPSADBW (SI)(AX*1), Y6, Y0
+	VPADDQ  Y0, Y4, Y4
+	PRODUCTS(0, Y2)
+	PRODUCTS(16, Y3)
+	VPADDD  Y3, Y2, Y2
 
-	// Add up the four lanes.
-	VEXTRACTI128 $1, Y4, X0
-	VPADDQ       X0, X4, X4
-	VPSRLDQ      $8, X4, X0
-	VPADDQ       X0, X4, X4
-	VMOVQ        X4, AX
-	MOVQ         AX, ret+72(FP)
+	// The largest shards would overflow 32 bits, so the lanes are widened in every turn.
+	VPUNPCKLDQ Y6, Y2, Y0
+	VPUNPCKHDQ Y6, Y2, Y1
+	VPADDQ     Y1, Y0, Y0
+	VPADDQ     Y0, Y5, Y5
+	ADDQ       $32, AX
+	CMPQ       AX, CX
+	JLT        loop
+
+	ADD_LANES(X4, Y4)
+	MOVQ AX, sum+72(FP)
+	ADD_LANES(X5, Y5)
+	MOVQ AX, products+80(FP)
 	VZEROUPPER
 	RET
 

@@ -257,42 +257,6 @@ loop:
 	VZEROUPPER
 	RET
 
-// func distanceAVX512(values, lower, upper []byte) uint64
-TEXT ·distanceAVX512(SB), NOSPLIT, $0-80
-	MOVQ   values_base+0(FP), SI
-	MOVQ   values_len+8(FP), CX
-	MOVQ   lower_base+24(FP), R8
-	MOVQ   upper_base+48(FP), R9
-	VPXORQ Z4, Z4, Z4
-	FIRST_LANES
-
-loop:
-	LANES(64)
-	VMOVDQU8.Z (SI), K7, Z0
-	VMOVDQU8.Z (R8), K7, Z1
-	VMOVDQU8.Z (R9), K7, Z2
-	VPSADBW    Z0, Z1, Z1
-	VPSADBW    Z0, Z2, Z2
-	VPADDQ     Z1, Z4, Z4
-	VPADDQ     Z2, Z4, Z4
-	ADDQ       $64, SI
-	ADDQ       $64, R8
-	ADDQ       $64, R9
-	SUBQ       $64, CX
-	JG         loop
-
-	// Add up the eight lanes.
-	VEXTRACTI64X4 $1, Z4, Y0
-	VPADDQ        Y0, Y4, Y4
-	VEXTRACTI128  $1, Y4, X0
-	VPADDQ        X0, X4, X4
-	VPSRLDQ       $8, X4, X0
-	VPADDQ        X0, X4, X4
-	VMOVQ         X4, AX
-	MOVQ          AX, ret+72(FP)
-	VZEROUPPER
-	RET
-
 // func clampAVX512(dst, values, lower, upper []byte, width int64)
 TEXT ·clampAVX512(SB), NOSPLIT, $0-104
 	MOVQ         dst_base+0(FP), DI

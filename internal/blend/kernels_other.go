@@ -18,6 +18,8 @@ func compact(dst, labels []byte) { compactPortably(dst, labels) }
 
 func order(low, high []byte) { orderPortably(low, high) }
 
-func distance(values, lower, upper []byte) uint64 { return distancePortably(values, lower, upper) }
+func moments(values, lower, upper []byte) (sum, products int64) {
+	return momentsPortably(values, lower, upper)
+}
 
 func clampToBand(dst, values, lower, upper []byte) { clampToBandPortably(dst, values, lower, upper) }

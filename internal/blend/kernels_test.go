@@ -48,8 +48,9 @@ func TestKernelsAgreeWithTheirPortableTwins(t *testing.T) {
 		compare("clampToBand",
 			func(dst []byte) { clampToBand(dst, values, lower, upper) },
 			func(dst []byte) { clampToBandPortably(dst, values, lower, upper) })
-		if distance(values, lower, upper) != distancePortably(values, lower, upper) {
-			t.Fatalf("distance differs on %d values", count)
+		sum, products := moments(values, lower, upper)
+		if wantSum, wantProducts := momentsPortably(values, lower, upper); sum != wantSum || products != wantProducts {
+			t.Fatalf("moments differs on %d values", count)
 		}
 
 		got := make([]uint64, room)

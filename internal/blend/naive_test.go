@@ -81,17 +81,29 @@ func (w *world) naiveReceipt(u Upload, class int) weighted {
 
 func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []weighted) {
 	hospitals := len(slices.DeleteFunc(slices.Clone(uploads), func(u Upload) bool { return u.Pool != 0 }))
+	hospitalsVoice := func(i int) string {
+		if hospitals > 16 {
+			return fmt.Sprint("group ", uploads[i].Group)
+		}
+		return fmt.Sprint("hospital ", i)
+	}
+	knowing := map[string]bool{}
+	for i, u := range uploads {
+		if u.Pool == 0 && wire.Positives(u.Positives[class]) > 1 {
+			knowing[hospitalsVoice(i)] = true
+		}
+	}
 	byVoice := map[string][]weighted{}
 	for i, u := range uploads {
 		r := w.naiveReceipt(u, class)
 		if r.weight.Sign() == 0 {
 			continue
 		}
-		name := fmt.Sprint("pool ", u.Pool)
-		if u.Pool == 0 && hospitals > 16 {
-			name = fmt.Sprint("group ", u.Group)
-		} else if u.Pool == 0 {
-			name = fmt.Sprint("hospital ", i)
+		name := "all clinics"
+		if u.Pool == 0 {
+			name = hospitalsVoice(i)
+		} else if len(knowing) < 2 {
+			name = fmt.Sprint("pool ", u.Pool)
 		}
 		byVoice[name] = append(byVoice[name], r)
 		receipts = append(receipts, r)
@@ -127,38 +139,46 @@ func naiveMedians(voices []weighted, item int) (lo, hi int) {
 	return column[(len(column)-1)/2], column[len(column)/2]
 }
 
-func naiveDistances(voices []weighted, block []int) (distances, sorted []int) {
-	distances = make([]int, len(voices))
-	for _, i := range block {
+func naiveAgreements(voices []weighted, items int) []int {
+	agreements := make([]int, len(voices))
+	m := make([]int, items)
+	for i := range m {
 		lo, hi := naiveMedians(voices, i)
-		for k, v := range voices {
-			distances[k] += abs(2*v.values[i] - lo - hi)
-		}
+		m[i] = lo + hi
 	}
-	return distances, slices.Sorted(slices.Values(distances))
+	for k, v := range voices {
+		var sumOfProducts, sumOfV, sumOfM int
+		for i := range items {
+			sumOfProducts += v.values[i] * m[i]
+			sumOfV += v.values[i]
+			sumOfM += m[i]
+		}
+		agreements[k] = items*sumOfProducts - sumOfV*sumOfM
+	}
+	return agreements
 }
 
-// naiveVote gives the labels of the items of one block.
-func naiveVote(voices []weighted, block []int) (labels []int) {
+func naiveVote(voices []weighted, items int) (labels []int) {
 	n := len(voices)
-	d, sorted := naiveDistances(voices, block)
-	if n >= 4 && sorted[n-1] > sorted[n-2] && sorted[n-1] > 3*sorted[n/2] {
-		outlier := slices.Index(d, sorted[n-1])
-		voices = slices.Concat(voices[:outlier], voices[outlier+1:])
-		n--
-		d, sorted = naiveDistances(voices, block)
+	a := naiveAgreements(voices, items)
+	sorted := slices.Sorted(slices.Values(a))
+	isKept := func(agreement int) bool { return max(agreement, 3*agreement) >= sorted[n/2] }
+	inMedians := voices
+	if n >= 4 && !isKept(sorted[0]) && sorted[0] < sorted[1] {
+		aside := slices.Index(a, sorted[0])
+		inMedians = slices.Concat(voices[:aside], voices[aside+1:])
 	}
 	byWeight := slices.SortedFunc(slices.Values(voices), func(a, b weighted) int { return a.weight.Cmp(b.weight) })
 	heaviest := new(big.Int).Lsh(byWeight[n/2].weight, 1)
 
-	for _, i := range block {
-		lo, hi := naiveMedians(voices, i)
+	for i := range items {
+		lo, hi := naiveMedians(inMedians, i)
 		var kept []weighted
 		for k, v := range voices {
-			if 2*d[k] > 3*sorted[n/2] {
+			if !isKept(a[k]) {
 				continue
 			}
-			clamped := weighted{weight: v.weight, values: []int{min(max(v.values[i], lo-8), hi+8)}}
+			clamped := weighted{weight: v.weight, values: []int{min(max(v.values[i], lo-5), hi+5)}}
 			if v.weight.Cmp(heaviest) > 0 {
 				clamped.weight = heaviest
 			}
@@ -167,15 +187,6 @@ func naiveVote(voices []weighted, block []int) (labels []int) {
 		labels = append(labels, naiveMean(kept, 0))
 	}
 	return labels
-}
-
-func naiveBlocks(items int) [][]int {
-	blocks := make([][]int, max(items/100, 1))
-	for i := range items {
-		block := min(i/100, len(blocks)-1)
-		blocks[block] = append(blocks[block], i)
-	}
-	return blocks
 }
 
 func (w *world) naive(uploads []Upload) *Explanation {
@@ -194,10 +205,7 @@ func (w *world) naive(uploads []Upload) *Explanation {
 			}
 		}
 		if n >= 3 {
-			labels = nil
-			for _, block := range naiveBlocks(items) {
-				labels = append(labels, naiveVote(voices, block)...)
-			}
+			labels = naiveVote(voices, items)
 		}
 
 		e.Voices = append(e.Voices, n)

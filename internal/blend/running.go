@@ -19,7 +19,7 @@ type Running struct {
 	hospitals   int
 	grouped     bool           // as in seating
 	generations map[uint32]int // how many uploads are from each
-	seats       [maxVoices]tally
+	seats       [seatCount]tally
 }
 
 // A member is a site's upload. Its record is nil if the site has none.
@@ -28,13 +28,26 @@ type member struct {
 	seat   seat
 }
 
+// seats has the member's own seat, and allClinics too if it is a clinic.
+func (m member) seats() seatSet {
+	if m.seat.isHospital() {
+		return 1 << m.seat
+	}
+	return 1<<m.seat | 1<<allClinics
+}
+
 // A tally counts the uploads of one seat, so that the ballots can be had without going through them.
 type tally struct {
 	uploads int
 	// changes counts those that have come or gone in the current call of Advance.
 	changes int
-	// answering and skilled have a count for each class, of what the fields of a ballot with these names ask for.
-	answering, skilled []int
+	// classes is all 0 for allClinics, which no ballot has.
+	classes []classTally
+}
+
+// A classTally counts what the fields of a ballot with these names ask for.
+type classTally struct {
+	answering, skilled, knowing int
 }
 
 // NewRunning starts from a shard that has no uploads.
@@ -42,7 +55,7 @@ func NewRunning(shape wire.Shape, halfLife uint32) *Running {
 	r := &Running{b: blending{shape: shape, halfLife: halfLife, ballots: make([]ballot, shape.Classes)}, generations: map[uint32]int{}}
 	r.b.scratch.fit(shape.Items)
 	for s := range r.seats {
-		r.seats[s] = tally{answering: make([]int, shape.Classes), skilled: make([]int, shape.Classes)}
+		r.seats[s] = tally{classes: make([]classTally, shape.Classes)}
 	}
 	return r
 }
@@ -73,6 +86,8 @@ func (r *Running) Advance(left, sites []uint32, uploads []Upload, fetch Fetch) (
 	if err != nil {
 		return nil, err
 	}
+	r.fillBallots()
+	r.b.divideClasses()
 	r.subtract(gone, fetch)
 	r.b.base = base
 	for _, v := range r.b.voices {
@@ -83,7 +98,6 @@ func (r *Running) Advance(left, sites []uint32, uploads []Upload, fetch Fetch) (
 	if err := r.b.fetchParts(r.missingParts(sites), fetch); err != nil {
 		return nil, err
 	}
-	r.fillBallots()
 	return r.b.labels(), nil
 }
 
@@ -161,17 +175,22 @@ func (r *Running) countInShard(upload record, by int) {
 }
 
 func (r *Running) countInSeat(m member, by int) {
-	t := &r.seats[m.seat]
-	t.uploads += by
-	t.changes++
+	for s := range m.seats().all() {
+		r.seats[s].uploads += by
+		r.seats[s].changes++
+	}
 	quality := m.record.quality()
 	for c, code := range m.record.positives() {
 		if code == 0 {
 			continue
 		}
-		t.answering[c] += by
+		t := &r.seats[m.seat].classes[c]
+		t.answering += by
 		if quality[c] != 0 {
-			t.skilled[c] += by
+			t.skilled += by
+		}
+		if code > wire.OnePositiveCode {
+			t.knowing += by
 		}
 	}
 }
@@ -198,32 +217,39 @@ func (r *Running) subtract(gone []member, fetch Fetch) {
 	}
 	var parts []part
 	for _, m := range gone {
-		if v := r.b.voices[m.seat]; v != nil {
-			parts = append(parts, part{voice: v, record: m.record, sign: subtract})
-		}
+		parts = appendParts(parts, m, &r.b.voices, subtract)
 	}
 	if err := r.b.fetchParts(parts, fetch); err != nil {
 		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
 		for _, m := range gone {
-			r.b.dropVoice(m.seat)
+			for s := range m.seats().all() {
+				r.b.dropVoice(s)
+			}
 		}
 	}
+}
+
+// appendParts appends a member's part in each of its seats that has one of the voices.
+func appendParts(parts []part, m member, voices *[seatCount]*voice, sign sign) []part {
+	for s := range m.seats().all() {
+		if voices[s] != nil {
+			parts = append(parts, part{voice: voices[s], record: m.record, sign: sign})
+		}
+	}
+	return parts
 }
 
 // missingParts makes an empty voice for each seat that needs one. It returns all the uploads of those,
 // and for the other voices the uploads of the sites that have just changed.
 func (r *Running) missingParts(changed []uint32) (parts []part) {
 	for _, site := range changed {
-		m := r.members[site]
-		if v := r.b.voices[m.seat]; v != nil {
-			parts = append(parts, part{voice: v, record: m.record, sign: add})
-		}
+		parts = appendParts(parts, r.members[site], &r.b.voices, add)
 	}
-	var empty [maxVoices]*voice
+	var empty [seatCount]*voice
 	anyEmpty := false
-	for s := range r.seats {
-		if r.b.voices[s] == nil && r.seats[s].uploads != 0 {
-			empty[s] = newVoice(r.b.shape, r.b.base, true)
+	for s := range seat(seatCount) {
+		if r.b.voices[s] == nil && r.seats[s].uploads != 0 && r.b.division.uses(s) {
+			empty[s] = newVoice(r.b.shape, r.b.division.classesOf(s), r.b.base, true)
 			r.b.voices[s] = empty[s]
 			anyEmpty = true
 		}
@@ -232,8 +258,8 @@ func (r *Running) missingParts(changed []uint32) (parts []part) {
 		return parts
 	}
 	for _, m := range r.members {
-		if m.record != nil && empty[m.seat] != nil {
-			parts = append(parts, part{voice: empty[m.seat], record: m.record, sign: add})
+		if m.record != nil {
+			parts = appendParts(parts, m, &empty, add)
 		}
 	}
 	return parts
@@ -242,13 +268,15 @@ func (r *Running) missingParts(changed []uint32) (parts []part) {
 func (r *Running) fillBallots() {
 	clear(r.b.ballots)
 	for s := range r.seats {
-		t := &r.seats[s]
-		for c := range r.b.ballots {
-			if t.answering[c] != 0 {
+		for c, t := range r.seats[s].classes {
+			if t.answering != 0 {
 				r.b.ballots[c].answering |= 1 << s
 			}
-			if t.skilled[c] != 0 {
+			if t.skilled != 0 {
 				r.b.ballots[c].skilled |= 1 << s
+			}
+			if t.knowing != 0 {
+				r.b.ballots[c].knowing |= 1 << s
 			}
 		}
 	}

@@ -9,9 +9,9 @@ import (
 )
 
 // The number of live hospitals wanders across the point at which they are grouped, clinics move between pools,
-// the oldest generation rises and falls, and now and then the payload of an upload that has left is gone.
+// classes are split and joined again, the oldest generation rises and falls, and now and then the payload of an upload that has left is gone.
 func TestRunningAgreesWithNaiveTwin(t *testing.T) {
-	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 2}, {0, 45, 16}, {22, 20, 1}, {60, 3, 1}} {
+	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 2}, {0, 45, 16}, {22, 20, 1}, {60, 3, 1}, {2, 30, 4}} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
 		running := NewRunning(w.shape, w.halfLife)
 		bound := 7 * max(w.halfLife, 1)

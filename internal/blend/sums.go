@@ -17,12 +17,13 @@ const (
 	subtract sign = math.MaxUint64
 )
 
-// A voice is one hospital or one pool, with what its uploads add up to. Its weights and totals are divided by 2^base.
+// A voice is one hospital or a pool of uploads, with what its uploads add up to. Its weights and totals are divided by 2^base.
 //
 // A voice of one upload needs only its values. A pool also has totals, from which uploads can be subtracted again,
 // so a pool that is kept from one version to the next has to fetch only the uploads that came and went.
 type voice struct {
 	shape   wire.Shape
+	classes classSet // those that it speaks for; in the others its weight is 0
 	base    uint32   // no upload of the voice has fewer doublings in its decay
 	weights []uint64 // W, by class
 
@@ -39,7 +40,7 @@ type voice struct {
 // Spare voices were lately in use, and so are likely to be in the processor's cache. Pools are nine times the size of the rest.
 var spareSingles, sparePools sync.Pool
 
-func newVoice(shape wire.Shape, base uint32, pooled bool) *voice {
+func newVoice(shape wire.Shape, classes classSet, base uint32, pooled bool) *voice {
 	spares := &spareSingles
 	if pooled {
 		spares = &sparePools
@@ -53,6 +54,7 @@ func newVoice(shape wire.Shape, base uint32, pooled bool) *voice {
 	}
 	clear(v.weights)
 	clear(v.totals)
+	v.classes = append(v.classes[:0], classes...)
 	v.base = base
 	v.valuesAreTrue = false
 	return v
@@ -81,7 +83,7 @@ func (v *voice) mix(r record, values []byte, sign sign, halfLife uint32, scratch
 	offsets := r.offsets()
 	items := v.shape.Items
 	for c, code := range r.positives() {
-		if code == 0 {
+		if code == 0 || !v.classes[c] {
 			continue
 		}
 		weight := uint64(wire.Positives(code)) * uint64(max(quality[c], 1)) * uint64(factor) * uint64(sign)

@@ -5,15 +5,10 @@ import (
 )
 
 const (
-	// blockItems is how many items a voice is judged on at once.
-	blockItems = 100
-	// band is how far beyond the medians a voice can pull a label: one logit.
-	band = 8
-	// A voice is kept while its distance from the medians is at most keptNumerator / keptDenominator times the usual distance.
-	keptNumerator   = 3
-	keptDenominator = 2
-	// outlierRatio is how many times the usual distance sets a voice aside.
-	outlierRatio = 3
+	// band is how far beyond the medians a voice can pull a label: five eighths of a logit.
+	band = 5
+	// A voice is kept while its agreement is at least the usual one, divided by agreementRatio.
+	agreementRatio = 3
 	// weightCap is how many times the median weight a voice can have.
 	weightCap = 2
 )
@@ -26,7 +21,6 @@ type scratch struct {
 	sorted  []byte   // a row of items for each voice
 	rows    [maxVoices][]byte
 	weights [maxVoices]uint64
-	block   block
 }
 
 func (s *scratch) fit(items int) {
@@ -94,86 +88,57 @@ func (b *blending) votersOf(class int) (rows [][]byte, weights []uint64) {
 // vote writes the labels of a class that has enough voices for a vote.
 func (b *blending) vote(out []byte, class int) {
 	rows, weights := b.votersOf(class)
-	// The medians are found for whole rows, which is faster than finding them block by block.
 	lower, upper := medians(rows, &b.scratch.sorted)
-	items := b.shape.Items
-	for start := 0; start < items; {
-		end := start + blockItems
-		if items-end < blockItems {
-			end = items // a remainder joins the last block
-		}
-		k := &b.scratch.block
-		k.rows = k.rows[:0]
-		for _, row := range rows {
-			k.rows = append(k.rows, row[start:end])
-		}
-		k.weights = append(k.weights[:0], weights...)
-		k.measure(lower[start:end], upper[start:end])
-		k.setAsideOutlier()
-		k.writeLabels(out[2*start:2*end], b.scratch.totals[:end-start], b.scratch.values[:end-start])
-		start = end
+	var room [maxVoices]int64
+	agreements := appendAgreements(room[:0], rows, lower, upper)
+	usual := upperMedian(agreements)
+	kept := func(voice int) bool { return max(agreements[voice], agreementRatio*agreements[voice]) >= usual }
+
+	// Merely dropping a voice would leave it its share in the medians, to which the others are clamped.
+	if worst, alone := lowest(agreements); alone && !kept(worst) && len(rows) > VoicesForAVote {
+		var others [maxVoices][]byte
+		lower, upper = medians(slices.Delete(append(others[:0], rows...), worst, worst+1), &b.scratch.sorted)
 	}
-}
 
-// A block is the vote on a run of items of one class.
-type block struct {
-	// These have an element for each voice.
-	rows      [][]byte
-	weights   []uint64
-	distances []uint64
-
-	lower, upper  []byte // the medians of each item
-	usualDistance uint64
-
-	sorted []byte // memory for finding the medians again
-}
-
-// measure finds how far each voice is from the given medians.
-func (k *block) measure(lower, upper []byte) {
-	k.lower = lower
-	k.upper = upper
-	k.distances = k.distances[:0]
-	for _, row := range k.rows {
-		k.distances = append(k.distances, distance(row, lower, upper))
-	}
-	k.usualDistance = upperMedian(k.distances)
-}
-
-// setAsideOutlier removes the one voice that is wildly far off, if there is one and there can be a vote without it.
-// Merely dropping that voice would leave it its share in the medians, to which the others are clamped.
-func (k *block) setAsideOutlier() {
-	farthest := slices.Max(k.distances)
-	if len(k.rows) <= VoicesForAVote || farthest <= outlierRatio*k.usualDistance {
-		return
-	}
-	outlier := slices.Index(k.distances, farthest)
-	if slices.Contains(k.distances[outlier+1:], farthest) {
-		return // choosing between equals would make the labels depend on the order of the list
-	}
-	k.rows = slices.Delete(k.rows, outlier, outlier+1)
-	k.weights = slices.Delete(k.weights, outlier, outlier+1)
-	k.measure(medians(k.rows, &k.sorted))
-}
-
-// writeLabels takes the mean of the voices that are kept. Totals and clamped are scratch space with an element for each item.
-func (k *block) writeLabels(out []byte, totals []uint64, clamped []byte) {
-	heaviest := weightCap * upperMedian(k.weights)
+	heaviest := weightCap * upperMedian(weights)
+	totals := b.scratch.totals
 	clear(totals)
 	var totalWeight uint64
-	for i, row := range k.rows {
-		if keptDenominator*k.distances[i] > keptNumerator*k.usualDistance {
+	for voice, row := range rows {
+		if !kept(voice) {
 			continue
 		}
-		weight := min(k.weights[i], heaviest)
-		clampToBand(clamped, row, k.lower, k.upper)
-		accumulate(totals, clamped, weight)
+		weight := min(weights[voice], heaviest)
+		clampToBand(b.scratch.values, row, lower, upper)
+		accumulate(totals, b.scratch.values, weight)
 		totalWeight += weight
 	}
 	divide(out, totals, totalWeight)
 }
 
-func upperMedian(x []uint64) uint64 {
-	var room [maxVoices]uint64
+// appendAgreements appends how well each row moves with the sum of the medians. An agreement is a multiple of
+// a covariance, so the bias of the values cancels out.
+func appendAgreements(agreements []int64, rows [][]byte, lower, upper []byte) []int64 {
+	items := int64(len(lower))
+	sumOfLower, _ := moments(lower, lower, upper)
+	sumOfUpper, _ := moments(upper, lower, upper)
+	for _, row := range rows {
+		sum, products := moments(row, lower, upper)
+		agreements = append(agreements, items*products-sum*(sumOfLower+sumOfUpper))
+	}
+	return agreements
+}
+
+// lowest finds the voice that agrees least, and says whether it is alone in that.
+// Choosing between equals would make the labels depend on the order of the list.
+func lowest(agreements []int64) (voice int, alone bool) {
+	least := slices.Min(agreements)
+	voice = slices.Index(agreements, least)
+	return voice, !slices.Contains(agreements[voice+1:], least)
+}
+
+func upperMedian[T int64 | uint64](x []T) T {
+	var room [maxVoices]T
 	sorted := append(room[:0], x...)
 	slices.Sort(sorted)
 	return sorted[len(sorted)/2]

@@ -55,7 +55,7 @@ func (n *network) act(nonce uint64, a exchange.Act) {
 
 // upload has the sites from one ID up to another upload a shard. They abstain from the classes that are named.
 func (n *network) upload(shard uint32, from, to int, abstain ...int) {
-	positives := bytes.Repeat([]byte{1}, len(n.e.Classes))
+	positives := bytes.Repeat([]byte{wire.UndeclaredPositives}, len(n.e.Classes))
 	for _, class := range abstain {
 		positives[class] = 0
 	}
@@ -92,13 +92,14 @@ func (n *network) expect(want wire.Shortage, voices []uint32, words ...string) {
 	}
 }
 
-func TestClinicsShareOneVoiceBesideHospitals(t *testing.T) {
-	n := newNetwork(t, 4, 2, 14, 30, 5)
+func TestClinicsShareOneVoiceBesideTwoHospitalsOrMore(t *testing.T) {
+	n := newNetwork(t, 5, 2, 14, 30, 5)
 	n.upload(0, 6, 44)
 	n.upload(1, 12, 44)
 	n.upload(2, 13, 44)
-	n.expect(wire.Shortage{HospitalGoal: 8, Empty: 1, FewVoices: 1, FewHospitals: 2}, []uint32{9, 3, 2, 0},
-		"On 1 of 4 shards there are fewer than three voices", "On 1 of 4 shards there is no upload", "On 2 of 4 shards there are fewer than 8 hospitals")
+	n.upload(3, 13, 15)
+	n.expect(wire.Shortage{HospitalGoal: 8, Empty: 1, FewVoices: 1, FewHospitals: 3}, []uint32{9, 3, 6, 2, 0},
+		"On 1 of 5 shards there are fewer than three voices", "On 1 of 5 shards there is no upload", "On 3 of 5 shards there are fewer than 8 hospitals")
 }
 
 func TestAbstentionsLeaveAClassShort(t *testing.T) {
@@ -144,7 +145,7 @@ func TestALargeExchangeIsCountedInStretches(t *testing.T) {
 			t.Fatalf("one stretch visited %d receipts", visited)
 		}
 	}
-	if got := c.Result().Contributions["site633"]; got != (wire.Contribution{Shards: shards, Positives: 1, Quality: 128}) {
+	if got := c.Result().Contributions["site633"]; got != (wire.Contribution{Shards: shards, Positives: 8, Quality: 128}) {
 		t.Errorf("a site on every shard contributes %+v", got)
 	}
 }

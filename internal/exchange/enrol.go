@@ -106,7 +106,6 @@ func (e *Exchange) amend(a *Amend) (string, *wire.Refusal) {
 			parts = append(parts, "admitted again")
 		}
 	}
-	e.pools.recount(e.Sites)
 	e.setBar()
 	e.saveSite(p.ID)
 	return joinActs("site "+a.Name, parts), nil

@@ -28,8 +28,11 @@ type Score struct {
 	Calibration wire.CalibrationID `json:",omitempty"`
 	// Losses has, for each class, the loss in thousandths of a guess's, or scoring.NoLoss.
 	Losses []uint32 `json:",omitempty"`
-	// FrozenWeights takes the place of Losses once the validation set has been replaced: see freezeScores.
-	FrozenWeights []byte `json:",omitempty"`
+	// Blind is as in scoring.Score.
+	Blind []uint16 `json:",omitempty"`
+	// FrozenWeights and FrozenYields take the place of Losses and Blind once the validation set has been replaced: see freezeScores.
+	FrozenWeights []byte   `json:",omitempty"`
+	FrozenYields  []uint16 `json:",omitempty"`
 }
 
 func (s *Score) frozen() bool { return len(s.FrozenWeights) > 0 }
@@ -51,6 +54,8 @@ type RecordScore struct {
 	Scale  []uint8
 	Offset []int8
 	Losses []uint32
+	// Blind is as in scoring.Score.
+	Blind []uint16 `json:",omitempty"`
 	// Predictions is what the site's row is to keep of the request. Command.Encode puts it after the JSON.
 	Predictions *Predictions `json:"-"`
 }
@@ -117,9 +122,12 @@ func (s *State) RecordScore(c *RecordScore) *wire.Refusal {
 	if classes := len(e.Classes); len(c.Scale) != classes || len(c.Offset) != classes || len(c.Losses) != classes {
 		return wire.Refuse(wire.WrongShape, "a score needs a scale, an offset and a loss for each of the %d classes", classes)
 	}
+	if slices.ContainsFunc(c.Blind, func(class uint16) bool { return int(class) >= len(e.Classes) }) {
+		return wire.Refuse(wire.WrongShape, "a score is blind in a class that exchange %s does not have", e.Name)
+	}
 	e.keepScore(site, Score{
 		Revision: c.Revision, Generation: c.Generation, ScoredIn: e.Generation, Digest: c.Digest,
-		Calibration: e.internCalibration(id, c.Scale, c.Offset), Losses: c.Losses,
+		Calibration: e.internCalibration(id, c.Scale, c.Offset), Losses: c.Losses, Blind: c.Blind,
 	})
 	if site.LastScoredIn != e.Generation {
 		site.LastScoredIn = e.Generation
@@ -129,9 +137,7 @@ func (s *State) RecordScore(c *RecordScore) *wire.Refusal {
 	e.keepPredictions(id, c.Predictions)
 	e.saveSite(id)
 	site.weighed.forget()
-	if site.Kind == wire.Hospital || e.bar.needsClinics {
-		e.setBar()
-	}
+	e.setBarAfterScore(id)
 	return nil
 }
 

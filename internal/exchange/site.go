@@ -14,10 +14,11 @@ type Site struct {
 	predictions *Predictions
 	recent      recentShards
 
-	// group is a hospital's, and regionPool is a clinic's pool while clinics are pooled by region: see pools.place.
-	// A hospital's regionPool is wire.HospitalPool.
-	group, regionPool uint8
-	weighed           weighed
+	// group is a hospital's, and pool is a clinic's: see pools.place. A hospital's pool is wire.HospitalPool.
+	group, pool uint8
+	// judgeLosses are the losses with which the site is counted in the bar. It is nil if the site is no judge.
+	judgeLosses []uint32
+	weighed     weighed
 }
 
 // Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.

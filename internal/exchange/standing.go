@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
@@ -17,7 +18,8 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 
 // StandingOf is Standing for any of the site's models.
 //
-// Of all that follows from the validation labels, it gives only the quality weights. A loss, the bar, a calibration or
+// Of all that follows from the validation labels, it gives only what the receipts show: the quality weights,
+// and which classes a hospital yields. A loss, the bar, a calibration or
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
@@ -27,7 +29,8 @@ func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 		st.ScoredRevision = score.Revision
 	}
 	positives := e.uploadedPositives(id, revision)
-	for class, quality := range e.appendQualityWeights(nil, score) {
+	yielded := e.yieldedClasses(e.Sites[id], score)
+	for class, quality := range e.appendQualityWeights(nil, e.Sites[id], score) {
 		w := wire.Weight{Class: e.Classes[class], Quality: quality}
 		if positives != nil {
 			w.Positives = min(wire.Positives(positives[class]), st.PositivesCap)
@@ -39,6 +42,8 @@ func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 			w.Why = "an operator has capped this site's positives at 0"
 		case positives != nil && w.Positives == 0:
 			w.Why = "the model declared no positive cases of this class, so it abstains"
+		case slices.Contains(yielded, uint16(class)):
+			w.Why = "the model is no better than a guess in this class and the clinics are, so it yields the class to them: training on the consensus should mend that"
 		default:
 			w.Why = e.adviceOnScore(score, revision, class, quality)
 		}

@@ -199,6 +199,9 @@ func (s *script) scoreLine(e *exchange.Exchange) string {
 			record.Losses = append(record.Losses, uint32(loss))
 		}
 	}
+	for _, class := range arg(s, "blind", []int{}) {
+		record.Blind = append(record.Blind, uint16(class))
+	}
 	record.Digest = digestOf(record.Losses, record.Offset, arg(s, "values", ""))
 	if refusal := s.apply(exchange.Command{RecordScore: record}).Refusal; refusal != nil {
 		return outcome(refusal)

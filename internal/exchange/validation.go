@@ -91,8 +91,8 @@ func (e *Exchange) replaceValidation(set *wire.ValidationSet) (string, *wire.Ref
 	return fmt.Sprintf("set the validation set to %s, of %d items", set.Name, e.ValidationShape().Items), nil
 }
 
-// freezeScores gives a site's scores the quality weights that they have now, for the rest of their time. Losses on two
-// sets cannot be compared. Dropping the scores instead would leave every model uncalibrated and without weight until
+// freezeScores gives a site's scores the quality weights and yielded classes that they have now, for the rest of their time.
+// Losses on two sets cannot be compared. Dropping the scores instead would leave every model uncalibrated and without weight until
 // its site had received the new items, which on a poor link takes hours.
 func (e *Exchange) freezeScores(id uint32) {
 	site := e.Sites[id]
@@ -102,8 +102,11 @@ func (e *Exchange) freezeScores(id uint32) {
 	frozen := slices.Clone(site.Scores) // Changes may share the old list
 	for i := range frozen {
 		score := &frozen[i]
-		score.FrozenWeights = e.appendQualityWeights(nil, score)
+		weights := e.appendQualityWeights(nil, site, score)
+		score.FrozenYields = e.yieldedClasses(site, score)
+		score.FrozenWeights = weights
 		score.Losses = nil
+		score.Blind = nil
 	}
 	site.Scores = frozen
 	site.ScoredCount = 0

@@ -22,18 +22,21 @@ func defaultPositivesCap(kind string) uint32 {
 }
 
 // bar is what quality weights are measured against. It follows from the sites, so it is not saved.
-// setBar must be called whenever a judge's score, or who is a judge, may have changed.
+// setBar must be called whenever who is a judge may have changed.
 type bar struct {
-	// losses has the bar of each class.
-	losses []uint32
-	// needsClinics is true if some class has too few hospitals to judge it. Otherwise no clinic's score can move the bar.
-	needsClinics bool
-	// serial rises with each setBar, which tells the sites that the weights which they remember are out of date.
+	// judges counts the judgeLosses of all sites, by class.
+	judges []scoring.Judges
+	// thresholds is what follows from the judges of each class.
+	thresholds []thresholds
+	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
 }
 
+// thresholds has the results of the methods of scoring.Judges with these names.
+type thresholds struct{ bar, yieldAbove uint32 }
+
 // Bar gives the loss against which the models are weighed in a class. The exchange must have a validation set.
-func (e *Exchange) Bar(class int) uint32 { return e.bar.losses[class] }
+func (e *Exchange) Bar(class int) uint32 { return e.bar.thresholds[class].bar }
 
 // mayJudge is false for a site that an administrator has acted against, since its scores may be lies.
 func (s *Site) mayJudge() bool {
@@ -45,27 +48,80 @@ func (e *Exchange) setBar() {
 	if !e.hasValidationSet() {
 		return
 	}
-	judges := make([]scoring.Judges, len(e.Classes))
-	for id, site := range e.Sites {
-		score := e.NewestScore(uint32(id))
-		if score == nil || !site.mayJudge() {
-			continue
-		}
-		hospital := site.Kind == wire.Hospital
-		for class, loss := range score.Losses {
-			judges[class].Add(loss, hospital)
+	if e.bar.judges == nil {
+		e.bar.judges = make([]scoring.Judges, len(e.Classes))
+		e.bar.thresholds = make([]thresholds, len(e.Classes))
+	}
+	for id := range e.Sites {
+		e.recountJudge(uint32(id))
+	}
+	e.bar.setThresholds()
+}
+
+// setBarAfterScore is setBar for when only one site has changed. It visits no other, because a thousand clinics
+// may be scored within seconds, and every exchange waits while a score is applied.
+func (e *Exchange) setBarAfterScore(site uint32) {
+	e.recountJudge(site)
+	e.bar.setThresholds()
+}
+
+// recountJudge replaces the losses with which a site is counted by those that it has now.
+func (e *Exchange) recountJudge(id uint32) {
+	site := e.Sites[id]
+	var losses []uint32
+	if score := e.NewestScore(id); score != nil && site.mayJudge() {
+		losses = score.Losses
+	}
+	if slices.Equal(losses, site.judgeLosses) {
+		return
+	}
+	hospital := site.Kind == wire.Hospital
+	for class, loss := range site.judgeLosses {
+		e.bar.judges[class].Remove(loss, hospital)
+	}
+	for class, loss := range losses {
+		e.bar.judges[class].Add(loss, hospital)
+	}
+	site.judgeLosses = losses
+}
+
+func (b *bar) setThresholds() {
+	for class := range b.judges {
+		now := thresholds{bar: b.judges[class].Bar(), yieldAbove: b.judges[class].YieldAbove()}
+		if now != b.thresholds[class] {
+			b.thresholds[class] = now
+			b.serial++
 		}
 	}
-	e.bar.losses = e.bar.losses[:0]
-	e.bar.needsClinics = false
-	for class := range judges {
-		e.bar.losses = append(e.bar.losses, judges[class].Bar())
-		e.bar.needsClinics = e.bar.needsClinics || !judges[class].HospitalsSuffice()
+}
+
+// yieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
+func (e *Exchange) yieldedClasses(site *Site, score *Score) []uint16 {
+	if score == nil || site.Kind != wire.Hospital {
+		return nil
+	}
+	if score.frozen() {
+		return score.FrozenYields
+	}
+	var yielded []uint16
+	for _, class := range score.Blind {
+		if score.Losses[class] > e.bar.thresholds[class].yieldAbove {
+			yielded = append(yielded, class)
+		}
+	}
+	return yielded
+}
+
+// yield lowers the positives codes of the classes that a hospital yields.
+func yield(positives []byte, classes []uint16) {
+	for _, class := range classes {
+		positives[class] = min(positives[class], wire.OnePositiveCode)
 	}
 }
 
 // appendQualityWeights appends the weight that a score earns now in each class. The score is nil for a model that has none.
-func (e *Exchange) appendQualityWeights(weights []byte, score *Score) []byte {
+func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score) []byte {
+	first := len(weights)
 	for class := range e.Classes {
 		var weight byte
 		switch {
@@ -75,9 +131,12 @@ func (e *Exchange) appendQualityWeights(weights []byte, score *Score) []byte {
 		case score.frozen():
 			weight = score.FrozenWeights[class]
 		default:
-			weight = scoring.QualityWeight(score.Losses[class], e.bar.losses[class])
+			weight = scoring.QualityWeight(score.Losses[class], e.Bar(class))
 		}
 		weights = append(weights, weight)
+	}
+	for _, class := range e.yieldedClasses(site, score) {
+		weights[first+int(class)] = 0
 	}
 	return weights
 }
@@ -90,6 +149,7 @@ type weighed struct {
 	barSerial      uint64
 	// weights is empty if nothing is remembered.
 	weights []byte
+	yielded []uint16
 }
 
 func (w *weighed) forget() { w.weights = w.weights[:0] }
@@ -103,7 +163,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 		scoredRevision = score.Revision
 		r.Calibration = score.Calibration
 	}
-	r.Pool = e.pools.of(site)
+	r.Pool = site.pool
 	r.Group = site.group
 
 	limit := positivesCode(min(e.PositivesCap, site.PositivesCap))
@@ -112,8 +172,12 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	}
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.barSerial != e.bar.serial {
-		*known = weighed{scoredRevision: scoredRevision, barSerial: e.bar.serial, weights: e.appendQualityWeights(known.weights[:0], score)}
+		*known = weighed{
+			scoredRevision: scoredRevision, barSerial: e.bar.serial,
+			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),
+		}
 	}
+	yield(weights, known.yielded)
 	copy(weights[len(u.Positives):], known.weights)
 }
 
@@ -123,10 +187,11 @@ func (e *Exchange) Weigh(id uint32, revision uint64) wire.Listed {
 	site := e.Sites[id]
 	score := e.scoreOf(site, revision)
 	listed := wire.Listed{
-		Site: site.Name, Revision: revision, Pool: e.pools.of(site), Group: site.group,
+		Site: site.Name, Revision: revision, Pool: site.pool, Group: site.group,
 		Positives: slices.Repeat([]byte{positivesCode(min(e.PositivesCap, site.PositivesCap))}, len(e.Classes)),
-		Quality:   e.appendQualityWeights(nil, score),
+		Quality:   e.appendQualityWeights(nil, site, score),
 	}
+	yield(listed.Positives, e.yieldedClasses(site, score))
 	if score != nil {
 		listed.Generation = score.Generation
 		listed.Calibration = score.Calibration

@@ -47,7 +47,7 @@ func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
 	}
 	for _, situation := range []string{
 		"a loss", "crowding", "a forgotten era", "a full quota",
-		"a dropped calibration", "a frozen score", "kept predictions", "a finding", "a trend", "one pool of clinics",
+		"a dropped calibration", "a frozen score", "kept predictions", "a finding", "a trend",
 	} {
 		if !met[situation] {
 			t.Errorf("the random commands never led to %s", situation)
@@ -116,10 +116,7 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 		const idsPerHistory = 1 << 22
 		note("a dropped calibration", int(e.LastCalibration%idsPerHistory) > e.KeptCalibrations())
 		note("a trend", len(e.Trend.Points) > 1)
-		for _, card := range e.Scorecards() {
-			note("kept predictions", true)
-			note("one pool of clinics", card.Site == scriptSites-1 && card.Listed.Pool == 1)
-		}
+		note("kept predictions", len(e.Scorecards()) > 0)
 		for _, site := range e.Sites {
 			note("a finding", site.Findings != exchange.Findings{})
 			note("a frozen score", len(site.Scores) > 0 && len(site.Scores[0].FrozenWeights) > 0)
@@ -175,7 +172,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
 		return exchange.Command{RecordScore: &exchange.RecordScore{
 			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{int8(rs.random.IntN(3))},
-			Losses: []uint32{800 + rs.random.Uint32N(200)},
+			Losses: []uint32{800 + rs.random.Uint32N(200)}, Blind: make([]uint16, roll%2),
 			Predictions: &exchange.Predictions{
 				Revision: revision, Positives: []byte{1}, Values: []byte{byte(roll), byte(rs.made)}, AUROCs: rs.aurocs(),
 			},

@@ -131,8 +131,10 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	<-n.fitting.slots
 	n.fits.Add(1)
 
-	record := &exchange.RecordScore{ScoreRequest: request, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses}
-	record.Predictions = predictions
+	record := &exchange.RecordScore{
+		ScoreRequest: request, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
+		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions,
+	}
 	return n.command(exchange.Command{RecordScore: record})
 }
 

@@ -18,6 +18,8 @@ const (
 	FewestCases = 5
 	// priorCases is the number of positive cases at which a class's own loss counts as much as the model's overall loss.
 	priorCases = 20
+	// A model is blind in a class if its loss there, before it is drawn towards the overall loss, is above blindLoss.
+	blindLoss = 980
 )
 
 // A Score is what the validation set shows about one model.
@@ -26,6 +28,9 @@ type Score struct {
 	Calibration wire.Calibration
 	// Losses has each class's loss after calibration, or NoLoss.
 	Losses []uint32
+	// Blind lists the classes in which the model is hardly better than a guess, in ascending order. Losses cannot show
+	// that: a model that is good in most classes has a fair loss in all of them.
+	Blind []uint16
 }
 
 // Fit scores a model. Labels (0 or 1) and values (signed bytes) are class-major and of the same length.
@@ -63,6 +68,9 @@ func Fit(labels, values, positives []byte) Score {
 		// The loss of a class with few cases is mostly noise, so it is drawn towards the overall loss.
 		own := GuessLoss * fit.cost / max(fit.guess, 1)
 		score.Losses[c] = uint32((fit.cases*own + priorCases*overall) / (fit.cases + priorCases))
+		if own > blindLoss {
+			score.Blind = append(score.Blind, uint16(c))
+		}
 	}
 	return score
 }

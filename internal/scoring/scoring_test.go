@@ -162,6 +162,63 @@ func TestNoOneSiteSetsTheBar(t *testing.T) {
 	}
 }
 
+func TestHospitalsYieldToTheMedianOfFiveClinicsOrMore(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		clinics []uint32
+		want    uint32
+	}{
+		{"four clinics", []uint32{800, 800, 800, 800}, NoLoss},
+		{"two liars of five", []uint32{0, 990, 0, 970, 980}, 970 + yieldMargin},
+		{"the upper median", []uint32{810, 820, 830, 840, 850, 860}, 840 + yieldMargin},
+		{"most abstain", []uint32{800, NoLoss, 800, NoLoss, NoLoss}, GuessLoss + yieldMargin},
+	} {
+		var judges Judges
+		judges.Add(500, true)
+		for _, loss := range c.clinics {
+			judges.Add(loss, false)
+		}
+		if got := judges.YieldAbove(); got != c.want {
+			t.Errorf("%s: got %d, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+// Each method of Judges goes through its tallies at most once, so their length is the measure of its work.
+func TestJudgesDoNotGrowWithTheSites(t *testing.T) {
+	const sites, distinctLosses, hospitals = 20_000, 200, 2
+	random := rand.New(rand.NewPCG(1, 0))
+	var judges Judges
+	losses := make([]uint32, sites)
+	for round := range uint32(3) {
+		for site := range losses {
+			if round > 0 {
+				judges.Remove(losses[site], site < hospitals)
+			}
+			losses[site] = 900 - 150*round + random.Uint32N(distinctLosses)
+			judges.Add(losses[site], site < hospitals)
+		}
+		clinics := slices.Sorted(slices.Values(losses[hospitals:]))
+		if judges.Bar() != slices.Sorted(slices.Values(losses))[2] || judges.YieldAbove() != clinics[len(clinics)/2]+yieldMargin {
+			t.Errorf("round %d: got the bar %d, and %d to yield above", round, judges.Bar(), judges.YieldAbove())
+		}
+		if longest := max(len(judges.sites.distinct), len(judges.clinics.distinct)); longest > distinctLosses {
+			t.Errorf("round %d: a tally has %d entries for %d distinct losses", round, longest, distinctLosses)
+		}
+	}
+}
+
+func TestSkillInOtherClassesDoesNotHideBlindness(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	seenLabels, seen := model(random, 1000, 0.3, -30, 10, 10)
+	unseenLabels, unseen := model(random, 1000, 0.01, -30, -30, 10)
+	noCases := make([]byte, 1000)
+	score := Fit(slices.Concat(seenLabels, unseenLabels, noCases, unseenLabels), slices.Concat(seen, unseen, unseen, unseen), []byte{1, 1, 1, 0})
+	if !slices.Equal(score.Blind, []uint16{1}) || score.Losses[1] > blindLoss {
+		t.Errorf("got %+v, want blindness only in the class that is fitted and answered, whose loss does not show it", score)
+	}
+}
+
 func TestQualityWeight(t *testing.T) {
 	for _, c := range []struct {
 		loss, bar uint32

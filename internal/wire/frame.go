@@ -15,6 +15,8 @@ var le = binary.LittleEndian
 const (
 	MaxRevision      = 1<<53 - 1 // what every JSON reader holds exactly
 	MaxPositivesCode = 11
+	// OnePositiveCode is the code of the least weight that is not an abstention.
+	OnePositiveCode = 1
 	// UndeclaredPositives is the code of a site that keeps its count to itself. No cap is higher, so it is given its cap.
 	UndeclaredPositives = MaxPositivesCode
 

@@ -58,7 +58,7 @@ type Listed struct {
 	Generation uint32
 	// Calibration names the map that is applied to the upload's values.
 	Calibration CalibrationID
-	// Pool is HospitalPool for a hospital. For a clinic it is the number of its pool, from 1 to MaxPools.
+	// Pool is HospitalPool for a hospital. For a clinic it is the pool of its region, from 1 to MaxPools.
 	Pool uint8
 	// Group is below HospitalGroups. It says which hospitals share a voice on a shard that has more than HospitalGroups
 	// of them. It is 0 for a clinic.

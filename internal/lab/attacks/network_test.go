@@ -81,6 +81,11 @@ func (k task) receipts(sites []site, when timing) []blend.Upload {
 				judges.Add(score.Losses[c], sites[j].pool == wire.HospitalPool)
 			}
 			uploads[i].Quality[c] = scoring.QualityWeight(scores[i].Losses[c], judges.Bar())
+			blind := sites[i].pool == wire.HospitalPool && slices.Contains(scores[i].Blind, uint16(c))
+			if blind && scores[i].Losses[c] > judges.YieldAbove() {
+				uploads[i].Positives[c] = wire.OnePositiveCode
+				uploads[i].Quality[c] = 0
+			}
 		}
 	}
 	return uploads

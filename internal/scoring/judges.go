@@ -1,0 +1,107 @@
+package scoring
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// fewestHospitalJudges is the number of hospitals from which clinics have no say in the bar.
+	fewestHospitalJudges = 3
+	// fewestClinicsToYieldTo is the number of scored clinics from which their median loss means something.
+	fewestClinicsToYieldTo = 5
+	// yieldMargin is how much worse than the clinics' median a blind hospital's loss must be for it to yield.
+	yieldMargin = 20
+)
+
+// Judges counts the newest losses of the sites in one class. The zero value has none.
+//
+// It keeps a count for each distinct loss. Losses are thousandths of that of a guess, so there are seldom more than
+// a few hundred distinct ones, and no method takes longer for there being more sites.
+type Judges struct {
+	hospitals, sites tally
+	// clinics has GuessLoss for a clinic that abstains. The other two leave out abstentions.
+	clinics tally
+}
+
+// Add counts the newest loss of one site, which may be NoLoss.
+func (j *Judges) Add(loss uint32, hospital bool) { j.count(loss, hospital, +1) }
+
+// Remove undoes Add.
+func (j *Judges) Remove(loss uint32, hospital bool) { j.count(loss, hospital, -1) }
+
+func (j *Judges) count(loss uint32, hospital bool, by int) {
+	switch {
+	case loss == NoLoss && hospital:
+	case loss == NoLoss:
+		j.clinics.count(GuessLoss, by)
+	case hospital:
+		j.hospitals.count(loss, by)
+		j.sites.count(loss, by)
+	default:
+		j.clinics.count(loss, by)
+		j.sites.count(loss, by)
+	}
+}
+
+// Bar returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
+// so a site that has learned the validation labels cannot make everybody else look bad.
+func (j *Judges) Bar() uint32 {
+	judges := &j.hospitals
+	if judges.total < fewestHospitalJudges {
+		judges = &j.sites
+	}
+	switch judges.total {
+	case 0:
+		return GuessLoss
+	case 1:
+		return judges.sorted(0)
+	case 2, 3, 4:
+		return judges.sorted(1)
+	default:
+		return judges.sorted(2)
+	}
+}
+
+// YieldAbove returns the loss above which a hospital that is blind in the class yields it to the clinics.
+// With too few clinics it is NoLoss, which no loss is above.
+func (j *Judges) YieldAbove() uint32 {
+	if j.clinics.total < fewestClinicsToYieldTo {
+		return NoLoss
+	}
+	return j.clinics.sorted(j.clinics.total/2) + yieldMargin
+}
+
+// A tally is a collection of losses.
+type tally struct {
+	total int
+	// distinct is by rising loss, and no count in it is 0.
+	distinct []lossCount
+}
+
+type lossCount struct {
+	loss  uint32
+	count int
+}
+
+func (t *tally) count(loss uint32, by int) {
+	i, found := slices.BinarySearchFunc(t.distinct, loss, func(c lossCount, loss uint32) int { return cmp.Compare(c.loss, loss) })
+	if !found {
+		t.distinct = slices.Insert(t.distinct, i, lossCount{loss: loss})
+	}
+	t.total += by
+	t.distinct[i].count += by
+	if t.distinct[i].count == 0 {
+		t.distinct = slices.Delete(t.distinct, i, i+1)
+	}
+}
+
+// sorted returns the loss that a sort would put at a position, which must be below the total.
+func (t *tally) sorted(position int) uint32 {
+	i := 0
+	for position >= t.distinct[i].count {
+		position -= t.distinct[i].count
+		i++
+	}
+	return t.distinct[i].loss
+}
