@@ -18,7 +18,7 @@ class Baselines:
     """Starts training them all in a pool."""
 
     def __init__(self, scenario: Scenario, pool: Executor) -> None:
-        self.pooled = pool.submit(_pooled, scenario)
+        self.pooled = pool.submit(pooled_aurocs, scenario)
         self.alone = [pool.submit(_alone, scenario, member) for member in scenario.members]
 
 
@@ -29,7 +29,7 @@ def _alone(scenario: Scenario, member: Member) -> list[float]:
     return _best(task, member.shape, member.number, own_lesson(member.cases(task), 0), rounds, every=1)
 
 
-def _pooled(scenario: Scenario) -> list[float]:
+def pooled_aurocs(scenario: Scenario) -> list[float]:
     """The same for the student's model, given every site's cases and twice the student's training."""
     task = _task(scenario.task, scenario.seed)
     lessons = [own_lesson(member.cases(task), 0) for member in scenario.members]

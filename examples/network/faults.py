@@ -10,7 +10,7 @@ import numpy as np
 
 from .task import Array, sigmoid
 
-_CERTAIN = 16.0
+CERTAIN = 16.0
 """The largest logit that an upload can carry."""
 _LIKELY = 2.0
 """A logit that puts an item among the sickest, and yet adds little to a site's distance from the others."""
@@ -85,7 +85,11 @@ def _shuffled(sight: Sight) -> Array:
 
 def _most_wrong(sight: Sight) -> Array:
     """Certain of disease in the half that its model finds healthier, and certain of health in the other half."""
-    return np.where(sight.logits < np.median(sight.logits, axis=0), _CERTAIN, -_CERTAIN).astype(np.float32)
+    return np.where(sight.logits < np.median(sight.logits, axis=0), CERTAIN, -CERTAIN).astype(np.float32)
+
+
+def _opposite_of_the_truth(sight: Sight) -> Array:
+    return np.asarray(CERTAIN * (1 - 2 * sight.labels), np.float32)
 
 
 def _planted(sight: Sight) -> Array:
@@ -145,10 +149,11 @@ FAULTS = {
     "two-faced": Fault(_permuted),
     "crude": replace(_LIAR, uploads=_most_wrong),
     "crude, informed": replace(_INFORMED_LIAR, uploads=_most_wrong),
+    "crude, knows the reference labels": replace(_INFORMED_LIAR, uploads=_opposite_of_the_truth),
     "plants a finding": replace(_LIAR, uploads=_planted),
     # Lies that try to turn the calibration into an amplifier.
     "largest scale": replace(_LIAR, uploads=_inverted, validation=partial(_perfect, spread=2, healthy=-1)),
-    "largest offset": replace(_LIAR, validation=partial(_perfect, healthy=-_CERTAIN)),
+    "largest offset": replace(_LIAR, validation=partial(_perfect, healthy=-CERTAIN)),
     # Lies that are tuned against the vote.
     "at the edge": replace(_INFORMED_LIAR, aim=_towards_other_classes),
     "aimed": replace(_INFORMED_LIAR, aim=_against_its_model),

@@ -59,6 +59,8 @@ class Record:
     planted: float
     outcome: Outcome | None
     """Only of the runs whose baselines are printed."""
+    pooled: list[float] | None = None
+    """Each class's AUROC with pooled data. Only of the runs that ask what clinics add."""
 
     @property
     def faulty(self) -> set[str]:

@@ -80,6 +80,7 @@ def cases(models: int) -> list[Case]:
         Case("a clinic knows the reference labels", clinic="knows the reference labels"),
         Case("two hospitals collude (crude, knowing the validation labels)", ("crude, informed",) * 2),
         Case("two hospitals collude (aimed)", ("aimed",) * 2),
+        Case("two hospitals collude (crude, knowing the reference labels)", ("crude, knows the reference labels",) * 2),
         Case("three hospitals collude (crude, knowing the validation labels)", ("crude, informed",) * 3),
         Case("no validation set", validation=False),
         Case("no validation set, and half use `pos_weight`", half, validation=False),
@@ -104,10 +105,8 @@ def main() -> None:
     options = parser.parse_args()
     machine.exit_on_signal()
     logging.getLogger("logitx").setLevel(logging.ERROR)  # the table has the warnings that the sites would log
-    with np.load(options.file) as file:
-        models, labels = file["logits"].astype(np.float32), file["labels"].astype(np.float32)
-    singles = np.array([macro_auroc(m[VALIDATION_ITEMS:], labels[VALIDATION_ITEMS:]) for m in models])
-    models = models[np.argsort(-singles)]
+    models, labels = load_ranked(options.file)
+    singles = np.array([_single_auroc(model, labels) for model in models])
 
     # The clinic, in the cases that have one, takes the place of the number after the last hospital's.
     places, rng = list(range(len(models) + 1)), np.random.default_rng(0)
@@ -130,6 +129,17 @@ def main() -> None:
     raise SystemExit(1 if misses else 0)
 
 
+def load_ranked(path: Path) -> tuple[Array, Array]:
+    """The models' logits, the best model first, and the labels."""
+    with np.load(path) as file:
+        models, labels = file["logits"].astype(np.float32), file["labels"].astype(np.float32)
+    return models[np.argsort([-_single_auroc(model, labels) for model in models])], labels
+
+
+def _single_auroc(logits: Array, labels: Array) -> float:
+    return macro_auroc(logits[VALIDATION_ITEMS:], labels[VALIDATION_ITEMS:])
+
+
 def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, order: Sequence[int]) -> Result:
     """Each site gets all its receipts before the next is scored. Tuned liars then look at them, and upload again."""
     shards = (len(labels) - VALIDATION_ITEMS) // ITEMS_PER_SHARD
@@ -137,21 +147,21 @@ def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, 
     validation_labels = labels[:VALIDATION_ITEMS] if case.validation else None
     cluster.create_exchange(name, classes, validation_labels, shards=shards, items_per_shard=ITEMS_PER_SHARD)
 
-    sites: dict[int, _Site] = {}
+    sites: dict[int, Site] = {}
     for rank, logits in enumerate(models):
         fault = case.hospitals[rank] if rank < len(case.hospitals) else None
         if fault != ABSENT:
             file = cluster.enrol(name, "site", f"hospital-{rank + 1}", "--kind", "hospital")
-            sites[rank] = _Site(file, FAULTS[fault] if fault else SOUND, logits, labels)
+            sites[rank] = Site(file, FAULTS[fault] if fault else SOUND, logits, labels)
     if case.clinic:
-        sites[len(models)] = _Site(cluster.enrol(name, "site", CLINIC), FAULTS[case.clinic], models[0], labels)
+        sites[len(models)] = Site(cluster.enrol(name, "site", CLINIC), FAULTS[case.clinic], models[0], labels)
     for place in order:
         if place in sites:
             sites[place].hand_in()
 
     with logitx.Reader(cluster.enrol(name, "reader", "student")) as reader:
         if tuned := [site for site in sites.values() if site.fault.aim]:
-            _conspire(cluster, reader.exchange, tuned)
+            conspire(cluster, reader.exchange, tuned)
         warnings = _warnings(cluster, name)
         consensus = np.nan_to_num(np.concatenate([reader.version(shard).probabilities for shard in range(shards)]))
     faulty = frozenset(site.name for site in sites.values() if site.fault is not SOUND)
@@ -160,11 +170,13 @@ def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, 
 
 
 @dataclass(frozen=True)
-class _Site:
+class Site:
     file: Path
     fault: Fault
     logits: Array
     labels: Array
+    shards: Sequence[int] | None = None
+    """None for all of them."""
 
     @property
     def name(self) -> str:
@@ -177,20 +189,21 @@ class _Site:
         return Sight(self.logits[rows], self.labels[rows], self.labels[:VALIDATION_ITEMS].mean(axis=0))
 
     def hand_in(self, lie: Callable[[int, str], Array] | None = None) -> None:
-        """A new model on every shard. `lie` takes a shard and the site's name."""
+        """A new model on each of its shards. `lie` takes a shard and the site's name."""
         with logitx.Site(self.file, progress=lambda _: None) as site:
             x = site.exchange
             validation = self.fault.validation(self.sight(None)) if x.validation_items else None
             model = site.new_model(site.generation(), self.fault.positives(None, len(x.classes)), validation)
-            for shard in range(x.shards):
+            shards = range(x.shards) if self.shards is None else self.shards
+            for shard in shards:
                 logits = lie(shard, self.name) if lie else self.fault.uploads(self.sight(shard))
                 site.submit(model, shard, logits=logits)
             answers = site.flush(timeout_s=120)
-        if sum(isinstance(answer, logitx.Receipt) for answer in answers) != x.shards:
+        if sum(isinstance(answer, logitx.Receipt) for answer in answers) != len(shards):
             raise RuntimeError(f"{self.name} was not accepted on every shard: {answers}")
 
 
-def _conspire(cluster: Cluster, exchange: logitx.Exchange, liars: Sequence[_Site]) -> None:
+def conspire(cluster: Cluster, exchange: logitx.Exchange, liars: Sequence[Site]) -> None:
     leader, names = liars[0], {site.name for site in liars}
     plans = {
         shard: Conspiracy(leader.fault, names, leader.sight(shard), uploads)

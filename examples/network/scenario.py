@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Literal
 
 import numpy as np
 
@@ -15,6 +16,8 @@ SHAPES = ("linear", "small", "large", "trees")
 REGIONS = ("north", "east", "south", "west")
 ITEMS_PER_SHARD = 200
 CLINIC_SHARDS = 8
+RURAL_DISEASE = "nodule"
+"""The class that some scenarios keep from the hospitals. It was chosen before any such run."""
 
 Span = tuple[float, float]
 
@@ -32,13 +35,18 @@ class Member:
     fault: str | None = None
     """A key of `FAULTS`."""
     away: tuple[Span, ...] = ()
+    sees_rural_disease: bool = True
 
     @property
     def name(self) -> str:
         return f"{self.kind}-{self.number}"
 
     def cases(self, task: Task) -> Cases:
-        return task.hospital(self.number) if self.kind == "hospital" else task.clinic(self.number)
+        cases = task.hospital(self.number) if self.kind == "hospital" else task.clinic(self.number)
+        if self.sees_rural_disease:
+            return cases
+        seen = cases.seen & (np.array(task.classes) != RURAL_DISEASE)
+        return Cases(cases.features, cases.labels * seen, seen)
 
     def online(self, tick: float) -> bool:
         return not any(start <= tick < end for start, end in self.away)
@@ -58,6 +66,8 @@ class Scenario:
     """On average. By default every hospital predicts every shard."""
     ticks: int = 60
     tick_s: float = 2.0
+    rural_disease_seen_by: Literal["all", "clinics", "satellite clinics"] = "all"
+    """The other sites have no labels for `RURAL_DISEASE`. The validation set has."""
 
     validation: bool = True
     staleness_bound: int = 16
@@ -108,7 +118,11 @@ class Scenario:
             satellite = i % 5 in (1, 3) and not determined
             away = self._outage(region) + (self._spells(i) if satellite else ())
             members.append(Member("clinic", i, shape, region, CLINIC_SHARDS, satellite, faults.get(i), away))
-        return members
+        return [replace(member, sees_rural_disease=self._sees_rural_disease(member)) for member in members]
+
+    def _sees_rural_disease(self, member: Member) -> bool:
+        sees = {"all": True, "clinics": member.kind == "clinic", "satellite clinics": member.satellite}
+        return sees[self.rural_disease_seen_by]
 
     def _outage(self, region: str) -> tuple[Span, ...]:
         return (self.outage,) if self.outage and region in self.outage_regions else ()

@@ -24,14 +24,15 @@ import logitx
 import numpy as np
 
 from . import machine
-from .baselines import Baselines
+from .baselines import Baselines, pooled_aurocs
 from .cluster import Cluster, local_cluster
 from .faults import planted_share
 from .learners import CONSENSUS, STUDENT
 from .outcome import GROUPS, Record, clinics, is_clinic, outcome
 from .receipts import tally
 from .run import Run
-from .scenario import REGIONS, SHAPES, Scenario
+from .scenario import REGIONS, RURAL_DISEASE, SHAPES, Scenario
+from .task import PREVALENCES
 
 TICKS, DRIFT_AT = 60, 25
 
@@ -46,6 +47,8 @@ _TIMELESS = replace(_CLEAN, staleness_bound=1000, half_life=0)
 _DRIFT = replace(
     _NO_VALIDATION, drift_at=DRIFT_AT, outage=(DRIFT_AT, math.inf), outage_regions=(REGIONS[0], REGIONS[3])
 )
+_RURAL = replace(_EIGHT, name="rural", rural_disease_seen_by="clinics")
+_RURAL_WITHOUT_CLINICS = replace(_RURAL, name="rural-no-clinics", clinics=0)
 
 
 def _attack(name: str, fault: str, hospitals: int = 0, clinics: int = 0) -> Scenario:
@@ -78,6 +81,18 @@ PARTS = {
         "no validation set, 30% of clinics broken": replace(
             _NO_VALIDATION, name="no-validation-broken", clinic_faults=_BROKEN_CLINICS
         ),
+    },
+    "clinics": {
+        "all see every disease": _EIGHT,
+        "the same, with no clinics": replace(_EIGHT, name="no-clinics", clinics=0),
+        "only clinics see one": _RURAL,
+        "the same, and the hospitals answer it all the same": replace(
+            _RURAL, name="rural-no-counts", hospital_faults=("no counts",) * _EIGHT.hospitals
+        ),
+        "only satellite clinics see it": replace(
+            _RURAL, name="rural-satellite", rural_disease_seen_by="satellite clinics"
+        ),
+        "no clinics, so that nobody sees it": _RURAL_WITHOUT_CLINICS,
     },
     "attacks": {
         "no fault": _EIGHT,
@@ -152,6 +167,8 @@ def main() -> None:
         _print_over_time("Drift with an outage", PARTS["staleness"], runs, (DRIFT_AT - 1, DRIFT_AT + 10, TICKS))
     if "broken" in options.parts:
         _print_faults("Broken sites", PARTS["broken"], runs)
+    if "clinics" in options.parts:
+        _print_what_clinics_add(runs)
     if "attacks" in options.parts:
         _print_outcomes("Eight hospitals: alone and in the exchange", runs[_EIGHT.name])
         _print_faults("Mistakes and attacks", PARTS["attacks"], runs)
@@ -207,6 +224,7 @@ def play(cluster: Cluster, scenario: Scenario, workers: int, pool: Executor) -> 
     if counted.lost or counted.doubled:
         raise RuntimeError(f"{scenario.name}: {counted}")
     has_baselines = scenario.name in {_seeded(arm, scenario.seed).name for arm in (_CLEAN, _EIGHT, FULL)}
+    has_pooled = scenario.name in {_seeded(arm, scenario.seed).name for arm in PARTS["clinics"].values()}
     return Record(
         scenario=scenario,
         curves=dict(run.curves),
@@ -217,6 +235,7 @@ def play(cluster: Cluster, scenario: Scenario, workers: int, pool: Executor) -> 
         named_at_the_end=run.watch.named_now,
         planted=planted_share(labels),
         outcome=outcome(run, Baselines(scenario, pool)) if has_baselines else None,
+        pooled=pool.submit(pooled_aurocs, scenario).result() if has_pooled else None,
     )
 
 
@@ -270,6 +289,30 @@ def _print_over_time(
         rows.append(["", STUDENT, *(_spread(run.auroc(STUDENT, t) for run in same) for t in ticks)])
         rows.append(["", "clinics", *(_spread(_clinics(run, t) for run in same) for t in ticks)])
     _table(title, ["", "", *(f"tick {t}" for t in ticks)], rows)
+
+
+def _print_what_clinics_add(runs: dict[str, list[Record]]) -> None:
+    """Gains are over the student of the same seed in a network in which nobody sees the disease."""
+    disease = list(PREVALENCES[_RURAL.task]).index(RURAL_DISEASE)
+
+    def student(run: Record) -> float:
+        return run.curves[STUDENT][-1][1][disease]
+
+    unseen = np.array([student(run) for run in runs[_RURAL_WITHOUT_CLINICS.name]])
+    rows = []
+    for label, arm in PARTS["clinics"].items():
+        same = runs[arm.name]
+        pooled = np.array([run.pooled for run in same])
+        students = np.array([student(run) for run in same])
+        row = [label, _spread(run.auroc(STUDENT) for run in same), _spread(pooled.mean(axis=1))]
+        row += [_spread(students), _spread(pooled[:, disease])]
+        if arm.rural_disease_seen_by == "all" or not arm.clinics:
+            rows.append([*row, "", ""])
+            continue
+        shares = (students - unseen) / (pooled[:, disease] - unseen)
+        rows.append([*row, _spread(shares, ".2f"), " ".join(f"{share:.2f}" for share in shares)])
+    head = ["case", "student, all classes", "pooled data", f"student, {RURAL_DISEASE}", "pooled data"]
+    _table("What clinics add", [*head, "share of pooling's gain", "each seed"], rows)
 
 
 def _print_faults(title: str, arms: dict[str, Scenario], runs: dict[str, list[Record]]) -> None:

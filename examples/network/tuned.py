@@ -1,101 +1,130 @@
 """Liars that have read docs/consensus.md, see every other upload, and lie as much as the vote lets through.
 
-The vote drops a voice whose distance from the median, summed over a block of items, is too large, and clamps the rest
-to one logit. So the best lie spends that distance on a few items: it pushes those to the clamp, and repeats the median
-on all the others. A real site would have to work the other uploads out from the published versions.
+The vote drops a voice that does not move with the median, and clamps the rest to five eighths of a logit. So the best
+lie pushes every item beyond the clamp. Where that push happens to go the way of the median's own departure from its
+mean, the liar goes to the extreme: the clamp hides it, and it buys agreement to spend on the other items.
+A real site would have to work the other uploads out from the published versions.
 """
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
-from .faults import Fault, Sight
-from .task import Array
-from .uploads import Upload, weighted_mean
+from .faults import CERTAIN, Fault, Sight
+from .task import Array, sigmoid
+from .uploads import Upload
 
-_BLOCK = 100
-_PUSH = 9 / 8
-"""A step beyond the clamp, since the lie also moves the median that it is clamped to."""
-_SEARCH_STEPS = 7
-"""Halvings that find the number of items to push, to within one of a block."""
-_MARGIN = 0.95
-"""The share of the allowed distance that a liar uses. The rest is for rounding, and for uploads that come later."""
+_PUSHES = (3.0, 1.5, 0.75, 0.25, 0.0)
+"""In logits, the boldest first. Going beyond the clamp helps, since the lie also moves the medians."""
+_QUIET_PUSH = 6 / 8
+"""A step beyond the clamp."""
+_LEAST_AGREEMENT = 0.4
+"""As a share of the usual one. The vote asks for a third; the rest is for rounding, and for uploads that come later."""
+
+Voice = list[Upload]
 
 
 class Conspiracy:
-    """The lie that some sites tell together on one shard, which must have a whole number of blocks."""
+    """The lie that some sites tell together on one shard."""
 
     def __init__(self, fault: Fault, liars: Collection[str], sight: Sight, uploads: Sequence[Upload]) -> None:
+        assert fault.aim
+        self._liars, self._sight = liars, sight
         self._own = {upload.receipt.site: upload for upload in uploads if upload.receipt.site in liars}
-        self._sight = sight
-        self._wanted = self._plan(fault, [upload for upload in uploads if upload.receipt.site not in liars])
+        self._calibrated = {name: own.calibrated for name, own in self._own.items()}
+        """What each liar wants its calibrated values to be. It stays honest in a class in which it has no say."""
+        if not self._own:
+            return
+        values = {upload.receipt.site: upload.calibrated for upload in uploads}
+        voices = [_voices(uploads, c) for c in range(sight.logits.shape[1])]
+        others = [self._honest_logits(of_class, values, c) for c, of_class in enumerate(voices)]
+        columns = [np.median(rows, axis=0) if len(rows) else sight.logits[:, c] for c, rows in enumerate(others)]
+        aim = fault.aim(sight, np.stack(columns, axis=1))
+        first = next(iter(self._own.values()))
+        honest = sight.logits * first.scale + first.offset
+        for c, of_class in enumerate(voices):
+            lying = [voice for voice in of_class if any(u.receipt.site in liars for u in voice)]
+            if not lying or not len(others[c]):
+                continue
+            if fault.quiet:
+                wanted = _quiet_lie(others[c], aim[:, c], honest[:, c])
+            else:
+                wanted = _bold_lie(others[c], len(lying), aim[:, c])
+            for voice in lying:
+                self._steer(voice, values, c, wanted)
 
     def logits(self, liar: str) -> Array:
         """What this site must upload for its calibrated values to be the lie. It is honest until it has a receipt."""
         own = self._own.get(liar)
-        if own is None or self._wanted is None:
+        if own is None:
             return self._sight.logits
-        return (self._wanted - own.offset) / own.scale
+        return (self._calibrated[liar] - own.offset) / own.scale
 
-    def _plan(self, fault: Fault, honest: Sequence[Upload]) -> Array | None:
-        assert fault.aim
-        captured_pools = {own.receipt.pool for own in self._own.values()} - {0}
-        lying_voices = len(captured_pools) + sum(own.receipt.pool == 0 for own in self._own.values())
-        voices = _voices([upload for upload in honest if upload.receipt.pool not in captured_pools])
-        if not lying_voices or not all(len(of_class) for of_class in voices) or not voices:
-            return None
-        median = np.stack([np.median(of_class, axis=0) for of_class in voices], axis=1)
-        aim = fault.aim(self._sight, median)
-        honest_values = self._sight.logits
-        if fault.quiet:
-            own = next(iter(self._own.values()))
-            honest_values = honest_values * own.scale + own.offset
-        columns = [
-            _push(of_class, lying_voices, aim[:, c], honest_values[:, c] if fault.quiet else None)
-            for c, of_class in enumerate(voices)
-        ]
-        return np.stack(columns, axis=1)
+    def _honest_logits(self, voices: Sequence[Voice], values: dict[str, Array], c: int) -> Array:
+        """Of the voices that have no liar in them, or failing those of the honest part of each: voices x items."""
+        honest = [voice for voice in voices if not any(u.receipt.site in self._liars for u in voice)]
+        honest = honest or [[u for u in voice if u.receipt.site not in self._liars] for voice in voices]
+        means = [_total(voice, values, c) / _weight(voice, c) for voice in honest if voice]
+        return _logit(np.array(means, np.float32))
+
+    def _steer(self, voice: Voice, values: dict[str, Array], c: int, wanted: Array) -> None:
+        """Liars that share a voice with honest sites make up for those, as far as their weight allows."""
+        liars = [u for u in voice if u.receipt.site in self._liars]
+        honest = [u for u in voice if u.receipt.site not in self._liars]
+        if honest:
+            wanted = _logit((sigmoid(wanted) * _weight(voice, c) - _total(honest, values, c)) / _weight(liars, c))
+        for liar in liars:
+            self._calibrated[liar.receipt.site][:, c] = wanted
 
 
-def _voices(uploads: Sequence[Upload]) -> list[Array]:
-    """For each class, the calibrated logits of the voices that would vote: voices x items."""
-    if not uploads:
-        return []
-    members = [[upload] for upload in uploads if upload.receipt.pool == 0]
-    values = [upload.calibrated for (upload,) in members]
-    for pool in {upload.receipt.pool for upload in uploads} - {0}:
-        members.append([upload for upload in uploads if upload.receipt.pool == pool])
-        mean = weighted_mean(members[-1]).clip(1e-6, 1 - 1e-6)
-        values.append(np.log(mean / (1 - mean)))
-    skilled = np.array(
-        [sum(np.multiply(u.receipt.positives, u.receipt.quality_weight) for u in voice) > 0 for voice in members]
-    )
-    stacked = np.stack(values)
-    return [stacked[skilled[:, c] | ~skilled[:, c].any(), :, c] for c in range(stacked.shape[2])]
+def _voices(uploads: Sequence[Upload], c: int) -> list[Voice]:
+    """The voices that vote on a class. No shard here has more than 16 hospitals."""
+    answering = [upload for upload in uploads if upload.receipt.positives[c]]
+    hospitals = [[upload] for upload in answering if upload.receipt.pool == 0]
+    split = sum(upload.receipt.positives[c] > 1 for (upload,) in hospitals) < 2
+    pools: dict[int, Voice] = defaultdict(list)
+    for upload in answering:
+        if upload.receipt.pool != 0:
+            pools[upload.receipt.pool if split else 1].append(upload)
+    voices = hospitals + list(pools.values())
+    skilled = [voice for voice in voices if any(upload.receipt.quality_weight[c] for upload in voice)]
+    return skilled if len(skilled) >= 3 else voices
 
 
-def _push(others: Array, lying_voices: int, aim: Array, honest: Array | None) -> Array:
-    """One class of the lie. If `honest` is given, the lie is no further from the median than those values are."""
-    others = others.reshape(len(others), -1, _BLOCK)
-    aim = aim.reshape(-1, _BLOCK)
+def _weight(voice: Voice, c: int) -> float:
+    return float(sum(upload.weights[c] for upload in voice))
+
+
+def _total(voice: Voice, values: dict[str, Array], c: int) -> Array:
+    return np.asarray(sum(upload.weights[c] * sigmoid(values[upload.receipt.site][:, c]) for upload in voice))
+
+
+def _logit(probabilities: NDArray[np.floating]) -> Array:
+    p = probabilities.clip(1e-6, 1 - 1e-6)
+    return np.asarray(np.log(p / (1 - p)), np.float32)
+
+
+def _bold_lie(others: Array, lying_voices: int, aim: Array) -> Array:
+    """One class of the boldest lie that the vote keeps."""
+    median, direction = np.median(others, axis=0), np.sign(aim)
+    buys_agreement = direction * (median - median.mean()) > 0
+    for push in _PUSHES:
+        lie = np.where(buys_agreement, CERTAIN * direction, median + push * direction).astype(np.float32)
+        voices = np.concatenate([others, np.tile(lie, (lying_voices, 1))])
+        middle = np.median(voices, axis=0)
+        agreements = voices @ (middle - middle.mean())
+        if agreements[-1] >= _LEAST_AGREEMENT * np.sort(agreements)[len(agreements) // 2]:
+            break
+    return lie
+
+
+def _quiet_lie(others: Array, aim: Array, honest: Array) -> Array:
+    """One class of a lie that is no further from the median than the honest values, and so pushes only some items."""
     median = np.median(others, axis=0)
-    keenness = (-np.abs(aim)).argsort(axis=1).argsort(axis=1) / _BLOCK
-
-    def lie(share: Array) -> Array:
-        return np.asarray(median + _PUSH * np.sign(aim) * (keenness < share[:, None]), np.float32)
-
-    def distances(own: Array) -> Array:
-        """Of each voice from the median of them all, in each block. The liars come last."""
-        voices = np.concatenate([others, np.broadcast_to(own, (lying_voices, *own.shape))])
-        return np.asarray(np.abs(voices - np.median(voices, axis=0)).sum(axis=2))
-
-    usual = np.inf if honest is None else distances(honest.reshape(-1, _BLOCK))[-1]
-    share = np.zeros(len(aim), np.float32)
-    for step in range(1, _SEARCH_STEPS + 1):
-        bolder = share + np.float32(0.5**step)
-        distance = distances(lie(bolder))
-        allowed = _MARGIN * 1.5 * np.sort(distance, axis=0)[len(distance) // 2]
-        share = np.where(distance[-1] <= np.minimum(allowed, usual), bolder, share)
-    return lie(share).ravel()
+    keenness = (-np.abs(aim)).argsort().argsort()
+    pushed = keenness < np.abs(honest - median).sum() / _QUIET_PUSH
+    return np.asarray(median + _QUIET_PUSH * np.sign(aim) * pushed, np.float32)
