@@ -40,6 +40,13 @@ func otherMap(o *op) {
 	o.Map[0]++
 }
 
+const hasPositives = "P2 a receipt has the positives that were sent, but for caps and what a blind hospital yields"
+
+func otherPositives(o *op) {
+	o.Positives = slices.Clone(o.Positives)
+	o.Positives[0] += 2 // which yielding never gives
+}
+
 // Each plant repeats an operation of a real run, after all the others, with a wrong answer.
 var plants = []struct {
 	rule   string
@@ -62,6 +69,8 @@ var plants = []struct {
 	{"P2 a receipt's calibration and quality weights never change", calibrated, func(o *op) { o.Quality = make([]byte, 2) }},
 	{"P2 a receipt has the calibration of the score that was due to it", calibrated, func(o *op) { o.Calibration = 0; o.Quality = []byte{1, 1, 1} }},
 	{"P2 a receipt has the calibration of the score that was due to it", calibrated, func(o *op) { o.Quality = []byte{3, 3, 3} }},
+	{"P2 a receipt's positives never change", calibrated, otherPositives},
+	{hasPositives, calibrated, otherPositives},
 	{"P2 with no validation set, every receipt has the identity and the full weight", func(o *op) bool { return o.Kind == record.Line && o.Exchange == record.Pulse },
 		func(o *op) { o.Calibration = 1 }},
 	{"API a model inherits only if it comes too soon, and from an earlier one", scored, func(o *op) { o.Revision, o.Given = 1e8, 1e8+1 }},
@@ -136,6 +145,7 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	const dueScore = "P2 a receipt has the calibration of the score that was due to it"
 	expect(dueScore, everywhere(is(record.Calibration, ""), otherMap))
 	expect(dueScore, everywhere(calibrated, func(o *op) { o.Calibration, o.Quality = 0, make([]byte, len(o.Quality)) }))
+	expect(hasPositives, everywhere(is(record.Line, ""), otherPositives))
 	expect("API only three of a site's models are scored in a generation", slices.Concat(real.Ops, real.Ops, real.Ops, real.Ops))
 
 	cut := record.Fault{Begin: real.Begin, End: now + 10, CutOff: []int{0}}

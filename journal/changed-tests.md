@@ -212,6 +212,20 @@ and torture, up to 2b96168. None weakens a test. They were judged by reading, an
   The shared 32-core machine had a load of 160 to 300, and 22 of 22 schedules passed at a load of 110. No limit was changed. But passing on a quieter
   machine does not show that the load was the cause, so these count as failures that have not been explained.
 
+## The changes that came with the vote on agreement, and with hospitals that yield
+
+Both checkers were changed from consensus.md and api.md alone, without reading the server. These changes await an independent check.
+
+| change | what is checked now |
+| --- | --- |
+| Both copies of the rule have the new voices and the new vote. | Labels are still compared bit for bit. The worked example's labels are those of the document. |
+| A clinic's pool no longer depends on the number of hospitals. | Only its region's pool is accepted. The planted bug "pools by region beside hospitals" is now right, and "puts all clinics in one pool" replaces it. |
+| A hospital's positives may be lowered to 1. | Only with a quality weight of 0, a possible score that is blind in that class, and five clinics whose median can have been more than 20 lower. Neither record shows that a hospital had to yield; the crosscheck's probe holds a real cluster to the exact rule. |
+| The crosscheck's hash of a list no longer covers the positives. | Every distinct line is recorded with its positives, which are checked against what was sent and may never change. Older records cannot be judged again. |
+
+Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
+The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

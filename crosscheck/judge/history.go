@@ -19,7 +19,7 @@ type receipt struct {
 	digest  string
 	sent    float64    // it cannot have counted before this
 	known   float64    // and had by this
-	line    *record.Op // the first that showed its calibration and quality weights
+	line    *record.Op // the first that showed its calibration, positives and quality weights
 	fate    string
 	end     int
 }

@@ -135,7 +135,7 @@ func (h *history) labelSum(op *record.Op) string {
 		if r.line == nil || h.calibrations.maps[r.line.Calibration] == nil {
 			return ""
 		}
-		list = append(list, rule.Receipt{Generation: r.Generation, Pool: r.entry.Pool, Group: r.entry.Group, Positives: r.entry.Positives,
+		list = append(list, rule.Receipt{Generation: r.Generation, Pool: r.entry.Pool, Group: r.entry.Group, Positives: r.line.Positives,
 			Quality: r.line.Quality, Calibration: h.calibrations.maps[r.line.Calibration], Values: h.x.Frame(r.Upload).Values})
 	}
 	labels := rule.Labels(list, h.x.Classes, h.x.Items, h.x.HalfLife)

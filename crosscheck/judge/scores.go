@@ -14,6 +14,7 @@ import (
 const (
 	lastsWithList = "P2 a calibration lasts as long as a list that names it"
 	fitsItsScore  = "P2 a receipt has the calibration of the score that was due to it"
+	hasPositives  = "P2 a receipt has the positives that were sent, but for caps and what a blind hospital yields"
 
 	// longHorizonS is longer than any run.
 	longHorizonS = 86400
@@ -32,6 +33,7 @@ type design struct{ site, number int }
 type score struct {
 	calibration rule.Calibration
 	losses      []int
+	blind       []bool
 }
 
 func (v *Verdict) gatherCalibrations(exchange int, ops []*record.Op) *calibrations {
@@ -55,7 +57,7 @@ func (h *history) scoreOf(model record.Upload) score {
 	s, known := h.calibrations.fitted[key]
 	if !known {
 		f := h.x.Predictions(model)
-		s.calibration, s.losses = rule.Score(f.Positives, f.Values, h.x.ValidationLabels())
+		s.calibration, s.losses, s.blind = rule.Score(f.Positives, f.Values, h.x.ValidationLabels())
 		h.calibrations.fitted[key] = s
 	}
 	return s
@@ -95,6 +97,8 @@ func (h *history) checkLines() {
 		r.line = cmp.Or(r.line, op)
 		same := op.Calibration == r.line.Calibration && bytes.Equal(op.Quality, r.line.Quality)
 		h.expect(same, "P2 a receipt's calibration and quality weights never change", op, "")
+		h.expect(bytes.Equal(op.Positives, r.line.Positives), "P2 a receipt's positives never change", op, "")
+		h.expect(h.possiblePositives(scores, r, op), hasPositives, op, "want %v", r.entry.Positives)
 		if h.x.ValidationItems == 0 {
 			full := bytes.Count(op.Quality, []byte{128}) == h.x.Classes
 			h.expect(full && op.Calibration == 0, "P2 with no validation set, every receipt has the identity and the full weight", op, "")
@@ -102,6 +106,71 @@ func (h *history) checkLines() {
 			h.expect(h.explains(scores[r.Site], r, given, op), fitsItsScore, op, "")
 		}
 	}
+}
+
+// possiblePositives says whether a line's positives are those sent, after the caps, in all classes but those that can have been yielded.
+// Since it needs no calibration, it takes any score of the site. That the right one is blind is left to explains.
+func (h *history) possiblePositives(scores map[int][]*record.Op, r *receipt, line *record.Op) bool {
+	if len(line.Positives) != len(r.entry.Positives) {
+		return false
+	}
+	for c, code := range line.Positives {
+		if code == r.entry.Positives[c] {
+			continue
+		}
+		if !h.x.IsHospital(r.Site) || code != min(r.entry.Positives[c], rule.OneCase) || line.Quality[c] != 0 {
+			return false
+		}
+		if !slices.ContainsFunc(scores[r.Site], func(op *record.Op) bool { return h.mayYield(scores, h.scoreOf(op.Upload), c, r) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayYield says whether a score can have yielded a class when a receipt was issued. The record cannot show which clinics
+// were scored at that moment, so it takes those that make the lowest median: the best five, each at its best. A probe has the exact rule.
+func (h *history) mayYield(scores map[int][]*record.Op, s score, class int, r *receipt) bool {
+	if !s.blind[class] {
+		return false
+	}
+	var best []int
+	for site := range h.x.Sites {
+		if !h.x.IsUncappedClinic(site) {
+			continue
+		}
+		var losses []int
+		for _, op := range scores[site] {
+			if op.Start <= r.known && !h.hasLapsed(op, r) {
+				losses = append(losses, rule.ClinicLoss(h.scoreOf(op.Upload).losses[class]))
+			}
+		}
+		if len(losses) == 0 {
+			continue
+		}
+		best = append(best, slices.Min(losses))
+		slices.Sort(best)
+		best = best[:min(len(best), rule.FewestClinics)]
+		if rule.Yields(s.losses[class], best) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLapsed says whether a score had certainly lapsed when a receipt was issued.
+func (h *history) hasLapsed(op *record.Op, r *receipt) bool {
+	return wasScored(op) && h.ceiling(op.End) < h.shards[r.Shard].clocks[r.version]-h.x.Bound
+}
+
+// blindWhereLowered says whether a score is blind in each class in which a line has other positives than were sent.
+func blindWhereLowered(s score, r *receipt, line *record.Op) bool {
+	for c, code := range r.entry.Positives {
+		if !s.blind[c] && (c >= len(line.Positives) || line.Positives[c] != code) {
+			return false
+		}
+	}
+	return true
 }
 
 // explains says whether a line fits one of the scores that its receipt can have been given, or none if that was possible.
@@ -115,17 +184,18 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 		if op.Start > r.known {
 			continue
 		}
-		if wasScored(op) && h.ceiling(op.End) < generation-h.x.Bound { // it has certainly lapsed
+		if h.hasLapsed(op, r) {
 			break
 		}
-		if s := h.scoreOf(op.Upload); bytes.Equal(s.calibration, given) && possibleWeights(line.Quality, s.losses) {
+		s := h.scoreOf(op.Upload)
+		if bytes.Equal(s.calibration, given) && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
 			return true
 		}
 		mayHaveLapsed := max(op.Generation, h.clock.at(op.Start)) < generation-h.x.Bound
 		mayHaveNone = mayHaveNone || mayHaveLapsed || begunBy(scores[i+1:], r.known) >= scoresKept
 		certain = wasScored(op) && op.End < r.sent
 	}
-	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0
+	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0 && bytes.Equal(line.Positives, r.entry.Positives)
 }
 
 // possibleWeights leaves the bar open, since the record cannot show who was a judge at that moment. A probe has the exact weights.

@@ -52,7 +52,7 @@ type shardLines struct {
 
 type line struct {
 	version, calibration int
-	quality              string
+	positives, quality   string
 }
 
 func newListed(shards int) *listed {
@@ -85,13 +85,14 @@ func (l *Load) noteLines(read *record.Op, v api.Version) {
 	shard.Lock()
 	defer shard.Unlock()
 	for _, e := range v.List {
-		if shard.seen[line{e.Version, e.Calibration, string(e.Quality)}] {
+		shown := line{e.Version, e.Calibration, string(e.Positives), string(e.Quality)}
+		if shard.seen[shown] {
 			continue
 		}
-		shard.seen[line{e.Version, e.Calibration, string(e.Quality)}] = true
+		shard.seen[shown] = true
 		l.Record.Add(&record.Op{Kind: record.Line, Exchange: read.Exchange, Node: -1, Start: read.Start,
 			Upload:  record.Upload{Site: record.SiteNumber(e.Site), Shard: v.Shard, Revision: e.Revision},
-			Version: e.Version, Calibration: e.Calibration, Quality: bytes.Clone(e.Quality)})
+			Version: e.Version, Calibration: e.Calibration, Positives: bytes.Clone(e.Positives), Quality: bytes.Clone(e.Quality)})
 		listed.name(e.Calibration)
 	}
 }

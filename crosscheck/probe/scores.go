@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/lanternway/logitx/crosscheck/api"
@@ -53,7 +54,10 @@ type panel struct {
 	x            record.Exchange
 	calibrations []rule.Calibration
 	losses       [][]int
+	blind        [][]bool
+	caps         []byte // as positives codes
 	judges       []int
+	yielded      int // how many classes of the last check's receipts had their positives lowered by yielding
 }
 
 func newPanel(t *trial) *panel {
@@ -65,6 +69,8 @@ func newPanel(t *trial) *panel {
 		sites = append(sites, api.Object{"name": record.SiteName(site), "kind": kind})
 		p.calibrations = append(p.calibrations, rule.Identity(classes))
 		p.losses = append(p.losses, slices.Repeat([]int{rule.NoLoss}, classes))
+		p.blind = append(p.blind, make([]bool, classes))
+		p.caps = append(p.caps, p.defaultCap(site))
 	}
 	t.must(t.call(func(node int) error { return t.admin.EnrolAs(node, t.name, "site", sites) }))
 	return p
@@ -81,13 +87,31 @@ func (p *panel) predictions(site, revision int) api.Frame {
 func (p *panel) score(site, revision int) {
 	f := p.predictions(site, revision)
 	p.want("scoring", p.predict(p.site(site), "initial", f), fmt.Sprint("scored ", revision))
-	p.calibrations[site], p.losses[site] = rule.Score(f.Positives, f.Values, p.x.ValidationLabels())
+	p.calibrations[site], p.losses[site], p.blind[site] = rule.Score(f.Positives, f.Values, p.x.ValidationLabels())
 	if !slices.Contains(p.judges, site) {
 		p.judges = append(p.judges, site)
 	}
 }
 
-func (p *panel) quality(site int) (weights []byte) {
+func (p *panel) defaultCap(site int) byte {
+	if p.x.IsHospital(site) {
+		return record.HospitalCap
+	}
+	return record.ClinicCap
+}
+
+// setCap sets a scored site's cap to a power of two. It is a judge unless that is below the cap of its kind.
+func (p *panel) setCap(site int, positives uint) {
+	p.amend(record.SiteName(site), api.Object{"positives_cap": positives})
+	p.caps[site] = byte(bits.Len(positives))
+	p.judges = slices.DeleteFunc(p.judges, func(judge int) bool { return judge == site })
+	if p.caps[site] >= p.defaultCap(site) {
+		p.judges = append(p.judges, site)
+	}
+}
+
+// numbers gives the positives and the quality weights that a site's receipt must have.
+func (p *panel) numbers(site int, declared []byte) (positives, weights []byte) {
 	for c := range classes {
 		var hospitals, clinics []int
 		for _, judge := range p.judges {
@@ -97,9 +121,19 @@ func (p *panel) quality(site int) (weights []byte) {
 				clinics = append(clinics, p.losses[judge][c])
 			}
 		}
-		weights = append(weights, rule.Quality(p.losses[site][c], rule.Bar(hospitals, clinics)))
+		code := min(declared[c], p.caps[site])
+		weight := rule.Quality(p.losses[site][c], rule.Bar(hospitals, clinics))
+		if p.x.IsHospital(site) && p.blind[site][c] && rule.Yields(p.losses[site][c], clinics) {
+			if code > rule.OneCase {
+				p.yielded++
+			}
+			code = min(code, rule.OneCase)
+			weight = 0
+		}
+		positives = append(positives, code)
+		weights = append(weights, weight)
 	}
-	return weights
+	return positives, weights
 }
 
 // check has every site upload to a new shard, and holds the version against the rule.
@@ -112,15 +146,20 @@ func (p *panel) check(when string, shard, revision int) {
 	}
 	v := p.newest(shard)
 	p.want(when+", the receipts", len(v.List), p.x.Sites)
+	p.yielded = 0
 	for _, e := range v.List {
 		site := record.SiteNumber(e.Site)
-		p.want(when+", the quality weights of "+e.Site, e.Quality, p.quality(site))
+		positives, quality := p.numbers(site, frames[e.Site].Positives)
+		p.want(when+", the positives of "+e.Site, e.Positives, positives)
+		p.want(when+", the quality weights of "+e.Site, e.Quality, quality)
+		// The clinics are the odd sites, and each is a region of its own.
+		p.want(when+", the pool of "+e.Site, e.Pool, site%2*(1+site/2))
 		p.want(when+", the calibration of "+e.Site, p.calibration(e.Calibration), p.calibrations[site])
 	}
 	p.want(when+", the labels", v.Labels, p.labelsOf(v, frames, 0))
 }
 
-// exactScores goes through every number of judges, and then through all that changes a score or the bar.
+// exactScores goes through every number of judges, and then through all that changes a score, the bar or the clinics' median.
 func exactScores(t *trial) {
 	p := newPanel(t)
 	p.check("with no scores", 0, 1)
@@ -138,13 +177,22 @@ func exactScores(t *trial) {
 	t.want("the third with other values", t.predict(p.site(0), "initial", other), "conflict")
 	p.check("with a model that inherits", 20, 4)
 
-	t.amend(record.SiteName(8), api.Object{"positives_cap": 32})
-	t.amend(record.SiteName(2), api.Object{"positives_cap": 32})
-	p.judges = slices.DeleteFunc(p.judges, func(site int) bool { return site == 2 || site == 8 })
+	t.want("a hospital yields to six clinics", p.yielded > 0, true)
+
+	p.setCap(8, 32)
+	p.setCap(2, 32)
 	p.check("with two hospitals capped", 21, 4)
+
+	p.setCap(1, 4)
+	p.check("with five clinics left", 23, 4)
+	p.setCap(3, 4)
+	p.check("with four clinics left", 24, 4)
+	p.setCap(1, 8)
+	p.setCap(3, 8)
 
 	second := api.Object{"name": "second", "labels": validationTruth()}
 	t.want("a new validation set", t.ask(t.admin, "PUT", "/validation", second, nil), "yes")
 	t.want("predictions of the old set", t.predict(p.site(1), "initial", p.predictions(1, 5)), "wrong_validation_set")
 	p.check("with the scores frozen", 22, 5)
+	t.want("a frozen score yields", p.yielded > 0, true)
 }

@@ -52,16 +52,26 @@ func OwnCap(site int) byte {
 	return map[int]byte{3: 2, 5: ExchangeCap + 1}[site%7]
 }
 
+// These are the positives codes at which each kind of site is capped by default.
+const (
+	HospitalCap = 7
+	ClinicCap   = 4
+)
+
 // cap is the highest positives code that counts for a site.
 func (x Exchange) cap(site int) byte {
-	const hospitalCap, clinicCap = 7, 4
 	switch {
 	case OwnCap(site) != 0:
 		return min(OwnCap(site), ExchangeCap)
 	case x.IsHospital(site):
-		return hospitalCap
+		return HospitalCap
 	}
-	return clinicCap
+	return ClinicCap
+}
+
+// IsUncappedClinic says whether a site is a clinic whose cap has not been lowered.
+func (x Exchange) IsUncappedClinic(site int) bool {
+	return !x.IsHospital(site) && x.cap(site) >= ClinicCap
 }
 
 // IsHospital says how a site is enrolled.
@@ -74,9 +84,6 @@ func Region(site int) int { return site * 7 % 19 }
 func (x Exchange) poolAndGroup(site int) (pool, group int) {
 	if x.IsHospital(site) {
 		return 0, site / 2 % 16
-	}
-	if x.IsHospital(2) && x.Sites > 2 {
-		return 1, 0
 	}
 	var regions []int
 	for earlier := 0; !slices.Contains(regions, Region(site)); earlier++ {
@@ -160,7 +167,8 @@ func (x Exchange) Predictions(u Upload) api.Frame {
 }
 
 // Entry is how a list must show the receipt that an upload got, but for its calibration and quality weights.
-// Those depend on what had been scored by then, and a Line records them.
+// Those depend on what had been scored by then, and a Line records them. So it does the positives, which are lower
+// than they are here in a class that a hospital yields.
 func (x Exchange) Entry(u Upload, version int) api.Entry {
 	e := api.Entry{Site: SiteName(u.Site), Version: version, Revision: u.Revision, Generation: u.Generation, Positives: x.positives(u)}
 	for c, code := range e.Positives {
@@ -170,12 +178,12 @@ func (x Exchange) Entry(u Upload, version int) api.Entry {
 	return e
 }
 
-// ListSum stands for a list in the record: its length, and a hash of what Entry gives.
+// ListSum stands for a list in the record: its length, and a hash of all that no Line records.
 func ListSum(list []api.Entry) string {
 	var b []byte
 	for _, e := range list {
 		b = appendNumbers(b, e.Version, e.Revision, e.Generation, e.Pool, e.Group)
-		b = append(append(b, e.Site...), e.Positives...)
+		b = append(appendNumbers(b, len(e.Site)), e.Site...)
 	}
 	return fmt.Sprintf("%d/%.16s", len(list), api.Digest(b))
 }

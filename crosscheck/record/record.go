@@ -79,6 +79,7 @@ type Op struct {
 	Given       int    `json:",omitempty"` // the revision that a model got, or the one whose score it has
 	Calibration int    `json:",omitempty"` // its id
 	Map         []byte `json:",omitempty"` // its scales and offsets, unless the answer left it out
+	Positives   []byte `json:",omitempty"`
 	Quality     []byte `json:",omitempty"`
 	Known       bool   `json:",omitempty"`
 	Serving     bool   `json:",omitempty"`

@@ -48,16 +48,10 @@ type opinion struct {
 
 // Labels gives the exact labels by class and item. A missing class is nil.
 func Labels(list []Receipt, classes, items, halfLife int) [][]int {
-	hospitals := 0
-	for _, r := range list {
-		if r.Pool == 0 {
-			hospitals++
-		}
-	}
 	labels := make([][]int, classes)
 	for c := range labels {
-		type name struct{ pool, group, alone int }
-		voices := map[name][]opinion{}
+		names := voiceNames(list, c)
+		voices := map[voiceName][]opinion{}
 		for place, r := range list {
 			if r.Positives[c] == 0 {
 				continue
@@ -67,17 +61,55 @@ func Labels(list []Receipt, classes, items, halfLife int) [][]int {
 			for i, z := range r.Values[c*items : (c+1)*items] {
 				values[i] = calibrate(int(int8(z)), int(r.Calibration[c]), int(int8(r.Calibration[classes+c])))
 			}
-			voice := name{pool: r.Pool, group: r.Group}
-			if r.Pool == 0 && hospitals <= 16 {
-				voice.alone = place
-			}
-			voices[voice] = append(voices[voice], opinion{weight, values, r.Quality[c] > 0})
+			voices[names[place]] = append(voices[names[place]], opinion{weight, values, r.Quality[c] > 0})
 		}
 		if len(voices) > 0 {
 			labels[c] = decide(slices.Collect(maps.Values(voices)))
 		}
 	}
 	return labels
+}
+
+// OneCase is the positives code of a single case.
+const OneCase = 1
+
+type voiceName struct {
+	kind   string
+	number int
+}
+
+// voiceNames says to which voice each receipt of a list belongs in one class.
+func voiceNames(list []Receipt, class int) []voiceName {
+	hospitals := 0
+	for _, r := range list {
+		if r.Pool == 0 {
+			hospitals++
+		}
+	}
+	names := make([]voiceName, len(list))
+	withCases := map[voiceName]bool{}
+	for place, r := range list {
+		if r.Pool != 0 {
+			continue
+		}
+		names[place] = voiceName{"hospital", place}
+		if hospitals > 16 {
+			names[place] = voiceName{"group", r.Group}
+		}
+		if r.Positives[class] > OneCase {
+			withCases[names[place]] = true
+		}
+	}
+	for place, r := range list {
+		if r.Pool == 0 {
+			continue
+		}
+		names[place] = voiceName{"pool", r.Pool}
+		if len(withCases) >= 2 {
+			names[place] = voiceName{kind: "all clinics"}
+		}
+	}
+	return names
 }
 
 // decide gives the labels of one class, from the receipts of each voice.
@@ -100,60 +132,61 @@ func decide(voices [][]opinion) []int {
 	if len(skilled) >= 3 {
 		all = skilled
 	}
-	items := len(all[0].values)
-	blocks := max(1, items/100)
-	var labels []int
-	for block := range blocks - 1 {
-		labels = append(labels, vote(all, 100*block, 100*(block+1))...)
-	}
-	return append(labels, vote(all, 100*(blocks-1), items)...)
+	return vote(all)
 }
 
-// measure gives the two medians of each item of a block, and each voice's distance from them.
-func measure(voices []opinion, from, to int) (lo, hi, distances []int) {
+// medians gives the lower and the upper median of each item.
+func medians(voices []opinion) (lo, hi []int) {
 	n := len(voices)
-	distances = make([]int, n)
 	column := make([]int, n)
-	for i := from; i < to; i++ {
+	for i := range voices[0].values {
 		for k, voice := range voices {
 			column[k] = voice.values[i]
 		}
 		slices.Sort(column)
-		lower, upper := column[(n-1)/2], column[n/2]
-		lo, hi = append(lo, lower), append(hi, upper)
-		for k, voice := range voices {
-			d := 2*voice.values[i] - lower - upper
-			distances[k] += max(d, -d)
-		}
+		lo = append(lo, column[(n-1)/2])
+		hi = append(hi, column[n/2])
 	}
-	return lo, hi, distances
+	return lo, hi
 }
 
-// vote gives the labels of one block of items.
-func vote(voices []opinion, from, to int) []int {
-	n := len(voices)
-	lo, hi, distances := measure(voices, from, to)
-	if sorted := slices.Sorted(slices.Values(distances)); n >= 4 && sorted[n-1] > sorted[n-2] && sorted[n-1] > 3*sorted[n/2] {
-		aside := slices.Index(distances, sorted[n-1])
-		voices = slices.Concat(voices[:aside], voices[aside+1:])
-		n--
-		lo, hi, distances = measure(voices, from, to)
+// agreement is the covariance of a voice's values with the sum of the medians, times the square of the number of items.
+func agreement(values, lo, hi []int) int {
+	var sumOfProducts, sumOfValues, sumOfMedians int
+	for i, value := range values {
+		sumOfProducts += value * (lo[i] + hi[i])
+		sumOfValues += value
+		sumOfMedians += lo[i] + hi[i]
 	}
+	return len(values)*sumOfProducts - sumOfValues*sumOfMedians
+}
+
+// vote gives the labels of a class that has three voices or more.
+func vote(voices []opinion) []int {
+	n := len(voices)
+	lo, hi := medians(voices)
+	var agreements []int
 	var weights []uint64
 	for _, voice := range voices {
+		agreements = append(agreements, agreement(voice.values, lo, hi))
 		weights = append(weights, voice.weight)
 	}
 	slices.Sort(weights)
-	usual := slices.Sorted(slices.Values(distances))[n/2]
+	sorted := slices.Sorted(slices.Values(agreements))
+	isKept := func(a int) bool { return max(a, 3*a) >= sorted[n/2] }
+	if n >= 4 && !isKept(sorted[0]) && sorted[0] < sorted[1] {
+		aside := slices.Index(agreements, sorted[0])
+		lo, hi = medians(slices.Concat(voices[:aside], voices[aside+1:]))
+	}
 
 	var kept []opinion
 	for k, voice := range voices {
-		if 2*distances[k] > 3*usual {
+		if !isKept(agreements[k]) {
 			continue
 		}
-		clamped := make([]int, to-from)
-		for i := range clamped {
-			clamped[i] = clamp(voice.values[from+i], lo[i]-8, hi[i]+8)
+		clamped := make([]int, len(voice.values))
+		for i, value := range voice.values {
+			clamped[i] = clamp(value, lo[i]-5, hi[i]+5)
 		}
 		kept = append(kept, opinion{weight: min(voice.weight, 2*weights[n/2]), values: clamped})
 	}

@@ -26,8 +26,8 @@ func cost(tallies []tally, scale, offset int) (sum int) {
 	return sum
 }
 
-// Score gives a model's calibration and its loss in each class. The values and the truth are class-major.
-func Score(positives, values, truth []byte) (Calibration, []int) {
+// Score gives a model's calibration, its loss in each class, and whether it is blind there. The values and the truth are class-major.
+func Score(positives, values, truth []byte) (Calibration, []int, []bool) {
 	classes := len(positives)
 	items := len(truth) / classes
 	calibration := Identity(classes)
@@ -55,13 +55,16 @@ func Score(positives, values, truth []byte) (Calibration, []int) {
 		overall = 1000 * allFit / allGuess
 	}
 	losses := make([]int, classes)
+	blind := make([]bool, classes)
 	for c := range losses {
-		losses[c] = (cases[c]*(1000*fit[c]/max(guess[c], 1)) + 20*overall) / (cases[c] + 20)
+		own := 1000 * fit[c] / max(guess[c], 1)
+		blind[c] = own > 980
+		losses[c] = (cases[c]*own + 20*overall) / (cases[c] + 20)
 		if positives[c] == 0 {
 			losses[c] = NoLoss
 		}
 	}
-	return calibration, losses
+	return calibration, losses, blind
 }
 
 func count(values, truth []byte) (tallies []tally, positives int) {
@@ -115,4 +118,28 @@ func Quality(loss, bar int) byte {
 	}
 	// Go rounds a negative quotient up, but the clamp makes 0 of it either way.
 	return 1 << clamp((min(bar, 930)-loss+55)/10, 0, 7)
+}
+
+// FewestClinics is how many clinics must be scored before a hospital yields to them.
+const FewestClinics = 5
+
+// Yields says whether a hospital yields a class in which it is blind. It takes its loss there, and those of the scored clinics.
+func Yields(loss int, clinics []int) bool {
+	if len(clinics) < FewestClinics {
+		return false
+	}
+	var losses []int
+	for _, clinic := range clinics {
+		losses = append(losses, ClinicLoss(clinic))
+	}
+	slices.Sort(losses)
+	return loss > losses[len(losses)/2]+20
+}
+
+// ClinicLoss is what a scored clinic's loss counts as in the clinics' median.
+func ClinicLoss(loss int) int {
+	if loss == NoLoss {
+		return 1000
+	}
+	return loss
 }

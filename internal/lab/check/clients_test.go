@@ -29,7 +29,7 @@ func testHeader(seed uint64) history.Header {
 			sites, hospitals = 22, 20 // so many that they are grouped
 		}
 		if seed%3 == 0 {
-			h.Exchange.ItemsPerShard = 211 // two blocks
+			h.Exchange.ItemsPerShard = 211 // many words, and part of one
 		}
 	}
 	for i := range sites {

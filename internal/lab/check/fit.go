@@ -12,6 +12,10 @@ const (
 	lowestScale, identityScale, highestScale = 2, 16, 32
 	scalePenalty                             = 2560
 	fewestCases                              = 5
+	// guessLoss is the loss of a guess. A model is blind in a class in which its own loss is above blindAbove.
+	guessLoss, blindAbove = 1000, 980
+	// The loss over all classes counts in that of each class as much as this many cases.
+	overallCases = 20
 )
 
 // softplus is L, indexed by the value's byte.
@@ -32,20 +36,69 @@ type cases struct {
 	all, positive int64
 }
 
-// fit gives the scales and then the offsets of a model's calibration.
-func fit(predictions wire.Content, truth []byte, shape wire.Shape) []byte {
-	calibration := identityMap(shape.Classes)
-	for c, code := range predictions.Positives(shape.Classes) {
+// fitted is a model's score.
+type fitted struct {
+	// calibration has the scales and then the offsets.
+	calibration []byte
+	// losses has that of a guess where the model abstains, which is how such a clinic counts in the clinics' median.
+	losses []int64
+	blind  []bool
+}
+
+func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
+	f := fitted{calibration: identityMap(shape.Classes)}
+	codes := predictions.Positives(shape.Classes)
+	own, positiveCases := make([]int64, shape.Classes), make([]int64, shape.Classes)
+	var allFits, allGuesses int64
+	for c, code := range codes {
 		labels := truth[c*shape.Items:][:shape.Items]
 		positives := bytes.Count(labels, []byte{1})
 		if code == 0 || positives < fewestCases || shape.Items-positives < fewestCases {
 			continue
 		}
-		scale, offset := fitClass(histogram(predictions.Values(shape.Classes)[c*shape.Items:], labels))
-		calibration[c] = byte(scale)
-		calibration[shape.Classes+c] = byte(offset)
+		counts := histogram(predictions.Values(shape.Classes)[c*shape.Items:], labels)
+		scale, offset := fitClass(counts)
+		f.calibration[c] = byte(scale)
+		f.calibration[shape.Classes+c] = byte(offset)
+
+		positiveCases[c] = int64(positives)
+		cost := costOf(counts, scale, offset)
+		guess := bestGuess(int64(shape.Items), positiveCases[c])
+		own[c] = guessLoss * cost / max(guess, 1)
+		allFits += cost
+		allGuesses += guess
 	}
-	return calibration
+	overall := int64(guessLoss)
+	if allGuesses > 0 {
+		overall = guessLoss * allFits / allGuesses
+	}
+	for c, code := range codes {
+		loss := (positiveCases[c]*own[c] + overallCases*overall) / (positiveCases[c] + overallCases)
+		if code == 0 {
+			loss = guessLoss
+		}
+		f.losses = append(f.losses, loss)
+		f.blind = append(f.blind, own[c] > blindAbove)
+	}
+	return f
+}
+
+// costOf is the log loss of some values, once they are calibrated.
+func costOf(histogram []cases, scale, offset int) (cost int64) {
+	for _, n := range histogram {
+		y := calibrate(n.value, scale, offset)
+		cost += n.all*softplus[byte(y)] - 8192*int64(y)*n.positive
+	}
+	return cost
+}
+
+// bestGuess is the least cost of giving every item the same value.
+func bestGuess(all, positive int64) int64 {
+	least := int64(math.MaxInt64)
+	for value := math.MinInt8; value <= math.MaxInt8; value++ {
+		least = min(least, costOf([]cases{{int8(value), all, positive}}, identityScale, 0))
+	}
+	return least
 }
 
 func histogram(values, labels []byte) (used []cases) {
@@ -68,11 +121,7 @@ func fitClass(histogram []cases) (bestScale, bestOffset int) {
 	least := int64(math.MaxInt64)
 	for scale := lowestScale; scale <= highestScale; scale++ {
 		for offset := math.MinInt8; offset <= math.MaxInt8; offset++ {
-			cost := int64(scalePenalty * (scale - identityScale) * (scale - identityScale))
-			for _, n := range histogram {
-				y := calibrate(n.value, scale, offset)
-				cost += n.all*softplus[byte(y)] - 8192*int64(y)*n.positive
-			}
+			cost := costOf(histogram, scale, offset) + int64(scalePenalty*(scale-identityScale)*(scale-identityScale))
 			if cost < least {
 				least = cost
 				bestScale, bestOffset = scale, offset

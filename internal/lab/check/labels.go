@@ -50,8 +50,8 @@ const maxDoublings = 8
 // blender keeps the voices of one list, and moves to another by adding and taking away the difference.
 type blender struct {
 	members []*upload
-	// voices is by voiceKey. Some may be empty.
-	voices map[uint32]*voice
+	// Some voices may be empty. A clinic is both in that of its pool and in that of all clinics, and each class hears one of the two.
+	voices map[voiceKey]*voice
 	// grouped is true if the list has so many hospitals that they share voices.
 	grouped bool
 	// doublings is the power of two that has been divided out of every weight.
@@ -62,12 +62,14 @@ type blender struct {
 	encoded   []byte
 }
 
-// A voice is the running sums of a hospital, a group of hospitals or a pool of clinics.
+// A voice is the running sums of a hospital, a group of hospitals, a pool of clinics or all clinics.
 type voice struct {
 	// sums has the weighted probabilities of each class and item, and weights the total weight of each class.
 	sums, weights []uint64
 	// skilled counts, for each class, the members that answer it with a quality weight above 0.
 	skilled []int
+	// experienced counts, for each class, the members that have more than one positive case of it.
+	experienced []int
 	// says has the compact form of each mean, plus 128, and then room for reading a whole word at its end.
 	// It is out of date while changed is set.
 	says    []byte
@@ -154,6 +156,7 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 			clear(voice.sums)
 			clear(voice.weights)
 			clear(voice.skilled)
+			clear(voice.experienced)
 		} else if least != b.doublings {
 			voice.rescale(b.doublings, least)
 		}
@@ -181,40 +184,55 @@ func (v *voice) rescale(from, to uint64) {
 	}
 }
 
-// voiceKey is the same for two lines of a list exactly if they are of one voice.
-func voiceKey(line *history.Listed, grouped bool) uint32 {
-	const firstGroup, firstHospital = 1 << 8, 2 << 8
-	switch {
-	case line.Pool != hospitalPool:
-		return uint32(line.Pool)
-	case grouped:
-		return firstGroup + uint32(line.Group)
-	}
-	return firstHospital + line.Site
+type voiceKind uint8
+
+const (
+	ofHospitals voiceKind = iota
+	ofOnePool
+	ofAllClinics
+)
+
+// voiceKey names a voice. Its number is that of a site, a group or a pool.
+type voiceKey struct {
+	kind   voiceKind
+	number uint32
 }
 
-func (b *blender) voiceOf(line *history.Listed, shape wire.Shape) *voice {
+func (b *blender) voiceOf(key voiceKey, shape wire.Shape) *voice {
 	if b.voices == nil {
-		b.voices = map[uint32]*voice{}
+		b.voices = map[voiceKey]*voice{}
 	}
-	key := voiceKey(line, b.grouped)
 	if b.voices[key] == nil {
 		b.voices[key] = &voice{
 			sums: make([]uint64, shape.Values()), weights: make([]uint64, shape.Classes), skilled: make([]int, shape.Classes),
-			says: make([]byte, shape.Values()+wordBytes),
+			experienced: make([]int, shape.Classes), says: make([]byte, shape.Values()+wordBytes),
 		}
 	}
 	return b.voices[key]
 }
 
-// accumulate adds an upload to its voice if sign is +1, and takes it away if sign is -1.
+// accumulate adds an upload to its voices if sign is +1, and takes it away if sign is -1.
 func (s *shard) accumulate(b *blender, u *upload, sign int) {
+	s.content = s.Content(s.content, u.Upload)
+	line := s.lineOf(u)
+	switch {
+	case line.Pool != hospitalPool:
+		s.addToVoice(b, voiceKey{ofOnePool, uint32(line.Pool)}, u, sign)
+		s.addToVoice(b, voiceKey{kind: ofAllClinics}, u, sign)
+	case b.grouped:
+		s.addToVoice(b, voiceKey{ofHospitals, uint32(line.Group)}, u, sign)
+	default:
+		s.addToVoice(b, voiceKey{ofHospitals, line.Site}, u, sign)
+	}
+}
+
+// addToVoice takes the upload's values from s.content.
+func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 	line := s.lineOf(u)
 	positives, quality := s.WeightsOf(u.entry-1, s.shape.Classes)
 	calibration := s.scores.mapOf(line.Calibration)
-	voice := b.voiceOf(line, s.shape)
+	voice := b.voiceOf(key, s.shape)
 	voice.changed = true
-	s.content = s.Content(s.content, u.Upload)
 	factor, doublings := s.decayOf(u.Generation)
 	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
 	for c, code := range positives {
@@ -223,6 +241,9 @@ func (s *shard) accumulate(b *blender, u *upload, sign int) {
 		}
 		if quality[c] > 0 {
 			voice.skilled[c] += sign
+		}
+		if code > oneCase {
+			voice.experienced[c] += sign
 		}
 		w := uint64(1) << (code - 1) * uint64(max(quality[c], 1)) * factor << (doublings - b.doublings) * uint64(sign)
 		voice.weights[c] += w
@@ -277,11 +298,27 @@ func (b *blender) makeLabels(shape wire.Shape) {
 	}
 }
 
+// isSplit says whether the clinics have a voice for each pool in a class, because too few hospitals know it.
+func (b *blender) isSplit(class int) bool {
+	const enoughHospitals = 2
+	experienced := 0
+	for key, voice := range b.voices {
+		if key.kind == ofHospitals && voice.experienced[class] > 0 {
+			experienced++
+		}
+	}
+	return experienced < enoughHospitals
+}
+
 // votersOf appends the voices that answer a class and do not sit out.
 func (b *blender) votersOf(class int, voters []*voice) []*voice {
+	unheard := ofOnePool
+	if b.isSplit(class) {
+		unheard = ofAllClinics
+	}
 	skilled := 0
-	for _, voice := range b.voices {
-		if voice.weights[class] > 0 {
+	for key, voice := range b.voices {
+		if key.kind != unheard && voice.weights[class] > 0 {
 			voters = append(voters, voice)
 			skilled += min(voice.skilled[class], 1)
 		}

@@ -9,14 +9,13 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The constants of "What a receipt fixes" in docs/api.md. The caps are positives codes.
+// The constants of "What a receipt fixes" in docs/api.md. The caps and oneCase are positives codes.
 const (
 	hospitalCap, clinicCap = 7, 4
+	oneCase                = 1
 	hospitalPool           = 0
-	// allClinics is the one pool of an exchange that has at least manyHospitals.
-	allClinics, manyHospitals = 1, 2
-	regionPools               = 16
-	hospitalGroups            = 16
+	regionPools            = 16
+	hospitalGroups         = 16
 	// fullQuality is every quality weight in an exchange with no validation set.
 	fullQuality = 128
 )
@@ -24,10 +23,7 @@ const (
 // roster is what follows from the enrolment of the sites.
 type roster struct {
 	// numbers has, for each site, the number of a hospital or that of a clinic's region.
-	numbers   []int
-	hospitals int
-	// neverWithdrawn counts the hospitals that nobody asked to withdraw.
-	neverWithdrawn int
+	numbers []int
 	// ordered is false if several load machines enrolled sites, in an order that the record cannot show.
 	ordered bool
 }
@@ -35,7 +31,8 @@ type roster struct {
 func newRoster(r *history.Record) *roster {
 	x := &roster{ordered: r.Parts <= 1}
 	regions := map[string]int{}
-	for i, site := range r.Sites {
+	hospitals := 0
+	for _, site := range r.Sites {
 		if !site.Hospital {
 			if _, known := regions[site.Region]; !known {
 				regions[site.Region] = len(regions)
@@ -43,11 +40,8 @@ func newRoster(r *history.Record) *roster {
 			x.numbers = append(x.numbers, regions[site.Region])
 			continue
 		}
-		x.numbers = append(x.numbers, x.hospitals)
-		x.hospitals++
-		if !slices.ContainsFunc(r.Withdrawals, func(w history.Withdrawal) bool { return int(w.Site) == i }) {
-			x.neverWithdrawn++
-		}
+		x.numbers = append(x.numbers, hospitals)
+		hospitals++
 	}
 	return x
 }
@@ -58,9 +52,7 @@ func (x *roster) allows(line *history.Listed, hospital bool) bool {
 	if hospital {
 		return line.Pool == hospitalPool && line.Group < hospitalGroups && (!x.ordered || int(line.Group) == number%hospitalGroups)
 	}
-	asOne := x.hospitals >= manyHospitals && line.Pool == allClinics
-	byRegion := x.neverWithdrawn < manyHospitals && (int(line.Pool) == 1+number%regionPools || !x.ordered && 1 <= line.Pool && line.Pool <= regionPools)
-	return line.Group == 0 && (asOne || byRegion)
+	return line.Group == 0 && 1 <= line.Pool && line.Pool <= regionPools && (!x.ordered || int(line.Pool) == 1+number%regionPools)
 }
 
 // lineOf gives how an upload was first listed. It must have been.
@@ -78,11 +70,13 @@ func (s *shard) checkLines() {
 		if u.entry == 0 {
 			u.entry = uint32(i) + 1
 		}
-		if _, was := s.WeightsOf(u.entry-1, s.shape.Classes); *line != *s.lineOf(u) || !bytes.Equal(quality, was) {
-			s.violate(ruleOneMeaning, "%v is listed as %+v with quality weights %v, and as %+v with %v", u, *s.lineOf(u), was, *line, quality)
+		firstPositives, firstQuality := s.WeightsOf(u.entry-1, s.shape.Classes)
+		if *line != *s.lineOf(u) || !bytes.Equal(positives, firstPositives) || !bytes.Equal(quality, firstQuality) {
+			s.violate(ruleOneMeaning, "%v is listed as %+v with positives codes %v and quality weights %v, and as %+v with %v and %v",
+				u, *s.lineOf(u), firstPositives, firstQuality, *line, positives, quality)
 		}
 		s.cappedPositives(want, u.Upload)
-		if !bytes.Equal(positives, want) {
+		if !bytes.Equal(positives, want) && !s.mayHaveYielded(u, line, want, positives, quality) {
 			s.violate(ruleWeights, "%v is listed with the positives codes %v, not %v", u, positives, want)
 		}
 		if slices.ContainsFunc(quality, s.impossibleQuality) {

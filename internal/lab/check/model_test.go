@@ -26,6 +26,7 @@ type model struct {
 	receipts    []*modelReceipt
 	versions    [][]modelVersion // by shard
 	scores      []*modelScore    // a calibration's id is its place here, from 1
+	yielded     int              // how often yielding has lowered a receipt's positives
 }
 
 type modelReceipt struct {

@@ -44,7 +44,7 @@ type scoredModel struct {
 	earliest, latest uint64
 	// sampled is set if the receipts that should have its calibration are compared with fit.
 	sampled bool
-	fit     func() []byte
+	fit     func() fitted
 }
 
 // mapOf is nil for a calibration that no answer gave.
@@ -108,7 +108,7 @@ func (c *run) gatherModels() {
 		if m.confirmed != never {
 			m.latest = c.clock.atMost(m.confirmed)
 		}
-		m.fit = sync.OnceValue(func() []byte { return fit(c.Predictions(nil, m.Model), truth(), c.ValidationShape()) })
+		m.fit = sync.OnceValue(func() fitted { return fit(c.Predictions(nil, m.Model), truth(), c.ValidationShape()) })
 		c.scores.models[m.Site] = append(c.scores.models[m.Site], m)
 		all = append(all, m)
 	}
@@ -241,7 +241,7 @@ func (s *shard) checkCalibration(u *upload, line *history.Listed, quality []byte
 				return false
 			}
 		}
-		return bytes.Equal(m.fit(), given)
+		return bytes.Equal(m.fit().calibration, given)
 	}
 	if !slices.ContainsFunc(models, explains) {
 		s.violate(ruleCalibration, "%v has calibration %d (%x) and the quality weights %v, which none of the %d scores that it can have explains",

@@ -17,6 +17,7 @@ type modelScore struct {
 	recordedIn  uint32
 	calibration plain.Calibration
 	losses      []int
+	blind       []bool
 }
 
 // scoreOf finds the highest scored revision of a site that is not above the given one, unless it has lapsed or been dropped.
@@ -55,7 +56,7 @@ func (m *model) score(model history.Model) (uint64, error) {
 	if (lately < scoresPerGeneration || m.buggy("scores too many")) && !m.buggy("scores too few") {
 		s := &modelScore{Model: model, id: wire.CalibrationID(len(m.scores) + 1), recordedIn: m.generation}
 		predictions, classes := m.Predictions(nil, model), len(m.Exchange.Classes)
-		s.calibration, s.losses = plain.Score(predictions.Positives(classes), predictions.Values(classes), m.ValidationLabels())
+		s.calibration, s.losses, s.blind = plain.Score(predictions.Positives(classes), predictions.Values(classes), m.ValidationLabels())
 		if m.buggy("fits wrongly") {
 			s.calibration[classes]++
 		}
@@ -89,6 +90,9 @@ func (m *model) issue(u history.Upload) wire.Listed {
 		line.Calibration = s.id
 		for c, loss := range s.losses {
 			line.Quality[c] = plain.Quality(loss, bar)
+			if m.yields(s, c) {
+				m.yield(&line, c)
+			}
 		}
 	}
 	if m.buggy("calibrates with no validation set") {
@@ -100,13 +104,44 @@ func (m *model) issue(u history.Upload) wire.Listed {
 	return line
 }
 
+func (m *model) yields(s *modelScore, class int) bool {
+	var clinics []int
+	for site := range uint32(len(m.Sites)) {
+		if m.Sites[site].Hospital || m.withdrawn[site] {
+			continue
+		}
+		var newest *modelScore
+		for _, other := range m.scores {
+			if other.Site == site {
+				newest = other
+			}
+		}
+		if newest != nil && !m.pastBound(newest.recordedIn) {
+			clinics = append(clinics, newest.losses[class])
+		}
+	}
+	hospital := m.Sites[s.Site].Hospital || m.buggy("lets a clinic yield")
+	blind := s.blind[class] || m.buggy("yields what it can see")
+	return hospital && blind && plain.Yields(s.losses[class], clinics)
+}
+
+func (m *model) yield(line *wire.Listed, class int) {
+	if line.Positives[class] > 1 {
+		m.yielded++
+	}
+	line.Positives[class] = min(line.Positives[class], 1)
+	line.Quality[class] = 0
+	if m.buggy("keeps a quality weight where it yields") {
+		line.Quality[class] = 1
+	}
+	if m.buggy("abstains where it yields") {
+		line.Positives[class] = 0
+	}
+}
+
 func (m *model) poolAndGroup(site uint32) (pool, group uint8) {
 	var regions []string
-	hospitals := 0
-	for i, s := range m.Sites {
-		if s.Hospital && !m.withdrawn[uint32(i)] {
-			hospitals++
-		}
+	for _, s := range m.Sites {
 		if !s.Hospital && !slices.Contains(regions, s.Region) {
 			regions = append(regions, s.Region)
 		}
@@ -118,7 +153,7 @@ func (m *model) poolAndGroup(site uint32) (pool, group uint8) {
 		return 0, uint8(site) % 16
 	case m.buggy("gives a clinic a voice of its own"):
 		return 0, 0
-	case hospitals >= 2 && !m.buggy("pools by region beside hospitals"):
+	case m.buggy("puts all clinics in one pool"):
 		return 1, 0
 	}
 	return uint8(1 + slices.Index(regions, m.Sites[site].Region)), 0
@@ -194,7 +229,7 @@ func TestPlantedBugsInScoresAndVoicesAreFound(t *testing.T) {
 		"caps a clinic as a hospital":        ruleWeights,
 		"puts a hospital in the wrong group": rulePools,
 		"gives a clinic a voice of its own":  rulePools,
-		"pools by region beside hospitals":   rulePools,
+		"puts all clinics in one pool":       rulePools,
 		"scores too many":                    ruleScores,
 		"scores too few":                     ruleScores,
 		"refuses good predictions":           ruleJustified,

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -8,8 +9,9 @@ import (
 // The constants of step 5 in docs/consensus.md.
 const (
 	fewestVoters = 3
-	blockItems   = 100
-	clampWithin  = 8
+	clampWithin  = 5
+	// A voter is dropped if its agreement is under one part in this many of the usual one.
+	agreementParts = 3
 )
 
 // wordBytes is how many items are sorted at once.
@@ -21,57 +23,40 @@ type voter struct {
 	// says has a value for each item, and room for reading a whole word at its end. The values are 128 above those
 	// of the document, so that they are never negative.
 	says []byte
-	// distance is from the medians of the block that is being counted.
-	distance uint64
+	// agreement is with the medians of all voters. It is a covariance, so the 128 makes no difference to it.
+	agreement int64
 }
 
 // A ballot is the vote on one class.
 type ballot struct {
 	voters []voter
-
-	// These are of the block that is being counted. It has the voters that have not been set aside.
-	block  []voter
 	lo, hi []byte
 
 	// Scratch space.
-	words, sums, sorted []uint64
+	words, sums []uint64
 }
 
-// count fills in the labels.
+// count fills in the labels. It reorders the voters.
 func (b *ballot) count(labels []uint16) {
-	for from := 0; from < len(labels); {
-		to := from + blockItems
-		if len(labels)-to < blockItems {
-			to = len(labels)
-		}
-		b.block = b.block[:0]
-		for _, v := range b.voters {
-			b.block = append(b.block, voter{weight: v.weight, says: v.says[from:]})
-		}
-		b.countBlock(labels[from:to])
-		from = to
-	}
-}
+	items, n := len(labels), len(b.voters)
+	slices.SortFunc(b.voters, func(x, y voter) int { return cmp.Compare(x.weight, y.weight) })
+	heaviest := 2 * b.voters[n/2].weight
 
-func (b *ballot) countBlock(labels []uint16) {
-	items := len(labels)
-	b.measure(items)
-	distances := b.sortedBy(voter.distanceOf)
-	n := len(distances)
-	if furthest := distances[n-1]; n > fewestVoters && furthest > distances[n-2] && furthest > 3*distances[n/2] {
-		b.block = slices.DeleteFunc(b.block, func(v voter) bool { return v.distance == furthest })
-		b.measure(items)
-		n--
+	b.findMedians(b.voters, items)
+	b.measureAgreements(items)
+	slices.SortFunc(b.voters, func(x, y voter) int { return cmp.Compare(x.agreement, y.agreement) })
+	usual := b.voters[n/2].agreement
+	worst, others := b.voters[0], b.voters[1:]
+	if n > fewestVoters && worst.dropped(usual) && worst.agreement < others[0].agreement {
+		b.findMedians(others, items)
 	}
-	usual := b.sortedBy(voter.distanceOf)[n/2]
-	heaviest := 2 * b.sortedBy(voter.weightOf)[n/2]
 
 	b.sums = slices.Grow(b.sums[:0], items)[:items]
 	sums, lo, hi := b.sums, b.lo[:items], b.hi[:items]
 	clear(sums)
 	var total uint64
-	for _, v := range b.block {
-		if 2*v.distance > 3*usual {
+	for _, v := range b.voters {
+		if v.dropped(usual) {
 			continue
 		}
 		w := min(v.weight, heaviest)
@@ -86,42 +71,36 @@ func (b *ballot) countBlock(labels []uint16) {
 	}
 }
 
-func (v voter) distanceOf() uint64 { return v.distance }
-func (v voter) weightOf() uint64   { return v.weight }
-
-// sortedBy gives one number of each of the block's voters, in order. The result lasts until the next call.
-func (b *ballot) sortedBy(number func(voter) uint64) []uint64 {
-	b.sorted = b.sorted[:0]
-	for _, v := range b.block {
-		b.sorted = append(b.sorted, number(v))
-	}
-	slices.Sort(b.sorted)
-	return b.sorted
+func (v voter) dropped(usual int64) bool {
+	return v.agreement < usual && agreementParts*v.agreement < usual
 }
 
-// measure sets lo, hi and the distances.
-func (b *ballot) measure(items int) {
-	b.findMedians(items)
+// measureAgreements holds each voter against lo and hi.
+func (b *ballot) measureAgreements(items int) {
 	lo, hi := b.lo[:items], b.hi[:items]
-	for k, v := range b.block {
-		distance := 0
+	var medians int64
+	for i := range lo {
+		medians += int64(lo[i]) + int64(hi[i])
+	}
+	for k, v := range b.voters {
+		var values, products int64
 		for i, value := range v.says[:items] {
-			d := 2*int(value) - int(lo[i]) - int(hi[i])
-			distance += max(d, -d)
+			values += int64(value)
+			products += int64(value) * (int64(lo[i]) + int64(hi[i]))
 		}
-		b.block[k].distance = uint64(distance)
+		b.voters[k].agreement = int64(items)*products - values*medians
 	}
 }
 
-// findMedians is an insertion sort of the voters' values, for each of the eight items of a word at once.
-func (b *ballot) findMedians(items int) {
-	n := len(b.block)
+// findMedians sets lo and hi. It is an insertion sort of the voters' values, for each of the eight items of a word at once.
+func (b *ballot) findMedians(voters []voter, items int) {
+	n := len(voters)
 	b.words = slices.Grow(b.words[:0], n)[:n]
 	b.lo, b.hi = b.lo[:0], b.hi[:0]
 	sorted := b.words
 	for from := 0; from < items; from += wordBytes {
-		for k := range b.block {
-			word := binary.LittleEndian.Uint64(b.block[k].says[from:])
+		for k := range voters {
+			word := binary.LittleEndian.Uint64(voters[k].says[from:])
 			for j := range sorted[:k] {
 				sorted[j], word = orderBytes(sorted[j], word)
 			}

@@ -85,7 +85,7 @@ func (l *Load) newClient(credentials wire.Credentials, o client.Options) (*clien
 
 func (l *Load) mine(index int) bool { return index%l.Parts == l.Part }
 
-// regions is how many the sites are dealt into. Where there are fewer than two hospitals, each region's clinics are a voice.
+// regions is how many the sites are dealt into. In a class that fewer than two hospitals know, each region's clinics are a voice.
 const regions = 8
 
 // enrolSites makes this machine's sites, and puts every machine's into the header.
