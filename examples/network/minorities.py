@@ -165,7 +165,7 @@ def play(cluster: Cluster, labels: Array, cast: Cast) -> Array:
     """The published labels after each of two rounds: rounds x items x classes.
 
     In the first round each site gets its receipts before the next is scored, so a hospital that comes before the
-    clinics cannot yield to them. In the second, every site has been scored. Tuned liars look and upload again after that.
+    clinics cannot yield to them. In the second, every site has been scored. Tuned liars then look, and upload again.
     """
     name = "xray"
     shards = (len(labels) - VALIDATION_ITEMS) // ITEMS_PER_SHARD
