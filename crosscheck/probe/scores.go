@@ -100,6 +100,15 @@ func (p *panel) defaultCap(site int) byte {
 	return record.ClinicCap
 }
 
+// pool gives the pool that a site's receipts must have. The clinics are the odd sites, and each is a region of its own.
+func (p *panel) pool(site int) int {
+	const earlierRegions = 2 // those of the clinics a and b, which every trial enrols first
+	if p.x.IsHospital(site) {
+		return 0
+	}
+	return 1 + earlierRegions + site/2
+}
+
 // setCap sets a scored site's cap to a power of two. It is a judge unless that is below the cap of its kind.
 func (p *panel) setCap(site int, positives uint) {
 	p.amend(record.SiteName(site), api.Object{"positives_cap": positives})
@@ -152,8 +161,7 @@ func (p *panel) check(when string, shard, revision int) {
 		positives, quality := p.numbers(site, frames[e.Site].Positives)
 		p.want(when+", the positives of "+e.Site, e.Positives, positives)
 		p.want(when+", the quality weights of "+e.Site, e.Quality, quality)
-		// The clinics are the odd sites, and each is a region of its own.
-		p.want(when+", the pool of "+e.Site, e.Pool, site%2*(1+site/2))
+		p.want(when+", the pool of "+e.Site, e.Pool, p.pool(site))
 		p.want(when+", the calibration of "+e.Site, p.calibration(e.Calibration), p.calibrations[site])
 	}
 	p.want(when+", the labels", v.Labels, p.labelsOf(v, frames, 0))
