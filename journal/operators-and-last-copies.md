@@ -50,6 +50,12 @@ disk for current. The fence never promised that case, since the only voter on th
 `status` had its own idea of who is asked. The voter now reports the names, so there is one rule. While we were there we found that `status` also promised reboots while no node had
 every upload, although a rebooted node waits for all of them. It no longer does.
 
+## Overrides in torture
+
+Half of the random schedules now end with [a disaster and an override](../docs/torture.md#disasters). We considered teaching the checker about histories, so that an override
+could fall in the middle of the load. Nearly every rule would then need an exception for what the override may have given up, which would weaken the rules for all other runs.
+Playing the disaster last leaves the checker as it is, and leaves every seed its faults. It misses what clients do across a change of history, which the clients' own tests cover.
+
 ## What is left
 
 The plan counts a copy that a node's index lists, without reading it. Damage that nothing has read yet can therefore make an override lose more than it says.

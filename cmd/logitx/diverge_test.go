@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -21,12 +20,9 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/local"
-	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/salvage"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -226,22 +222,8 @@ func TestANodeIsOutvotedAfterAnotherIsRestoredWithItsMarker(t *testing.T) {
 	f.recoverC()
 }
 
-// corrupt changes a stopped node's saved rows as a bug might: with every checksum right, and the log as it was.
 func (d desk) corrupt(node int, change func(*exchange.State, *exchange.Changes)) {
-	cfg, log := must(config.Load(d.file("node%d.json", node))), slog.New(slog.DiscardHandler)
-	payloads := must(payload.Open(vfs.Default, d.TempDir(), payload.Options{Log: log}))
-	defer payloads.Close()
-	store := must(state.Open(vfs.Default, filepath.Join(cfg.DataDir, "state"), log))
-	defer store.Close()
-	m := must(machine.New(cfg.Name, store, payloads))
-	ensure(ledger.Replay(vfs.Default, filepath.Join(cfg.DataDir, "ledger"), cfg.Cluster, m, log))
-	must(m.Checkpoint())
-	m.View(func(s *exchange.State) {
-		changes := s.TakeChanges()
-		change(s, changes)
-		ensure(store.Save(changes, state.Position(m.Mark())))
-	})
-	ensure(store.Flush())
+	ensure(cluster.CorruptState(vfs.Default, must(config.Load(d.file("node%d.json", node))), change))
 }
 
 func TestANodeWhoseRowsAreWrongStops(t *testing.T) {
@@ -295,4 +277,21 @@ func TestAnOperatorChoosesBetweenTwoForks(t *testing.T) {
 	if again := f.upload(f.site, f.c-1, 0, 2); again.ID != f.forgotten[0] {
 		t.Errorf("the chosen fork gave %s, and now gives %s", f.forgotten[0], again.ID)
 	}
+}
+
+// A node that restarted in doubt and forgot it would answer clients until it next heard from the node that differs.
+func TestANodeThatIsInDoubtRemembersItAfterARestart(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	end(nodes[2], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	d.corrupt(2, func(_ *exchange.State, c *exchange.Changes) { c.Meta.Acts++ })
+	nodes[1] = d.serve(2)
+	await(t, "node1 to record its doubt", func() bool { return exists(d.file("node1/ledger/DIVERGED")) })
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[0], syscall.SIGKILL)
+
+	d.serve(1)
+	await(t, "node1 to answer", func() bool { return strings.Contains(d.summary(), "node1 is ") })
+	d.contains("status", d.summary(), "node1 is diverged: its state differs from that of node2")
 }

@@ -111,6 +111,9 @@ func printOutcome(w io.Writer, o torture.Outcome) {
 	}
 	fmt.Fprintf(w, "%s seed %d: %s on %d nodes, %d faults, %d claims tested, %d snapshots, %d receipts, %d versions recomputed, longest gap %.1fs, took %.0fs\n",
 		verdict, o.Seed, o.Name, o.Nodes, o.Faults, o.Challenges, o.Snapshots, o.Counted, o.VersionsChecked, o.LongestGapS, o.ElapsedS)
+	if o.Disaster != "" {
+		fmt.Fprintf(w, "     it ended with a %s and an override\n", o.Disaster)
+	}
 	shown := map[string]bool{}
 	for _, v := range o.Violations {
 		if !shown[v.Rule] {

@@ -51,8 +51,10 @@ type followerKey struct {
 	withLabels bool
 }
 
-// followers keeps those that were used most recently. The zero value is ready.
+// followers keeps those that were used most recently.
 type followers struct {
+	limits ListThresholds
+
 	mu     sync.Mutex
 	byKey  map[followerKey]*list.Element // of *follower, in recent
 	recent list.List                     // the most recently used is first
@@ -61,7 +63,7 @@ type followers struct {
 
 // find returns nil if a shard is not followed and is not crowded. It is called under the terms of Machine.View.
 func (fs *followers) find(e *exchange.Exchange, shard uint32, withLabels bool) *follower {
-	if e.MostReceipts(shard, true) < fewestFollowed {
+	if e.MostReceipts(shard, true) < fs.limits.Followed {
 		return nil
 	}
 	key := followerKey{exchange: weak.Make(e), shard: shard, withLabels: withLabels}
@@ -69,7 +71,7 @@ func (fs *followers) find(e *exchange.Exchange, shard uint32, withLabels bool) *
 	defer fs.mu.Unlock()
 	element := fs.byKey[key]
 	if element == nil {
-		if e.MostReceipts(shard, false) < fewestFollowed {
+		if e.MostReceipts(shard, false) < fs.limits.Followed {
 			return nil
 		}
 		if fs.byKey == nil {
@@ -91,7 +93,7 @@ func (fs *followers) resize(f *follower, bytes int64) {
 	}
 	fs.bytes += bytes - f.bytes
 	f.bytes = bytes
-	for fs.bytes > followerBytes {
+	for fs.bytes > fs.limits.FollowedBytes {
 		last := fs.recent.Remove(fs.recent.Back()).(*follower)
 		delete(fs.byKey, last.key)
 		fs.bytes -= last.bytes

@@ -53,6 +53,7 @@ type Parts struct {
 	AdminTokenHash wire.Digest
 	// WallClock only dates the audit log.
 	WallClock func() time.Time
+	Lists     ListThresholds
 	Log       *slog.Logger
 }
 
@@ -90,7 +91,9 @@ type contact struct {
 
 // New makes a node. It answers nothing until Run.
 func New(p Parts) *Node {
+	p.Lists = p.Lists.withDefaults()
 	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes), fitting: newFitting()}
+	n.followers.limits = p.Lists
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)

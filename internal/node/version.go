@@ -89,7 +89,7 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 		if refusal == nil && q.Labels != wire.NoLabels {
 			refusal = e.FindCalibrations(v)
 		}
-		asChanges = refusal == nil && q.AsChanges && len(v.List) >= fewestSentAsChanges
+		asChanges = refusal == nil && q.AsChanges && len(v.List) >= n.Lists.SentAsChanges
 		if asChanges && base != 0 {
 			ended = e.EndedSince(q.Shard, base)
 		}
@@ -130,7 +130,7 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 		out.Present = present(slices.Values(v.List), len(charter.Classes))
 	} else {
 		// The readers of a crowded shard's newest version have a follower, which leaves the blend's cache to earlier versions.
-		usesCache := past == nil || len(v.List) >= fewestFollowed
+		usesCache := past == nil || len(v.List) >= n.Lists.Followed
 		labels, err := n.labels(charter, v, r, usesCache)
 		if err != nil {
 			return n.refusal(err)

@@ -51,6 +51,8 @@ type Env struct {
 	SegmentBytes int64
 	// ScrubEvery is how often each file is checked on the disk.
 	ScrubEvery time.Duration
+	// Lists says which lists of receipts count as long.
+	Lists node.ListThresholds
 	// MachineGoingDown is asked as the node stops. If the whole machine is about to reboot or power off,
 	// a rollback marker in memory is left with another node.
 	MachineGoingDown func() bool
@@ -173,6 +175,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+		Lists:      env.Lists,
 		DiskHealth: disks.Health,
 		Damage:     damage.status,
 	})

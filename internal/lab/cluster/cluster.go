@@ -22,12 +22,16 @@ import (
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/lab/link"
+	serving "github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // startTimeout is generous, since a test machine may be very busy.
 const startTimeout = 2 * time.Minute
+
+// ListThresholds say which lists of receipts count as long.
+type ListThresholds = serving.ListThresholds
 
 // Options describe a cluster.
 type Options struct {
@@ -58,6 +62,8 @@ type Options struct {
 	SegmentBytes int64
 	// ScrubEvery, if short, makes nodes find damage, and give up on a file that never reads, within seconds.
 	ScrubEvery time.Duration
+	// Lists, if low, makes a few sites reach the paths for long lists.
+	Lists ListThresholds
 	// MarkerOnDevice gives each node a second device for its rollback marker, in place of memory. Reboots, wipes and
 	// rollbacks leave that device alone, and a power cut takes from it only what was not synced.
 	MarkerOnDevice bool

@@ -42,6 +42,7 @@ type launch struct {
 	Seed                              uint64
 	MarkerPlace                       string
 	ScrubEvery                        time.Duration
+	Lists                             ListThresholds
 	DiskBytesPerS                     float64
 }
 
@@ -89,6 +90,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
 	env.MarkerPlace = l.MarkerPlace
 	env.ScrubEvery = l.ScrubEvery
+	env.Lists = l.Lists
 	if l.Record {
 		data := disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
 		if l.MarkerPlace == wire.MarkerOnDevice {

@@ -39,14 +39,19 @@ func (c *canary) enrol(ctx context.Context, credentials wire.Credentials) error 
 		return err
 	}
 	defer admin.Close()
-	settings := wire.Settings{Name: canaryExchange, Classes: []string{"a"}, Shards: canaryShards, ItemsPerShard: 1}
+	c.site, err = enrolAlone(ctx, admin, wire.Settings{Name: canaryExchange, Classes: []string{"a"}, Shards: canaryShards, ItemsPerShard: 1})
+	return err
+}
+
+// enrolAlone makes an exchange with one site, which has the exchange's name.
+func enrolAlone(ctx context.Context, admin *client.Client, settings wire.Settings) (wire.Credentials, error) {
 	x, err := admin.CreateExchange(ctx, wire.NewExchange{Settings: settings})
 	if err != nil {
-		return fmt.Errorf("creating the canary's exchange: %w", err)
+		return wire.Credentials{}, fmt.Errorf("creating the exchange %s: %w", settings.Name, err)
 	}
-	c.site = admin.NewCredentials(wire.RoleSite, "canary", x)
-	_, err = admin.EnrolSites(ctx, x.Name, []wire.Enrolment{{Name: c.site.Name, TokenHash: wire.HashToken(c.site.Token)}})
-	return err
+	site := admin.NewCredentials(wire.RoleSite, x.Name, x)
+	_, err = admin.EnrolSites(ctx, x.Name, []wire.Enrolment{{Name: site.Name, TokenHash: wire.HashToken(site.Token)}})
+	return site, err
 }
 
 // goesOn requires a new receipt for each of the canary's shards, and the labels of each of the workload's shards.
@@ -76,26 +81,32 @@ func (c *canary) goesOn(ctx context.Context, credentials wire.Credentials) error
 
 func (c *canary) upload(ctx context.Context, via *client.Client, node int, shard uint32) error {
 	content := wire.NewContent(1, []byte{1}, []byte{byte(c.revision)})
-	frame := wire.AppendFrame(nil, wire.Frame{Shard: shard, Revision: c.revision, Content: content}, 1, wire.Plain)
-	request, err := via.NewRequest(ctx, node, http.MethodPost, client.ExchangePath(canaryExchange)+"/uploads", bytes.NewReader(frame))
+	_, err := uploadOnce(ctx, via, node, c.site, wire.Frame{Shard: shard, Revision: c.revision, Content: content})
+	return err
+}
+
+// uploadOnce sends one upload of a site, whose exchange has one class, to one node.
+func uploadOnce(ctx context.Context, via *client.Client, node int, site wire.Credentials, upload wire.Frame) (*wire.Receipt, error) {
+	frame := wire.AppendFrame(nil, upload, 1, wire.Plain)
+	request, err := via.NewRequest(ctx, node, http.MethodPost, client.ExchangePath(site.Exchange.Name)+"/uploads", bytes.NewReader(frame))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.site.Token)
+	request.Header.Set("Authorization", "Bearer "+site.Token)
 	request.Header.Set("Content-Type", wire.MediaUploads)
 	response, err := via.Send(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	var answer wire.Answer
 	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
-		return err
+		return nil, err
 	}
 	if answer.Receipt == nil {
-		return fmt.Errorf("refused: %v", answer.Refusal)
+		return nil, fmt.Errorf("refused: %v", answer.Refusal)
 	}
-	return nil
+	return answer.Receipt, nil
 }
 
 // atAnyNode keeps trying each shard at every node until it has succeeded at one. Each node is asked by workers

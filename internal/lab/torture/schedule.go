@@ -52,6 +52,10 @@ type Schedule struct {
 	WithdrawAt time.Duration
 	// MarkerOnDevice gives every node a second device for its rollback marker.
 	MarkerOnDevice bool
+	// Lists is mostly so low that a schedule's few sites make long lists.
+	Lists cluster.ListThresholds
+	// Disaster, unless it is empty, strikes once everything else has been played and judged.
+	Disaster Disaster
 	// Faults is the plan of a random schedule; a scenario has a script.
 	Faults []cluster.Fault
 	// ChallengeAt, unless 0, is when a random schedule stops to test what status says.
@@ -104,6 +108,8 @@ func NewSchedule(seed uint64) Schedule {
 		s.addSlowNodes(nodes)
 	}
 	s.addScoredModels()
+	s.lowerListThresholds()
+	s.addDisaster()
 	if strings.Contains(s.Name, byLog) {
 		s.KeepLogBytes = 0
 	} else if strings.Contains(s.Name, bySnapshot) {

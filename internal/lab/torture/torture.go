@@ -46,6 +46,8 @@ type Outcome struct {
 	ChallengesAmidFaults int `json:"challenges_amid_faults"`
 	// Snapshots counts the times that a node caught up by a snapshot.
 	Snapshots int `json:"snapshots"`
+	// Disaster is the one that was played at the end, if any.
+	Disaster Disaster `json:"disaster,omitempty"`
 	// HeldUpS is the longest that this process was kept from running. It excuses nothing, but explains a long wait.
 	HeldUpS    bench.Figure      `json:"held_up_s"`
 	ElapsedS   bench.Figure      `json:"elapsed_s"`
@@ -76,6 +78,9 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 			// No fault of a schedule may make replicas differ, and no fault may make them seem to.
 			for _, line := range c.Mismatches() {
 				p.outcome.violate("P2", "replicas-agree", "%s", line)
+			}
+			if p.Disaster != "" && result != nil && len(p.outcome.Violations) == 0 {
+				p.judgeDisaster(c)
 			}
 			if ctx.Err() == nil && (result == nil || len(p.outcome.Violations) > 0) {
 				keepErr = p.keep(c, result)
@@ -119,6 +124,7 @@ func (p *play) configure(o *cluster.Options) {
 	o.AllFaults, o.Plan = true, []cluster.Fault{{Do: cluster.Rollback, Age: maxAge}}
 	o.KeepLogBytes, o.SegmentBytes = p.KeepLogBytes, p.SegmentBytes
 	o.ScrubEvery = p.ScrubEvery
+	o.Lists = p.Lists
 	o.MarkerOnDevice = p.MarkerOnDevice
 	if p.Configure != nil {
 		p.Configure(o)
@@ -226,6 +232,7 @@ func (p *play) keep(c *cluster.Cluster, result *bench.Result) error {
 	if p.ScrubEvery != 0 {
 		fmt.Fprintln(&report, "the scrub runs every", p.ScrubEvery)
 	}
+	fmt.Fprintf(&report, "long lists: %+v (0: the default); disaster: %q\n", p.Lists, p.Disaster)
 	if p.MarkerOnDevice {
 		fmt.Fprintln(&report, "the rollback markers are on devices")
 	}

@@ -1,0 +1,22 @@
+package node
+
+import "cmp"
+
+// ListThresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
+// meaning. The zero value has the defaults; the lab lowers them, so that a few dozen sites reach those paths.
+type ListThresholds struct {
+	// SentAsChanges is the length from which a reader that holds an earlier list is sent only what has changed.
+	SentAsChanges int
+	// Followed is the length from which a shard's newest version is kept up to date between reads.
+	Followed int
+	// FollowedBytes is the memory that all such shards may take together.
+	FollowedBytes int64
+}
+
+func (t ListThresholds) withDefaults() ListThresholds {
+	return ListThresholds{
+		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
+		Followed:      cmp.Or(t.Followed, fewestFollowed),
+		FollowedBytes: cmp.Or(t.FollowedBytes, followerBytes),
+	}
+}
