@@ -48,3 +48,22 @@ Its weakness is that a satellite site with a full window is allowed several seco
 
 The five sequential readers of headline.toml used to start at the same shard, and so shared the work of blending. They now start
 800 shards apart. That makes the headline harder, so figures from before and after this change are comparable only with that in mind.
+
+## A second round
+
+An independent check of e63aae4 planted 52 more bugs, and 22 survived the tests that were run on them. All those in the Go code are now in the list, each with a test that was seen to fail.
+They fell into two groups.
+
+**The paths for long lists** begin at 256 and 1,024 receipts, and torture has 45 sites at most, so no random fault had ever reached them. The lab can now lower both thresholds, and the
+memory for followed shards, and most schedules do. The direct tests go only through a node's reads, so that they survive a rewrite: a version's labels as the newest must equal
+its labels by number, and what is kept must show in neither another state's labels nor the heap.
+
+**What happens only after an operator acts, or two nodes differ,** had tests in the simulation but none on the host that joins it to the disk. A host that passed no saved doubt to the replica,
+or told it that every marker matches, was invisible there.
+
+One bug is harmless as it was planted. A follower checks, as it moves, that the state is still the object that it was made for. Without that check, a read that overlaps the replacement of the
+state moves an old follower by the new state's changes. But a state is replaced only by a later one of the same log, whose changes are the right ones, or by nothing, which voids the
+reader's barrier. The list has the harmful form in its place: a follower that later reads find again.
+
+Two of our new tests first let their bugs through. Leaving a few uploads out of the sums did not change the labels, so the test now spoils a quarter of them. And a node that was
+meant to have the last copies gave them away in the moment before it stopped, so the nodes that need them now start later.

@@ -66,9 +66,9 @@ type divergedZones struct {
 
 const divergedUploads = 20
 
-// newDivergedZones returns once the cluster needs an operator, because some nodes have a wrong row and others have
-// lost their disks. Node 2 must be in neither list.
-func newDivergedZones(t *testing.T, wrong, wiped []int) *divergedZones {
+// newDivergedZones returns once the cluster needs an operator, because some nodes of zone a have a wrong row,
+// and node 3 has lost its disk.
+func newDivergedZones(t *testing.T, wrong ...int) *divergedZones {
 	old := newDesk(t)
 	old.dev("--nodes 1")
 	old.withSite()
@@ -93,10 +93,7 @@ func newDivergedZones(t *testing.T, wrong, wiped []int) *divergedZones {
 	}
 	z.survives(1)
 
-	for _, node := range wiped {
-		end(z.nodes[node], syscall.SIGKILL)
-		ensure(os.RemoveAll(z.file("node%d", node)))
-	}
+	z.wipe(3)
 	for _, node := range wrong {
 		end(z.nodes[node], syscall.SIGKILL)
 	}
@@ -109,11 +106,14 @@ func newDivergedZones(t *testing.T, wrong, wiped []int) *divergedZones {
 		z.nodes[node] = z.serve(node)
 	}
 	z.awaitStatus("no majority of the nodes has shown which is right")
-	for _, node := range wiped {
-		z.nodes[node] = z.serve(node)
-	}
+	z.serve(3)
 	z.awaitStatus("It will not resume until an operator acts")
 	return z
+}
+
+func (z *divergedZones) wipe(node int) {
+	end(z.nodes[node], syscall.SIGKILL)
+	ensure(os.RemoveAll(z.file("node%d", node)))
 }
 
 // choose overrides at node 2, whose plan must say that nothing will be lost, and waits for the nodes that are wrong to stop.
@@ -136,7 +136,7 @@ func (z *divergedZones) wantNothingLost(plan string) {
 
 // The nodes without a vote agree with the chosen node, and they alone hold half of the uploads.
 func TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride(t *testing.T) {
-	z := newDivergedZones(t, []int{1}, []int{3})
+	z := newDivergedZones(t, 1)
 	plan := z.choose(1)
 	for node := 3; node <= 6; node++ {
 		await(t, "a node to rejoin or stop", func() bool { return z.nodeStatus(node).State == wire.NodeSound || z.stoppedForGood(node) })
@@ -154,8 +154,13 @@ func TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride(t *testing.T) {
 
 // This follows "If no majority agrees" in docs/operations.md. Node 4 is wrong, and has the last copy of half of the uploads.
 func TestAnOverrideLosesNoUploadThatOnlyANodeThatDiffersHolds(t *testing.T) {
-	z := newDivergedZones(t, []int{1, 4}, []int{3, 5, 6})
+	z := newDivergedZones(t, 1, 4)
+	z.wipe(5)
+	z.wipe(6)
 	plan := z.choose(1, 4)
+	// Only now, or they might fetch the uploads in the moment before node 4 stops.
+	z.serve(5)
+	z.serve(6)
 	z.contains("the plan", plan, "node1 and node4 will stop", "keep the payloads folder")
 	// The nodes that have stopped answered the plan, so nothing may be declared lost without them, however slow the operator.
 	if within(8*time.Second, func() bool { return z.nodeStatus(2).LostPayloads > 0 }) {

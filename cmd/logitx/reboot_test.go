@@ -172,8 +172,9 @@ func TestACleanRebootDoesNotVouchForAnOlderImage(t *testing.T) {
 	ensure(os.RemoveAll(d.file("node1")))
 	ensure(os.Rename(d.file("image"), d.file("node1")))
 	d.serve(1)
-	d.awaitStatus("after a reboot this node cannot tell")
-	if within(5*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "shows that its log is current") }) {
+	vouched := func() bool { return strings.Contains(d.read("node1.log"), "shows that its log is current") }
+	await(t, "node1 to start", func() bool { return vouched() || strings.Contains(d.summary(), "after a reboot this node cannot tell") })
+	if within(5*time.Second, vouched) {
 		t.Error("a disk from before a receipt was taken for current")
 	}
 }

@@ -107,7 +107,7 @@ func (n *node) start() {
 	c.must(err)
 	n.Ledger, err = ledger.Open(ledger.Config{
 		FS: fs, Dir: "/data/ledger", WitnessDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
-		Network: n.network, Machine: n.machine, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
+		Network: n.network, Machine: n.machine, StateDamage: n.machine.damage, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
 	})
 	c.must(err)

@@ -23,6 +23,9 @@ type machine struct {
 	stall     sync.Mutex
 	restores  atomic.Int32
 	replaying uint64
+	// damaged says that its files are bad, until it is restored. forked makes its snapshots seem to be of another log.
+	damaged, forked atomic.Bool
+	snapshots       atomic.Int32
 
 	mu    sync.Mutex
 	state machineState
@@ -102,8 +105,20 @@ func (m *machine) save() error {
 func (m *machine) Snapshot() (ledger.Mark, io.ReadCloser, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	data, err := json.Marshal(m.state)
-	return m.state.Mark, io.NopCloser(bytes.NewReader(data)), err
+	m.snapshots.Add(1)
+	state := m.state
+	if m.forked.Load() {
+		state.Mark = ofAnotherLog(state.Mark)
+	}
+	data, err := json.Marshal(state)
+	return state.Mark, io.NopCloser(bytes.NewReader(data)), err
+}
+
+func (m *machine) damage() error {
+	if m.damaged.Load() {
+		return errors.New("a bad file")
+	}
+	return nil
 }
 
 func (m *machine) Restore(r io.Reader) (ledger.Mark, error) {
@@ -116,6 +131,7 @@ func (m *machine) Restore(r io.Reader) (ledger.Mark, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state = state
+	m.damaged.Store(false)
 	m.restores.Add(1)
 	return state.Mark, m.save()
 }

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -36,16 +38,21 @@ const (
 	adminToken   = "admin"
 )
 
-// testNode is a node whose payload syncs and whose applying of the log can be held up.
+// testNode is a node whose syncs and reads of payloads and whose applying of the log can be held up.
 type testNode struct {
 	*node.Node
 	t        *testing.T
 	syncs    gate
+	reads    gate
 	applying gate
+	// exporting holds an export up each time that it has pinned a shard's payloads.
+	exporting gate
 	// applyingScores holds the log up only once it comes to a score.
 	applyingScores gate
 	// noRoomForLog makes the file system refuse every write to the log, as a quota does while the disk has space.
 	noRoomForLog atomic.Bool
+	// declarations counts the rounds of inquiry whose last command it has applied.
+	declarations atomic.Int32
 
 	mu      sync.Mutex
 	records []exchange.Record // all that it has applied, void or not
@@ -84,6 +91,12 @@ func (g *gate) open() {
 	}
 }
 
+func (g *gate) isShut() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.opened != nil
+}
+
 // holdsSomeone says whether anyone has come to the gate since it was shut.
 func (g *gate) holdsSomeone() bool {
 	g.mu.Lock()
@@ -101,6 +114,9 @@ func (m watchedMachine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.n.applying.pass()
 	for _, e := range entries {
 		c, err := exchange.Decode(e.Command)
+		if err == nil && c.DeclareLost != nil {
+			defer m.n.declarations.Add(1)
+		}
 		if err == nil && c.RecordScore != nil {
 			m.n.applyingScores.pass()
 		}
@@ -113,6 +129,20 @@ func (m watchedMachine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.Machine.Apply(entries, mark)
 }
 
+// watchedLedger stands between the copies and the real ledger.
+type watchedLedger struct {
+	*ledger.Ledger
+	n *testNode
+}
+
+// Membership is what an export asks for to find out whether it needs the peers for a shard. Everything else asks too.
+func (l watchedLedger) Membership() *ledger.Membership {
+	if l.n.exporting.isShut() && bytes.Contains(debug.Stack(), []byte("(*Node).Export(")) {
+		l.n.exporting.pass()
+	}
+	return l.Ledger.Membership()
+}
+
 func (n *testNode) appliedRecords() []exchange.Record {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -122,6 +152,11 @@ func (n *testNode) appliedRecords() []exchange.Record {
 // startCluster returns serving nodes, the leader first. They have one exchange with one site.
 func startCluster(t *testing.T, count int) []*testNode {
 	t.Parallel()
+	return startNodes(t, count, node.ListThresholds{})
+}
+
+// startNodes is startCluster for a test that must run alone, or needs a second cluster.
+func startNodes(t *testing.T, count int, lists node.ListThresholds) []*testNode {
 	authority := peertest.NewAuthority(t)
 	networks := make([]*peer.Network, count)
 	members := make([]ledger.Member, count)
@@ -135,7 +170,7 @@ func startCluster(t *testing.T, count int) []*testNode {
 	}
 	nodes := make([]*testNode, count)
 	for i := range nodes {
-		nodes[i] = startNode(t, members[i], members, networks[i])
+		nodes[i] = startNode(t, members[i], members, networks[i], lists)
 	}
 	for _, n := range nodes {
 		waitUntil(t, "the node serves", func() bool { return n.Ready() == nil })
@@ -154,7 +189,7 @@ func startCluster(t *testing.T, count int) []*testNode {
 	return nodes
 }
 
-func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, network *peer.Network) *testNode {
+func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, network *peer.Network, lists node.ListThresholds) *testNode {
 	n := &testNode{t: t}
 	log := slog.New(slog.DiscardHandler)
 	disk := vfs.NewMem()
@@ -164,6 +199,9 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	payloadDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {
 			n.syncs.pass()
+		}
+		if op.Kind == errorfs.OpFileReadAt {
+			n.reads.pass()
 		}
 		return nil
 	}))
@@ -187,10 +225,10 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	})
 	require(t, err)
 	t.Cleanup(func() { l.Close() })
-	c := copies.New(self.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
+	c := copies.New(self.Name, payloads, network, watchedLedger{l, n}, func() uint64 { return m.Clock().Ms }, log)
 	t.Cleanup(func() { c.Close() })
 	n.Node = node.New(node.Parts{
-		Self: self, Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network, WallClock: time.Now, Log: log,
+		Self: self, Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network, WallClock: time.Now, Lists: lists, Log: log,
 	})
 
 	ctx, stop := context.WithCancel(context.Background())
@@ -198,6 +236,8 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	running.Go(func() { n.Run(ctx) })
 	t.Cleanup(func() {
 		n.syncs.open()
+		n.reads.open()
+		n.exporting.open()
 		n.applying.open()
 		n.applyingScores.open()
 		stop()
@@ -231,9 +271,16 @@ func (n *testNode) setWithdrawn(withdrawn bool) {
 func (n *testNode) advanceClock(untilMs uint64) {
 	for n.Machine.Clock().Ms < untilMs {
 		step := exchange.Command{Step: &exchange.Step{FromMs: n.Machine.Clock().Ms, StepMs: exchange.MaxStepMs}}
-		_, err := n.Ledger.Propose(step.Encode()).Wait(n.t.Context())
-		require(n.t, err)
+		n.commit(step)
 	}
+}
+
+// commit proposes a command directly, and waits for its outcome.
+func (n *testNode) commit(c exchange.Command) exchange.Outcome {
+	n.t.Helper()
+	result, err := n.Ledger.Propose(c.Encode()).Wait(n.t.Context())
+	require(n.t, err)
+	return result.(exchange.Outcome)
 }
 
 // answer is what became of an upload.

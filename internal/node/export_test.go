@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// An export notes every shard's number at one instant, and then pins their payloads shard by shard. Here it is held up
+// after the first shard, until the upload of the second has been withdrawn and its time is long over.
+func TestAnExportKeepsWhatIsFreedBeforeItIsPinned(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	site := n.principal(siteName)
+	answers := make(answerChannel, 1)
+	var last wire.Content
+	for shard := range uint32(2) {
+		last = wire.NewContent(1, []byte{1}, []byte{byte(shard)})
+		u := new(node.Upload)
+		u.Init(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: last}, answers)
+		n.Submit(u)
+		if a := <-answers; a.refusal != nil {
+			t.Fatal(a.refusal)
+		}
+	}
+
+	n.exporting.shut()
+	var stream bytes.Buffer
+	exported := make(chan error, 1)
+	admin := node.Caller{Principal: n.principal(adminToken), Of: exchangeName}
+	go func() { exported <- n.Export(admin, node.ExportQuery{Uploads: true}, &stream) }()
+	waitUntil(t, "the export has pinned the first shard", n.exporting.holdsSomeone)
+	n.setWithdrawn(true)
+	n.advanceClock(n.Machine.Clock().Ms + 10*exchange.GraceMs)
+	// Nothing should happen, so there is no event to wait for. A node collects nothing in its first three seconds.
+	for deadline := time.Now().Add(6 * time.Second); time.Now().Before(deadline) && n.Payloads.Has(last.Digest()); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	n.exporting.open()
+
+	require(t, <-exported)
+	parts, err := wire.NewPartReader(&stream, wire.MediaExport, new(wire.Cut))
+	for err == nil {
+		_, _, err = parts.Next()
+	}
+	if err != io.EOF {
+		t.Errorf("the export ends with %v", err)
+	}
+}

@@ -1,0 +1,225 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A node keeps what it has worked out for a shard with a long list, and moves it on by what has changed. These tests
+// look only at what its reads give, so that they hold however that is done.
+
+const (
+	crowdExchange   = "crowd"
+	validationItems = 20
+	regions         = 16
+	// longList is the default length from which a list is long.
+	longList = 1024
+)
+
+var oneValue = wire.Shape{Classes: 1, Items: 1}
+
+// crowd is an exchange in which every site uploads every shard.
+type crowd struct {
+	*testNode
+	shape  wire.Shape
+	shards uint32
+	sites  []exchange.Principal
+}
+
+// newCrowd enrols so many clinics, spread over the regions. Each one's name is its token.
+func newCrowd(n *testNode, sites int, shards uint32, shape wire.Shape) *crowd {
+	c := &crowd{testNode: n, shape: shape, shards: shards}
+	settings := wire.Settings{Name: crowdExchange, Shards: shards, ItemsPerShard: uint32(shape.Items)}
+	for class := range shape.Classes {
+		settings.Classes = append(settings.Classes, fmt.Sprint("c", class))
+	}
+	labels := slices.Repeat([]byte{0, 1}, shape.Classes*validationItems/2)
+	n.administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})
+	list := make([]wire.Enrolment, sites)
+	for i := range list {
+		name := fmt.Sprint("site", i)
+		list[i] = wire.Enrolment{Name: name, TokenHash: wire.HashToken(name), Region: fmt.Sprint("region", i%regions)}
+	}
+	n.administer(crowdExchange, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})
+	for _, site := range list {
+		p, _ := n.Known(site.TokenHash)
+		c.sites = append(c.sites, p)
+	}
+	return c
+}
+
+func (c *crowd) contentOf(value byte) wire.Content {
+	return wire.NewContent(1, bytes.Repeat([]byte{1}, c.shape.Classes), bytes.Repeat([]byte{value}, c.shape.Values()))
+}
+
+// upload has some sites send one value for every item of every shard, and waits for the receipts.
+func (c *crowd) upload(sites []exchange.Principal, revision uint64, value byte) {
+	const atOnce = 4096
+	content := c.contentOf(value)
+	for some := range slices.Chunk(sites, max(atOnce/int(c.shards), 1)) {
+		answers := make(answerChannel, len(some)*int(c.shards))
+		for _, site := range some {
+			for shard := range c.shards {
+				u := new(node.Upload)
+				u.Init(site, c.shape.Classes, wire.Frame{Shard: shard, Revision: revision, Content: content}, answers)
+				c.Submit(u)
+			}
+		}
+		for range cap(answers) {
+			if a := <-answers; a.refusal != nil {
+				c.t.Fatal(a.refusal)
+			}
+		}
+	}
+}
+
+// recordWithoutPayload gives some sites receipts for shard 0, whose payload is on no node.
+func (c *crowd) recordWithoutPayload(sites []exchange.Principal, revision uint64, value byte) {
+	records := c.appliedRecords()
+	record := records[len(records)-1]
+	upload := record.Uploads[0]
+	upload.Shard = 0
+	upload.Revision = revision
+	upload.Digest = c.contentOf(value).Digest()
+	record.Uploads = nil
+	for _, site := range sites {
+		upload.Site = site.ID
+		record.Uploads = append(record.Uploads, upload)
+	}
+	c.commit(exchange.Command{Record: &record})
+}
+
+// read returns the parts of a version that outlast the read.
+func (c *crowd) read(q node.Query) (kept wire.Version, err error) {
+	barrier, err := c.Barrier()
+	require(c.t, err)
+	err = c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(v *wire.Version) {
+		kept = wire.Version{Number: v.Number, Receipts: v.Receipts, Labels: bytes.Clone(v.Labels)}
+	})
+	return kept, err
+}
+
+func (c *crowd) mustRead(q node.Query) wire.Version {
+	c.t.Helper()
+	v, err := c.read(q)
+	require(c.t, err)
+	return v
+}
+
+// checkNewest compares the labels of shard 0 with those that the same version has once it is an earlier one.
+func (c *crowd) checkNewest() {
+	c.t.Helper()
+	newest := c.mustRead(node.Query{Labels: wire.ExactLabels})
+	c.upload(c.sites[len(c.sites)-1:], newest.Number, 1)
+	earlier := c.mustRead(node.Query{Number: newest.Number, Labels: wire.ExactLabels})
+	if earlier.Number != newest.Number || !bytes.Equal(earlier.Labels, newest.Labels) {
+		c.t.Errorf("version %d had the labels %v as the newest. Asking for it by its number gives version %d, with %v",
+			newest.Number, newest.Labels, earlier.Number, earlier.Labels)
+	}
+}
+
+func TestTheLabelsOfALongListAreCalibrated(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
+	for _, site := range c.sites[:regions] {
+		caller := node.Caller{Principal: site, Of: crowdExchange}
+		barrier, err := c.Barrier()
+		require(t, err)
+		set, shape, err := c.ValidationSet(barrier, caller, wire.InitialValidationSet)
+		require(t, err)
+		shifted := wire.NewContent(1, []byte{1}, slices.Repeat([]byte{30, 70}, validationItems/2))
+		_, err = c.Score(barrier, caller, set, shape, wire.Frame{Revision: 1, Content: shifted})
+		require(t, err)
+	}
+	c.upload(c.sites, 1, 50)
+	c.checkNewest()
+}
+
+func TestAReadThatLackedAPayloadLeavesNoTraceInLaterLabels(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	c.checkNewest()
+
+	// So many, and in every pool, that no vote or rounding can hide a wrong sum.
+	const late = longList / 4
+	c.recordWithoutPayload(c.sites[:late], 2, 90)
+	if _, err := c.read(node.Query{Labels: wire.ExactLabels}); err == nil {
+		t.Fatal("labels were given without one of their payloads")
+	}
+	c.upload(c.sites[late:late+1], 2, 90) // the same values, so the payload arrives
+	c.checkNewest()
+}
+
+func TestALongListCanBeReadWhileOneOfItsPayloadsIsMissing(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	c.recordWithoutPayload(c.sites[:1], 2, 90)
+	if v := c.mustRead(node.Query{Labels: wire.NoLabels, List: true}); v.Receipts != longList {
+		t.Errorf("the list has %d receipts", v.Receipts)
+	}
+}
+
+// The state that replaces the node's own gives the same version numbers to other uploads, so nothing that was
+// worked out before may be used again.
+func TestNothingOfALongListOutlivesAStateThatIsReplaced(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
+	other := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], longList, 1, oneValue)
+	c.upload(c.sites, 1, 90)
+	c.upload(c.sites, 2, 7)
+	c.mustRead(node.Query{Labels: wire.ExactLabels})
+	other.upload(other.sites, 1, 7)
+	other.upload(other.sites, 2, 90)
+	want := other.mustRead(node.Query{Labels: wire.ExactLabels})
+
+	barrier, err := c.Barrier()
+	require(t, err)
+	c.applying.shut()
+	waitUntil(t, "the node has stopped applying", c.applying.holdsSomeone)
+	_, rows, err := other.Machine.Snapshot()
+	require(t, err)
+	defer rows.Close()
+	_, err = c.Machine.Restore(rows)
+	require(t, err)
+
+	caller := node.Caller{Principal: c.sites[0], Of: crowdExchange}
+	require(t, c.Version(barrier, caller, node.Query{Labels: wire.ExactLabels}, func(v *wire.Version) {
+		if v.Number != want.Number || !bytes.Equal(v.Labels, want.Labels) {
+			t.Errorf("got version %d with the labels %v, want %d with %v", v.Number, v.Labels, want.Number, want.Labels)
+		}
+	}))
+}
+
+// This test runs alone, since it looks at the heap of the whole process.
+func TestWhatIsKeptForLongListsStaysWithinItsMemory(t *testing.T) {
+	const (
+		shards = 100
+		// Sixteen pools of eight take about a megabyte for each shard, and the labels of all the shards 1.4 MB.
+		sites       = 128
+		limitBytes  = 4 << 20
+		marginBytes = 20 << 20
+	)
+	n := startNodes(t, 1, node.ListThresholds{Followed: sites, FollowedBytes: limitBytes})[0]
+	c := newCrowd(n, sites, shards, wire.Shape{Classes: 14, Items: 500})
+	c.upload(c.sites, 1, 7)
+	before := liveHeapBytes()
+	for shard := range c.shards {
+		c.mustRead(node.Query{Shard: shard, Labels: wire.ExactLabels})
+	}
+	if grown := liveHeapBytes() - before; grown > limitBytes+marginBytes {
+		t.Errorf("reading %d shards has taken %d MB for good", shards, grown>>20)
+	}
+}
+
+func liveHeapBytes() int64 {
+	runtime.GC()
+	runtime.GC() // the first only moves what is in pools aside
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
