@@ -131,7 +131,9 @@ An independent check flipped one bit before a write. That node then served other
 | --- | --- | --- |
 | at every read | one for each read that is not cached | nothing |
 | as each copy is written | always three, on the way to the receipt | nothing |
-| at the first read of each copy in each process (chosen) | none to three, and none on the way to the receipt | nothing is blended wrongly, but a wrong copy counts as stored until something reads it |
+| at the first read of each copy in each process | none to three, and none on the way to the receipt | a bit that flips on the receiving node between the digest and the pushes spoils every copy |
+| pushed copies before they are acknowledged, and all others at their first read (chosen) | two on the way to the receipt, side by side, and one more if the receiving node reads it | the receiving node's own copy may be wrong until it is read, like any one bad disk |
 
-Under heavy load most uploads are replaced before every node has read them, so the last is the cheapest, and it needs one place in the code and one spare byte in the table.
-Its weak spot is a bit that flips on the receiving node between the digest and the pushes: all copies are then wrong, the upload is declared lost, and its site sends it again.
+We built the third first, because under heavy load most uploads are replaced before every node has read them. But it let one fault on one node lose an upload that had a receipt,
+which the first promise forbids. A pushed copy is now hashed in the commit, after its checksum has been made, so no moment is left uncovered and that copy is not hashed again.
+A peer that refuses the same push twice shows that the sender's bytes are wrong, and the save then fails at once instead of holding its batch until the timeout.

@@ -70,10 +70,11 @@ var (
 type outcome uint8
 
 const (
-	synced   outcome = iota
-	unsound          // synced, by a node that may not be counted
-	diskFull         // refused
-	lost             // unknown, or never sent
+	synced       outcome = iota
+	unsound              // synced, by a node that may not be counted
+	diskFull             // refused
+	lost                 // unknown, or never sent
+	wrongContent         // refused, because an item does not match its digest
 )
 
 // push is an encoded push, shared by the links that send it.

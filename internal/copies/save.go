@@ -57,6 +57,8 @@ type holder struct {
 	retryAt time.Time // zero while it is being tried, or once it has counted
 	// full and unsound are why its last answer did not count, if it gave one.
 	full, unsound bool
+	// gotWrongContent is set once it has found that an item does not match its digest.
+	gotWrongContent bool
 }
 
 // parcel is the items in some slices. Members that hold the same ones share it.
@@ -92,7 +94,7 @@ func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 // Save returns as soon as a majority of m has synced each of the items, with the replicas that have synced
 // all that they hold of them. The other holders get theirs in the background.
 //
-// It fails with a *NoRoom, ErrNewMembership or ErrBeyondReach, or when ctx ends.
+// It fails with a *NoRoom, ErrNewMembership, ErrBeyondReach or payload.ErrWrongContent, or when ctx ends.
 // The items are not used once it has returned, however slow any node is.
 func (c *Copies) Save(ctx context.Context, m *ledger.Membership, items []payload.Item, stamp uint64) (replicas []uint64, err error) {
 	return c.SaveWatching(ctx, m, items, stamp, nil)
@@ -135,6 +137,11 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 					return replicas, nil
 				}
 			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
+			case r.outcome == wrongContent && holder.gotWrongContent: // twice, so the bit has flipped here, and not there
+				return nil, fmt.Errorf("saving payloads at %s: %w", holder.Name, payload.ErrWrongContent)
+			case r.outcome == wrongContent:
+				holder.gotWrongContent = true
+				fallthrough
 			case r.outcome == lost:
 				holder.retryAt = time.Now().Add(retryLost)
 				timer.Reset(s.untilRetry())
@@ -209,6 +216,8 @@ func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
 	switch {
 	case errors.Is(err, payload.ErrDiskFull):
 		return replica, diskFull
+	case errors.Is(err, payload.ErrWrongContent):
+		return replica, wrongContent
 	case err != nil, c.ctx.Err() != nil: // after Close a sync has no witness
 		return replica, lost
 	case !sound:

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// servePushes stores what a peer pushes. The digests are the sender's, which has just computed them.
+// servePushes stores what a peer pushes. The digests are the sender's, and the store checks them.
 func (c *Copies) servePushes(_ string, raw net.Conn) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
@@ -43,7 +43,7 @@ func (c *Copies) servePushes(_ string, raw net.Conn) {
 			answers.add(number, replica, outcome)
 		}
 		// Waiting for room here stops the reading, which is how a slow disk holds back its senders.
-		if err := c.store.Append(ctx, items, stamp, answer); err != nil {
+		if err := c.store.AppendChecked(ctx, items, stamp, answer); err != nil {
 			answer(err)
 		}
 	}

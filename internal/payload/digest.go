@@ -3,6 +3,7 @@ package payload
 import (
 	"crypto/sha256"
 	"io"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -10,9 +11,9 @@ import (
 // A record's checksum is made as the record is written, so it vouches only for what was in memory at that moment.
 // A bit that flipped earlier, here or on the node that pushed the payload, gives a wrong copy with a right checksum.
 //
-// So each copy is compared with its digest the first time that this process reads it, whoever reads and however the
-// copy came to be here. From then on the checksum shows that the bytes are still the same, at a fraction of the cost.
-// Nothing is hashed on the way to a receipt, and an upload that is replaced before anyone reads it is never hashed again.
+// So each copy is compared with its digest once in each process. From then on the checksum shows that the bytes are still
+// the same, at a fraction of the cost. A copy that a peer has pushed is compared before it is acknowledged, since one bad
+// bit on the sender would otherwise spoil every copy. Any other is compared the first time that it is read, by whomever.
 
 // Matches says whether data is the payload that has this digest. It is the only place that knows how the two are related.
 func Matches(d wire.Digest, data []byte) bool { return sha256.Sum256(data) == d }
@@ -34,4 +35,29 @@ func (s *Store) readCopy(file io.ReaderAt, g *segment, d wire.Digest, offset uin
 		e.matchesDigest = true
 	}
 	return nil
+}
+
+// awaitedCheck is a record that must be compared with its digest before its call is told that it is stored.
+type awaitedCheck struct {
+	// record counts from the first of its chunk.
+	record int
+	call   *call
+}
+
+// checkBeforeWrite compares those of a chunk's records that await it with their digests, and deletes those
+// that differ, in place. The checksums have been made already, so a bit that flips later does not go unnoticed either.
+func (c *chunk) checkBeforeWrite(records []record) []record {
+	var wrong []uint32
+	for _, check := range c.awaitedChecks {
+		r := &records[check.record]
+		b := c.data[r.offset-records[0].offset:][:r.bytes()]
+		r.matchesDigest = Matches(r.digest, b[headerBytes:])
+		if !r.matchesDigest {
+			// Neither the index nor a scan of the file may find this record, since it could displace a good copy.
+			b[markBytes] ^= 1
+			wrong = append(wrong, r.offset)
+			check.call.failure.Store(&ErrWrongContent)
+		}
+	}
+	return slices.DeleteFunc(records, func(r record) bool { return slices.Contains(wrong, r.offset) })
 }

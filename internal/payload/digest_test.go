@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,4 +43,23 @@ func TestACheckOfOneCopyDoesNotVouchForTheNext(t *testing.T) {
 	requireHas(t, s, true, item)
 	must(t, s.Put([]Item{miscopied(item)}, 2))
 	requireHas(t, s, false, item)
+}
+
+func TestACheckedItemThatDoesNotMatchIsRefusedAndDisplacesNothing(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openStill(t, disk)
+	items := newItems(3, 100)
+	must(t, s.Put(items[1:2], 1))
+	pushed := []Item{items[0], miscopied(items[1]), items[2]}
+	err := wait(func(done func(error)) error { return s.AppendChecked(t.Context(), pushed, 2, done) })
+	if !errors.Is(err, ErrWrongContent) {
+		t.Fatalf("the outcome is %v", err)
+	}
+	if !s.table.get(&items[2].Digest).matchesDigest {
+		t.Error("a copy that has been checked would be hashed again")
+	}
+	requireHas(t, s, true, items...)
+	requireHas(t, openStill(t, crash(disk, 0, 0)), true, items...) // by a scan of the file
+	must(t, s.Close())
+	requireHas(t, openStill(t, disk), true, items...) // by its index
 }

@@ -68,6 +68,8 @@ type record struct {
 	digest              wire.Digest
 	stamp               uint64
 	offset, size, group uint32
+	// matchesDigest is set if the record was hashed as it was written. It is not saved.
+	matchesDigest bool
 }
 
 func (r *record) bytes() int { return headerBytes + int(r.size) }

@@ -33,8 +33,9 @@ type chunk struct {
 	data  []byte
 	calls []*call
 	// digests are those of the records in data.
-	digests     []wire.Digest
-	whereabouts whereabouts
+	digests       []wire.Digest
+	awaitedChecks []awaitedCheck
+	whereabouts   whereabouts
 }
 
 var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chunkBytes)} }}
@@ -75,6 +76,11 @@ func wait(start func(done func(error)) error) error {
 // Unless it returns an error, done is called once with the outcome, and must not block.
 func (s *Store) Append(ctx context.Context, items []Item, stamp uint64, done func(error)) error {
 	return s.enqueue(items, func(int) uint64 { return stamp }, forUpload, done, s.waitForRoom(ctx))
+}
+
+// AppendChecked is Append for items whose digests another node has made. If one does not match, the outcome is ErrWrongContent.
+func (s *Store) AppendChecked(ctx context.Context, items []Item, stamp uint64, done func(error)) error {
+	return s.enqueue(items, func(int) uint64 { return stamp }, forPushedUpload, done, s.waitForRoom(ctx))
 }
 
 // AppendRepair is Append for payloads that are missing. They may use some of the space that uploads must leave free.
@@ -140,6 +146,9 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, why purpose, don
 		c := q.tail(q.lanes.of(&items[i]), headerBytes+len(items[i].Data))
 		start := len(c.data)
 		c.data = appendRecord(c.data, &items[i], stamp(i))
+		if why == forPushedUpload {
+			c.awaitedChecks = append(c.awaitedChecks, awaitedCheck{record: len(c.digests), call: this})
+		}
 		c.digests = append(c.digests, items[i].Digest)
 		q.unsynced[items[i].Digest] = unsynced{c, uint32(start), uint32(len(c.data) - start)}
 		if n := len(c.calls); n == 0 || c.calls[n-1] != this {
@@ -229,7 +238,8 @@ func (s *Store) finish(taken []*chunk, err error) {
 		}
 		if cap(c.data) == chunkBytes {
 			clear(c.calls)
-			*c = chunk{data: c.data[:0], calls: c.calls[:0], digests: c.digests[:0]}
+			clear(c.awaitedChecks)
+			*c = chunk{data: c.data[:0], calls: c.calls[:0], digests: c.digests[:0], awaitedChecks: c.awaitedChecks[:0]}
 			chunks.Put(c)
 		}
 	}

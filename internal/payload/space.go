@@ -34,6 +34,7 @@ type purpose int
 
 const (
 	forUpload purpose = iota
+	forPushedUpload
 	forRepair
 	forCompaction
 	purposes
@@ -63,6 +64,7 @@ func (s *Store) measureSpace() {
 		sp.freeBytes.Store(int64(min(usage.AvailBytes, unknownBytes)))
 		budget := diskspace.For(usage.TotalBytes)
 		sp.floors[forUpload].Store(budget.UploadFloor)
+		sp.floors[forPushedUpload].Store(budget.UploadFloor)
 		sp.floors[forRepair].Store(budget.RepairFloor)
 		sp.floors[forCompaction].Store(budget.CompactionFloor)
 	} else {

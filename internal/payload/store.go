@@ -35,6 +35,8 @@ var (
 	// ErrUnreadable means that this node has a copy of a payload, which the disk did not return. The copy may be
 	// intact, so this is never evidence that the payload is lost.
 	ErrUnreadable = errors.New("the payload cannot be read just now")
+	// ErrWrongContent means that an item does not match its digest, and has not been stored.
+	ErrWrongContent = errors.New("a payload does not match its digest")
 	// ErrDiskFull means that a write was refused for lack of space. It passes when space returns.
 	ErrDiskFull = errors.New("the disk is full")
 	// ErrBusy means that too much is already waiting for the disk.
@@ -45,7 +47,7 @@ var (
 
 // Item is one payload.
 type Item struct {
-	// Digest is the SHA-256 of Data. The store checks that when the copy is first read.
+	// Digest is the SHA-256 of Data. The store checks that before the copy is first used.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
 	Group  uint32

@@ -115,7 +115,7 @@ func (s *Store) place(g *segment, records []record) {
 			}
 			e.segment, e.offset, e.size, e.group = g.id, r.offset, r.size, r.group
 			e.stamp, e.keep = r.stamp, max(e.keep, r.stamp)
-			e.matchesDigest = false
+			e.matchesDigest = r.matchesDigest
 			g.count(e, +1)
 		}
 		p.mu.Unlock()
