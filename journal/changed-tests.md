@@ -250,6 +250,16 @@ Both checkers were changed from consensus.md and api.md alone, without reading t
 Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
 The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
+## The changes that came with overrides in torture
+
+No limit, seed or assertion was changed. These are reported by their author, and await an independent check.
+
+| change | why |
+| --- | --- |
+| The two tests of an outvoted node set aside its state and ledger, not its whole data directory. | They follow the guide, which now keeps `payloads`. `TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride` and `TestAStateThatDiffersIsOutvoted` still bring such a node back empty. |
+| Most torture schedules lower the thresholds for long lists, and half of the random ones end with a disaster. | Both have random streams of their own, so each seed keeps its faults and its load. A quarter of the schedules keep each threshold's default. |
+| The helper that corrupts a node's state has moved into the lab, and the canary shares its upload with the disaster. | Torture needs them too. They do what they did. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -56,6 +56,9 @@ Half of the random schedules now end with [a disaster and an override](../docs/t
 could fall in the middle of the load. Nearly every rule would then need an exception for what the override may have given up, which would weaken the rules for all other runs.
 Playing the disaster last leaves the checker as it is, and leaves every seed its faults. It misses what clients do across a change of history, which the clients' own tests cover.
 
+On eight cores, 48 disasters that were played without other faults all passed, half of them with zones. So did 48 whole schedules on new seeds, of which 16 ended with a disaster.
+To see whether they can fail, we had the operator follow the old guide and empty the nodes that stop. Six of twelve divergences with zones then lost between 2 and 2,028 uploads more than their plans said.
+
 ## What is left
 
 The plan counts a copy that a node's index lists, without reading it. Damage that nothing has read yet can therefore make an override lose more than it says.
