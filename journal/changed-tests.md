@@ -256,6 +256,7 @@ No limit, seed or assertion was changed. These are reported by their author, and
 
 | change | why |
 | --- | --- |
+| The simulation's case "no two states agree" makes its two followers wrong only once they stand at the same entry. | The test was wrong, and failed with seed 30 at e63aae4 too, which `make check-fence` reaches and `make test` does not. One follower was a check ahead, so it still agreed with the leader where the other first differed, and the other was rightly outvoted. Seeds that had the two level play as before. |
 | The two tests of an outvoted node set aside its state and ledger, not its whole data directory. | They follow the guide, which now keeps `payloads`. `TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride` and `TestAStateThatDiffersIsOutvoted` still bring such a node back empty. |
 | Most torture schedules lower the thresholds for long lists, and half of the random ones end with a disaster. | Both have random streams of their own, so each seed keeps its faults and its load. A quarter of the schedules keep each threshold's default. |
 | The helper that corrupts a node's state has moved into the lab, and the canary shares its upload with the disaster. | Torture needs them too. They do what they did. |

@@ -289,6 +289,11 @@ func TestNodesThatDifferSayWhetherOnlyAnOperatorCanDecide(t *testing.T) {
 	t.Run("no two states agree", func(t *testing.T) {
 		eachSeed(t, 3, ms, func(w *world, _ *node, others []*node) {
 			w.divergent = true
+			// Both must go wrong at the same check. Otherwise the later one still agrees with the leader
+			// at the check at which the earlier one differs, and the two rightly outvote it.
+			if !w.runUntil(time.Second, func() bool { return others[0].process.mark.At == others[1].process.mark.At }) {
+				w.stuck("the followers never stand at the same entry")
+			}
 			others[0].disk.flaw = 1
 			others[1].disk.flaw = 2
 			w.silent(w.nodes...)
