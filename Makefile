@@ -34,8 +34,9 @@ test-go:
 	go test -race -timeout 14m -skip '$(FLOODS)' ./...
 
 # This test times a flooded node's answers, so no other test may compete with the node for processors.
+# The nodes are built without the race detector in any case, so it would only slow the floods down.
 test-floods:
-	go test -race -timeout 14m -run '$(FLOODS)' ./cmd/logitx
+	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy

@@ -1,7 +1,7 @@
 # Limits on what one caller can hold
 
-Every port estimates the memory of the connections that have shown no token or certificate, and at a limit it closes the oldest connection of
-the costliest group. Callers that have a token reserve memory for large answers and bodies from one budget, of which a token gets at most a third.
+Every port estimates the memory of the connections that have shown no token or certificate, and at a limit it closes a connection of
+the costliest group, beginning with those that [have been found out](many-addresses.md). Callers that have a token reserve memory for large answers and bodies from one budget, of which a token gets at most a third.
 
 ## The problem
 
@@ -39,17 +39,18 @@ We first kept HTTP/2 because the API promised it, although neither of our client
 a count of unanswered pings, an idle timer of our own, and [an overdraft](#a-node-that-knows-no-token) with turns to parse. All of that is deleted, and the memory for connections without a token
 went from 48 MiB to 80 MiB in the overdraft's place. A browser now opens a few connections for the dashboard, and a client that offers both protocols gets HTTP/1.1.
 
-With 96 MiB and nothing else changed, three of the ported floods failed, with 418 to 493 MB. The estimates had been too low all along, and the smaller limit had hidden that. An answer that is not read
-holds about as much again as its connection. And a header that arrives behind another request is parsed from a buffer, for which nothing was charged. Now a request that is being served is charged for its answer and its
-real header, and not for its body. A connection without a token goes on being charged for what may be in its buffers.
+With 96 MiB and nothing else changed, four of the ported floods failed, with 403 to 493 MB. The estimates had been too low all along, and the smaller limit had hidden that. An answer that is not read
+holds about as much again as its connection. And a header that arrives behind another request is parsed from a buffer, for which nothing was charged. Now a connection is charged for an answer from its first request on, and a request for its
+real header and not for its body. A connection without a token goes on being charged for what may be in its buffers.
 
 The sections below on what went wrong are from the time of HTTP/2, and show what it would take to bring it back.
 
 ## The floods
 
 `go test ./cmd/logitx -run TestNoCallerCanStopTheOthers -v` floods one node of three, newly started each time, with four cores and 634 enrolled sites. Honest sites, readers
-and monitoring call it from the same address throughout, most of them on new connections, and each must be answered within 5 s. For the column "before", add
-`-flood-binary` with a build of 4ee6a8a. The test kills a node at 1,000 MB. These are single runs, on a shared 32-core machine whose load average was 80 to 190, so the waits are pessimistic.
+and monitoring call it from the same address throughout, most of them on new connections, and each must be answered within 5 s. `-flood-binary` floods another build.
+The table is from when HTTP/2 was served, and "before" is 4ee6a8a. Half of its floods have [since been ported](changed-tests.md#the-ports-from-http2-to-http11); in one run of today's 31, the highest peak
+was 300 MB and the slowest answer took 1.0 s. The test kills a node at 1,000 MB. These are single runs, on a shared 32-core machine whose load average was 80 to 190, so the waits are pessimistic.
 
 | flood | peak resident memory before, MB | after, MB | slowest honest answer after, s |
 | --- | --- | --- | --- |
@@ -133,7 +134,7 @@ for a minute, and went by the measured memory of the process up to 192 MiB. With
 Our first overdraft failed under 1,200 cheap connections that all turned costly at once: the node took 511 MB. We guessed that too many connections parsed at the same time, and made them
 take turns. That alone did not help, and the worst of nine runs took 846 MB. Connections that had been closed went on to parse what they had already read. With that stopped too, nine runs took 250 to 305 MB.
 
-Idle connections without a valid token are now closed before all others. We rejected, by reasoning, sparing every connection that has a request open:
+Connections that have had an answer and shown no valid token are now suspect, and are closed before the others. We rejected, by reasoning, sparing every connection that has a request open:
 a flood keeps its requests open, so only honest newcomers would be left to close.
 
 ## What is left

@@ -237,6 +237,16 @@ an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 
 | `TestSitesThatHangUpTogetherDoNotPauseThePort` | The port forgets each connection, which is never closed. The assertion is the same. | Handlers are no longer counted. In HTTP/1.1 a connection is closed only once its handler has ended. |
 | crosscheck: half of the busy exchange's sites, the brief exchange's callers, the passing readers and the probes' site `a` | They speak HTTP/1.1, like its other clients. The reset of a stream is no longer told from the close of a connection. | No rule of the judge changed. The brief exchange's tokens still share connections, but one request after another. |
 
+## The changes that came with floods from many addresses
+
+**These too are listed by their author, and await an independent check.**
+
+| test | what became of it | why |
+| --- | --- | --- |
+| `TestNewcomersPauseUntilEvictedConnectionsHaveEnded` | The connection that is closed is the second of its group, not the first. The pause that it requires is the same. | A group's first connection now stays to finish its trial. |
+| `TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer` | It no longer lets a second pass first. | An idle connection without a token is now suspect at once. |
+| all floods, in `make test` | The test runs without the race detector. | The nodes never had it. It only slowed the floods, which now come faster. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

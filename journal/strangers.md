@@ -34,6 +34,7 @@ closed. A stranger must then open a whole cap's worth of connections within one 
 shield any number, which gave every enrolled site the same power; now one shields 16.
 
 That bounded descriptors but not memory. [Limits on what one caller can hold](caller-limits.md) tells how we found out, and what replaced it.
+[A flood from many addresses](many-addresses.md) needed more again.
 
 ## Fuzzing
 

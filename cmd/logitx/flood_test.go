@@ -56,6 +56,8 @@ type floodRig struct {
 
 	admin                    *client.Client
 	honestSite, honestReader wire.Credentials
+	// clinics are the other sites of exchange x.
+	clinics []wire.Credentials
 	// These belong to those who flood.
 	site, reader, largeSite, largeReader wire.Credentials
 	revision                             uint64
@@ -90,6 +92,11 @@ func TestNoCallerCanStopTheOthers(t *testing.T) {
 		rig.restart(1, f.openFiles)
 		rig.run("status --wait --timeout 2m")
 		t.Run(f.name, func(t *testing.T) { rig.withstand(t, f) })
+	}
+	for _, s := range sieges {
+		rig.restart(1, 0)
+		rig.run("status --wait --timeout 2m")
+		t.Run(s.name, func(t *testing.T) { rig.withstandSiege(t, s) })
 	}
 }
 
@@ -127,6 +134,7 @@ func newFloodRig(d desk) *floodRig {
 	sites, readers := r.createExchange("x", wire.Shape{Classes: 14, Items: 500}, floodShards, floodSites)
 	r.honestSite, r.honestReader = sites[0], readers[0]
 	r.site, r.reader = sites[1], readers[1]
+	r.clinics = sites[2:]
 	var uploads sync.WaitGroup
 	for i, site := range sites {
 		uploads.Go(func() { r.fill(site, 0, uint32(i%floodShards)) })

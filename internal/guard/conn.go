@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -16,7 +15,7 @@ const (
 	silentBytes = 12 << 10
 	// ConnectionBytes adds the state of TLS, the buffers, and a request of ordinary size.
 	ConnectionBytes = 48 << 10
-	// answerBytes is added while a request is served: a deeper stack, and the buffers of an answer that is not being read.
+	// answerBytes is added by a request: a deeper stack and larger buffers, which the connection then keeps.
 	answerBytes = 48 << 10
 	// What a caller sends grows by up to parsedGrowth when it is parsed. The worst case is a header of many short fields.
 	parsedGrowth = 20
@@ -27,7 +26,7 @@ const (
 	// maxReadAheadBytes is how much of the next request may have been read by the time one ends.
 	maxReadAheadBytes = 32 << 10
 	// From heavyBytes on, a connection is no longer grouped with those that behave as an honest newcomer does.
-	heavyBytes = 4 * ConnectionBytes
+	heavyBytes = 3 * ConnectionBytes
 )
 
 // stage is how far a connection without a token has come.
@@ -68,9 +67,11 @@ type Conn struct {
 	place       *list.Element
 	charged     int64
 	lingering   int64
-	// restingPlace is nil unless the connection is in the port's list of resting ones.
-	restingPlace *list.Element
-	restingSince time.Time
+	trial       *trial
+	// served is set once the connection has had an answer.
+	served bool
+	// suspect is set if it has had an answer or failed its trial with no valid token, or came from a suspect address.
+	suspect bool
 }
 
 // Of returns the Conn under any layers such as TLS, or nil if no Port accepted the connection.
@@ -95,7 +96,11 @@ func (c *Conn) cost() int64 {
 		// What else has been received is not parsed meanwhile. If it is a body, the route reserves memory for it.
 		return ConnectionBytes + answerBytes + parsedBytes(c.headerBytes)
 	}
-	return ConnectionBytes + parsedBytes(c.received.Load())
+	bytes := ConnectionBytes + parsedBytes(c.received.Load())
+	if c.served {
+		bytes += answerBytes
+	}
+	return bytes
 }
 
 func parsedBytes(received int64) int64 {
@@ -107,9 +112,9 @@ func (c *Conn) groupKey() groupKey {
 	case c.token != wire.Digest{}:
 		return groupKey{token: c.token}
 	case c.cost() >= heavyBytes:
-		return groupKey{address: c.address, stage: heavy}
+		return groupKey{address: c.address, stage: heavy, suspect: c.suspect}
 	}
-	return groupKey{address: c.address, stage: c.stage}
+	return groupKey{address: c.address, stage: c.stage, suspect: c.suspect}
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
@@ -164,7 +169,7 @@ func (c *Conn) Vouch(token wire.Digest) {
 	p := c.port
 	p.update(c, func() {
 		c.token = token
-		p.stopResting(c)
+		p.reputations.acquit(c, groupKey{token: token})
 		if p.protected[token] < protectedPerToken {
 			p.protected[token]++
 			c.protected.Store(true)
@@ -178,5 +183,6 @@ func (c *Conn) Trust() {
 		c.trusted = true
 		c.protected.Store(true)
 		c.port.open--
+		c.port.reputations.acquit(c, groupKey{address: c.address})
 	})
 }

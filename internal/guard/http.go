@@ -46,10 +46,7 @@ func (c *Conn) beginRequest(r *http.Request) {
 		return
 	}
 	size := len(r.Method) + len(r.RequestURI) + len(r.Host) + sizeOf(r.Header) + sizeOf(r.Trailer)
-	c.port.update(c, func() {
-		c.headerBytes = int64(size)
-		c.port.stopResting(c)
-	})
+	c.port.update(c, func() { c.headerBytes = int64(size) })
 }
 
 // sizeOf is about the number of bytes that the fields took to send.
@@ -71,11 +68,13 @@ func (c *Conn) endRequest() {
 	}
 	c.port.update(c, func() {
 		c.headerBytes = 0
-		c.received.Store(min(c.received.Load(), maxReadAheadBytes))
+		c.served = true
 		if c.vouched.Load() {
 			c.received.Store(0) // or a reader's many idle connections would fill the port
+			return
 		}
-		c.port.beginRest(c)
+		c.received.Store(min(c.received.Load(), maxReadAheadBytes))
+		c.suspect = true
 	})
 }
 

@@ -1,8 +1,6 @@
 package guard
 
 import (
-	"container/heap"
-	"container/list"
 	"net"
 	"net/netip"
 	"sync"
@@ -17,10 +15,6 @@ const protectedPerToken = 16
 // maxPause is the longest that a connection waits for closed ones to give their memory back. It is bounded because
 // their handlers may be waiting for the ledger.
 const maxPause = 250 * time.Millisecond
-
-// minRest is how long a connection must have been idle to be closed before all others. By then its last answer has left
-// the buffers of net/http.
-const minRest = time.Second
 
 // Limits are the bounds of one port.
 type Limits struct {
@@ -37,9 +31,9 @@ type Limits struct {
 //
 // A connection that has shown a valid token is protected, and is never closed for room. Every other connection belongs
 // to a group of its like: those from one address that have come equally far, or those of one token that already protects
-// as many as it may. The connection to close is the oldest of the group that costs the most. A flood therefore displaces
-// itself, unless it both comes from an honest caller's address and behaves as that caller does.
-// Before any of those, the port closes the connections that have had their answers, are idle, and have shown no valid token.
+// as many as it may. Room is taken from the heaviest group, so a flood from a few addresses displaces itself, unless it
+// both comes from an honest caller's address and behaves as that caller does. A flood from many addresses is found out
+// instead, as reputations describes, and its groups then give way before the others.
 //
 // Closing a connection does not free its memory at once: its goroutines have yet to run and find out, and a flood keeps
 // the processors busy. So while too much lingers, the connections that are not protected pause before they grow.
@@ -57,35 +51,22 @@ type Port struct {
 	lingering int64
 	// drained is not nil while too much lingers, and is closed when that is over.
 	drained chan struct{}
-	// groups and costliest hold the same groups, and none of those is empty.
-	groups    map[groupKey]*group
-	costliest groupHeap
-	protected map[wire.Digest]int
-	// resting has the idle connections that have had an answer and shown no valid token. The longest idle is first.
-	resting list.List
-}
-
-// groupKey has either a token, or an address and a stage.
-type groupKey struct {
-	token   wire.Digest
-	address netip.Addr
-	stage   stage
-}
-
-type group struct {
-	key   groupKey
-	conns list.List // of *Conn, in the order in which they joined
-	bytes int64
-	index int // in Port.costliest
+	// Each of the groups is in one of the two heaps. unprotected counts their connections.
+	groups             map[groupKey]*group
+	ordinary, suspects groupHeap
+	unprotected        int
+	protected          map[wire.Digest]int
+	reputations        reputations
 }
 
 // Limit bounds the connections that inner accepts.
 func Limit(inner net.Listener, limits Limits) *Port {
 	return &Port{
-		Listener:  inner,
-		limits:    limits,
-		groups:    map[groupKey]*group{},
-		protected: map[wire.Digest]int{},
+		Listener:    inner,
+		limits:      limits,
+		groups:      map[groupKey]*group{},
+		protected:   map[wire.Digest]int{},
+		reputations: newReputations(),
 	}
 }
 
@@ -110,7 +91,10 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: raw, port: p, address: subnetOf(raw.RemoteAddr().String()), closed: make(chan struct{})}
-	p.update(c, func() { p.open++ })
+	p.update(c, func() {
+		p.open++
+		p.reputations.beginTrial(c, time.Now())
+	})
 	return c, nil
 }
 
@@ -130,50 +114,30 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		change()
 		p.regroup(c)
 	}
-	for len(p.costliest) > 0 && p.lacksRoom() {
-		oldest := p.nextToClose()
-		p.forget(oldest)
-		evicted = append(evicted, oldest)
+	for _, overdue := range p.reputations.judge(time.Now()) {
+		overdue.suspect = true
+		p.regroup(overdue)
+	}
+	for p.unprotected > 0 && p.lacksRoom() {
+		victim := p.nextToClose()
+		// Nobody is blamed for being closed early, unless it brought that on itself.
+		if victim.charged < heavyBytes && !victim.served {
+			victim.trial.void = true
+		}
+		p.forget(victim)
+		evicted = append(evicted, victim)
 	}
 	grew = c.charged > before
 	p.mu.Unlock()
-	for _, oldest := range evicted {
-		p.Evictions.Add(oldest.RemoteAddr().String())
-		_ = oldest.Conn.Close() // its goroutines find out, and end
+	for _, victim := range evicted {
+		p.Evictions.Add(victim.RemoteAddr().String())
+		_ = victim.Conn.Close() // its goroutines find out, and end
 	}
 	return grew
 }
 
 func (p *Port) lacksRoom() bool {
 	return p.open > p.limits.Connections || p.bytes > p.limits.Bytes
-}
-
-// nextToClose does not put off every connection that has a request open. A flood keeps its requests open, so that would
-// leave only the honest newcomers to be closed.
-func (p *Port) nextToClose() *Conn {
-	if first := p.resting.Front(); first != nil {
-		c := first.Value.(*Conn)
-		if time.Since(c.restingSince) >= minRest {
-			return c
-		}
-	}
-	return p.costliest[0].conns.Front().Value.(*Conn)
-}
-
-// beginRest records that a connection has had all its answers.
-func (p *Port) beginRest(c *Conn) {
-	p.stopResting(c)
-	if !c.vouched.Load() {
-		c.restingPlace = p.resting.PushBack(c)
-		c.restingSince = time.Now()
-	}
-}
-
-func (p *Port) stopResting(c *Conn) {
-	if c.restingPlace != nil {
-		p.resting.Remove(c.restingPlace)
-		c.restingPlace = nil
-	}
 }
 
 func (p *Port) awaitDrained(c *Conn) {
@@ -203,52 +167,6 @@ func (p *Port) linger(c *Conn, bytes int64) {
 	}
 }
 
-func (p *Port) regroup(c *Conn) {
-	if c.protected.Load() {
-		p.leaveGroup(c)
-		return
-	}
-	key := c.groupKey()
-	if c.group == nil || c.group.key != key {
-		p.leaveGroup(c)
-		p.joinGroup(c, key)
-	}
-	p.charge(c, c.cost())
-}
-
-func (p *Port) joinGroup(c *Conn, key groupKey) {
-	g := p.groups[key]
-	if g == nil {
-		g = &group{key: key}
-		p.groups[key] = g
-		heap.Push(&p.costliest, g)
-	}
-	c.group = g
-	c.place = g.conns.PushBack(c)
-}
-
-func (p *Port) leaveGroup(c *Conn) {
-	g := c.group
-	if g == nil {
-		return
-	}
-	p.charge(c, 0)
-	g.conns.Remove(c.place)
-	c.group = nil
-	if g.conns.Len() == 0 {
-		heap.Remove(&p.costliest, g.index)
-		delete(p.groups, g.key)
-	}
-}
-
-// charge sets what a connection counts for in its group.
-func (p *Port) charge(c *Conn, bytes int64) {
-	c.group.bytes += bytes - c.charged
-	p.bytes += bytes - c.charged
-	c.charged = bytes
-	heap.Fix(&p.costliest, c.group.index)
-}
-
 // forget takes a connection that is about to be closed out of every count but that of lingering memory.
 func (p *Port) forget(c *Conn) {
 	if c.forgotten {
@@ -256,7 +174,7 @@ func (p *Port) forget(c *Conn) {
 	}
 	c.forgotten = true
 	close(c.closed)
-	p.stopResting(c)
+	c.trial.conn = nil
 	// A protected connection is charged nothing. In a failover every site hangs up on a request that is waiting
 	// for the ledger, and that must not make the port pause just as they all connect again.
 	p.linger(c, c.charged)
@@ -273,39 +191,14 @@ func (p *Port) forget(c *Conn) {
 	}
 }
 
-// subnetOf returns the part of an address that identifies a machine. All that cannot be parsed get the same one.
+// subnetOf returns the part of an address that identifies a subscriber. All that cannot be parsed get the same one.
 func subnetOf(remote string) netip.Addr {
+	const subscriberBits = 48 // the largest IPv6 network that a provider gives out for the asking
 	address, _ := netip.ParseAddrPort(remote)
 	ip := address.Addr().Unmap()
 	if ip.Is6() {
-		subnet, _ := ip.Prefix(64) // one machine has the run of a /64
+		subnet, _ := ip.Prefix(subscriberBits)
 		return subnet.Addr()
 	}
 	return ip
-}
-
-// groupHeap has the costliest group first.
-type groupHeap []*group
-
-func (h groupHeap) Len() int           { return len(h) }
-func (h groupHeap) Less(i, j int) bool { return h[i].bytes > h[j].bytes }
-
-func (h groupHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index = i
-	h[j].index = j
-}
-
-func (h *groupHeap) Push(x any) {
-	g := x.(*group)
-	g.index = len(*h)
-	*h = append(*h, g)
-}
-
-func (h *groupHeap) Pop() any {
-	last := len(*h) - 1
-	g := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return g
 }

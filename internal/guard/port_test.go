@@ -1,8 +1,10 @@
 package guard
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,7 +53,7 @@ func newPortRig(t *testing.T, limits Limits) *portRig {
 		for _, c := range r.all {
 			c.Close()
 		}
-		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.costliest)+len(r.protected) > 0 || r.lingering != 0 {
+		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.ordinary)+len(r.suspects)+r.unprotected+len(r.protected) > 0 || r.lingering != 0 {
 			t.Errorf("closed connections are remembered: %d are open, with %d bytes", open, bytes)
 		}
 	})
@@ -98,6 +100,20 @@ func TestAFloodDisplacesItselfAndNotAHandshake(t *testing.T) {
 	}
 }
 
+func TestAnIPv6NetworkIsOneCaller(t *testing.T) {
+	r := newPortRig(t, Limits{Connections: 100, Bytes: 1 << 40})
+	var honest []*Conn
+	for subnet := range 1000 {
+		r.connect(fmt.Sprintf("2001:db8:1:%x::1", subnet), helloBytes)
+		if subnet%50 == 0 {
+			honest = append(honest, r.connect("2001:db8:2::1", helloBytes))
+		}
+	}
+	if slices.ContainsFunc(honest, evicted) {
+		t.Error("a flood from one /48 displaced the sites of another")
+	}
+}
+
 func TestOneTokenCannotShutAnotherOut(t *testing.T) {
 	r := newPortRig(t, Limits{Connections: protectedPerToken + 2, Bytes: 1 << 30})
 	connect := func(token byte) *Conn {
@@ -137,14 +153,14 @@ func TestPeersAreOutsideTheLimits(t *testing.T) {
 func TestNewcomersPauseUntilEvictedConnectionsHaveEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newPortRig(t, Limits{Connections: 100, Bytes: 2 * ConnectionBytes})
-		first := r.connect(carrier, helloBytes)
 		r.connect(carrier, helloBytes)
+		second := r.connect(carrier, helloBytes)
 		const endsAfter = maxPause / 2
-		time.AfterFunc(endsAfter, func() { first.Close() })
+		time.AfterFunc(endsAfter, func() { second.Close() })
 		began := time.Now()
 		r.connect(carrier, 0)
-		if paused := time.Since(began); !evicted(first) || paused != endsAfter {
-			t.Errorf("the newcomer paused for %v; the oldest was evicted: %v", paused, evicted(first))
+		if paused := time.Since(began); !evicted(second) || paused != endsAfter {
+			t.Errorf("the newcomer paused for %v; the second was evicted: %v", paused, evicted(second))
 		}
 	})
 }
@@ -169,8 +185,7 @@ func TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer(t *testing.T) {
 		r := newPortRig(t, Limits{Connections: 2, Bytes: 1 << 30})
 		awaiting := r.connect(carrier, 16<<10)
 		idle := r.connect("192.0.2.2", helloBytes)
-		r.update(idle, func() { r.beginRest(idle) })
-		time.Sleep(minRest)
+		idle.endRequest()
 		r.connect("192.0.2.3", helloBytes)
 		if evicted(awaiting) || !evicted(idle) {
 			t.Errorf("closed the one that awaits its answer: %v; closed the idle one: %v", evicted(awaiting), evicted(idle))

@@ -49,6 +49,8 @@ var ErrDown = errors.New("the link is down")
 
 // Link is the network between one machine and the rest. Set its fields before the first Dial.
 type Link struct {
+	// Source, if set, is the local address from which the link dials.
+	Source net.Addr
 	// Silent, if set, is asked often whether one direction now drops everything. Nobody is told: connections stay
 	// open, and what was sent arrives if the silence ends, as TCP's resends would make it.
 	Silent func(Direction) bool
@@ -86,7 +88,8 @@ func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if err := l.handshake(ctx); err != nil {
 		return fail(err)
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, addr)
+	dialer := net.Dialer{LocalAddr: l.Source}
+	socket, err := dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
