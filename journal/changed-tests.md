@@ -236,6 +236,19 @@ an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 
 | `TestAnOverdraftEndsWhenMemoryIsReallyUsed`, and the two tests of the idle timer | Removed with their code. | net/http's own idle timer is used again. |
 | `TestSitesThatHangUpTogetherDoNotPauseThePort` | The port forgets each connection, which is never closed. The assertion is the same. | Handlers are no longer counted. In HTTP/1.1 a connection is closed only once its handler has ended. |
 | crosscheck: half of the busy exchange's sites, the brief exchange's callers, the passing readers and the probes' site `a` | They speak HTTP/1.1, like its other clients. The reset of a stream is no longer told from the close of a connection. | No rule of the judge changed. The brief exchange's tokens still share connections, but one request after another. |
+## The changes that came with the vote on agreement, and with hospitals that yield
+
+Both checkers were changed from consensus.md and api.md alone, without reading the server. These changes await an independent check.
+
+| change | what is checked now |
+| --- | --- |
+| Both copies of the rule have the new voices and the new vote. | Labels are still compared bit for bit. The worked example's labels are those of the document. |
+| A clinic's pool no longer depends on the number of hospitals. | Only its region's pool is accepted. The planted bug "pools by region beside hospitals" is now right, and "puts all clinics in one pool" replaces it. |
+| A hospital's positives may be lowered to 1. | Only with a quality weight of 0, a possible score that is blind in that class, and five clinics whose median can have been more than 20 lower. Neither record shows that a hospital had to yield; the crosscheck's probe holds a real cluster to the exact rule. |
+| The crosscheck's hash of a list no longer covers the positives. | Every distinct line is recorded with its positives, which are checked against what was sent and may never change. Older records cannot be judged again. |
+
+Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
+The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
 ## The changes that came with floods from many addresses
 
