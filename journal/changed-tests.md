@@ -250,7 +250,7 @@ Both checkers were changed from consensus.md and api.md alone, without reading t
 Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
 The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
-## The changes that came with floods from many addresses
+## The changes that came with floods from many addresses, and with the Python client's scores
 
 **These too are listed by their author, and await an independent check.**
 
@@ -259,6 +259,7 @@ The likely reason is that its records nearly always leave room for a score and f
 | `TestNewcomersPauseUntilEvictedConnectionsHaveEnded` | The connection that is closed is the second of its group, not the first. The pause that it requires is the same. | A group's first connection now stays to finish its trial. |
 | `TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer` | It no longer lets a second pass first. | An idle connection without a token is now suspect at once. |
 | all floods, in `make test` | The test runs without the race detector. | The nodes never had it. It only slowed the floods, which now come faster. |
+| `test_predictions_are_not_left_with_a_node_that_freezes` | Before its first commit, its model's logits were shifted by 3. Its limit of 20 s is the same. | It failed because it required a calibration other than the identity of a model that needed none. |
 
 ## Benchmarks
 
