@@ -122,6 +122,8 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 			silences := [2]*atomic.Int32{link.Out: &s.silences[self][peer], link.In: &s.silences[peer][self]}
 			links[peer] = link.New(l.Link, l.Seed+uint64(self<<8+peer))
 			links[peer].Silent = func(d link.Direction) bool { return silences[d].Load() > 0 }
+			blackHoles := [2]*atomic.Int32{link.Out: &s.blackHoles[self][peer], link.In: &s.blackHoles[peer][self]}
+			links[peer].LosesLarge = func(d link.Direction) bool { return blackHoles[d].Load() > 0 }
 			links[peer].BusyUntil = [2]*atomic.Int64{link.Out: &s.busyUntil[self][peer], link.In: &s.busyUntil[peer][self]}
 		}
 		env.Dial = func(ctx context.Context, node, addr string) (net.Conn, error) {

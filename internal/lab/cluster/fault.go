@@ -30,6 +30,9 @@ const (
 	Isolate Kind = "isolate"
 	// Cut silently drops what Peer sends to its nodes.
 	Cut Kind = "cut"
+	// BlackHole silently drops the large packets between its nodes and the others, as a path does whose MTU has shrunk.
+	// With a Peer, it drops only those that the peer sends to its nodes.
+	BlackHole Kind = "blackhole"
 	// Slow makes each sync take By longer, and Skew shifts the wall clock By that much.
 	Slow Kind = "slow"
 	Skew Kind = "skew"
@@ -121,7 +124,7 @@ func (h *hooks) of(kind Kind) *bool {
 		return &h.Record
 	case Slow, Hang, FailSync, SkipSync, FullDisk, FailRead, BadSector, NoDescriptors:
 		return &h.Trouble
-	case Isolate, Cut:
+	case Isolate, Cut, BlackHole:
 		return &h.Silence
 	case Skew:
 		return &h.Clock

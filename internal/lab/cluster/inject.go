@@ -40,6 +40,13 @@ func (a *Active) apply(n *node, step int) error {
 		for _, peer := range a.peers {
 			s.silences[peer][n.number].Add(int32(step))
 		}
+	case BlackHole:
+		for _, peer := range a.peers {
+			s.blackHoles[peer][n.number].Add(int32(step))
+			if f.Peer == "" {
+				s.blackHoles[n.number][peer].Add(int32(step))
+			}
+		}
 	case Slow:
 		trouble.SyncDelayNanos.Add(int64(step) * int64(f.By))
 	case Throttle:
@@ -101,19 +108,21 @@ func (a *Active) failReads(n *node, step int) (err error) {
 	return err
 }
 
-// findPeers settles whose packets an Isolate or a Cut drops. That includes nodes which are added while it lasts.
+// findPeers settles whose packets an Isolate, a Cut or a BlackHole drops. That includes nodes which are added while it lasts.
 func (a *Active) findPeers(nodes int) error {
-	switch f := a.Fault; {
-	case f.Do == Isolate, f.Do == Cut && f.Peer == All:
+	f := a.Fault
+	oneWay := f.Do == Cut || f.Do == BlackHole && f.Peer != ""
+	switch {
+	case oneWay && f.Peer == All, !oneWay && (f.Do == Isolate || f.Do == BlackHole):
 		for peer := 1; peer <= maxNodes; peer++ {
-			if f.Do == Cut || f.Target == All || !slices.Contains(a.Nodes, peer) {
+			if oneWay || f.Target == All || !slices.Contains(a.Nodes, peer) {
 				a.peers = append(a.peers, peer)
 			}
 		}
-	case f.Do == Cut:
+	case oneWay:
 		peer, _ := strconv.Atoi(f.Peer)
 		if peer < 1 || peer > nodes {
-			return fmt.Errorf("a cut's peer is all or a node's number, not %q", f.Peer)
+			return fmt.Errorf("a peer is all or a node's number, not %q", f.Peer)
 		}
 		a.peers = []int{peer}
 	}

@@ -23,6 +23,8 @@ type switches struct {
 	throttles [maxNodes + 1]link.Throttle
 	// silences counts the faults that drop what one node sends to another: [from][to].
 	silences [maxNodes + 1][maxNodes + 1]atomic.Int32
+	// blackHoles counts those that drop only its large packets.
+	blackHoles [maxNodes + 1][maxNodes + 1]atomic.Int32
 	// busyUntil lets two nodes share the speed of the link between them, whichever of them dialled.
 	busyUntil [maxNodes + 1][maxNodes + 1]atomic.Int64
 }

@@ -30,6 +30,9 @@ func (c *plainConn) Write(b []byte) (int, error) {
 
 func (c *plainConn) CloseWrite() error { return closeWrite(c.Conn) }
 
+// SetLinger is that of a TCP socket.
+func (c *plainConn) SetLinger(seconds int) error { return c.Conn.(*net.TCPConn).SetLinger(seconds) }
+
 func (c *plainConn) Close() error {
 	c.link.forget(c)
 	return c.Conn.Close()

@@ -54,6 +54,9 @@ type Link struct {
 	// Silent, if set, is asked often whether one direction now drops everything. Nobody is told: connections stay
 	// open, and what was sent arrives if the silence ends, as TCP's resends would make it.
 	Silent func(Direction) bool
+	// LosesLarge, if set, is asked often whether one direction now drops full packets, as a path does whose MTU has shrunk
+	// without a word. A connection carries on until it writes more than smallWriteBytes at once, and nothing passes that write.
+	LosesLarge func(Direction) bool
 	// BusyUntil holds when each direction will have sent what it has queued, in Unix nanoseconds. Two processes
 	// share one link's speed by pointing these at the same memory.
 	BusyUntil [2]*atomic.Int64
@@ -100,7 +103,7 @@ func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error)
 		reset(socket)
 		return fail(ErrDown)
 	}
-	if l.spec == (Spec{}) && l.Silent == nil {
+	if l.spec == (Spec{}) && l.Silent == nil && l.LosesLarge == nil {
 		c := &plainConn{Conn: socket, link: l}
 		l.conns[c] = struct{}{}
 		return c, nil
@@ -157,6 +160,8 @@ func (l *Link) Bytes() (sent, received int64) {
 }
 
 func (l *Link) silent(d Direction) bool { return l.Silent != nil && l.Silent(d) }
+
+func (l *Link) losesLarge(d Direction) bool { return l.LosesLarge != nil && l.LosesLarge(d) }
 
 func (l *Link) forget(c cuttable) {
 	l.mu.Lock()

@@ -10,6 +10,9 @@ import (
 // silencePoll is how soon a reader notices that a silence has ended.
 const silencePoll = 10 * time.Millisecond
 
+// smallWriteBytes fit into a packet that a link which LosesLarge still carries.
+const smallWriteBytes = 1400
+
 // A pipe carries one direction of a connection: it holds the bytes while its flow says when they arrive.
 // It has no goroutine of its own; whoever waits to read moves the flow along.
 type pipe struct {
@@ -22,6 +25,9 @@ type pipe struct {
 	data bytes.Buffer
 	// flow is nil on a link with no limits, where all data is readable at once.
 	flow *flow
+	// stuck is true once a large write has been lost. Only the beforeLoss bytes that were written earlier can then be read.
+	stuck      bool
+	beforeLoss int
 	// ending is what the reader gets after the last byte, and broken what both ends get at once.
 	ending, broken error
 
@@ -52,6 +58,10 @@ func (p *pipe) Write(b []byte) (written int, err error) {
 	defer p.writer.turn.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if len(b) > smallWriteBytes && !p.stuck && p.link.losesLarge(p.direction) {
+		p.stuck = true
+		p.beforeLoss = p.data.Len()
+	}
 	for written < len(b) {
 		if err := p.failure(&p.writer); err != nil {
 			return written, err
@@ -86,7 +96,8 @@ func (p *pipe) Read(b []byte) (int, error) {
 			return 0, err
 		}
 		t := now()
-		if p.link.silent(p.direction) {
+		p.stuck = p.stuck && p.link.losesLarge(p.direction)
+		if p.link.silent(p.direction) || p.stuck && p.beforeLoss == 0 {
 			p.wait(&p.reader, t+silencePoll)
 			continue
 		}
@@ -95,7 +106,13 @@ func (p *pipe) Read(b []byte) (int, error) {
 			p.flow.advance(t)
 			readable, ended, next = p.flow.readable, p.flow.ended, p.flow.next()
 		}
+		if p.stuck {
+			readable = min(readable, p.beforeLoss)
+		}
 		n, _ := p.data.Read(b[:min(len(b), readable)])
+		if p.stuck {
+			p.beforeLoss -= n
+		}
 		if p.flow != nil && n > 0 {
 			p.flow.read(t, n)
 		}

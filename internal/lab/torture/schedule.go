@@ -106,6 +106,7 @@ func NewSchedule(seed uint64) Schedule {
 	if s.script == nil {
 		s.addReadErrors(nodes)
 		s.addSlowNodes(nodes)
+		s.addBlackHoles(nodes)
 	}
 	s.addScoredModels()
 	s.lowerListThresholds()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/logitx/internal/lab/cluster"
@@ -30,5 +31,23 @@ func (s *Schedule) addSlowNodes(nodes int) {
 		}
 		s.Faults = append(s.Faults, f)
 	}
+	slices.SortStableFunc(s.Faults, func(a, b cluster.Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// blackHolesStream is the stream from which a seed's losses of large packets are drawn.
+const blackHolesStream = 23
+
+// addBlackHoles gives a third of the random schedules a node whose large packets are lost. It lasts long enough for
+// a leader that did not give up the lead to cause a gap. Like the slow nodes, it comes on top of the seed's other faults.
+func (s *Schedule) addBlackHoles(nodes int) {
+	d := dice{rand.New(rand.NewPCG(s.Seed, blackHolesStream))}
+	if d.IntN(3) != 0 {
+		return
+	}
+	f := d.fault(cluster.BlackHole, nodes)
+	f.Peer = oneOf(d, "", "", cluster.All, strconv.Itoa(1+d.IntN(nodes)))
+	f.At = d.between(time.Second/2, faultTime/2)
+	f.For = min(d.between(4*time.Second, 8*time.Second), faultTime-f.At)
+	s.Faults = append(s.Faults, f)
 	slices.SortStableFunc(s.Faults, func(a, b cluster.Fault) int { return cmp.Compare(a.At, b.At) })
 }

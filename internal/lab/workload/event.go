@@ -20,7 +20,7 @@ type Event struct {
 	Kbit float64 `toml:"kbit"`
 	// Cores is the processor time that Starve leaves.
 	Cores float64 `toml:"cores"`
-	// Peer is whose packets a Cut drops: a number, or All.
+	// Peer is whose packets a Cut drops: a number, or All. A BlackHole without one drops large packets both ways.
 	Peer Target `toml:"peer"`
 }
 
@@ -29,19 +29,20 @@ type Action string
 
 // The actions. Outage befalls sites, Rollback sites or nodes, and the others nodes.
 const (
-	Outage   Action = "outage"
-	Rollback Action = "rollback"
-	Kill     Action = "kill"
-	Powercut Action = "powercut"
-	Reboot   Action = "reboot"
-	Pause    Action = "pause"
-	Isolate  Action = "isolate"
-	Cut      Action = "cut"
-	Slow     Action = "slow"
-	Throttle Action = "throttle"
-	Starve   Action = "starve"
-	Skew     Action = "skew"
-	Wipe     Action = "wipe"
+	Outage    Action = "outage"
+	Rollback  Action = "rollback"
+	Kill      Action = "kill"
+	Powercut  Action = "powercut"
+	Reboot    Action = "reboot"
+	Pause     Action = "pause"
+	Isolate   Action = "isolate"
+	Cut       Action = "cut"
+	BlackHole Action = "blackhole"
+	Slow      Action = "slow"
+	Throttle  Action = "throttle"
+	Starve    Action = "starve"
+	Skew      Action = "skew"
+	Wipe      Action = "wipe"
 )
 
 // Target is a site group's name, one of the words below, or a node's number from 1 in decimal.
