@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,10 +69,24 @@ func (w *Watcher) probe() {
 	err := w.writeProbe()
 	// A full disk is working, and the node reports its lack of room separately.
 	if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = w.createProbe()
+	}
+	if err == nil {
 		w.probeFailure.Store(nil)
 	} else {
 		w.probeFailure.Store(&err)
 	}
+}
+
+// createProbe finds a disk that has run out of inodes. It shows free space and takes writes, until the store needs its next file.
+func (w *Watcher) createProbe() error {
+	path := w.PathJoin(w.dataDir, ProbeFile+".new")
+	defer w.timer.begin("test write", path)()
+	f, err := w.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("it cannot create a file: %w", err)
+	}
+	return errors.Join(f.Close(), w.FS.Remove(path))
 }
 
 // writeProbe opens the file anew each time, so that it tests the directory's path and not an old handle.
