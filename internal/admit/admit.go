@@ -17,6 +17,8 @@ type Limits struct {
 	// The room for uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
 	// Within those, it follows the rate at which they are answered.
 	MinBytes, MaxBytes int64
+	// Congested, if set, says whether receipts are late because of the node's link. The room may then fall below MinBytes.
+	Congested func() bool
 	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that room.
 	Streams, SiteStreams int
 	// Waiting is how many sites may wait for room before new requests are turned away.
@@ -45,7 +47,7 @@ type site struct {
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: newRoom(limits.MinBytes, limits.MaxBytes), sites: map[uint64]*site{}}
+	return &Gate{limits: limits, room: newRoom(limits), sites: map[uint64]*site{}}
 }
 
 // Stream is one open request of a site.

@@ -14,7 +14,7 @@ import (
 type ReadLimits struct {
 	// Turns is how many reads may work at once.
 	Turns int
-	// TurnLength is how long a read keeps its turn at most. One that takes longer is usually waiting for a disk or a peer.
+	// TurnLength is how long a read keeps its turn at most. One that takes longer is usually waiting for a disk.
 	// It carries on without its turn, so that one stuck shard cannot stop the reads of all the others.
 	TurnLength time.Duration
 	// Wait is how long a read waits for a turn before it is refused.
@@ -45,17 +45,40 @@ func NewReads(limits ReadLimits) *Reads {
 }
 
 // Do runs read in a turn, or returns a refusal that can be retried.
-func (r *Reads) Do(ctx context.Context, holder Holder, read func() error) error {
+func (r *Reads) Do(ctx context.Context, holder Holder, read func(*Turn) error) error {
 	if !r.turns.TryAcquire(1) && !r.await(ctx, holder) { // TryAcquire fails while anyone waits
 		return wire.Refuse(wire.Overloaded, "this node has more reads than it can serve beside its uploads")
 	}
-	expiry := time.AfterFunc(r.limits.TurnLength, func() { r.turns.Release(1) })
-	defer func() {
-		if expiry.Stop() {
-			r.turns.Release(1)
-		}
-	}()
-	return read()
+	t := &Turn{reads: r, expiry: time.AfterFunc(r.limits.TurnLength, func() { r.turns.Release(1) })}
+	defer t.end()
+	return read(t)
+}
+
+// Turn belongs to the goroutine of one read.
+type Turn struct {
+	reads *Reads
+	// expiry is running exactly while the read holds a turn.
+	expiry *time.Timer
+}
+
+func (t *Turn) end() (held bool) {
+	held = t.expiry.Stop()
+	if held {
+		t.reads.turns.Release(1)
+	}
+	return held
+}
+
+// Lend lets another read work while this one waits, as for a peer. Turns bound the use of processors, and a few
+// reads that kept theirs over a round trip would hold up all the others on a node with cores to spare.
+func (t *Turn) Lend(wait func()) {
+	held := t.end()
+	wait()
+	if held {
+		// The read has been admitted, so it goes past its token's other reads. No turn outlasts TurnLength, so this cannot hang.
+		_ = t.reads.turns.Acquire(context.Background(), 1)
+		t.expiry.Reset(t.reads.limits.TurnLength)
+	}
 }
 
 // await says whether it got a turn.

@@ -14,7 +14,7 @@ func TestAFloodOfReadsKeepsToItsTurnsAndDelaysOtherTokensLittle(t *testing.T) {
 		const turns, flood = 2, 1000
 		reads := NewReads(ReadLimits{Turns: turns, TurnLength: time.Second, Wait: 100 * time.Millisecond})
 		working := make(chan struct{}, turns)
-		read := func() error {
+		read := func(*Turn) error {
 			select {
 			case working <- struct{}{}:
 				time.Sleep(time.Millisecond)
@@ -48,9 +48,9 @@ func TestAStuckReadLosesItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reads := NewReads(ReadLimits{Turns: 1, TurnLength: 25 * time.Millisecond, Wait: time.Second})
 		stuck := make(chan error)
-		go func() { _ = reads.Do(t.Context(), Holder{}, func() error { return <-stuck }) }()
+		go func() { _ = reads.Do(t.Context(), Holder{}, func(*Turn) error { return <-stuck }) }()
 		synctest.Wait()
-		if err := reads.Do(t.Context(), Holder{}, func() error { return nil }); err != nil {
+		if err := reads.Do(t.Context(), Holder{}, func(*Turn) error { return nil }); err != nil {
 			t.Errorf("a read beside a stuck one got %v", err)
 		}
 		close(stuck)
@@ -58,5 +58,30 @@ func TestAStuckReadLosesItsTurn(t *testing.T) {
 		if !reads.turns.TryAcquire(1) || reads.turns.TryAcquire(1) {
 			t.Error("there is no longer exactly one turn")
 		}
+	})
+}
+
+func TestAReadThatWaitsForAPeerLendsItsTurnAndTakesItBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads := NewReads(ReadLimits{Turns: 1, TurnLength: time.Hour, Wait: time.Hour})
+		peer, finish := make(chan struct{}), make(chan struct{})
+		go func() {
+			_ = reads.Do(t.Context(), Holder{}, func(turn *Turn) error {
+				turn.Lend(func() { <-peer })
+				<-finish
+				return nil
+			})
+		}()
+		synctest.Wait()
+		began := time.Now()
+		if err := reads.Do(t.Context(), Holder{}, func(*Turn) error { return nil }); err != nil || time.Since(began) > 0 {
+			t.Errorf("a read beside a waiting one got %v after %v", err, time.Since(began))
+		}
+		close(peer)
+		synctest.Wait()
+		if reads.turns.TryAcquire(1) {
+			t.Error("the read went on without a turn")
+		}
+		close(finish)
 	})
 }

@@ -13,6 +13,8 @@ const (
 	maxDrainTime = 750 * time.Millisecond
 	// resizeEvery is the longest that one measurement lasts while uploads are being answered.
 	resizeEvery = 250 * time.Millisecond
+	// congestedShare is how many times smaller than its usual least size the room may get on a congested link.
+	congestedShare = 64
 	// idleLatencySpan is about how long it takes to believe that the cluster has become slower when idle.
 	idleLatencySpan = 4 * time.Second
 )
@@ -24,6 +26,7 @@ const (
 // turns over more than once in that time, and so it grows. Once they take longer, it shrinks.
 type room struct {
 	minBytes, maxBytes int64
+	congested          func() bool
 
 	mu        sync.Mutex
 	sizeBytes int64
@@ -51,8 +54,11 @@ type measurement struct {
 	peakBytes  int64
 }
 
-func newRoom(minBytes, maxBytes int64) *room {
-	return &room{minBytes: minBytes, maxBytes: maxBytes, sizeBytes: minBytes, measurement: measurement{began: time.Now()}}
+func newRoom(limits Limits) *room {
+	return &room{
+		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes, congested: limits.Congested,
+		sizeBytes: limits.MinBytes, measurement: measurement{began: time.Now()},
+	}
 }
 
 // tryTake fails if the room is full, as it is while anyone waits.
@@ -118,12 +124,21 @@ func (r *room) resize(now time.Time) {
 	// Where nodes are far apart, uploads take long without any queue, and the room must hold more to keep them busy.
 	target := min(max(drainTime, r.idleLatency*3/2), maxDrainTime)
 	wanted := int64(float64(m.freedBytes) * target.Seconds() / elapsed.Seconds())
+	// On a narrow link minBytes is many seconds of work, whose senders would give up before they were answered.
+	// But a cluster that is slow for any other reason, such as its syncs, would only get slower with less to do.
+	// It holds less than the rate would allow, since this node's own uploads may be quick and yet take the link from its peers'.
+	if r.congested != nil && r.congested() {
+		turnForEach := min(r.waitingBytes, r.minBytes/4) // a site would wait no less outside the room than in it
+		r.sizeBytes = max(min(r.sizeBytes, wanted/2), turnForEach, r.minBytes/congestedShare, 1)
+		return
+	}
 	// All nodes fill the same disks, so the rate alone would let each keep whatever share it happened to have.
 	// This term moves the shares towards the nodes where more sites are waiting.
 	wanted += min(r.waitingBytes/2, r.minBytes)
 	// Answers come in bursts, and an election stops them altogether, so one measurement changes only so much.
 	wanted = min(max(wanted, r.sizeBytes*3/4), 2*r.sizeBytes)
-	r.sizeBytes = min(max(wanted, r.minBytes), r.maxBytes)
+	least := min(r.minBytes, r.sizeBytes*5/4) // after congestion, it goes back to minBytes step by step
+	r.sizeBytes = min(max(wanted, least), r.maxBytes)
 }
 
 // noteLatency lets idleLatency fall at once. It rises only slowly, and only while this node adds no queue of its own:
@@ -132,7 +147,7 @@ func (r *room) noteLatency(m measurement, elapsed time.Duration) {
 	mean := m.held / time.Duration(m.freed)
 	if mean < r.idleLatency {
 		r.idleLatency = mean
-	} else if m.peakBytes <= r.minBytes/2 {
+	} else if m.peakBytes <= min(r.minBytes, r.sizeBytes)/2 {
 		weight := min(elapsed, resizeEvery).Seconds() / idleLatencySpan.Seconds()
 		r.idleLatency += time.Duration(weight * float64(mean-r.idleLatency))
 	}

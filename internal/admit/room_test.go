@@ -2,6 +2,7 @@ package admit
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,5 +114,22 @@ func TestAnUploadThatIsLargerThanTheRoomHasItsTurn(t *testing.T) {
 		g := newNodeGate()
 		stream, _ := g.Open(1)
 		stream.Take(64 << 20) // synctest fails the test if this waits for ever
+	})
+}
+
+func TestOnlyACongestedLinkShrinksTheRoomBelowItsLeast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var congested atomic.Bool
+		g := New(Limits{MinBytes: 4 << 20, MaxBytes: 32 << 20, Congested: congested.Load, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		congested.Store(true)
+		narrow := &model{bytesPerS: 2e6, latency: 50 * time.Millisecond}
+		if o := narrow.flood(g, 10, 20*time.Second); o.bytesPerS < 0.95*narrow.bytesPerS || o.longestHeld > 2*drainTime {
+			t.Errorf("on a narrow link, %.0f bytes a second were answered, and an upload took %v", o.bytesPerS, o.longestHeld)
+		}
+		congested.Store(false)
+		slowSyncs := &model{bytesPerS: 100e6, latency: time.Second}
+		if o := slowSyncs.flood(g, 10, 40*time.Second); o.bytesPerS < 4e6 {
+			t.Errorf("with slow syncs, only %.0f bytes a second were answered", o.bytesPerS)
+		}
 	})
 }

@@ -112,7 +112,10 @@ func New(n *node.Node, log *slog.Logger) *API {
 	// More would only be a longer queue for a site that sends little.
 	const roomBytesPerCore = 4 << 20
 	maxRoomBytes := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * roomBytesPerCore
-	a.gate = admit.New(admit.Limits{MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	a.gate = admit.New(admit.Limits{
+		MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes, Congested: n.Health.Congested,
+		Streams: 40_000, SiteStreams: 16, Waiting: 8192,
+	})
 	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
 	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})
 	// An earlier version is rebuilt, and may be blended from nothing, which for a crowded shard takes tenths of a second.
@@ -144,6 +147,9 @@ func (a *API) handler(rt route) http.HandlerFunc {
 	served := a.Metrics.Route(rt.pattern)
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
+		if a.node.Health.Slow() {
+			w.Header().Set(wire.SlowHeader, "true")
+		}
 		c, err := a.caller(rt, r)
 		if err == nil {
 			err = a.handle(rt, w, r, c)
@@ -165,5 +171,8 @@ func (a *API) handler(rt route) http.HandlerFunc {
 func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	answer := &response{ResponseWriter: w, api: a, caller: c, memory: a.memory.Reserve(holderOf(c))}
 	defer answer.memory.Release()
+	if r.Method == http.MethodGet && c.Of != "" {
+		answer.read = r.Context()
+	}
 	return rt.handle(answer, r, c)
 }

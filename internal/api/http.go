@@ -71,6 +71,9 @@ func allowTimeToSend(w http.ResponseWriter, bytes int) {
 // writeInPieces writes b to body, which leads to w, and fails once the caller stops making progress.
 func writeInPieces(w http.ResponseWriter, body io.Writer, b []byte) (written int, err error) {
 	for piece := range slices.Chunk(b, pieceBytes) {
+		if err := giveWay(w, len(piece)); err != nil {
+			return written, err
+		}
 		allowTimeToSend(w, len(piece))
 		n, err := body.Write(piece)
 		written += n

@@ -65,7 +65,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return err
 	}
 	var parts [][]byte
-	err = a.reads.Do(r.Context(), holderOf(c), func() (err error) {
+	err = a.reads.Do(r.Context(), holderOf(c), func(*admit.Turn) (err error) {
 		parts, err = a.labelsParts(r.Context(), barrier, c, queries)
 		return err
 	})

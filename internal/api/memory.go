@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/admit"
@@ -22,6 +23,19 @@ type response struct {
 	api    *API
 	caller node.Caller
 	memory admit.Reservation
+	// read is the request's context if it is a read of an exchange, for which no receipt waits. Otherwise it is nil.
+	read context.Context
+}
+
+// giveWay waits until a congested link has room for so many bytes of the answer. It fails once the caller has gone.
+func giveWay(w http.ResponseWriter, bytes int) error {
+	// A site asks for the generation, and the like, before it uploads.
+	const smallBytes = 4 << 10
+	r, routed := w.(*response)
+	if !routed || r.read == nil || bytes < smallBytes {
+		return nil
+	}
+	return r.api.node.Health.GiveWay(r.read, bytes)
 }
 
 // Unwrap is for http.ResponseController.

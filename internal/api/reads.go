@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lanternway/logitx/internal/admit"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -119,7 +120,10 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if q.Number != 0 {
 		turns = a.pastReads
 	}
-	err = turns.Do(r.Context(), holderOf(c), func() error { return a.node.Version(barrier, c, q, encode) })
+	err = turns.Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
+		q.Lend = turn.Lend
+		return a.node.Version(barrier, c, q, encode)
+	})
 	if err = cmp.Or(err, encodeErr); err != nil {
 		return err
 	}

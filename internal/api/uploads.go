@@ -10,12 +10,16 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/admit"
+	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // maxUnanswered is how far a request may run ahead of the answers that its client has taken.
 const maxUnanswered = 512
+
+// longWaitForRoom is long enough to be worth a system call, which asks whether the client is still there.
+const longWaitForRoom = 20 * time.Millisecond
 
 // pending is one frame between its arrival and its answer. It is the upload's node.Sink.
 type pending struct {
@@ -86,6 +90,10 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	w.Header().Set("Content-Type", wire.MediaAnswers)
 	w.Header().Set("X-Accel-Buffering", "no")
 
+	if w.Header().Get(wire.SlowHeader) != "" {
+		_ = http.NewResponseController(w).Flush() // the first answer may be long in coming
+	}
+
 	s := &uploadStream{
 		api: a, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
 		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
@@ -145,9 +153,15 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 			p.settle(0, refusal)
 			break
 		}
-		// What arrived whole counts even if the client has gone, and room always comes: every upload
-		// that holds some is answered within the node's patience.
+		// Room always comes: every upload that holds some is answered within the node's patience.
 		p.admitted = admitted.Take(len(f.Content))
+		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
+		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
+		if p.admitted.Sub(p.arrived) > longWaitForRoom && guard.HasLeft(body.r.Context()) {
+			refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
+			p.Answered(0, refusal)
+			break
+		}
 		arriving.Release()
 		body.restart()
 		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
@@ -210,5 +224,8 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	b = wire.ReceiptID{Exchange: s.caller.Of, Shard: p.shard, Version: p.version, Site: s.caller.Name}.Append(append(b, `,"receipt":{"id":"`...))
 	number(`","version":`, p.version)
 	b = hex.AppendEncode(append(b, `,"digest":"`...), p.digest[:])
+	if s.api.node.Health.Slow() {
+		return append(b, `"},"slow":true}`+"\n"...)
+	}
 	return append(b, "\"}}\n"...)
 }

@@ -71,6 +71,11 @@ func NewCache(maxBytes int64) *Cache {
 // Blend returns the same labels as the function Blend. The key names the exchange and shard, and number is
 // the version's. Calls for one key take turns. Nothing that the uploads point to is kept.
 func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return c.BlendLending(key, number, shape, halfLife, uploads, fetch, func(wait func()) { wait() })
+}
+
+// BlendLending is Blend, but has lend run its wait for another call with the same key.
+func (c *Cache) BlendLending(key, number uint64, shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch, lend func(wait func())) (*Labels, error) {
 	b, err := newBlending(shape, halfLife, uploads)
 	if err != nil {
 		return nil, err
@@ -82,7 +87,9 @@ func (c *Cache) Blend(key, number uint64, shape wire.Shape, halfLife uint32, upl
 	}
 
 	s := c.use(key)
-	s.mu.Lock()
+	if !s.mu.TryLock() {
+		lend(s.mu.Lock)
+	}
 	if s.labels != nil && s.inputs == wanted {
 		defer s.mu.Unlock()
 		return s.labels, nil

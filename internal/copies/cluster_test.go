@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
@@ -76,7 +77,8 @@ func startNodes(t testing.TB, count int, dir string) []*node {
 			return dialThroughOutages(ctx, addr, n, byName[to])
 		})
 		must(t, err)
-		n.Copies = New(name, store, network, n, func() uint64 { return 1 }, log)
+		table := health.New(health.Config{Self: name, Network: network})
+		n.Copies = New(name, store, network, n, table, func() uint64 { return 1 }, log)
 		t.Cleanup(func() {
 			must(t, n.Close())
 			must(t, network.Close())

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
@@ -37,13 +38,12 @@ type Copies struct {
 	store   *payload.Store
 	network *peer.Network
 	cluster Cluster
+	health  *health.Table
 	clock   func() uint64
 	log     *slog.Logger
 
 	turn atomic.Uint32 // spreads fetches over the peers
 	lag  lag
-	// ownProgress is that of this node's store; each link has its peer's.
-	ownProgress progress
 
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching   *semaphore.Weighted
@@ -62,9 +62,9 @@ type address struct{ name, peer string }
 
 // New serves peers and starts the repair. clock is the ledger's, in milliseconds, as applied here.
 // log may be nil.
-func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, clock func() uint64, log *slog.Logger) *Copies {
+func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, table *health.Table, clock func() uint64, log *slog.Logger) *Copies {
 	c := &Copies{
-		self: self, store: store, network: network, cluster: cluster, clock: clock, log: cmp.Or(log, slog.Default()),
+		self: self, store: store, network: network, cluster: cluster, health: table, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
 		repairPace: newRepairPace(),
 	}
@@ -96,7 +96,7 @@ func (c *Copies) linkTo(member *ledger.Member) *link {
 	to := address{member.Name, member.Peer}
 	l := c.links[to]
 	if l == nil {
-		l = newLink(c.ctx, c.network, to)
+		l = newLink(c.ctx, c.network, to, c.health.Peer(to.name))
 		c.links[to] = l
 		if c.ctx.Err() == nil {
 			c.background.Go(l.run)

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/logitx/internal/health"
 )
 
 // A node is behind if it misses this many payloads that others have, and one of them for this long.
@@ -53,7 +55,7 @@ func (c *Copies) cutOff() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.quiet() <= silence {
+		if l.health.Standing() != health.Silent {
 			return false
 		}
 	}

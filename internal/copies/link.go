@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/idle"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/peer"
@@ -31,19 +31,21 @@ const (
 
 // link is this node's way to one peer: a stream of pushes that is kept connected, and connections for fetches.
 type link struct {
-	network  *peer.Network
-	to       address
-	ctx      context.Context
-	stop     context.CancelFunc
-	wake     chan struct{}
-	heard    atomic.Pointer[time.Time]
-	fetches  idle.Pool
-	progress progress
+	network *peer.Network
+	to      address
+	ctx     context.Context
+	stop    context.CancelFunc
+	wake    chan struct{}
+	fetches idle.Pool
+	health  *health.Peer
 
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int
 	unanswered map[uint64]waiter // by number, on the present connection
+	// unsound is true if the peer's last answer was that it may not be counted. offeredAt is when a push was last queued.
+	unsound   bool
+	offeredAt time.Time
 }
 
 type queued struct {
@@ -51,17 +53,12 @@ type queued struct {
 	waiter waiter
 }
 
-func newLink(ctx context.Context, network *peer.Network, to address) *link {
-	l := &link{network: network, to: to, wake: make(chan struct{}, 1), unanswered: map[uint64]waiter{}}
+func newLink(ctx context.Context, network *peer.Network, to address, entry *health.Peer) *link {
+	l := &link{network: network, to: to, health: entry, wake: make(chan struct{}, 1), unanswered: map[uint64]waiter{}}
 	l.ctx, l.stop = context.WithCancel(ctx)
-	l.hear() // a new peer has the benefit of the doubt
+	entry.Hear() // a new link has the benefit of the doubt
 	return l
 }
-
-func (l *link) hear() { l.heard.Store(new(time.Now())) }
-
-// quiet is for how long the peer has said nothing.
-func (l *link) quiet() time.Duration { return time.Since(*l.heard.Load()) }
 
 // offer queues a push, whether or not the link is connected. If there is no room, it is lost.
 func (l *link) offer(p *push, w waiter) {
@@ -71,12 +68,20 @@ func (l *link) offer(p *push, w waiter) {
 		w.tell(0, lost)
 		return
 	}
+	l.offeredAt = time.Now()
 	p.users.Add(1)
 	l.queue, l.queueBytes = append(l.queue, queued{p, w}), l.queueBytes+len(p.data)
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
+}
+
+// knownUnsound is true of a peer that may not be counted, except now and then, when a push should find out whether that is still so.
+func (l *link) knownUnsound() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.unsound && time.Since(l.offeredAt) < heartbeat
 }
 
 // prune drops stale pushes, and fetch connections that have been idle for long.
@@ -219,17 +224,17 @@ func (l *link) readAnswers(conn net.Conn) {
 		}
 		number := le.Uint64(b)
 		if number == 0 {
-			l.hear()
+			l.health.Hear()
 			continue
 		}
 		l.mu.Lock()
 		w, ok := l.unanswered[number]
 		delete(l.unanswered, number)
+		l.unsound = outcome(b[16]) == unsound
 		l.mu.Unlock()
 		if !ok {
 			return
 		}
-		l.progress.note(outcome(b[16]))
 		w.tell(le.Uint64(b[8:]), outcome(b[16]))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -55,9 +56,8 @@ const (
 	absent     = 1<<32 - 1
 	unreadable = 1<<32 - 2
 
-	heartbeat = 250 * time.Millisecond
-	// silence is how long a connection may bring nothing before it is given up. TCP alone would take minutes.
-	silence = 1500 * time.Millisecond
+	heartbeat = health.Heartbeat
+	silence   = health.SilentAfter
 )
 
 var (

@@ -136,11 +136,12 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 			written(err)
 		}
 	})
-	queued := time.Now()
-	writes.Wait()
 	if len(rest) < len(wanted) {
+		piece := c.health.Store.Begin()
+		writes.Wait()
+		piece.Done()
 		_, counted := c.cluster.Replica()
-		c.repairPace.note(time.Since(queued), counted)
+		c.repairPace.note(c.health.Busy(), counted)
 	}
 	if len(rest) > 0 {
 		return err

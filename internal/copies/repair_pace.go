@@ -1,17 +1,11 @@
 package copies
 
-import (
-	"sync"
-	"time"
-)
-
-// busyDiskAfter is longer than a disk with capacity to spare takes to sync a batch of the repair.
-const busyDiskAfter = 150 * time.Millisecond
+import "sync"
 
 // repairPace decides how many batches of the repair are under way at once.
 //
 // The store writes in order of arrival, so the repair gets the share of a saturated disk that it has of the queue.
-// Receipts may be waiting for the disk of a node that is in sync, so there the repair gives way, down to one batch.
+// Receipts may be waiting for the disk or the link of a node that is in sync, so there the repair gives way, down to one batch.
 // No receipt waits for a node that is catching up, and it repairs at full speed.
 type repairPace struct {
 	mu      sync.Mutex
@@ -43,11 +37,11 @@ func (p *repairPace) end() {
 	p.changed.Signal()
 }
 
-// note takes how long a running batch waited for its sync, and whether this node's copies count towards receipts.
-func (p *repairPace) note(waited time.Duration, counted bool) {
+// note takes whether this node's disk or link was busy as a batch ended, and whether its copies count towards receipts.
+func (p *repairPace) note(busy, counted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if counted && waited > busyDiskAfter {
+	if counted && busy {
 		p.allowed = max(p.allowed/2, 1)
 	} else {
 		p.allowed = min(p.allowed+1, repairWorkers)

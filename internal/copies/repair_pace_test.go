@@ -4,14 +4,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
-// batchesAtOnce runs batches whose syncs take so long, and then counts how many may begin together.
-func batchesAtOnce(p *repairPace, waited time.Duration, counted bool) int {
+// batchesAtOnce runs batches on a node that is busy or not, and then counts how many may begin together.
+func batchesAtOnce(p *repairPace, busy, counted bool) int {
 	for range repairWorkers {
 		p.begin()
-		p.note(waited, counted)
+		p.note(busy, counted)
 		p.end()
 	}
 	var begun atomic.Int32
@@ -36,15 +35,15 @@ func TestRepairGivesWayOnlyOnABusyDiskThatReceiptsMayNeed(t *testing.T) {
 		p := newRepairPace()
 		for _, step := range []struct {
 			name    string
-			waited  time.Duration
+			busy    bool
 			counted bool
 			want    int
 		}{
-			{"in sync, with a busy disk", 2 * busyDiskAfter, true, 1},
-			{"in sync, with capacity to spare", busyDiskAfter / 2, true, repairWorkers},
-			{"catching up, with a busy disk", 2 * busyDiskAfter, false, repairWorkers},
+			{"in sync, with a busy disk", true, true, 1},
+			{"in sync, with capacity to spare", false, true, repairWorkers},
+			{"catching up, with a busy disk", true, false, repairWorkers},
 		} {
-			if got := batchesAtOnce(p, step.waited, step.counted); got != step.want {
+			if got := batchesAtOnce(p, step.busy, step.counted); got != step.want {
 				t.Errorf("%s: %d batches at once, want %d", step.name, got, step.want)
 			}
 		}

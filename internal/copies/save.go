@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 )
@@ -31,13 +32,25 @@ type result struct {
 	outcome outcome
 }
 
-// waiter is where a result goes. The channel always has room.
+// waiter is where a result goes: to the save, whose channel always has room, and to the table of health.
 type waiter struct {
 	results chan<- result
 	holder  int
+	entry   *health.Peer
+	piece   health.Piece
 }
 
-func (w waiter) tell(replica uint64, o outcome) { w.results <- result{w.holder, replica, o} }
+func (w waiter) tell(replica uint64, o outcome) {
+	if o == lost {
+		w.piece.Lost()
+	} else {
+		w.piece.Done()
+	}
+	if o == synced {
+		w.entry.Counted()
+	}
+	w.results <- result{w.holder, replica, o}
+}
 
 // saving is the state of one Save.
 type saving struct {
@@ -134,6 +147,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 			switch {
 			case r.outcome == synced && r.replica == holder.Replica:
 				if replicas = append(replicas, r.replica); m.Covers(replicas, s.slices) {
+					c.health.Carried(bytesOf(items))
 					return replicas, nil
 				}
 			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
@@ -188,17 +202,20 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 
 // try sends the items to a holder without waiting for anything. Exactly one result follows.
 func (s *saving) try(i int) (err error) {
-	h, w, c := &s.holders[i], waiter{s.results, i}, s.Copies
+	h, c := &s.holders[i], s.Copies
+	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name)}
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
-		tell := func(err error) {
-			replica, outcome := c.outcomeOf(err)
-			c.ownProgress.note(outcome)
-			w.tell(replica, outcome)
-		}
+		w.piece = c.health.Store.Begin()
+		tell := func(err error) { w.tell(c.outcomeOf(err)) }
 		if err := c.store.TryAppend(h.items, s.stamp, tell); err != nil {
 			tell(err)
 		}
+		return nil
+	}
+	l := c.linkTo(h.Member)
+	if c.health.Limited() && l.knownUnsound() { // no receipt needs this copy, so it is left to the peer's repair
+		s.results <- result{holder: i, outcome: unsound}
 		return nil
 	}
 	if h.push == nil {
@@ -206,8 +223,16 @@ func (s *saving) try(i int) (err error) {
 			return err
 		}
 	}
-	c.linkTo(h.Member).offer(h.push, w)
+	w.piece = w.entry.Pushes.Begin()
+	l.offer(h.push, w)
 	return nil
+}
+
+func bytesOf(items []payload.Item) (bytes int) {
+	for i := range items {
+		bytes += len(items[i].Data)
+	}
+	return bytes
 }
 
 // outcomeOf is what this node says of a write to its store.
@@ -271,5 +296,5 @@ func (c *Copies) Unheard() []string {
 }
 
 func (c *Copies) hears(member *ledger.Member) bool {
-	return member.Name == c.self || c.linkTo(member).quiet() <= silence
+	return member.Name == c.self || c.linkTo(member).health.Standing() != health.Silent
 }

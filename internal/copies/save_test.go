@@ -126,7 +126,7 @@ func saveAmongHeardPeers(t *testing.T, n *node) (err error) {
 		members := n.Membership().Members
 		for i := range members {
 			if members[i].Name != n.self {
-				heardBefore[members[i].Name] = *n.linkTo(&members[i]).heard.Load()
+				heardBefore[members[i].Name] = n.linkTo(&members[i]).health.HeardAt()
 			}
 		}
 		_, err = n.save(t.Context(), newItems(1, 100))

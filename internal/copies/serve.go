@@ -38,7 +38,10 @@ func (c *Copies) servePushes(_ string, raw net.Conn) {
 		}
 		count++
 		number := count
+		c.health.Carried(bytesOf(items))
+		piece := c.health.Store.Begin()
 		answer := func(err error) {
+			piece.Done()
 			replica, outcome := c.outcomeOf(err)
 			answers.add(number, replica, outcome)
 		}
@@ -104,7 +107,9 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 			return
 		}
 		for ; len(digests) > 0; digests = digests[digestBytes:] {
+			sent := 0
 			err := c.store.View(wire.Digest(digests), func(data []byte) {
+				sent = len(data)
 				_, _ = w.Write(le.AppendUint32(w.AvailableBuffer(), uint32(len(data))))
 				_, _ = w.Write(data)
 			})
@@ -113,6 +118,10 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 			} else if errors.Is(err, payload.ErrUnreadable) {
 				_, _ = w.Write(le.AppendUint32(w.AvailableBuffer(), unreadable))
 			} else if err != nil {
+				return
+			}
+			// The peer takes a long silence for a broken connection, so what is in the buffer does not wait.
+			if c.health.Limited() && (w.Flush() != nil || c.health.GiveWay(c.ctx, sent) != nil) {
 				return
 			}
 		}

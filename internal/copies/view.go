@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
@@ -24,6 +25,11 @@ const viewPatience = 150 * time.Millisecond
 //
 // It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
 func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
+	return c.ViewLending(ctx, items, func(wait func()) { wait() }, use)
+}
+
+// ViewLending is View, but has lend run the part in which it waits for peers.
+func (c *Copies) ViewLending(ctx context.Context, items []payload.Item, lend func(wait func()), use func(i int, data []byte)) error {
 	var wanted []int
 	for i := range items {
 		if !c.viewHere(items, i, use) {
@@ -33,7 +39,8 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	if len(wanted) == 0 {
 		return nil
 	}
-	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
+	var err error
+	lend(func() { wanted, err = c.gather(ctx, items, wanted, viewPatience, use) })
 	// They may have arrived meanwhile.
 	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
@@ -45,8 +52,9 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	return nil
 }
 
+// viewHere also finds a payload that still waits for its sync, as many do on the node that is not part of the quickest majority.
 func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
-	return c.store.View(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+	return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 
 // Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
@@ -59,14 +67,22 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 	}
 	self, _ := m.Named(c.self)
 	var keepers []*ledger.Member
+	best := health.Lagging
 	for i := range m.Members {
 		member := &m.Members[i]
-		if member.Name == c.self || !member.Kept().Has(group) || c.linkTo(member).quiet() > 2*heartbeat {
+		if member.Name == c.self || !member.Kept().Has(group) {
 			continue
-		} else if m.Zoned() && member.Zone == self.Zone {
-			return member
 		}
-		keepers = append(keepers, member)
+		standing := c.linkTo(member).health.Standing()
+		switch {
+		case standing == health.Prompt && m.Zoned() && member.Zone == self.Zone:
+			return member
+		case standing < best:
+			best = standing
+			keepers = append(keepers[:0], member)
+		case standing == best:
+			keepers = append(keepers, member)
+		}
 	}
 	if len(keepers) == 0 {
 		return nil
@@ -151,23 +167,26 @@ func (c *Copies) sources(group uint32) (links []*link, all bool) {
 		return nil, false
 	}
 	members := m.Members
-	var prompt, late, others []*link
+	var prompt, lagging, late, others []*link
 	all = len(members) > 0
 	for i := range members {
 		if members[i].Name == c.self {
 			continue
 		}
-		switch l := c.linkTo(&members[i]); {
-		case l.quiet() > silence:
+		l := c.linkTo(&members[i])
+		switch standing := l.health.Standing(); {
+		case standing == health.Silent:
 			all = false
 		case !members[i].Held().Has(group):
 			others = append(others, l)
-		case l.quiet() > 2*heartbeat || !members[i].Kept().Has(group):
+		case standing == health.Quiet || !members[i].Kept().Has(group):
 			late = append(late, l)
+		case standing == health.Lagging:
+			lagging = append(lagging, l)
 		default:
 			prompt = append(prompt, l)
 		}
 	}
 	turn %= max(len(prompt), 1)
-	return slices.Concat(prompt[turn:], prompt[:turn], late, others), all
+	return slices.Concat(prompt[turn:], prompt[:turn], lagging, late, others), all
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternway/logitx/internal/diskwatch"
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/memdisk"
 	"github.com/lanternway/logitx/internal/peer"
@@ -45,6 +47,8 @@ type node struct {
 	disk    *vfs.MemFS
 	network *peer.Network
 	machine *machine
+	// stopJudging ends the health table, which a node runs beside its ledger.
+	stopJudging func()
 
 	lacking, isolated atomic.Bool
 	// trouble, if set, sees every operation on the data directory.
@@ -103,17 +107,34 @@ func (n *node) start() {
 		}
 		return nil
 	}))
+	disks := diskwatch.New(fs, "/data")
 	n.machine, err = openMachine(fs, &n.lacking)
 	c.must(err)
 	n.Ledger, err = ledger.Open(ledger.Config{
-		FS: fs, Dir: "/data/ledger", WitnessDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
+		FS: disks, Dir: "/data/ledger", WitnessDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
 		Network: n.network, Machine: n.machine, StateDamage: n.machine.damage, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
 	})
 	c.must(err)
+	n.judgeHealth(disks)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ports[n.Peer] = n.network.Addr()
+}
+
+func (n *node) judgeHealth(disks *diskwatch.Watcher) {
+	l := n.Ledger
+	table := health.New(health.Config{
+		Self: n.Name, Network: n.network, Members: l.Membership, InSync: l.InSync, Advise: l.SetSlow, Log: slog.New(slog.DiscardHandler),
+		DiskWait: func() time.Duration { return disks.Health().Waiting },
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { table.Run(ctx) })
+	n.stopJudging = func() {
+		stop()
+		running.Wait()
+	}
 }
 
 func (n *node) dial(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -148,6 +169,7 @@ func (c *holeConn) Write(p []byte) (int, error) {
 // kill ends the process. Its memory-backed witness and its unsynced writes stay.
 func (n *node) kill() {
 	if n.Ledger != nil {
+		n.stopJudging()
 		n.c.must(n.network.Close())
 		n.c.must(n.Close())
 		n.Ledger = nil

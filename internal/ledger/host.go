@@ -85,12 +85,8 @@ func (r receiver) Disconnected(name string) {
 }
 
 func (l *Ledger) tick() {
-	last := time.Now()
 	pace.Every(l.ctx, replica.TickInterval, func() {
-		missed := int(time.Since(last)/replica.TickInterval) - 1
-		last = time.Now()
 		l.step(func(r *replica.Replica) {
-			r.Stalled(missed)
 			r.Tick()
 			if r.WholeWanted() != 0 {
 				l.jobs.push(job{do: (*applier).checkWhole})

@@ -46,11 +46,17 @@ func (l *Ledger) Follows() bool { return l.summary.Load().follows }
 // Leads is cheap. It says whether this node believes that it is the leader.
 func (l *Ledger) Leads() bool { return l.summary.Load().leads }
 
+// SetSlow says whether this node is much slower than a majority, and so had better not lead.
+func (l *Ledger) SetSlow(slow bool) { l.step(func(r *replica.Replica) { r.SetSlow(slow) }) }
+
 // Replica is cheap. It returns the node's id, and whether its copies of payloads may be counted.
 func (l *Ledger) Replica() (id uint64, sound bool) {
 	s := l.summary.Load()
 	return s.replica, s.sound
 }
+
+// InSync is cheap. It says whether the node's copies of payloads may be counted.
+func (l *Ledger) InSync() bool { return l.summary.Load().sound }
 
 // Membership is cheap. It returns the one applied here, which is empty on an empty disk.
 func (l *Ledger) Membership() *Membership { return l.membership.Load() }

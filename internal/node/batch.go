@@ -191,6 +191,7 @@ func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 	for i, u := range uploads {
 		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Cohort: u.cohort, Data: u.content}, u.record
 	}
+	defer b.n.Health.Receipts.Begin().Done()
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms
 	holders, err := b.save(ctx, members, items, stampMs)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/node"
@@ -225,10 +226,14 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 	})
 	require(t, err)
 	t.Cleanup(func() { l.Close() })
-	c := copies.New(self.Name, payloads, network, watchedLedger{l, n}, func() uint64 { return m.Clock().Ms }, log)
+	table := health.New(health.Config{
+		Self: self.Name, Network: network, Members: l.Membership, InSync: l.InSync, Advise: l.SetSlow, Log: log,
+		DiskWait: func() time.Duration { return 0 },
+	})
+	c := copies.New(self.Name, payloads, network, watchedLedger{l, n}, table, func() uint64 { return m.Clock().Ms }, log)
 	t.Cleanup(func() { c.Close() })
 	n.Node = node.New(node.Parts{
-		Self: self, Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network, WallClock: time.Now, Lists: lists, Log: log,
+		Self: self, Ledger: l, Machine: m, Payloads: payloads, Copies: c, Health: table, Network: network, WallClock: time.Now, Lists: lists, Log: log,
 	})
 
 	ctx, stop := context.WithCancel(context.Background())

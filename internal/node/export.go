@@ -145,7 +145,7 @@ func (n *Node) rebuild(c Caller, cut *cut, i int) (v *exchange.Version, err erro
 
 // exact takes the labels from the same sums as a reader's, so that an auditor checks what readers are given.
 func (n *Node) exact(charter *exchange.Charter, v *exchange.Version, r *reading) (*wire.Version, error) {
-	labels, err := n.labels(charter, v, r, true)
+	labels, err := n.labels(charter, v, r, true, keepTurn)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/delegate"
 	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/pace"
@@ -43,6 +44,8 @@ type Parts struct {
 	Payloads *payload.Store
 	Copies   *copies.Copies
 	Network  *peer.Network
+	// Health is run by the node.
+	Health *health.Table
 	// MarkerPlace is where the ledger keeps its rollback marker: wire.MarkerInMemory or wire.MarkerOnDevice.
 	MarkerPlace string
 	// DiskHealth must not wait for the disk. If it is nil, the disks are taken to be well.
@@ -97,7 +100,7 @@ func New(p Parts) *Node {
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
-	n.delegates = delegate.New(p.Network, n.blendHere)
+	n.delegates = delegate.New(p.Network, func(j *delegate.Job) (*blend.Labels, error) { return n.blendHere(j, keepTurn) })
 	n.statuses = newPoll(n, statusService, func(struct{}) wire.NodeStatus { return n.OwnStatus() })
 	n.activities = newPoll(n, "activity", n.Recent.Answer)
 	return n
@@ -107,6 +110,7 @@ func New(p Parts) *Node {
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { n.watch(ctx) })
+	wg.Go(func() { n.Health.Run(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.gather(ctx) })
 	wg.Go(func() { n.inquire(ctx) })

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/copies"
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -12,7 +12,7 @@ import (
 const (
 	// blockedFor is how long a group stays blocked after a stalled save has ended. It is long enough for
 	// the next save to show whether the owners are still stalled, before any upload waits for them again.
-	blockedFor = 2 * copies.StalledAfter
+	blockedFor = 2 * health.StalledAfter
 	// maxDetachedBytes bounds the refused uploads that one group of owners is still being given. The batch
 	// that passes the bound is the last, so an upload of any size can have its turn.
 	maxDetachedBytes = 2 << 20

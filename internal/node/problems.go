@@ -58,6 +58,9 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.DiskTrouble != "" && n.State != wire.NodeStalled { // a stalled node's Why has said it already
 		add(gradeStores, "%s cannot be relied on: %s.", n.Name, n.DiskTrouble)
 	}
+	if n.Slow != "" && n.State == wire.NodeSound {
+		add(gradeStores, "%s is slow, and cannot be relied on: %s. Its sites are advised to use other nodes.", n.Name, n.Slow)
+	}
 	if n.MarkerTrouble != "" {
 		add(gradeStores, "%s has lost its rollback marker and cannot write it again (%s), so even a restart would count as a power cut.", n.Name, n.MarkerTrouble)
 	}
@@ -97,7 +100,7 @@ func movesOf(m ledger.Member) []problem {
 	return []problem{{gradeComplete, words}}
 }
 
-// A brokenLink is two working nodes, by index, of which one does not hear the other. Both may be in touch with
+// A brokenLink is two working nodes, by index, of which one does not hear the other, or only its small messages. Both may be in touch with
 // the leader, so nothing else shows that they could not carry on without it.
 type brokenLink struct{ deaf, unheard int }
 
@@ -106,12 +109,22 @@ type brokenLink struct{ deaf, unheard int }
 func (a *assessment) noteBrokenLinks() {
 	var links []brokenLink
 	for deaf, n := range a.nodes {
-		var names []string
+		var names, slowNames []string
 		for unheard, other := range a.nodes {
-			if a.grades[deaf] > gradeOut && a.grades[unheard] > gradeOut && slices.Contains(n.Unheard, other.Name) {
+			switch {
+			case a.grades[deaf] == gradeOut || a.grades[unheard] == gradeOut:
+			case slices.Contains(n.Unheard, other.Name):
 				links = append(links, brokenLink{deaf, unheard})
 				names = append(names, other.Name)
+			case n.Slow != "" || other.Slow != "": // that node is named already, and not relied on
+			case slices.Contains(n.SlowLinks, other.Name):
+				links = append(links, brokenLink{deaf, unheard})
+				slowNames = append(slowNames, other.Name)
 			}
+		}
+		if len(slowNames) > 0 {
+			a.troubles = append(a.troubles, fmt.Sprintf("Large messages between %s and %s get through late or not at all; check the speed and the MTU of the network between them.",
+				n.Name, strings.Join(slowNames, ", ")))
 		}
 		if len(names) > 0 {
 			a.troubles = append(a.troubles, fmt.Sprintf("%s does not hear from %s; check the network between them.", n.Name, strings.Join(names, ", ")))

@@ -53,6 +53,9 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		RepairLagS:      lag.Seconds(),
 		MaxRepairLagS:   maxLag.Seconds(),
 	}
+	slow, slowLinks := n.Health.Troubles()
+	own.Slow = string(slow)
+	own.SlowLinks = slowLinks
 	if l.LogRefused != nil {
 		// The disk may show free space all the same, as it does under a quota or when it has run out of inodes.
 		noteDiskHealth(&own, diskwatch.Health{Hung: true, Trouble: fmt.Sprintf("it cannot write its log (%v)", l.LogRefused)})

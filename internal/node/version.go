@@ -28,7 +28,12 @@ type Query struct {
 	// Reserve, if set, is told how large the version may be before any of it is copied, and can refuse the read.
 	// It is called under the terms of Machine.View, and not at all for a version that readers share.
 	Reserve func(shape wire.Shape, receipts int) error
+	// Lend, if set, runs the parts of the read in which it only waits: for a peer, or for another read of its shard.
+	Lend func(wait func())
 }
+
+// keepTurn is the Lend of a read that has nothing to lend.
+func keepTurn(wait func()) { wait() }
 
 // reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
 type reading struct {
@@ -45,6 +50,9 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // Version passes the version asked for to use, which must not keep it. The request must have passed the barrier.
 func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
+	if q.Lend == nil {
+		q.Lend = keepTurn
+	}
 	archive := n.Machine.Archive()
 	keeper := n.Copies.Keeper(q.Shard)
 	r := readings.Get().(*reading)
@@ -131,7 +139,7 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 	} else {
 		// The readers of a crowded shard's newest version have a follower, which leaves the blend's cache to earlier versions.
 		usesCache := past == nil || len(v.List) >= n.Lists.Followed
-		labels, err := n.labels(charter, v, r, usesCache)
+		labels, err := n.labels(charter, v, r, usesCache, q.Lend)
 		if err != nil {
 			return n.refusal(err)
 		}
@@ -198,7 +206,7 @@ func (r *reading) uploadsOf(v *exchange.Version) []blend.Upload {
 }
 
 // labels expects the version's calibrations to have been found.
-func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, usesCache bool) (*blend.Labels, error) {
+func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, usesCache bool, lend func(wait func())) (*blend.Labels, error) {
 	if v.PastWindow {
 		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
 	}
@@ -209,21 +217,26 @@ func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading
 	if keeper := n.Copies.Keeper(v.Shard); keeper != nil {
 		ctx, cancel := n.inContact()
 		defer cancel()
-		if labels, err := n.delegates.Ask(ctx, keeper.Name, keeper.Peer, &job); err == nil {
+		var labels *blend.Labels
+		var err error
+		lend(func() { labels, err = n.delegates.Ask(ctx, keeper.Name, keeper.Peer, &job) })
+		if err == nil {
 			return labels, nil
 		}
 	}
-	return n.blendHere(&job)
+	return n.blendHere(&job, lend)
 }
 
-func (n *Node) blendHere(j *delegate.Job) (*blend.Labels, error) {
+func (n *Node) blendHere(j *delegate.Job, lend func(wait func())) (*blend.Labels, error) {
 	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error {
-		return n.contents(j.Shard, digests, use)
+		ctx, cancel := n.inContact()
+		defer cancel()
+		return n.Copies.ViewLending(ctx, itemsOf(j.Shard, digests), lend, func(i int, data []byte) { use(i, data) })
 	}
 	if !j.Newest { // an old version must not displace the sums that the next reader needs
 		return blend.Blend(j.Shape(), j.HalfLife, j.Uploads, fetch)
 	}
-	return n.blends.Blend(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Uploads, fetch)
+	return n.blends.BlendLending(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Uploads, fetch, lend)
 }
 
 // contents reads payloads of one shard, from peers if need be.
@@ -235,11 +248,15 @@ func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.
 
 // contentsWithin is contents for a caller that has a deadline of its own.
 func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	return n.Copies.View(ctx, itemsOf(shard, digests), func(i int, data []byte) { use(i, data) })
+}
+
+func itemsOf(shard uint32, digests []wire.Digest) []payload.Item {
 	items := make([]payload.Item, len(digests))
 	for i, d := range digests {
 		items[i] = payload.Item{Digest: d, Group: shard}
 	}
-	return n.Copies.View(ctx, items, func(i int, data []byte) { use(i, data) })
+	return items
 }
 
 // Shards gives every shard's newest number, at one instant.

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/diskwatch"
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
@@ -167,13 +168,17 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	}
 	defer l.Close()
 	defer depositMarker(l, env)
-	c := copies.New(cfg.Name, payloads, network, l, func() uint64 { return m.Clock().Ms }, log)
+	table := health.New(health.Config{
+		Self: cfg.Name, Network: network, Members: l.Membership, InSync: l.InSync, Advise: l.SetSlow, Log: log,
+		DiskWait: func() time.Duration { return disks.Health().Waiting },
+	})
+	c := copies.New(cfg.Name, payloads, network, l, table, func() uint64 { return m.Clock().Ms }, log)
 	defer c.Close()
 	damage := &damageReport{fs: fs, dataDir: cfg.DataDir, state: store, counters: map[string]*integrity.Counters{
 		PayloadDir: &payloads.Counters, LedgerDir: l.DiskCounters(), StateDir: &store.Counters,
 	}}
 	n := node.New(node.Parts{
-		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Network: network,
+		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Health: table, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
 		Lists:      env.Lists,
 		DiskHealth: disks.Health,

@@ -7,7 +7,12 @@ type Answer struct {
 	Revision uint64   `json:"revision"`
 	Receipt  *Receipt `json:"receipt,omitempty"`
 	Refusal  *Refusal `json:"refusal,omitempty"`
+	// Slow is SlowHeader for a stream of answers, which may outlast many verdicts.
+	Slow bool `json:"slow,omitempty"`
 }
+
+// SlowHeader is on every answer of a node that is much slower than the others. It is advice to use another, and may be ignored.
+const SlowHeader = "Logitx-Slow"
 
 // Receipt says that an upload is saved, and which version first lists it.
 type Receipt struct {

@@ -64,10 +64,14 @@ type NodeStatus struct {
 	NeedsOperator bool `json:"needs_operator,omitempty"`
 	// Unheard names the members from which the node has heard nothing for about two seconds, on its link for the log or on that for payloads.
 	Unheard []string `json:"unheard,omitempty"`
-	Voter   bool     `json:"voter"`
-	Leads   bool     `json:"leads"`
-	Term    uint64   `json:"term"`
-	Applied uint64   `json:"applied"`
+	// Slow says why the node is much slower than a majority, if it has been for over a second.
+	Slow string `json:"slow,omitempty"`
+	// SlowLinks names the members that answer the node's small messages, but with which large ones get through late or not at all.
+	SlowLinks []string `json:"slow_links,omitempty"`
+	Voter     bool     `json:"voter"`
+	Leads     bool     `json:"leads"`
+	Term      uint64   `json:"term"`
+	Applied   uint64   `json:"applied"`
 
 	// Zone is empty if the cluster has none. Share is then 0, and otherwise the part of the shards that the node answers for.
 	Zone  string  `json:"zone,omitempty"`

@@ -150,7 +150,7 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, ind
 	case !enough(current): // the disk that is to go may have the last copy of a payload
 		return nil, nil
 	case !next.Votes(r.id):
-		r.handOver(r.successor(0), "this node is to leave")
+		r.handOver(r.successor(), "this node is to leave")
 		return nil, nil
 	}
 	return next, nil

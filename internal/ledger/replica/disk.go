@@ -72,9 +72,7 @@ func (d Disk) reconcile(machine Mark) (Disk, bool) {
 
 // pendingWrite holds back what may be said only once a write is durable.
 type pendingWrite struct {
-	since    int64
 	first    uint64 // of its entries, or 0
-	last     uint64 // the log's last index
 	trust    fence.Trust
 	messages []*pb.Message
 	then     func()
@@ -106,7 +104,7 @@ func (r *Replica) save(w Write) {
 func (r *Replica) enqueue(w Write, then func()) {
 	w.Replace, r.writes.replace = w.Replace || r.writes.replace, false
 	r.out.Writes = append(r.out.Writes, w)
-	pending := pendingWrite{since: r.now, last: r.log.lastIndex(), trust: w.Trust, then: then}
+	pending := pendingWrite{trust: w.Trust, then: then}
 	if len(w.Entries) > 0 {
 		pending.first = w.Entries[0].GetIndex()
 	}

@@ -45,6 +45,9 @@ func (r *Replica) awaitLeader(ticks int64) {
 			turn++
 		}
 	}
+	if r.reluctant() && r.othersCanLead() {
+		turn += int64(len(r.membership.Voters())) // after all of them
+	}
 	r.election.campaignAt = r.now + ticks + turn*staggerTicks + r.Rand.Int64N(2)
 }
 

@@ -9,41 +9,99 @@ import (
 
 // Times, in ticks.
 const (
-	// slowWriteTicks make a write slow, if a follower has finished it first.
-	slowWriteTicks = 5
 	// unfitTicks of being a worse leader than another node would be end in a handover.
 	unfitTicks = 20
-	// A stall of at least minStallTicks counts against a leader, for at most maxStallTicks: so it takes three to unseat it.
-	minStallTicks, maxStallTicks = 4, 8
+	// handoverTicks is how long a slow leader tries to bring its successor up to date before it simply steps down.
+	handoverTicks = 10
+	// undeliveredTicks in which a leader's entries reach no majority end its lead.
+	undeliveredTicks = 20
+	// restTicks is how long a node stays reluctant after giving up the lead. It bounds how often the lead can move,
+	// in case it is the lead itself that makes a node slow.
+	restTicks = 100
 )
 
-// Stalled says that the process has just missed so many ticks. A leader on a starved machine sends enough
-// heartbeats between its stalls to keep the lead, and commits next to nothing.
-func (r *Replica) Stalled(ticks int) {
-	if ticks >= minStallTicks {
-		r.leading.stalled = min(r.leading.stalled+min(ticks, maxStallTicks), 2*unfitTicks)
+// SetSlow gives the verdict of package health on this node.
+func (r *Replica) SetSlow(slow bool) {
+	r.slow = slow
+	r.drain()
+	if r.frozen == 0 && r.leads() {
+		r.offerLeadIfSlow()
 	}
 }
 
-// considerHandover passes the lead on if this node's disk is much slower than another's,
-// if it keeps being stopped, if it is still fenced, or if its state is damaged.
-func (r *Replica) considerHandover() {
-	if l := &r.leading; l.stalled >= unfitTicks {
-		if to := r.successor(0); to != raft.None {
-			l.stalled = 0
-			r.handOver(to, "this node keeps being stopped")
-			return
+// reluctant is true of a node that would rather not lead. It still does if no other can.
+func (r *Replica) reluctant() bool { return r.slow || r.now < r.restUntil }
+
+// othersCanLead says whether the other voters could elect one of themselves that is not reluctant.
+func (r *Replica) othersCanLead() bool {
+	voters := r.membership.Voters()
+	able, willing := 0, false
+	for _, name := range voters {
+		if name == r.Self.Name {
+			continue
+		}
+		if report, ok := r.recent(name); ok && report.Trust >= fence.Voting {
+			able++
+			willing = willing || !report.Reluctant
 		}
 	}
-	r.leading.stalled = max(r.leading.stalled-1, 0)
+	return willing && 2*able > len(voters)
+}
+
+// whyStepDown is empty unless this leader is of no use to the cluster, although a majority answers its heartbeats.
+func (r *Replica) whyStepDown() string {
+	l := &r.leading
+	switch {
+	case r.now-l.progressAt >= undeliveredTicks && !r.deliversToMajority() && r.othersCanLead():
+		return "its entries do not reach a majority"
+	case r.slow && l.offeredAt != 0 && r.now-l.offeredAt >= handoverTicks && r.othersCanLead():
+		return "this node is slow, and could not hand over"
+	}
+	return ""
+}
+
+// deliversToMajority tells a leader that waits for its followers' disks, as any other would, from one whose entries
+// are lost on the way. A follower reports the end of its log before it has synced it.
+func (r *Replica) deliversToMajority() bool {
+	voters, reached := 0, 0
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !r.membership.Votes(id) {
+			return
+		}
+		voters++
+		if id == r.id {
+			reached++
+			return
+		}
+		p := r.peer(r.nameOf(id))
+		hasUncommitted := p.Last.Term == r.term() && p.Last.Index > r.log.commit
+		catchesUp := r.now-p.grewAt < undeliveredTicks || progress.State == tracker.StateSnapshot
+		if hasUncommitted || catchesUp {
+			reached++
+		}
+	})
+	return 2*reached > voters
+}
+
+// offerLeadIfSlow starts a handover, and tries again after a rest if this node leads even then.
+func (r *Replica) offerLeadIfSlow() {
+	l := &r.leading
+	if !r.slow || l.offeredAt != 0 && r.now-l.offeredAt < restTicks || !r.othersCanLead() {
+		return
+	}
+	l.offeredAt = r.now
+	r.restUntil = r.now + restTicks
+	r.handOver(r.willingSuccessor(), "this node is slow")
+}
+
+// considerHandover passes the lead on if this node is still fenced or behind, or if its state is damaged.
+func (r *Replica) considerHandover() {
 	var to uint64
 	why := "this node has not caught up"
 	if r.fence.Trust() != fence.Sound || r.behind() {
-		to = r.successor(0)
+		to = r.successor()
 	} else if r.machine.damaged {
-		to, why = r.successor(0), "this node's state is damaged"
-	} else if w := r.writes.pending; len(w) > 0 && r.now-w[0].since >= slowWriteTicks {
-		to, why = r.successor(w[len(w)/2].last), "this node's disk is slow"
+		to, why = r.successor(), "this node's state is damaged"
 	}
 	if l := &r.leading; to == raft.None {
 		l.unfit = max(l.unfit-1, 0)
@@ -53,15 +111,27 @@ func (r *Replica) considerHandover() {
 	}
 }
 
-// successor is the sound voter with the longest durable log, if that reaches index.
-func (r *Replica) successor(index uint64) uint64 {
-	var best uint64
+// successor is the sound voter with the longest durable log, and if possible one that is not reluctant.
+func (r *Replica) successor() uint64 {
+	if willing := r.willingSuccessor(); willing != raft.None {
+		return willing
+	}
+	return r.bestFollower(func(Report) bool { return true })
+}
+
+func (r *Replica) willingSuccessor() uint64 {
+	return r.bestFollower(func(report Report) bool { return !report.Reluctant })
+}
+
+func (r *Replica) bestFollower(suits func(Report) bool) (best uint64) {
+	var longest uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == r.id || p.IsLearner || p.Match < index || p.State != tracker.StateReplicate {
+		if id == r.id || p.IsLearner || p.Match < longest || p.State != tracker.StateReplicate {
 			return
 		}
-		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready && !report.StateDamaged {
-			best, index = id, p.Match
+		if report, ok := r.recent(r.nameOf(id)); ok && report.Ready && !report.StateDamaged && suits(report) {
+			best = id
+			longest = p.Match
 		}
 	})
 	return best

@@ -11,8 +11,8 @@ type leading struct {
 	progressAt int64
 	// unfit rises while a handover is called for, and falls while not.
 	unfit int
-	// stalled is the ticks that it has lately missed, less those that it has had.
-	stalled int
+	// offeredAt is when it last offered the lead because it was slow, or 0.
+	offeredAt int64
 	// beating is set while the heartbeats that time calls for go out.
 	beating bool
 }
@@ -24,6 +24,12 @@ func (r *Replica) tickLeader() {
 		r.stepDown()
 		return
 	}
+	if why := r.whyStepDown(); why != "" {
+		r.Log.Warn("giving up the lead: " + why)
+		r.restUntil = r.now + restTicks
+		r.stepDown()
+		return
+	}
 	r.leading.beating = true
 	r.raft.Tick()
 	r.drain()
@@ -31,6 +37,7 @@ func (r *Replica) tickLeader() {
 	if r.log.commit == r.log.lastIndex() {
 		r.leading.progressAt = r.now
 	}
+	r.offerLeadIfSlow()
 	if !r.established() {
 		return
 	}

@@ -64,6 +64,9 @@ type Replica struct {
 	peers             map[string]*peer
 	// stranded is set when this node has entries that an override gave up, and that may have been committed.
 	stranded bool
+	// slow is the host's verdict on this node. It, and the time until restUntil, make the node reluctant to lead.
+	slow      bool
+	restUntil int64
 
 	machine   machineProgress
 	election  election

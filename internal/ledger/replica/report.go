@@ -22,6 +22,8 @@ type Report struct {
 	Membership *roster.Membership `json:",omitempty"`
 	// Ready says that the sender answers clients.
 	Ready bool `json:",omitzero"`
+	// Reluctant says that the sender would rather not lead.
+	Reluctant bool `json:",omitzero"`
 	// StateDamaged says that the sender cannot give a snapshot.
 	StateDamaged bool `json:",omitzero"`
 	// Whole is an index up to which the sender missed no payload when it last looked. It rises only while none is missing.
@@ -67,6 +69,8 @@ type peer struct {
 	heardAt int64
 	// ackedAt is when it last answered this leader's heartbeat.
 	ackedAt int64
+	// grewAt is when it last reported a new end of its log.
+	grewAt int64
 	// hungUp is set from the closing of its connection until its next report.
 	hungUp bool
 	// askedAt is when its request was first heard.
@@ -115,6 +119,7 @@ func (r *Replica) report() Report {
 		Process:  r.process,
 		Check:    r.latestCheck(),
 
+		Reluctant:    r.reluctant(),
 		StateDamaged: r.machine.damaged,
 	}
 }
@@ -185,6 +190,9 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 	p := r.peer(from.Name)
 	if report.Request != nil && (p.Request == nil || p.Request.ID != report.Request.ID) {
 		p.askedAt = r.now
+	}
+	if report.Last != p.Last {
+		p.grewAt = r.now
 	}
 	p.Report, p.heardAt, p.hungUp = *report, r.now, false
 	r.hearDeposit(from.Name, report)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
 func TestFailover(t *testing.T) {
@@ -88,7 +90,7 @@ func TestNoElectionWithoutAFault(t *testing.T) {
 func TestALeaderThatKeepsBeingStoppedHandsOver(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		stall := func(ticks int) {
-			leader.process.do(func() { leader.process.replica.Stalled(ticks) })
+			leader.process.do(func() { leader.process.judge(time.Duration(ticks) * replica.TickInterval) })
 			w.run(60 * ms)
 		}
 		stall(100)

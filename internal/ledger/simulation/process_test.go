@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
@@ -21,6 +22,8 @@ type process struct {
 	mustHold uint64
 
 	writes, syncing []replica.Write
+	syncBegan       time.Duration
+	health          health.Judge
 	// mark is where the machine stands, in memory.
 	mark      replica.Mark
 	appliesAt time.Duration
@@ -59,6 +62,7 @@ func (p *process) resume() {
 }
 
 func (p *process) tick() {
+	p.judge(0)
 	p.replica.Tick()
 	if index := p.replica.WholeWanted(); index != 0 && p.whole(index) {
 		p.replica.Whole(index)
@@ -70,6 +74,9 @@ func (p *process) tick() {
 func (p *process) carryOut(out replica.Output) {
 	w := p.w
 	for _, e := range out.Messages {
+		if len(e.Raft.GetEntries()) > 0 && e.Bulk() && w.way(p.node, w.at(e.To)).losesEntries {
+			continue
+		}
 		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) { to.replica.Receive(p.Address(), e.Message) })
 	}
 	p.writes = append(p.writes, out.Writes...)
@@ -114,6 +121,7 @@ func (p *process) sync() {
 		return
 	}
 	p.syncing, p.writes = p.writes, nil
+	p.syncBegan = p.w.now
 	n := len(p.syncing)
 	if p.w.sabotage == noSync {
 		p.after(0, func() { p.replica.Saved(n) })

@@ -54,6 +54,8 @@ type world struct {
 // way is one direction between two nodes.
 type way struct {
 	cuts int
+	// losesEntries drops the messages that carry entries, as a path does that loses large packets.
+	losesEntries bool
 	// resets counts the times that everything under way was dropped, as when both ends of a connection die.
 	resets int
 	// clear is when the last ordered message arrives. Nothing arrives before clogged.

@@ -1,0 +1,212 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A node is slow only if it is slowFactor times worse than what a majority achieves. So when all are busy, none is.
+	slowFactor = 4
+	// Below these, a delay and a disk's wait cost clients nothing that they would notice.
+	leastSlowDelay = 20 * time.Millisecond
+	leastSlowDisk  = 200 * time.Millisecond
+
+	// Evidence is time. It rises in each round in which a measurement is over its limit, and falls in the others.
+	// A slow link or processor holds up every receipt of a leader, so little of it is needed. A slow disk holds up none.
+	enoughForDelay = 360 * time.Millisecond
+	enoughForDisk  = time.Second
+	// mostEvidence is how long a verdict outlasts its cause.
+	mostEvidence = time.Second
+	// mostPerRound keeps one pause of the process from being enough, however long it was.
+	mostPerRound = 175 * time.Millisecond
+
+	// unknown stands for the measurement of a peer that does not answer.
+	unknown = time.Duration(math.MaxInt64 / (2 * slowFactor))
+)
+
+// A Cause completes the sentence "node2 is slow: ...".
+type Cause string
+
+// The causes.
+const (
+	SlowProcessor Cause = "it is short of processor time"
+	SlowLink      Cause = "its messages to the other nodes get through late"
+	LargeLost     Cause = "small messages to the other nodes get through, but large ones do so late or not at all, as on a very narrow link or a path with too small an MTU"
+	SlowDisk      Cause = "its disk takes much longer than those of the other nodes"
+)
+
+// Averages are a node's moving means, which its peers compare with their own.
+type Averages struct {
+	// Delay is how late the node is in hearing from a majority, its own wait for a processor included.
+	Delay time.Duration
+	// Disk is the age of its oldest unfinished write or sync.
+	Disk time.Duration
+}
+
+// Sample is what a node has measured in one round.
+type Sample struct {
+	// Elapsed is the time since the last round. What exceeds RoundEvery was spent waiting for a processor.
+	Elapsed time.Duration
+	Disk    time.Duration
+	// Links has an entry for every other member.
+	Links []Link
+}
+
+// Link is what is known of one peer and of the way to it.
+type Link struct {
+	// Answers is false of a peer that is dead or cut off. The rest then says nothing.
+	Answers bool
+	Theirs  Averages
+
+	theirs row
+	stores bool
+	// small and large are how much longer such probes take than the distance explains.
+	small, large time.Duration
+	// backlog is how much longer pushes take than a small probe.
+	backlog time.Duration
+}
+
+// averages are unknown for a peer that is not in sync. So a node that every receipt needs is never slow: its clients
+// would gain nothing by leaving, and would send their uploads twice.
+func (l Link) averages() Averages {
+	if l.theirs.OutOfSync {
+		return Averages{Delay: unknown, Disk: unknown}
+	}
+	return l.Theirs
+}
+
+// Judge decides whether a node is slow. It has no clock and does no I/O. The zero value is ready.
+type Judge struct {
+	averages Averages
+	// delayLimit is that of the last round.
+	delayLimit                  time.Duration
+	delayEvidence, diskEvidence time.Duration
+	why                         Cause
+}
+
+// Averages are those of the samples so far.
+func (j *Judge) Averages() Averages { return j.averages }
+
+// Round takes a sample, and returns why the node is slow, or "".
+func (j *Judge) Round(s Sample) Cause {
+	delay, cause := s.delay()
+	if delay == unknown {
+		// A node that is cut off learns nothing about its speed, and comes back with no verdict against it.
+		*j = Judge{}
+		return ""
+	}
+	const delayRounds, diskRounds = 4, 8
+	j.averages.Delay += (min(delay, time.Second) - j.averages.Delay) / delayRounds
+	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
+
+	usualDelay := s.ofMajority(j.averages.Delay, func(l Link) time.Duration { return l.averages().Delay })
+	usualDisk := s.ofMajority(j.averages.Disk, func(l Link) time.Duration { return l.averages().Disk })
+	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay)
+	diskLimit := max(leastSlowDisk, slowFactor*usualDisk)
+
+	// A node's delay falls once its clients have left, and would rise again when they came back. But its peers go on sending
+	// it every payload, and that is the test which it must pass first.
+	backlog := s.ofMajority(0, func(l Link) time.Duration { return l.theirs.Backlog })
+	stillBehind := j.why != "" && backlog > lateAfter
+	j.delayEvidence = weigh(j.delayEvidence, delay > j.delayLimit || stillBehind, s.Elapsed)
+	j.diskEvidence = weigh(j.diskEvidence, j.averages.Disk > diskLimit, s.Elapsed)
+	switch {
+	case j.delayEvidence == 0 && j.diskEvidence == 0:
+		j.why = ""
+	case j.why != "":
+	case j.delayEvidence >= enoughForDelay:
+		j.why = cause
+		j.delayEvidence = mostEvidence
+	case j.diskEvidence >= enoughForDisk:
+		j.why = SlowDisk
+	}
+	return j.why
+}
+
+func weigh(evidence time.Duration, overLimit bool, elapsed time.Duration) time.Duration {
+	step := min(elapsed, mostPerRound)
+	if overLimit {
+		return min(evidence+step, mostEvidence)
+	}
+	return max(evidence-step, 0)
+}
+
+// delay is the worst of the three ways in which a node can be late in hearing from a majority.
+func (s Sample) delay() (time.Duration, Cause) {
+	processor := s.processorDelay()
+	small := s.linkDelay()
+	large := s.largeDelay()
+	worst := max(processor, small, large)
+	// A process that is not running is late for its probes too, so the earlier cause is preferred unless it is much smaller.
+	switch {
+	case processor >= worst/slowFactor:
+		return worst, SlowProcessor
+	case small >= min(worst/slowFactor, leastSlowDelay):
+		return worst, SlowLink
+	}
+	return worst, LargeLost
+}
+
+func (s Sample) processorDelay() time.Duration { return max(s.Elapsed-RoundEvery, 0) }
+
+func (s Sample) linkDelay() time.Duration {
+	return s.ofMajority(0, func(l Link) time.Duration { return l.small })
+}
+
+func (s Sample) largeDelay() time.Duration {
+	return s.ofMajority(0, func(l Link) time.Duration { return l.large })
+}
+
+// ofMajority is the least value that a majority of the members achieve, given this node's own.
+func (s Sample) ofMajority(own time.Duration, of func(Link) time.Duration) time.Duration {
+	values := []time.Duration{own}
+	for _, l := range s.Links {
+		if l.Answers {
+			values = append(values, of(l))
+		} else {
+			values = append(values, unknown)
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// linkIsSlow is true of a link that could not carry the cluster's payloads, whether or not this node's others can.
+func (j *Judge) linkIsSlow(l Link) bool {
+	// A large probe takes this long, there and back, at about 3 Mbit/s.
+	const narrow = 50 * time.Millisecond
+	return l.Answers && l.large > max(narrow, j.delayLimit)
+}
+
+// holdsUpReceipts says whether this node's payloads queue on links that a majority needs, and not at the disks behind them.
+func (s Sample) holdsUpReceipts() bool {
+	good, narrow := 1, 0
+	for _, l := range s.Links {
+		switch {
+		case !l.Answers:
+		case l.backlog > max(lateAfter/2, slowFactor*l.theirs.Store):
+			narrow++
+		case l.stores:
+			good++
+		}
+	}
+	return narrow > 0 && 2*good <= len(s.Links)+1
+}
+
+// congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part
+// may be at this end. Giving way would help neither against a slow disk, nor at the wrong end of a link.
+func (s Sample) congestion(own row) (congested, atThisEnd bool) {
+	// The log has no backlog that could be seen here, but it queues wherever the probes do.
+	delay := max(s.linkDelay(), s.largeDelay())
+	probesQueue := delay != unknown && delay > leastSlowDelay+s.processorDelay()
+	congested = own.HeldUp || own.ReceiptsLate && probesQueue
+	for _, l := range s.Links {
+		waitsForThisNode := l.theirs.HeldUp && l.theirs.Backlog > lateAfter/2
+		if l.Answers && (waitsForThisNode || l.theirs.ReceiptsLate && probesQueue) {
+			congested = true
+		}
+	}
+	return congested, congested && delay > leastSlowDelay/2
+}

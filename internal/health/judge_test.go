@@ -1,0 +1,123 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// beside is a sample with a peer for each delay. Both ends of a link see the same delay, and the peers are well among themselves.
+func beside(delays ...time.Duration) Sample {
+	s := Sample{Elapsed: RoundEvery}
+	for _, delay := range delays {
+		s.Links = append(s.Links, Link{Answers: true, small: delay, stores: true})
+	}
+	return s
+}
+
+func changed(s Sample, change func(s *Sample)) Sample {
+	change(&s)
+	return s
+}
+
+func forEachLink(s Sample, change func(l *Link)) Sample {
+	for i := range s.Links {
+		change(&s.Links[i])
+	}
+	return s
+}
+
+// after gives the judge the same sample for so long.
+func after(j *Judge, s Sample, length time.Duration) (why Cause) {
+	for ; length > 0; length -= s.Elapsed {
+		why = j.Round(s)
+	}
+	return why
+}
+
+func TestWhoIsSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		sample Sample
+		want   Cause
+	}{
+		"a well node":                 {beside(ms, ms), ""},
+		"its own link":                {beside(80*ms, 80*ms), SlowLink},
+		"beside a slow peer":          {beside(ms, 80*ms), ""},
+		"beside two slow of five":     {beside(ms, ms, 80*ms, 80*ms), ""},
+		"one of two slow among five":  {changed(beside(80*ms, 80*ms, 80*ms, 160*ms), func(s *Sample) { s.Links[3].Theirs.Delay = 80 * ms }), SlowLink},
+		"its processor":               {changed(beside(ms, ms), func(s *Sample) { s.Elapsed += 50 * ms }), SlowProcessor},
+		"its disk":                    {changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), SlowDisk},
+		"its large packets":           {forEachLink(beside(ms, ms), func(l *Link) { l.large = time.Second }), LargeLost},
+		"all are overloaded":          {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Delay = 40 * ms }), ""},
+		"all disks are busy":          {forEachLink(changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), func(l *Link) { l.Theirs.Disk = 200 * ms }), ""},
+		"it only lags with payloads":  {forEachLink(beside(ms, ms), func(l *Link) { l.theirs.Backlog = time.Second }), ""},
+		"needed beside a dead node":   {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].Answers = false }), ""},
+		"needed while one catches up": {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = true }), ""},
+		"cut off":                     {forEachLink(beside(time.Hour, time.Hour), func(l *Link) { l.Answers = false }), ""},
+	} {
+		if got := after(new(Judge), test.sample, 2*time.Second); got != test.want {
+			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
+func TestOnePauseIsNoVerdict(t *testing.T) {
+	var j Judge
+	pause := changed(beside(ms, ms), func(s *Sample) { s.Elapsed = 2 * time.Second })
+	probesThatSpannedIt := beside(2*time.Second, 2*time.Second)
+	for range 10 {
+		if j.Round(pause) != "" || j.Round(probesThatSpannedIt) != "" || after(&j, beside(ms, ms), time.Second) != "" {
+			t.Fatal("the node is slow")
+		}
+	}
+}
+
+func TestAVerdictStandsUntilTheNodeKeepsUpWithPayloads(t *testing.T) {
+	var j Judge
+	if after(&j, beside(80*ms, 80*ms), 400*ms) == "" {
+		t.Fatal("the verdict is late")
+	}
+	clientsHaveLeft := forEachLink(beside(ms, ms), func(l *Link) { l.theirs.Backlog = time.Second })
+	if after(&j, clientsHaveLeft, time.Minute) == "" {
+		t.Error("the node called its clients back while it could not take the payloads")
+	}
+	if after(&j, beside(ms, ms), mostEvidence) != "" {
+		t.Error("the verdict outlasted the fault")
+	}
+}
+
+func TestWhenALinkIsCongested(t *testing.T) {
+	late, heldUp := row{ReceiptsLate: true}, row{ReceiptsLate: true, HeldUp: true}
+	for name, test := range map[string]struct {
+		own                  row
+		sample               Sample
+		congested, atThisEnd bool
+	}{
+		"probes queue, but receipts are in time": {row{}, beside(80*ms, 80*ms), false, false},
+		"receipts wait for slow disks":           {late, beside(ms, ms), false, false},
+		"receipts and probes queue":              {late, beside(80*ms, 80*ms), true, true},
+		"a peer's receipts and probes queue":     {row{}, changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].theirs = late }), true, true},
+		"the narrow end is the peer's":           {heldUp, beside(ms, 80*ms), true, false},
+		"the process is what is late":            {late, changed(beside(80*ms, 80*ms), func(s *Sample) { s.Elapsed += 80 * ms }), false, false},
+	} {
+		if congested, atThisEnd := test.sample.congestion(test.own); congested != test.congested || atThisEnd != test.atThisEnd {
+			t.Errorf("%s: congested is %t, and at this end %t", name, congested, atThisEnd)
+		}
+	}
+}
+
+func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
+	s := changed(beside(ms, ms), func(s *Sample) { s.Links[0].backlog = time.Second })
+	if s.holdsUpReceipts() {
+		t.Error("the other peer makes a majority")
+	}
+	s.Links[1].Answers = false
+	if !s.holdsUpReceipts() {
+		t.Error("the other peer is dead")
+	}
+	s.Links[0].theirs.Store = time.Second
+	if s.holdsUpReceipts() {
+		t.Error("the queue is at the peer's disk")
+	}
+}

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/health"
+)
+
+// judge gives the real judge of health a round, in which the process has been kept waiting for so long.
+// Links take no time here, and it sees its peers' averages without asking.
+func (p *process) judge(kept time.Duration) {
+	sample := health.Sample{Elapsed: health.RoundEvery + kept}
+	if len(p.syncing) > 0 {
+		sample.Disk = p.w.now - p.syncBegan
+	}
+	for _, n := range p.w.nodes {
+		if other := n.process; other == nil {
+			sample.Links = append(sample.Links, health.Link{})
+		} else if other != p {
+			sample.Links = append(sample.Links, health.Link{Answers: true, Theirs: other.health.Averages()})
+		}
+	}
+	p.replica.SetSlow(p.health.Round(sample) != "")
+}
+
+// The judge of health sees nothing here, so it is the lack of commits alone that must end the lead.
+func TestALeaderWhoseEntriesAreLostGivesUpTheLeadForGood(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		eachSeed(t, size, 20*ms, func(w *world, leader *node, others []*node) {
+			for _, other := range others {
+				w.way(leader, other).losesEntries = true
+			}
+			w.awaitAnswers(3*time.Second, others...)
+			if w.runUntil(20*time.Second, leader.process.replica.Leads) {
+				w.fail("half-deaf", "the node took the lead back")
+			}
+			w.awaitAnswers(time.Second, others...)
+		})
+	}
+}
+
+func TestALeaderThatWaitsForItsFollowersDisksKeepsTheLead(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		others[0].syncTime, others[1].syncTime = 2*time.Second, 2*time.Second
+		if w.runUntil(20*time.Second, func() bool { return !leader.process.replica.Leads() }) {
+			w.fail("slow", "the lead moved, although any leader would have waited for one of those disks")
+		}
+	})
+}
