@@ -43,6 +43,8 @@ type Client struct {
 	layout      atomic.Pointer[layout]
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
+	slowUntil   []atomic.Pointer[time.Time] // by node: nil, or until when its word that it is slow is believed
+	readTime    readTime
 
 	calibrations calibrationCache
 }
@@ -68,6 +70,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 		credentials: credentials, patience: cmp.Or(options.Patience, time.Second),
 		tls: tlsConfig.Clone(), tickets: make([]ticket, len(credentials.Addresses)),
 		dial: options.Dial, shunned: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
+		slowUntil: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -104,9 +107,12 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // ExchangePath is the start of an exchange's routes.
 func ExchangePath(exchange string) string { return "/v1/exchanges/" + url.PathEscape(exchange) }
 
+// nodeKey is where a request's context has the number of its node.
+type nodeKey struct{}
+
 // NewRequest prepares a request to one node, with the token.
 func (c *Client) NewRequest(ctx context.Context, node int, method, path string, body io.Reader) (*http.Request, error) {
-	r, err := http.NewRequestWithContext(ctx, method, c.credentials.Addresses[node]+path, body)
+	r, err := http.NewRequestWithContext(context.WithValue(ctx, nodeKey{}, node), method, c.credentials.Addresses[node]+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +123,9 @@ func (c *Client) NewRequest(ctx context.Context, node int, method, path string, 
 // Send sends a request once. Any answer but a success or 304 is an error: a *wire.Refusal, if a node gave it.
 func (c *Client) Send(r *http.Request) (*http.Response, error) {
 	resp, err := c.http.Do(r)
+	if node, known := r.Context().Value(nodeKey{}).(int); known && err == nil {
+		c.noteAdvice(node, resp.Header)
+	}
 	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
 		return resp, err
 	}

@@ -23,6 +23,8 @@ type fakeCluster struct {
 	// onFrame may refuse a frame before it counts; afterFrame runs between its counting and its answer.
 	onFrame    func(node int, f wire.Frame) *wire.Refusal
 	afterFrame func(node int, f wire.Frame, r *http.Request)
+	// saysSlow gives a node's advice.
+	saysSlow func(node int) bool
 	// hangsUp may close the connection in place of a counted frame's answer.
 	hangsUp func(f wire.Frame) bool
 
@@ -63,6 +65,10 @@ func (c *fakeCluster) serve(node int, w http.ResponseWriter, r *http.Request) {
 	} else {
 		_ = json.NewDecoder(r.Body).Decode(&question)
 	}
+	saysSlow := func() bool { return c.saysSlow != nil && c.saysSlow(node) }
+	if saysSlow() {
+		w.Header().Set(wire.SlowHeader, "true")
+	}
 	if c.onRequest != nil {
 		if refusal := c.onRequest(node, r); refusal != nil {
 			w.WriteHeader(refusal.Status)
@@ -94,7 +100,7 @@ func (c *fakeCluster) serve(node int, w http.ResponseWriter, r *http.Request) {
 		if refusal == nil && c.onFrame != nil {
 			refusal = c.onFrame(node, f)
 		}
-		a := wire.Answer{Index: index, Shard: f.Shard, Revision: f.Revision, Refusal: refusal}
+		a := wire.Answer{Index: index, Shard: f.Shard, Revision: f.Revision, Refusal: refusal, Slow: saysSlow()}
 		if refusal == nil {
 			if a.Receipt = c.accept(f); c.afterFrame != nil {
 				c.afterFrame(node, f, r)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -71,6 +72,7 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		return nil, err
 	}
 	r.Header.Set("Accept", wire.MediaVersion)
+	began := time.Now()
 	resp, err := c.Send(r)
 	if err != nil {
 		return nil, err
@@ -80,6 +82,7 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 	if _, err := buf.ReadFrom(resp.Body); err != nil {
 		return nil, err
 	}
+	c.readTime.note(time.Since(began))
 	v, err := wire.ParseVersion(buf.Bytes())
 	if err != nil {
 		return nil, garbled("%s: %v", path, err)

@@ -62,6 +62,7 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 		notBefore = make([]time.Time, c.Nodes())
 		failed    = &NoAnswer{c.credentials.Addresses, make([]error, c.Nodes())}
 		next      int
+		tried     int
 		moveOn    time.Time
 	)
 	copy(notBefore, route.notBefore)
@@ -92,15 +93,15 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 					c.shunned[n].Store(c.shunEnd())
 				}
 			}
-			running[node], next, moveOn = true, turn+1, time.Now().Add(route.patience)
+			running[node], next, moveOn = true, turn+1, time.Now().Add(route.waitAfterTry(tried))
+			tried++
 			tries.Go(func() {
 				value, err := try(ctx, node)
 				outcomes <- outcome{node, value, err}
 			})
 		case o := <-outcomes:
 			if o.err == nil || wire.IsFinal(o.err) {
-				c.preferred.Store(int32(o.node))
-				c.shunned[o.node].Store(nil)
+				c.noteAnswer(o.node)
 				return o.value, o.err
 			}
 			if ctx.Err() != nil {
@@ -118,6 +119,16 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			}
 		}
 	}
+}
+
+// noteAnswer makes a node the first to be asked next time, unless it has said that it is slow.
+func (c *Client) noteAnswer(node int) {
+	if c.saidSlow(node) {
+		c.shunned[node].Store(c.shunEnd())
+		return
+	}
+	c.preferred.Store(int32(node))
+	c.shunned[node].Store(nil)
 }
 
 var atOnce = func() chan time.Time {

@@ -9,15 +9,25 @@ import (
 type Route struct {
 	nodes    []int
 	patience time.Duration
+	// firstWaits replace the patience after each of the first few tries.
+	firstWaits []time.Duration
 	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	notBefore []time.Time
+}
+
+// waitAfterTry is how long the try with this index has before the next node is asked too.
+func (r Route) waitAfterTry(index int) time.Duration {
+	if index < len(r.firstWaits) {
+		return r.firstWaits[index]
+	}
+	return r.patience
 }
 
 // NoNode stands for no node at all.
 const NoNode = -1
 
 // Route goes through the nodes in turn from first, leaving out except unless it is the only one.
-// Nodes that have lately failed come last, so that only one call in a while pays for finding a node still silent.
+// Nodes that have lately failed, or said that they are slow, come last, so that only one call in a while pays for finding them still so.
 func (c *Client) Route(first, except int) Route { return c.route(nil, first, except) }
 
 // route is Route with some nodes put before the rest.

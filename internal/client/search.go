@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -69,6 +71,15 @@ func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
 	return n, nil
 }
 
+// abort ends a stream. What the kernel has not sent yet is dropped, since it is about to go to another node,
+// and would only crowd the site's link and that of the node which it has left.
+func (n *conn) abort() {
+	if socket, ok := n.raw.(interface{ SetLinger(seconds int) error }); ok {
+		_ = socket.SetLinger(0) // failing that, it is sent in vain
+	}
+	_ = n.raw.Close()
+}
+
 // discard closes a connection that will carry no stream.
 func (n *conn) discard() {
 	_ = n.raw.Close() // nothing more is wanted of it
@@ -92,6 +103,7 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 	if err != nil {
 		return err
 	}
+	c.noteAdvice(n.node, resp.Header)
 	if resp.StatusCode != http.StatusOK {
 		return refusalIn(resp, n.host)
 	}
@@ -104,31 +116,60 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 }
 
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
-// Those that hold the same shards come before those that would have to pass every upload on.
+// Those that hold the same shards come before those that would have to pass every upload on, and slow ones come last.
 func (u *Uploader) route(first, lookups int) Route {
 	r := Route{nodes: []int{first}, notBefore: u.notBefore}
-	var spares []int
+	var spares, slow []int
 	for _, i := range rand.Perm(len(u.spares)) {
 		spares = append(spares, u.spares[i])
 	}
 	for _, node := range append(spares, rand.Perm(u.c.Nodes())...) {
-		if !slices.Contains(r.nodes, node) {
+		switch {
+		case slices.Contains(r.nodes, node) || slices.Contains(slow, node):
+		case u.c.saidSlow(node):
+			slow = append(slow, node)
+		default:
 			r.nodes = append(r.nodes, node)
 		}
 	}
+	r.nodes = append(r.nodes, slow...)
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
 	if r.patience = u.askingTime(lookups); lookups == 0 {
 		r.patience += silence
 	}
+	if u.Path.isLong() {
+		r.firstWaits = u.overlappingTries(lookups)
+	}
 	return r
 }
 
+// overlappingTries is for a path on which each try takes seconds, so that waiting out even one would use up the 3 s.
+// All tries cross the same link, so a node that is well still answers before one that was asked a moment later.
+func (u *Uploader) overlappingTries(lookups int) (waits []time.Duration) {
+	headStart := nodeTime + u.Path.Time(handshakeBytes)
+	waits = []time.Duration{headStart}
+	if lookups == 0 {
+		waits[0] = silence + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
+	}
+	if twoMayFail := u.c.Nodes() >= 5; twoMayFail {
+		waits = append(waits, headStart)
+	}
+	return waits
+}
+
+const (
+	handshakeBytes = 4 << 10
+	// nodeTime is how long a node that is well may take over a handshake and a question.
+	nodeTime = 300 * time.Millisecond
+)
+
 // askingTime is how long a node that is well may take to connect and answer so many lookups.
 func (u *Uploader) askingTime(lookups int) time.Duration {
-	const handshakeBytes = 4 << 10
-	return 300*time.Millisecond + 4*u.Path.RTT + u.Path.Time(handshakeBytes+lookups*answerBytes+2*u.FrameBytes)
+	return nodeTime + 4*u.Path.RTT + u.Path.Time(handshakeBytes+lookups*answerBytes+2*u.FrameBytes)
 }
+
+var errSlow = errors.New("the node says that it is slow")
 
 // search connects to the first node on a route that can say what became of the doubtful uploads.
 // So nothing is sent twice while the whole cluster is stalled, nor to a node that would only refuse it.
@@ -142,7 +183,13 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 		return nil, err
 	}
 	conns := make([]*conn, u.c.Nodes())
+	// A node that says that it is slow is taken only once the others have had their time.
+	lastResortAt := make([]time.Time, u.c.Nodes())
 	found, err := Along(ctx, u.c, route, func(ctx context.Context, node int) (n *conn, err error) {
+		if at := lastResortAt[node]; !at.IsZero() {
+			pace.Sleep(ctx, time.Until(at))
+			return conns[node], ctx.Err()
+		}
 		if conns[node] == nil {
 			if conns[node], err = u.c.connect(ctx, node); err != nil {
 				return nil, err
@@ -154,6 +201,10 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 		if err != nil && wire.AsRefusal(err) == nil {
 			n.discard()
 			conns[node] = nil
+		}
+		if err == nil && u.c.saidSlow(node) && len(route.nodes) > 1 {
+			lastResortAt[node] = time.Now().Add(route.patience)
+			return nil, errSlow
 		}
 		return n, err
 	})
@@ -189,7 +240,7 @@ func (u *Uploader) lookUp(ctx context.Context, n *conn, ups []*Upload, question 
 	return nil
 }
 
-// tryHome returns a connection to the home node if that answers promptly, and otherwise nil.
+// tryHome returns a connection to the home node if that answers promptly and is not slow, and otherwise nil.
 func (u *Uploader) tryHome(ctx context.Context) *conn {
 	ctx, cancel := context.WithTimeout(ctx, u.askingTime(0))
 	defer cancel()
@@ -197,7 +248,7 @@ func (u *Uploader) tryHome(ctx context.Context) *conn {
 	if err != nil {
 		return nil
 	}
-	if n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation)) != nil {
+	if n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation)) != nil || u.c.saidSlow(u.Home) {
 		n.discard()
 		return nil
 	}

@@ -19,6 +19,10 @@ type stream struct {
 	conn *conn
 	// doubted is signalled when an idle stream begins to send to a node that another call has just found to be failing.
 	doubted chan struct{}
+	// warned is signalled when the node begins to say that it is slow, which shortens its time.
+	warned chan struct{}
+	// lastResort is true if the site has just tried to leave this node, and found no other. It then ignores its advice.
+	lastResort bool
 
 	// These are guarded by the Uploader's mu.
 	flight []flying  // sent and unanswered, oldest first
@@ -29,6 +33,8 @@ type stream struct {
 	crowded bool
 	// leaving ends the stream once what is in flight has been answered.
 	leaving bool
+	// slow is the node's last word on its speed. advised is true once the site has found so too, and is leaving for that reason.
+	slow, advised bool
 	// interrupt, if not nil, is called when an answer comes.
 	interrupt func()
 }
@@ -43,14 +49,16 @@ var errLeft = errors.New("the client left the stream")
 // stream uses a connection until it fails or a better one is found, which it returns.
 // Whatever was unanswered is then back in the queue.
 func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
-	s := &stream{Uploader: u, conn: n, doubted: make(chan struct{}, 1), heard: time.Now()}
+	s := &stream{Uploader: u, conn: n, doubted: make(chan struct{}, 1), warned: make(chan struct{}, 1), heard: time.Now()}
+	s.lastResort = n.node == u.advisedToLeave
+	u.advisedToLeave = NoNode
 	ctx, end := context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { s.send(ctx) })
 	halves.Go(func() { end(s.receive()) })
 	next := s.watch(ctx)
 	end(errLeft)
-	_ = n.raw.Close() // the node takes this for the end of the request
+	n.abort()
 	halves.Wait()
 
 	cause, done := context.Cause(ctx), time.Now()
@@ -68,6 +76,10 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	defer u.mu.Unlock()
 	for _, f := range s.flight {
 		u.putBack(f.up)
+	}
+	if s.advised {
+		u.advisedToLeave = n.node
+		u.node = u.route(n.node, 0).nodes[1]
 	}
 	// Asking idles the link for a round trip. If answers were flowing up to a cut, less than that has arrived unanswered.
 	u.ask = !s.flowing || wire.AsRefusal(cause) != nil || done.Sub(s.heard) > u.Path.RTT/2+u.Path.Time(u.FrameBytes)
@@ -170,6 +182,9 @@ func (s *stream) receive() error {
 	if resp.StatusCode != http.StatusOK {
 		return refusalIn(resp, s.conn.host)
 	}
+	s.mu.Lock()
+	s.hearAdvice(s.c.noteAdvice(s.conn.node, resp.Header))
+	s.mu.Unlock()
 	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
 	for index := 0; ; index++ {
 		line, err := lines.ReadSlice('\n')
@@ -182,6 +197,31 @@ func (s *stream) receive() error {
 		}
 		if err := s.land(answer, index); err != nil {
 			return err
+		}
+	}
+}
+
+// hearAdvice takes the node's word on its speed. The caller holds s.mu.
+func (s *stream) hearAdvice(slow bool) {
+	began := slow && !s.slow
+	s.slow = slow && !s.lastResort
+	if began {
+		s.c.noteSlow(s.conn.node)
+		select {
+		case s.warned <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeAdvice leaves a node that says that it is slow and has just proved it, unless all the others have said so too.
+// A site that is served in time stays, so a slow node keeps as many sites as it can serve. The caller holds s.mu.
+func (s *stream) takeAdvice() {
+	s.c.noteSlow(s.conn.node)
+	for node := range s.c.Nodes() {
+		if !s.c.saidSlow(node) {
+			s.leaving = true
+			s.advised = true
 		}
 	}
 }
@@ -199,6 +239,13 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		return err
 	}
 	s.flight[0], s.flight, s.heard, s.flowing = flying{}, s.flight[1:], now, true
+	s.movedBlindly = false
+	if answer.Receipt != nil {
+		s.hearAdvice(answer.Slow)
+	}
+	if s.slow && now.Sub(f.sent) > s.lateAfter(len(s.flight)+1) {
+		s.takeAdvice()
+	}
 	last := f.up.Verbatim || isFinal(answer)
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
@@ -216,7 +263,8 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	if len(s.queue)+len(s.again) > 0 {
 		s.nudge()
 	}
-	left := s.leaving && len(s.flight) == 0
+	// On a fast link it is quicker to send again than to wait for a slow node. On a slow one nothing is sent twice.
+	left := s.leaving && len(s.flight) == 0 || s.advised && s.Path.BytesPerS == 0
 	s.mu.Unlock()
 	f.up.Body.Tried(Attempt{Node: s.conn.node, Sent: f.sent, Done: now, Answer: answer, Last: last})
 	if leave {

@@ -72,6 +72,9 @@ func (p Path) Time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / p.BytesPerS * float64(time.Second))
 }
 
+// isLong is true of a path whose round trips take a large part of the 3 s that a failover has.
+func (p Path) isLong() bool { return p.RTT >= 100*time.Millisecond }
+
 // slowAnswer is longer than a cluster takes to answer while it keeps up.
 const slowAnswer = 500 * time.Millisecond
 

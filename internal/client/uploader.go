@@ -25,7 +25,7 @@ type UploaderOptions struct {
 }
 
 // An Uploader gets a final answer for each of a site's uploads. It keeps one stream open to one node, reads
-// answers while it sends, and moves to another node when that one fails, refuses or falls silent.
+// answers while it sends, and moves to another node when that one fails, refuses, falls silent or is slow.
 // Uploads go out in the order of submission, and those that must go again go first.
 type Uploader struct {
 	c *Client
@@ -40,6 +40,8 @@ type Uploader struct {
 	impatience int         // how often in a row a silent node was left
 	moves      int         // how often in a row a crowded home was given up
 	ask        bool        // what was put back is to be looked up before it goes again
+	// advisedToLeave is the node whose advice ended the last stream, or NoNode.
+	advisedToLeave int
 
 	mu     sync.Mutex
 	turns  uint64
@@ -48,6 +50,11 @@ type Uploader struct {
 	window int       // how many may be in flight now
 	resume time.Time // the end of the wait that an overloaded cluster asked for
 	warned time.Time // when the user was last told of the quota
+	// movedBlindly is true from a move to a node that was not asked anything first, until the next answer.
+	movedBlindly bool
+	// submitEvery is a moving mean of the time between two uploads, of which the last came at submittedAt.
+	submitEvery time.Duration
+	submittedAt time.Time
 	// quickest is the least time that a final answer has taken; 0 before the first.
 	quickest time.Duration
 	// fairAnswers counts those that were neither prompt nor slow, since the window was last widened.
@@ -65,7 +72,7 @@ func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	u := &Uploader{
 		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes), wake: make(chan struct{}, 1),
-		node: o.Home, notBefore: make([]time.Time, c.Nodes()),
+		node: o.Home, advisedToLeave: NoNode, notBefore: make([]time.Time, c.Nodes()),
 	}
 	u.window = min(u.maxWindow, 16)
 	return u
@@ -74,6 +81,10 @@ func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 // Submit adds an upload to the queue. It never waits.
 func (u *Uploader) Submit(up *Upload) {
 	u.mu.Lock()
+	const meanOf = 16
+	now := time.Now()
+	u.submitEvery += (min(now.Sub(u.submittedAt), slowAnswer) - u.submitEvery) / meanOf
+	u.submittedAt = now
 	u.turns++
 	up.turn = u.turns
 	u.queue = append(u.queue, up)
@@ -198,7 +209,10 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 	case took > slow:
 		u.window = max(u.window-1, least)
 	case 2*flying <= u.window:
-		// A window that is not in use has proved nothing.
+		// A window that is not in use has proved nothing, and would only let more be sent twice when a node fails.
+		if u.Path.BytesPerS == 0 && !u.Path.isLong() && u.window > u.usualWindow() {
+			u.window--
+		}
 	case took <= prompt || u.Path.BytesPerS > 0:
 		u.widen()
 	default:
@@ -208,6 +222,12 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 			u.widen()
 		}
 	}
+}
+
+// usualWindow is what the site sends in a little more than the time of a prompt answer. The caller holds u.mu.
+func (u *Uploader) usualWindow() int {
+	const least, span = 4, slowAnswer * 3 / 5
+	return max(int(span/max(u.submitEvery, time.Microsecond)), least)
 }
 
 func (u *Uploader) widen() {

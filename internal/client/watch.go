@@ -17,12 +17,15 @@ const (
 	busyGrace     = 1500 * time.Millisecond
 	maxImpatience = 4
 	// awayFromHome is about how long a site stays at another node before it looks whether its own is back.
+	// Each look that finds it no better costs that node a handshake, so the time doubles, up to longestAway.
 	awayFromHome = 4 * time.Second
+	longestAway  = 16 * time.Second
 )
 
 // watch returns once the stream has ended or should be left; then with the next connection, if it has found one.
 func (s *stream) watch(ctx context.Context) *conn {
 	homeAt := time.Now().Add(awayFromHome/2 + rand.N(awayFromHome))
+	away := awayFromHome
 	timer := time.NewTimer(min(silence, s.Linger))
 	defer timer.Stop()
 	for {
@@ -31,6 +34,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case <-s.warned:
 		case <-s.doubted:
 			doubted = true
 		}
@@ -50,7 +54,8 @@ func (s *stream) watch(ctx context.Context) *conn {
 				s.finish(ctx)
 				return next
 			}
-			homeAt = time.Now().Add(awayFromHome + rand.N(awayFromHome))
+			away = min(2*away, longestAway)
+			homeAt = time.Now().Add(away/2 + rand.N(away))
 		default:
 			s.impatience = max(0, s.impatience-1)
 		}
@@ -95,10 +100,25 @@ func (s *stream) moveIfCrowded() bool {
 	return true
 }
 
-// patience is how long the stream may be quiet with so many uploads in flight. On a full link a lost
-// packet is noticed, and then sent again, behind a queue of a few round trips.
+// patience is how long the stream may be quiet with so many uploads in flight.
 func (s *stream) patience(flying int) time.Duration {
-	return silence + s.Path.RTT + s.Path.Time(s.FrameBytes) + min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	usual := silence + s.Path.RTT + s.Path.Time(s.FrameBytes)
+	if s.flowing {
+		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
+		// The first upload after a pause is spared that wait, which would come on top of the time to connect.
+		usual += min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
+	}
+	if s.slow {
+		return min(usual, s.lateAfter(flying))
+	}
+	return usual
+}
+
+// lateAfter is longer than an upload takes at a node that keeps up, if it is one of so many in flight.
+func (s *stream) lateAfter(flying int) time.Duration {
+	return slowAnswer/2 + s.Path.RTT + s.Path.Time(flying*s.FrameBytes)
 }
 
 func (s *stream) state() (flying int, waiting bool, heard time.Time) {
@@ -116,6 +136,11 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 	if s.interrupt = cancel; s.heard != heard {
 		cancel()
 	}
+	// A question costs a round trip, and on a long path that is more than it takes to send a few uploads again.
+	const fewUploads = 4
+	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
+		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
+	slow := s.slow
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
@@ -125,6 +150,13 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 
 	doubtful := s.doubtful(s)
 	route := s.route(s.conn.node, max(len(doubtful), 1))
+	if blindly || slow {
+		route.nodes = append(route.nodes[1:], s.conn.node)
+	}
+	if blindly {
+		doubtful = nil
+		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
+	}
 	next, err := s.search(ctx, route, doubtful)
 	if err == nil && next.node == s.conn.node {
 		next.discard()
@@ -134,7 +166,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 		case <-time.After(busyGrace << s.impatience):
 		}
 		s.impatience = min(s.impatience+1, maxImpatience)
-		route.nodes = append(route.nodes[1:], s.conn.node)
+		route.nodes = append(slices.DeleteFunc(route.nodes, func(node int) bool { return node == s.conn.node }), s.conn.node)
 		next, err = s.search(ctx, route, doubtful)
 	}
 	if err != nil {
@@ -144,5 +176,8 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 		next.discard()
 		return nil
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.movedBlindly = blindly
 	return next
 }

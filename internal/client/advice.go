@@ -1,0 +1,52 @@
+package client
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// adviceLasts is how long a client believes a node that has said that it is slow, unless it hears otherwise.
+const adviceLasts = 4 * time.Second
+
+// noteAdvice takes what a node's answer says of its speed, and returns whether that is slow.
+func (c *Client) noteAdvice(node int, header http.Header) (slow bool) {
+	if header.Get(wire.SlowHeader) == "" {
+		c.slowUntil[node].Store(nil)
+		return false
+	}
+	c.noteSlow(node)
+	return true
+}
+
+func (c *Client) noteSlow(node int) { c.slowUntil[node].Store(new(time.Now().Add(adviceLasts))) }
+
+func (c *Client) saidSlow(node int) bool {
+	until := c.slowUntil[node].Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// readTime is a moving mean of how long a version takes to read. Calls that overlap may lose each other's updates.
+type readTime struct{ mean atomic.Int64 }
+
+func (r *readTime) note(took time.Duration) {
+	const reads = 16
+	mean := r.mean.Load()
+	if mean == 0 {
+		mean = int64(took)
+	}
+	r.mean.Store(mean + (int64(took)-mean)/reads)
+}
+
+// hedgeAfter is how long a read may take before the next node is asked too, given the client's usual wait for a silent node.
+// A node takes a moment to find that it is slow, and the reads that it has by then would wait for seconds.
+func (r *readTime) hedgeAfter(usual time.Duration) time.Duration {
+	const least, factor = 100 * time.Millisecond, 4
+	after := factor * time.Duration(r.mean.Load())
+	if after == 0 || after > silence { // on a slow link, a second answer would only hold up the first
+		return usual
+	}
+	return min(max(after, least), usual)
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// slowNode0 is a cluster whose first node says that it is slow while the flag is set, and then takes so long over each upload.
+func slowNode0(slow *atomic.Bool, takes time.Duration) *fakeCluster {
+	return &fakeCluster{
+		saysSlow: func(node int) bool { return node == 0 && slow.Load() },
+		onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+			if node == 0 && slow.Load() {
+				time.Sleep(takes)
+			}
+			return nil
+		},
+	}
+}
+
+func TestASiteLeavesASlowNodeAndReturnsOnlyOnceItIsWell(t *testing.T) {
+	t.Parallel()
+	var slow atomic.Bool
+	var lookedHome atomic.Int32
+	c := slowNode0(&slow, slowAnswer) // late, but never silent
+	c.onRequest = func(node int, r *http.Request) *wire.Refusal {
+		if node == 0 && strings.HasSuffix(r.URL.Path, "/generation") {
+			lookedHome.Add(1)
+		}
+		return nil
+	}
+	s := startSite(t, c, Path{})
+	s.upload(1)
+	slow.Store(true)
+	s.upload(1)
+	for lookedHome.Load() == 0 {
+		if s.upload(1)[0].Node == 0 {
+			t.Fatal("the site uses a node that is slow")
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	time.Sleep(silence / 4) // for the site to act on what it saw
+	if s.upload(1)[0].Node == 0 {
+		t.Fatal("the site returned to a node that is still slow")
+	}
+	slow.Store(false)
+	for deadline := time.Now().Add(time.Minute); s.upload(1)[0].Node != 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the site stayed away")
+		}
+	}
+}
+
+// The path is so long that no answer is late.
+func TestASiteThatIsServedInTimeIgnoresTheAdvice(t *testing.T) {
+	t.Parallel()
+	var slow atomic.Bool
+	slow.Store(true)
+	for _, end := range startSite(t, slowNode0(&slow, 0), Path{RTT: time.Hour}).upload(100) {
+		if end.Node != 0 {
+			t.Fatal("the site moved")
+		}
+	}
+}
+
+func TestASiteIsServedWhenEveryNodeSaysThatItIsSlow(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{
+		saysSlow: func(int) bool { return true },
+		onFrame:  func(int, wire.Frame) *wire.Refusal { time.Sleep(slowAnswer / 5); return nil },
+	}
+	const uploads = 30
+	startSite(t, c, Path{}).upload(uploads)
+	if sent := len(c.frames); sent > 4*uploads {
+		t.Errorf("%d frames were sent for %d uploads", sent, uploads)
+	}
+}
+
+func TestOnALongPathAFewUploadsGoAgainWithoutALookup(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{
+		onRequest: func(_ int, r *http.Request) *wire.Refusal {
+			if strings.HasSuffix(r.URL.Path, "/lookups") {
+				t.Error("the site spent a round trip on a lookup")
+			}
+			return nil
+		},
+		afterFrame: func(node int, _ wire.Frame, _ *http.Request) {
+			if node == 0 {
+				<-t.Context().Done()
+			}
+		},
+	}
+	startSite(t, c, Path{BytesPerS: 32_000, RTT: 650 * time.Millisecond}).upload(2)
+}
+
+func TestCallsAvoidANodeThatSaysItIsSlow(t *testing.T) {
+	t.Parallel()
+	c := (&fakeCluster{saysSlow: func(node int) bool { return node == 0 }}).start(t)
+	c.patience = time.Hour
+	c.preferred.Store(0)
+	if err := c.Call(t.Context(), http.MethodGet, "/generation", nil, nil); err != nil {
+		t.Fatal(err)
+	}
+	if nodes := c.Route(0, NoNode).nodes; nodes[len(nodes)-1] != 0 {
+		t.Errorf("the next call would ask %v", nodes)
+	}
+}
