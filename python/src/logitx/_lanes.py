@@ -5,6 +5,7 @@ from __future__ import annotations
 import queue
 import threading
 import time
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
@@ -12,9 +13,38 @@ from ._backlog import Upload
 from ._blocked import BlockedShards
 from ._errors import OverQuotaError, UnreachableError
 from ._frames import frame
-from ._link import Link, is_verdict
+from ._link import Link, Quiet, SilenceError, is_verdict
 
 Answered = tuple[Upload, dict[str, Any]]
+
+_ASKED_OF_ALL = 4
+"""How many uploads the question about an overdue node names. It may go to several nodes, so it must be small."""
+
+
+class ReplacedError(SilenceError):
+    """A node was left for another, which has said what became of the first few uploads that were on their way."""
+
+    def __init__(self, uploads: list[Upload], lines: list[dict[str, Any]]) -> None:
+        super().__init__("another node answers in the place of one that is silent or slow")
+        self.uploads, self.lines = uploads, lines
+
+
+@dataclass(eq=False)
+class _Lane:
+    node: str
+    unanswered: dict[int, Upload]
+    """By their index in the request."""
+    quiet: Quiet = field(default_factory=Quiet)
+
+
+def lookups(uploads: list[Upload]) -> dict[str, Any]:
+    """The body of a request for what became of them."""
+    return {
+        "uploads": [
+            {"shard": u.shard, "revision": u.revision, "generation": u.generation, "digest": u.digest.hex()}
+            for u in uploads
+        ]
+    }
 
 
 class Lanes:
@@ -26,10 +56,44 @@ class Lanes:
         self._events: queue.SimpleQueue[Answered | Upload | Exception | None] = queue.SimpleQueue()
         """An upload by itself is one whose shard is blocked. None is the end of a lane."""
         self.open = 0
+        self._waiting: list[_Lane] = []
+        self._heard_at: dict[str, float] = {}
+        """When each node last answered an upload, or was found to be only busy."""
+        self._checking = False
 
     def send(self, uploads: list[Upload]) -> None:
         self.open += 1
-        threading.Thread(target=self._run, args=(uploads,), name="logitx-lane", daemon=True).start()
+        lane = _Lane(self._link.choice.node, dict(enumerate(uploads)))
+        self._waiting.append(lane)
+        threading.Thread(target=self._run, args=(lane,), name="logitx-lane", daemon=True).start()
+
+    def watch(self) -> None:
+        """Checks on a node that is overdue, while its requests go on. `collect` reports if another takes its place."""
+        if self._checking:
+            return
+        for lane in list(self._waiting):
+            quiet_s = time.monotonic() - max(lane.quiet.since, self._heard_at.get(lane.node, 0.0))
+            slow = self._link.choice.is_slow(lane.node)
+            if quiet_s > self._link.pace.overdue_s(connected=lane.quiet.connected, slow=slow):
+                self._checking = True
+                threading.Thread(target=self._check_on, args=(lane,), daemon=True).start()
+                return
+
+    def _check_on(self, lane: _Lane) -> None:
+        heard_at = self._heard_at.get(lane.node)
+        uploads = list(lane.unanswered.values())[:_ASKED_OF_ALL]
+
+        def still_quiet() -> bool:
+            return lane in self._waiting and self._heard_at.get(lane.node) == heard_at
+
+        try:
+            if answer := self._link.replace(lane.node, still_quiet, "POST", "/lookups", json=lookups(uploads)):
+                self._events.put(ReplacedError(uploads, answer.json()["answers"]))
+        except Exception as error:
+            self._events.put(error)
+        self._heard_at[lane.node] = time.monotonic()
+        self._checking = False
+        self._wake.set()
 
     def collect(self) -> tuple[list[Answered], list[Exception]]:
         """The receipts and final refusals so far, and what went wrong."""
@@ -47,21 +111,24 @@ class Lanes:
                 answers.append(event)
         return answers, failures
 
-    def _run(self, uploads: list[Upload]) -> None:
+    def _run(self, lane: _Lane) -> None:
         try:
-            self._deliver(uploads)
+            self._deliver(lane)
         except Exception as error:
             self._events.put(error)
+        self._waiting.remove(lane)
         self._events.put(None)
         self._wake.set()
 
-    def _deliver(self, uploads: list[Upload]) -> None:
-        began, node = time.monotonic(), self._link.node
+    def _deliver(self, lane: _Lane) -> None:
+        began, node, unanswered = time.monotonic(), lane.node, lane.unanswered
+        uploads = list(unanswered.values())
         frames = b"".join(frame(self._classes, u.shard, u.revision, u.generation, u.body) for u in uploads)
-        unanswered, wait_s, why = dict(enumerate(uploads)), 0.0, "the response ended early"
+        wait_s, why = 0.0, "the response ended early"
         over_quota = None
         blocked = 0
-        for line in self._link.upload(node, frames):
+        for line in self._link.upload(node, frames, lane.quiet):
+            self._heard_at[node] = time.monotonic()
             answer, upload = line.get("receipt") or line.get("refusal", {}), unanswered.get(line.get("index", -1))
             if upload is None or (line["shard"], line["revision"]) != (upload.shard, upload.revision):
                 why = f"an answer does not match its frame: {line}"
@@ -77,8 +144,8 @@ class Lanes:
         if over_quota is not None:  # every node would say the same
             raise OverQuotaError(f"{over_quota['detail']}; {over_quota['next']}", wait_s)
         if unanswered:
-            self._link.move_on(node)
+            self._link.choice.leave(node)
             raise UnreachableError(f"{len(unanswered)} uploads have no answer yet: {why}", wait_s)
         if blocked == len(uploads):
-            self._link.move_on(node)  # it may be only this node that cannot reach their owners
+            self._link.choice.leave(node)  # it may be only this node that cannot reach their owners
         self._link.pace.delivered(len(uploads), time.monotonic() - began)

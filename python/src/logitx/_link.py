@@ -19,10 +19,11 @@ from typing import Any, TypeVar
 import httpx
 
 from ._addresses import Addresses
+from ._choice import Choice
 from ._errors import CredentialsError, LogitxError, ProxyError, RefusedError, SetupError, TrustError, UnreachableError
 from ._exchange import Credentials
 from ._frames import MEDIA_UPLOADS
-from ._pace import Pace, backoff_s
+from ._pace import LATE_S, LONG_PATH_S, Pace, backoff_s
 
 _BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
 _SMALL_BYTES = 4096
@@ -31,6 +32,11 @@ _POLL_S = 0.05
 _SLOWEST_BYTES_PER_S = 1600
 """A node gives up on a body that arrives more slowly."""
 _WITH_ADDRESSES = ("/site", "/models", "/shards")
+_BRIEF = ("/site", "/models", "/generation")
+"""The requests that take a link little more than a round trip."""
+_SLOW_HEADER = "Logitx-Slow"
+_TWO_MAY_FAIL = 5
+"""The size of cluster from which the next node may be as silent as the first."""
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -40,14 +46,30 @@ class SilenceError(UnreachableError):
     """A node took a request and said nothing for too long."""
 
 
+class Quiet:
+    """Times the silence of one request's node. httpx calls it at each step, which shows when it has connected."""
+
+    def __init__(self) -> None:
+        self.since = time.monotonic()
+        self.connected = False
+
+    def __call__(self, event: str, _: object) -> None:
+        if event.endswith("send_request_headers.started"):
+            self.since = time.monotonic()
+            self.connected = True
+
+
+Outcomes = queue.SimpleQueue[tuple[str, httpx.Response | Exception]]
+
+
 class Link:
-    """Stays with one node until it fails. Every request must be safe to repeat. Any thread may use it."""
+    """Stays with one node until it fails or is slow. Every request must be safe to repeat. Any thread may use it."""
 
     def __init__(self, credentials: Credentials, directory: Path, ca_bundle: str | os.PathLike[str] | None) -> None:
         self.pace = Pace()
         self._addresses = Addresses(credentials, directory)
         self._prefix = f"/v1/exchanges/{credentials.exchange.name}"
-        self.node = random.choice(self._addresses.current)
+        self.choice = Choice(self._addresses)
         self._closed = threading.Event()
         self._http = httpx.Client(
             verify=_trust(credentials.ca, ca_bundle), limits=httpx.Limits(max_connections=None, keepalive_expiry=50)
@@ -80,27 +102,25 @@ class Link:
     def ask(self, method: str, path: str, *, timeout_s: float | None = None, **request: Any) -> httpx.Response:
         """Gives up once every node has failed. A silent one may only be far away, so it stays in the race."""
         limit_s = self._limit_s() if timeout_s is None else max(timeout_s, 0.001)
-        outcomes: queue.SimpleQueue[tuple[str, httpx.Response | Exception]] = queue.SimpleQueue()
-
-        def attempt(node: str) -> None:
-            try:
-                outcomes.put((node, self._request(node, method, path, limit_s, request)))
-            except Exception as error:
-                outcomes.put((node, error))
-
-        idle = deque(self._addresses.beginning_with(self.node))
+        outcomes = Outcomes()
+        self._look_home()
+        idle = deque(self.choice.in_order(self.choice.node))
         count, errors = len(idle), dict[str, LogitxError]()
-        deadline, next_start = time.monotonic() + limit_s, 0.0
+        deadline, not_before = time.monotonic() + limit_s, 0.0
+        started, latest = 0, None
         while len(errors) < count and (now := time.monotonic()) < deadline and not self._closed.is_set():
-            if idle and now >= next_start:
-                threading.Thread(target=attempt, args=(idle.popleft(),), daemon=True).start()
-                next_start = now + self.pace.patience_s()
+            overdue = latest is None or now >= latest.since + self._hedge_s(path, latest, started)
+            if idle and overdue and now >= not_before:
+                latest = self._start(outcomes, idle.popleft(), method, path, limit_s, request)
+                started += 1
             try:
                 node, outcome = outcomes.get(timeout=min(deadline - now, _POLL_S))
             except queue.Empty:
                 continue
             if isinstance(outcome, httpx.Response):
-                self.node = node
+                self.choice.use(node)
+                if self.choice.is_slow(node):
+                    self.choice.take_advice(node)
                 if path in _WITH_ADDRESSES:
                     self._addresses.learn(outcome.json().get("addresses", ()), asked=node)
                 return outcome
@@ -108,9 +128,12 @@ class Link:
                 raise outcome
             errors[node] = outcome
             idle.append(node)
-            next_start = max(next_start, now + _wait_s(errors.values())) if idle[0] in errors else now
+            if idle[0] in errors:
+                not_before = max(not_before, now + _wait_s(errors.values()))
+            else:
+                latest = None
         if len(errors) == count and all(isinstance(e, SetupError) for e in errors.values()):
-            raise errors.get(self.node, errors[node])
+            raise errors.get(self.choice.node, errors[node])
         why = "; ".join(map(str, errors.values())) or "timed out"
         raise UnreachableError(f"no node answered: {why}", _wait_s(errors.values()))
 
@@ -120,7 +143,7 @@ class Link:
         Buffers on the way hide how far a body has come, so a long silence says nothing about the node. Repeating the
         body elsewhere, as `ask` does, would only divide the link. Small requests show whether the node still answers.
         """
-        node, headers = self.node, {"Content-Type": MEDIA_UPLOADS}
+        node, headers = self.choice.node, {"Content-Type": MEDIA_UPLOADS}
         timeout_s = self._limit_s() + len(frame) / _SLOWEST_BYTES_PER_S
         outcome: Future[httpx.Response] = Future()
 
@@ -139,44 +162,138 @@ class Link:
         while not wait([outcome], timeout=_POLL_S).done:
             if self._closed.is_set():
                 raise UnreachableError("the client is closed")
-            if self.node != node:
-                raise SilenceError(f"{httpx.URL(node).netloc.decode()}: another node answers in its place")
-            if time.monotonic() - heard_at > self.pace.patience_s():
-                with suppress(_Overloaded):
-                    self.ask("GET", "/generation")
+            if time.monotonic() - heard_at > self.pace.overdue_s(connected=True):
+                if self.replace(node, lambda: not outcome.done(), "GET", "/generation"):
+                    raise SilenceError(f"{httpx.URL(node).netloc.decode()}: another node answers in its place")
                 heard_at = time.monotonic()
         return outcome.result()
 
-    def upload(self, node: str, frames: bytes) -> Iterator[dict[str, Any]]:
+    def upload(self, node: str, frames: bytes, quiet: Quiet) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""
         url, headers = node + self._prefix + "/uploads", {"Content-Type": MEDIA_UPLOADS}
-        last, longest_s = time.monotonic(), 0.0
-        with (
-            self._failures(node),
-            self._http.stream("POST", url, content=frames, headers=headers, timeout=self.pace.patience_s()) as response,
-        ):
+        last, longest_s, longest_reply_s = time.monotonic(), 0.0, 0.0
+        self._look_home()
+        timeout_s = self.pace.patience_s() + 3 * self.pace.round_trip_s()  # `replace` has had its time by then
+        request = self._http.stream(
+            "POST", url, content=frames, headers=headers, timeout=timeout_s, extensions={"trace": quiet}
+        )
+        with self._failures(node), request as response:
+            self.choice.hear(node, slow=_SLOW_HEADER in response.headers)
             _check(response)
             for line in response.iter_lines():
-                now = time.monotonic()
-                last, longest_s = now, max(longest_s, now - last)
-                yield json.loads(line)
+                now, answer = time.monotonic(), json.loads(line)
+                reply_s = now - quiet.since
+                if answer.get("slow"):
+                    self.choice.hear(node, slow=True)
+                    # A site that is served in time stays. Open requests finish where they are, so nothing goes twice.
+                    if reply_s > LATE_S + self.pace.round_trip_s():
+                        self.choice.take_advice(node)
+                longest_s = max(longest_s, now - last)
+                longest_reply_s = max(longest_reply_s, reply_s)
+                last = quiet.since = now
+                yield answer
         self.pace.heard(longest_s)
+        if not self.choice.is_slow(node):  # or its lateness would be taken for the link's
+            self.pace.replied(longest_reply_s)
 
-    def move_on(self, node: str) -> None:
-        """Leaves this node, unless another request already has."""
-        if self.node == node:
-            self.node = (self._addresses.beginning_with(node) * 2)[1]
+    def replace(
+        self, node: str, wanted: Callable[[], bool], method: str, path: str, **request: Any
+    ) -> httpx.Response | None:
+        """Moves to another node and returns its answer to a small question, if this one gives none or says it is slow.
+
+        A node that is only busy answers, and a link that has stalled brings no answer from any.
+        """
+        outcomes, asked = Outcomes(), dict[str, Quiet]()
+        idle = deque(self.choice.in_order(node))
+        began = next_start = time.monotonic()
+        give_up_at, better, failed = began + self._limit_s(), None, False
+        while wanted() and not self._closed.is_set() and (now := time.monotonic()) < give_up_at:
+            if idle and better is None and now >= next_start:
+                other = idle.popleft()
+                asked[other] = self._start(outcomes, other, method, path, self._limit_s(), request)
+                next_start = now + self._head_start_s(len(asked))
+            try:
+                answering, outcome = outcomes.get(timeout=_POLL_S)
+            except queue.Empty:
+                continue
+            if not isinstance(outcome, httpx.Response | _Overloaded) or self.choice.is_slow(answering):
+                failed = failed or answering == node
+                next_start = now
+            elif answering == node:
+                return None
+            elif better is None and isinstance(outcome, httpx.Response):
+                better = answering, outcome
+                # The node may have needed a new connection where this one had one open, over a link that is as full.
+                round_trip_s = time.monotonic() - asked[answering].since
+                give_up_at = began + LATE_S + 3 * round_trip_s
+            if failed and better is not None:
+                break
+        if better is None or not wanted():
+            return None
+        self.choice.use(better[0])
+        return better[1]
+
+    def _head_start_s(self, asked: int) -> float:
+        """How long `replace` waits before it asks one more node. On a long path there is no time to wait for each."""
+        round_trip_s = self.pace.round_trip_s()
+        may_fail = 2 if len(self._addresses.current) >= _TWO_MAY_FAIL else 1
+        return 0.0 if round_trip_s >= LONG_PATH_S and asked <= may_fail else LATE_S + 4 * round_trip_s
+
+    def _hedge_s(self, path: str, latest: Quiet, started: int) -> float:
+        """How long `ask` lets the latest node be quiet before it asks one more."""
+        if path.startswith("/shards/"):
+            return self.pace.read_overdue_s()
+        if path not in _BRIEF:
+            return self.pace.patience_s()
+        long_path = self.pace.round_trip_s() >= LONG_PATH_S
+        if started == 2 and long_path and len(self._addresses.current) >= _TWO_MAY_FAIL:
+            return LATE_S
+        return self.pace.overdue_s(connected=latest.connected)
+
+    def _start(
+        self, outcomes: Outcomes, node: str, method: str, path: str, timeout_s: float, request: dict[str, Any]
+    ) -> Quiet:
+        """Makes one request in the background."""
+        quiet = Quiet()
+
+        def attempt() -> None:
+            try:
+                outcomes.put((node, self._request(node, method, path, timeout_s, request, quiet)))
+            except Exception as error:
+                outcomes.put((node, error))
+
+        threading.Thread(target=attempt, daemon=True).start()
+        return quiet
+
+    def _look_home(self) -> None:
+        """Now and then finds out, in the background, whether the home node is well again, and if so goes back."""
+
+        def look(home: str) -> None:
+            with suppress(LogitxError):
+                self._request(home, "GET", "/generation", self.pace.patience_s(), {}, Quiet())
+                if not self.choice.is_slow(home):
+                    self.choice.use(home)
+
+        if home := self.choice.home_to_try():
+            threading.Thread(target=look, args=(home,), daemon=True).start()
 
     def _limit_s(self) -> float:
         return max(10.0, 4 * self.pace.patience_s())
 
-    def _request(self, node: str, method: str, path: str, timeout_s: float, request: dict[str, Any]) -> httpx.Response:
-        began = time.monotonic()
+    def _request(
+        self, node: str, method: str, path: str, timeout_s: float, request: dict[str, Any], quiet: Quiet
+    ) -> httpx.Response:
+        url, began = node + self._prefix + path, time.monotonic()
         with self._failures(node):
-            response = self._http.request(method, node + self._prefix + path, timeout=timeout_s, **request)
+            response = self._http.request(method, url, timeout=timeout_s, extensions={"trace": quiet}, **request)
+            self.choice.hear(node, slow=_SLOW_HEADER in response.headers)
             _check(response)
-        small = len(response.content) + len(response.request.content) < _SMALL_BYTES
-        (self.pace.answered if small else self.pace.heard)(time.monotonic() - began)
+        if path.startswith("/shards/"):
+            self.pace.read(time.monotonic() - began)
+        if len(response.content) + len(response.request.content) < _SMALL_BYTES:
+            self.pace.answered(time.monotonic() - quiet.since)
+        else:
+            self.pace.heard(time.monotonic() - began)
         return response
 
     @contextmanager
@@ -191,7 +308,7 @@ class Link:
                     raise
                 raise UnreachableError("the client is closed") from error
         except UnreachableError:
-            self.move_on(node)
+            self.choice.leave(node)
             raise
 
 

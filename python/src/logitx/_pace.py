@@ -6,6 +6,10 @@ from collections import deque
 
 SLACK_S = 1.0
 """A node that is silent for this much longer than the link explains is passed over."""
+LATE_S = 0.25
+"""A node that keeps up answers within this much more than the link explains."""
+LONG_PATH_S = 0.1
+"""From this round trip on, connecting to another node takes a large part of the 3 s that a failover has."""
 MAX_PATIENCE_S = 120.0
 MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
@@ -19,6 +23,8 @@ class Pace:
         self._lock = threading.Lock()
         self._round_trips_s: deque[float] = deque(maxlen=8)
         self._silence_s = 0.0
+        self._reply_s = 0.0
+        self._read_s = 0.0
         self._timeouts = 0
         self._batch = 1
 
@@ -27,6 +33,25 @@ class Pace:
         with self._lock:
             explained_s = 2 * (self._round_trip_s() + self._silence_s)
             return min((SLACK_S + explained_s) * (1 << min(max(self._timeouts - 1, 0), 8)), MAX_PATIENCE_S)
+
+    def overdue_s(self, *, connected: bool, slow: bool = False) -> float:
+        """How long a node may be quiet before another is asked too. Unlike a time-out, that gives nothing up."""
+        with self._lock:
+            explained_s = max(self._round_trip_s(), self._reply_s) if connected else 2 * self._round_trip_s()
+            # Where connecting to another node takes seconds, it has to begin sooner.
+            slack_s = SLACK_S / 2 if self._round_trip_s() >= LONG_PATH_S else SLACK_S
+            return (LATE_S if slow else slack_s) + explained_s
+
+    def read_overdue_s(self) -> float:
+        """A node takes a moment to find that it is slow, and the reads that it has by then would wait for seconds."""
+        with self._lock:
+            soon_s = max(LATE_S, 4 * self._read_s)
+        # On a slow link a second answer would only hold up the first.
+        return soon_s if self._read_s and soon_s < SLACK_S else self.patience_s()
+
+    def round_trip_s(self) -> float:
+        with self._lock:
+            return self._round_trip_s()
 
     def lanes(self) -> int:
         """How many requests of uploads to keep open. After trouble, one frame goes alone to test the way."""
@@ -46,6 +71,16 @@ class Pace:
         """Notes the longest wait within a transfer that ended well."""
         with self._lock:
             self._silence_s = max(silence_s, 0.7 * self._silence_s)
+
+    def replied(self, wait_s: float) -> None:
+        """Notes the longest wait for an answer to a request of uploads, not counting the time to connect."""
+        with self._lock:
+            self._reply_s = max(wait_s, 0.5 * self._reply_s)
+
+    def read(self, took_s: float) -> None:
+        """Notes the read of one version."""
+        with self._lock:
+            self._read_s += (took_s - self._read_s) / 16 if self._read_s else took_s
 
     def delivered(self, frames: int, took_s: float) -> None:
         """Aims at requests of several round trips: their headers and turn-round are then a small share."""

@@ -18,7 +18,7 @@ from ._blocked import BlockedShards
 from ._database import Turn
 from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
 from ._frames import frame
-from ._lanes import Lanes
+from ._lanes import Lanes, ReplacedError, lookups
 from ._link import Link, SilenceError, is_verdict
 from ._pace import backoff_s
 from ._spool import Spool
@@ -107,6 +107,7 @@ class Sender:
     def _step(self) -> bool:
         """Does the next thing that the backlog needs. False if there is nothing to do for now."""
         self._collect()
+        self._lanes.watch()
         if time.monotonic() - self._trimmed_at > _TRIM_S:
             self._backlog.trim()
             self._trimmed_at = time.monotonic()
@@ -136,8 +137,17 @@ class Sender:
             self._backlog.save(answers)
             self._failures = 0
             self._saved.set()
-        if failures:
+        if failures and isinstance(failures[0], ReplacedError):
+            self._leave_lanes(failures[0])
+        elif failures:
             raise failures[0]
+
+    def _leave_lanes(self, replaced: ReplacedError) -> None:
+        """Goes on at once at the node that has just answered. Each further question would cost a round trip."""
+        log.info("%s", replaced)
+        self._lanes = Lanes(self._link, self._classes, self.wake, self._blocked)
+        self._link.pace.cut(timed_out=False)
+        self._settle(replaced.uploads, replaced.lines)
 
     def _learn_standing(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
@@ -180,11 +190,13 @@ class Sender:
         uploads = self._backlog.to_look_up(model["id"], _LOOKUPS, hopeless=hopeless)
         if not uploads:
             return False
-        asked = [
-            {"shard": u.shard, "revision": u.revision, "generation": u.generation, "digest": u.digest.hex()}
-            for u in uploads
-        ]
-        lines = self._link.ask("POST", "/lookups", json={"uploads": asked}).json()["answers"]
+        lines = self._link.ask("POST", "/lookups", json=lookups(uploads)).json()["answers"]
+        if self._settle(uploads, lines) and hopeless:
+            self._standing_at = -math.inf  # it has changed
+        return True
+
+    def _settle(self, uploads: list[Upload], lines: list[dict[str, Any]]) -> list[Upload]:
+        """Saves the answers to a lookup, and returns the uploads that are to be sent."""
         answers: list[tuple[Upload, dict[str, Any]]] = []
         not_received = []
         for upload, line in zip(uploads, lines, strict=True):
@@ -200,9 +212,7 @@ class Sender:
                 not_received.append(upload)
         self._backlog.save(answers, not_received)
         self._saved.set()
-        if hopeless and not_received:
-            self._standing_at = -math.inf  # it has changed
-        return True
+        return not_received
 
     def _send_next(self, models: list[sqlite3.Row]) -> bool:
         """Uploads go oldest first. But a generation has few scores, so the newest model has its score before all."""

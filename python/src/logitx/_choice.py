@@ -1,0 +1,85 @@
+"""Which node a link uses."""
+
+from __future__ import annotations
+
+import math
+import random
+import threading
+import time
+
+from ._addresses import Addresses
+
+_ADVICE_S = 4.0
+"""How long a node is believed that has said that it is slow, unless it says otherwise."""
+_FIRST_AWAY_S, _LONGEST_AWAY_S = 4.0, 64.0
+"""How long to stay away before looking whether the home node is well again. Each look costs a handshake."""
+
+
+class Choice:
+    """Uses a random home node while that is well, so that sites stay evenly spread. Any thread may use it."""
+
+    def __init__(self, addresses: Addresses) -> None:
+        self._addresses = addresses
+        self._lock = threading.Lock()
+        self._salt = random.random()
+        self._slow_until: dict[str, float] = {}
+        self._home = random.choice(addresses.current)
+        self._away_s = _FIRST_AWAY_S
+        self._look_home_at = math.inf
+        self.node = self._home
+
+    def in_order(self, first: str) -> list[str]:
+        """Every address once. Each link has its own order, so the sites of a failed node spread over all the rest."""
+        current = self._addresses.current
+
+        def rank(node: str) -> tuple[bool, bool, int]:
+            return node not in current, self.is_slow(node), hash((self._salt, node))
+
+        return [first, *sorted(self._addresses.beginning_with(first)[1:], key=rank)]
+
+    def is_slow(self, node: str) -> bool:
+        return time.monotonic() < self._slow_until.get(node, 0.0)
+
+    def hear(self, node: str, *, slow: bool) -> None:
+        """Takes a node's word on its own speed."""
+        self._slow_until[node] = time.monotonic() + _ADVICE_S if slow else 0.0
+
+    def use(self, node: str) -> None:
+        with self._lock:
+            self._use(node)
+
+    def leave(self, node: str) -> None:
+        """Goes on to the next node, unless another request already has. Failures in a row visit every address."""
+        with self._lock:
+            if self.node != node:
+                return
+            ring = self.in_order(self._home)
+            after = ring.index(node) + 1 if node in ring else 0
+            self._use(ring[after % len(ring)])
+
+    def take_advice(self, node: str) -> None:
+        """Leaves a node that is slow, if there is another that has not said so too."""
+        with self._lock:
+            others = [other for other in self.in_order(node)[1:] if other in self._addresses.current]
+            if self.node == node and others and not self.is_slow(others[0]):
+                self._use(others[0])
+
+    def home_to_try(self) -> str | None:
+        """The home node, if it is time to look whether it is well again."""
+        with self._lock:
+            if time.monotonic() < self._look_home_at or self._home not in self._addresses.current:
+                return None
+            self._away_s = min(2 * self._away_s, _LONGEST_AWAY_S)
+            self._stay_away()
+            return self._home
+
+    def _use(self, node: str) -> None:
+        if node == self._home:
+            self._look_home_at = math.inf
+        elif self.node == self._home:
+            self._away_s = _FIRST_AWAY_S
+            self._stay_away()
+        self.node = node
+
+    def _stay_away(self) -> None:
+        self._look_home_at = time.monotonic() + self._away_s * random.uniform(0.5, 1.5)
