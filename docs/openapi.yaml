@@ -9,6 +9,7 @@ info:
 
     `x-roles` lists who may call a route. A site's or reader's token works only in its own exchange.
     Any route that needs a token may answer 429 `overloaded`, when the token holds its share of the node's memory; send the request again.
+    Any answer may have the header `Logitx-Slow: true`, which is advice that another node would answer sooner.
     Answers may gain properties in a later release; a client should ignore those that it does not know.
 servers:
   - url: https://{node}
@@ -1003,6 +1004,7 @@ components:
         revision: {type: integer, minimum: 0, description: As it was sent; 0 if the frame's header was damaged.}
         receipt: {$ref: "#/components/schemas/Receipt"}
         refusal: {$ref: "#/components/schemas/Refusal"}
+        slow: {type: boolean, description: "In a stream of uploads, this does for the header `Logitx-Slow`."}
     Answers:
       type: object
       required: [answers]
@@ -1424,6 +1426,8 @@ components:
         why: {type: string, description: Explains any state but sound.}
         needs_operator: {type: boolean, description: "It will not become sound by itself, even when every other node is running."}
         unheard: {type: array, items: {type: string}, description: The members from which it has heard nothing for about two seconds on its link for the log or on that for payloads.}
+        slow: {type: string, description: "Why it is much slower than a majority, if it has been for over a second."}
+        slow_links: {type: array, items: {type: string}, description: "The members that answer its small messages, but with which large ones get through late or not at all."}
         rollback_marker: {type: string, enum: [device, memory], description: Where it keeps its rollback marker.}
         marker_trouble: {type: string, description: "Why its rollback marker, which has gone, cannot be written again."}
         reboot_needs: {type: array, items: {type: string}, description: The nodes without a vote that must answer before a sole voter that has lost its marker goes on.}

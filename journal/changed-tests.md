@@ -250,6 +250,18 @@ Both checkers were changed from consensus.md and api.md alone, without reading t
 Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
 The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
+## The changes that came with the table of health
+
+The replica no longer judges its own disk or its stalls; package `health` does. The first three rows follow from that. These changes await an independent check.
+
+| test | change | what is checked now |
+| --- | --- | --- |
+| The simulation's nodes | Each runs the real `health.Judge` at every tick, on the age of its simulated sync. | `TestSlowDiskSetsNoPaceAndLosesTheLead` and `TestFailover` are unchanged, and every random seed also meets the judge. |
+| `TestALeaderThatKeepsBeingStoppedHandsOver` | It gives its stalls to that judge, since `Replica.Stalled` has gone. | The stalls, the times and the assertions are the same. |
+| The nodes of package `ledger`'s tests | Each runs a real `health.Table` over a real `diskwatch`. | `TestLeaderWithStalledDiskHandsOver` is unchanged. |
+| `TestRepairGivesWayOnlyOnABusyDiskThatReceiptsMayNeed` | It tells the pace whether the node is busy, where it gave a sync's time. The limit of 150 ms has moved to `health`. | The same three cases. |
+| Torture's random schedules | A third get a `blackhole` on top of their faults, from a stream of random numbers of its own. | No fault was taken out. A test keeps seed 940041 as it was. |
+| The planted bug "a single read takes no turn" | It gives each read an admission of its own, since a read is now handed its turn. | The same test must catch it. |
 ## The changes that came with overrides in torture
 
 No limit, seed or assertion was changed. These are reported by their author, and await an independent check.
