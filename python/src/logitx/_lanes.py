@@ -81,13 +81,18 @@ class Lanes:
 
     def _check_on(self, lane: _Lane) -> None:
         heard_at = self._heard_at.get(lane.node)
-        uploads = list(lane.unanswered.values())[:_ASKED_OF_ALL]
+        unanswered = list(lane.unanswered.values())
+        uploads = unanswered[:_ASKED_OF_ALL]
+        at_stake_bytes = sum(len(u.body) for u in unanswered)
 
         def still_quiet() -> bool:
             return lane in self._waiting and self._heard_at.get(lane.node) == heard_at
 
         try:
-            if answer := self._link.replace(lane.node, still_quiet, "POST", "/lookups", json=lookups(uploads)):
+            answer = self._link.replace(
+                lane.node, still_quiet, at_stake_bytes, "POST", "/lookups", json=lookups(uploads)
+            )
+            if answer:
                 self._events.put(ReplacedError(uploads, answer.json()["answers"]))
         except Exception as error:
             self._events.put(error)

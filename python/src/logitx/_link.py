@@ -31,6 +31,8 @@ _POLL_S = 0.05
 """How soon a request that waits notices that the link has been closed."""
 _SLOWEST_BYTES_PER_S = 1600
 """A node gives up on a body that arrives more slowly."""
+_CLINIC_BYTES_PER_S = 32_000
+"""The speed that is assumed of a long path, whose own is not known."""
 _WITH_ADDRESSES = ("/site", "/models", "/shards")
 _BRIEF = ("/site", "/models", "/generation")
 """The requests that take a link little more than a round trip."""
@@ -163,7 +165,7 @@ class Link:
             if self._closed.is_set():
                 raise UnreachableError("the client is closed")
             if time.monotonic() - heard_at > self.pace.overdue_s(connected=True):
-                if self.replace(node, lambda: not outcome.done(), "GET", "/generation"):
+                if self.replace(node, lambda: not outcome.done(), len(frame), "GET", "/generation"):
                     raise SilenceError(f"{httpx.URL(node).netloc.decode()}: another node answers in its place")
                 heard_at = time.monotonic()
         return outcome.result()
@@ -197,11 +199,12 @@ class Link:
             self.pace.replied(longest_reply_s)
 
     def replace(
-        self, node: str, wanted: Callable[[], bool], method: str, path: str, **request: Any
+        self, node: str, wanted: Callable[[], bool], at_stake_bytes: int, method: str, path: str, **request: Any
     ) -> httpx.Response | None:
         """Moves to another node and returns its answer to a small question, if this one gives none or says it is slow.
 
         A node that is only busy answers, and a link that has stalled brings no answer from any.
+        A question can also be unlucky on a full link, so the more would have to go again, the longer the node has.
         """
         outcomes, asked = Outcomes(), dict[str, Quiet]()
         idle = deque(self.choice.in_order(node))
@@ -225,7 +228,8 @@ class Link:
                 better = answering, outcome
                 # The node may have needed a new connection where this one had one open, over a link that is as full.
                 round_trip_s = time.monotonic() - asked[answering].since
-                give_up_at = began + LATE_S + 3 * round_trip_s
+                at_stake_s = at_stake_bytes / _CLINIC_BYTES_PER_S if round_trip_s >= LONG_PATH_S else 0.0
+                give_up_at = began + max(LATE_S, at_stake_s) + 3 * round_trip_s
             if failed and better is not None:
                 break
         if better is None or not wanted():
