@@ -104,11 +104,11 @@ groups:
         for: 6h
         labels: {severity: info}
         annotations: {summary: "The models of {{ $value }} sites of {{ $labels.exchange }} are no better than a guess. logitx exchange quality names them."}
-      - alert: LogitxConsensusIsWorse
-        expr: max by (exchange) (logitx_consensus_warnings) > 0
+      - alert: LogitxConsensusNeedsAttention
+        expr: max by (exchange, kind) (logitx_consensus_warnings) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The consensus of {{ $labels.exchange }} is worse than it was, or than one site alone. See logitx exchange quality."}
+        annotations: {summary: "The consensus of {{ $labels.exchange }} has the warning {{ $labels.kind }}. See logitx exchange quality."}
       - alert: LogitxConsensusIsDrifting
         expr: max by (exchange) (avg_over_time(logitx_validation_auroc[1d] offset 7d)) - max by (exchange) (avg_over_time(logitx_validation_auroc[1d])) > 0.02
         for: 1h

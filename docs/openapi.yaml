@@ -1131,7 +1131,7 @@ components:
       allOf:
         - $ref: "#/components/schemas/Generation"
         - type: object
-          required: [validation_items, validation_auroc, best_site_auroc, classes, trend, warnings, sites]
+          required: [validation_items, validation_auroc, best_site_auroc, classes, trend, warnings, warning_kinds, sites]
           properties:
             validation_items: {$ref: "#/components/schemas/Uint32"}
             validation_auroc: {$ref: "#/components/schemas/AUROC"}
@@ -1141,13 +1141,19 @@ components:
               type: array
               items:
                 type: object
-                required: [class, validation_positives, validation_auroc, best_site_auroc]
+                required: [class, validation_positives, validation_auroc, best_site_auroc, hospitals, yielding_hospitals, warning_kinds]
                 properties:
                   class: {type: string}
                   validation_positives: {$ref: "#/components/schemas/Uint32"}
                   validation_auroc: {$ref: "#/components/schemas/AUROC"}
                   best_site: {type: string}
                   best_site_auroc: {$ref: "#/components/schemas/AUROC"}
+                  hospitals: {$ref: "#/components/schemas/Uint32"}
+                  yielding_hospitals: {$ref: "#/components/schemas/Uint32"}
+                  warning_kinds:
+                    type: array
+                    description: Those of the exchange's warnings that name this class.
+                    items: {type: string, enum: [class_behind, class_yielded]}
             trend:
               type: array
               description: The last figures of each generation, oldest first. Older generations are further apart.
@@ -1161,6 +1167,10 @@ components:
                   class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
                   best_site_class_aurocs: {type: array, items: {$ref: "#/components/schemas/AUROC"}}
             warnings: {$ref: "#/components/schemas/Sentences"}
+            warning_kinds:
+              type: array
+              description: The kind of each of the first warnings. The rest are those of the shortage.
+              items: {type: string, enum: [fell, behind_best_site, class_behind, class_yielded, groups_disagree]}
             shortage: {$ref: "#/components/schemas/Shortage"}
             sites:
               type: array
@@ -1175,7 +1185,7 @@ components:
                   warning_kinds:
                     type: array
                     description: The kind of each warning.
-                    items: {type: string, enum: [uploads_disagree, wild_values, too_good, no_skill, offset, far_from_others]}
+                    items: {type: string, enum: [uploads_disagree, wild_values, too_good, no_skill, offset, far_from_others, cannot_be_judged]}
                   advice: {$ref: "#/components/schemas/Sentences"}
                   validation_auroc: {$ref: "#/components/schemas/AUROC"}
                   disagreement:

@@ -50,8 +50,8 @@ func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
 	printSiteWarnings(w, q.Sites)
 	if q.ValidationAUROC != nil {
 		fmt.Fprintln(w)
-		err := printTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH", q.Classes, func(c wire.ClassQuality) []any {
-			return []any{c.Class, c.ValidationPositives, formatFigure("%.3f", c.ValidationAUROC), formatFigure("%.3f", c.BestSiteAUROC), cmp.Or(c.BestSite, "-")}
+		err := printTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH,NOTE", q.Classes, func(c wire.ClassQuality) []any {
+			return []any{c.Class, c.ValidationPositives, formatFigure("%.3f", c.ValidationAUROC), formatFigure("%.3f", c.BestSiteAUROC), cmp.Or(c.BestSite, "-"), classNote(&c)}
 		})
 		if err != nil {
 			return err
@@ -64,6 +64,17 @@ func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
 	return printTable(w, "SITE,KIND,REGION,AUROC,DISAGREEMENT,WARNINGS", q.Sites, func(s wire.SiteQuality) []any {
 		return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), formatFigure("%.3f", s.ValidationAUROC), formatFigure("%.1f", s.Disagreement), len(s.Warnings)}
 	})
+}
+
+func classNote(c *wire.ClassQuality) string {
+	var notes []string
+	if slices.Contains(c.WarningKinds, wire.WarnClassBehind) {
+		notes = append(notes, "clearly behind")
+	}
+	if c.YieldingHospitals > 0 {
+		notes = append(notes, fmt.Sprintf("%d of %d hospitals yield", c.YieldingHospitals, c.Hospitals))
+	}
+	return strings.Join(notes, "; ")
 }
 
 func qualityHeadline(q *wire.Quality) string {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/metrics"
@@ -29,10 +30,13 @@ func (a *API) reportQuality(r metrics.Report) {
 	for _, e := range exchanges {
 		r := r.With("exchange", e.name)
 		r.Gauge("sites_with_warnings", "Sites whose predictions need attention.", float64(e.warned))
-		for _, kind := range wire.WarningKinds() {
+		for _, kind := range wire.SiteWarningKinds() {
 			r.With("kind", string(kind)).Gauge("site_warnings", "Sites that have each kind of warning.", float64(e.warnings[kind]))
 		}
-		r.Gauge("consensus_warnings", "Warnings that the consensus is worse than it was, or than one site alone.", float64(len(e.figures.Warnings)))
+		for _, kind := range wire.ExchangeWarningKinds() {
+			given := slices.Contains(e.figures.WarningKinds, kind)
+			r.With("kind", string(kind)).Flag("consensus_warnings", "1 if the exchange as a whole has this kind of warning.", given)
+		}
 		auroc := func(r metrics.Report, name, help string, value *float64) {
 			rounded := math.NaN() // which is how Prometheus says that there is no figure
 			if value != nil {

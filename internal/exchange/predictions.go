@@ -113,8 +113,10 @@ func (e *Exchange) setPredictions(id uint32, p *Predictions) {
 
 // A Scorecard has all that the consensus rule needs to treat a site's validation predictions as an upload.
 type Scorecard struct {
-	Site        uint32
-	Hospital    bool
+	Site     uint32
+	Hospital bool
+	// Suspect is true if the site has a warning about its uploads, which its predictions then do not stand for.
+	Suspect     bool
 	Predictions *Predictions
 	// Listed is what an upload of the same model would be listed with now.
 	Listed      wire.Listed
@@ -135,7 +137,7 @@ func (e *Exchange) Scorecards() []Scorecard {
 			listed.Positives[class] = min(listed.Positives[class], code)
 		}
 		cards = append(cards, Scorecard{
-			Site: uint32(id), Hospital: site.Kind == wire.Hospital, Predictions: p,
+			Site: uint32(id), Hospital: site.Kind == wire.Hospital, Suspect: site.Findings.Fault.Accuses(), Predictions: p,
 			Listed: listed, Calibration: e.Calibration(listed.Calibration),
 		})
 	}

@@ -22,7 +22,8 @@ type Findings struct {
 
 // A Fault is something that is wrong with a site's uploads.
 type Fault struct {
-	// Kind is empty if there is no fault.
+	// Kind is empty if there is no fault. It is wire.WarnGroupsDisagree if the site's own kind bears it out against
+	// the other kind. That is no accusation, so only the exchange is warned about.
 	Kind wire.WarningKind
 	// Shard, Version and Revision are those of an upload that shows the fault. A new leader looks there first.
 	Shard             uint32
@@ -32,6 +33,9 @@ type Fault struct {
 	// Class is set for that, and for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
 	Class, Thousandths uint32
 }
+
+// Accuses says whether the site itself is warned about.
+func (f *Fault) Accuses() bool { return f.Kind != "" && f.Kind != wire.WarnGroupsDisagree }
 
 // Figures is the quality of the consensus in one generation.
 type Figures struct {

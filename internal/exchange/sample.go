@@ -73,6 +73,9 @@ type Sample struct {
 	Own   Sampled
 	// Peers are in order of how much they can tell.
 	Peers []Sampled
+	// Fellows are sites of the upload's own kind, where the peers are mostly or wholly of the other kind.
+	// They show whether a site that is at odds with its peers is alone in that.
+	Fellows []Sampled
 }
 
 // Sampled is one upload of a Sample.
@@ -90,8 +93,8 @@ func (s *Sampled) SameModel() bool {
 	return s.Predictions != nil && s.Predictions.Revision == s.Revision
 }
 
-// Sample gives a site's live upload of a shard, if it has one, and at most so many peers. If two other hospitals are on
-// the shard then only hospitals are peers, so that no number of clinics can make an honest site look wrong.
+// Sample gives a site's live upload of a shard, if it has one, and at most so many peers and fellows. If two other
+// hospitals are on the shard then only hospitals are peers, so that no number of clinics can make an honest site look wrong.
 func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 	own, live := e.liveSeat(site, shard)
 	if !live {
@@ -110,9 +113,16 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 			clinics = append(clinics, i)
 		}
 	}
-	seats := hospitals
+	peers := hospitals
 	if len(hospitals) < 2 {
-		seats = append(seats, clinics...)
+		peers = slices.Concat(hospitals, clinics)
+	}
+	var fellows []int
+	switch hospital := e.Sites[site].Kind == wire.Hospital; {
+	case hospital && len(hospitals) < 2:
+		fellows = hospitals
+	case !hospital && len(hospitals) >= 2:
+		fellows = clinics
 	}
 	worth := func(seat int) int {
 		switch p := e.Sites[sh.seats[seat].site].predictions; {
@@ -123,13 +133,14 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 		}
 		return 2
 	}
-	slices.SortStableFunc(seats, func(a, b int) int { return worth(b) - worth(a) })
-
-	sample := Sample{Shard: shard, Own: e.sampled(shard, own)}
-	for _, seat := range seats[:min(len(seats), mostPeers)] {
-		sample.Peers = append(sample.Peers, e.sampled(shard, seat))
+	best := func(seats []int) (sampled []Sampled) {
+		slices.SortStableFunc(seats, func(a, b int) int { return worth(b) - worth(a) })
+		for _, seat := range seats[:min(len(seats), mostPeers)] {
+			sampled = append(sampled, e.sampled(shard, seat))
+		}
+		return sampled
 	}
-	return sample, true
+	return Sample{Shard: shard, Own: e.sampled(shard, own), Peers: best(peers), Fellows: best(fellows)}, true
 }
 
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {

@@ -1,8 +1,13 @@
 package exchange
 
 import (
+	"bytes"
 	"fmt"
+	"math"
+	"slices"
+	"strings"
 
+	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -16,6 +21,10 @@ const (
 	fallAUROC  = 0.02
 	fallPoints = 8
 	trailAUROC = 0.03
+	// One class is warned about if it is classTrailAUROC below its best site, and further than luck would explain.
+	classTrailAUROC = 0.05
+	// namedInAWarning is how many classes or shards one sentence names.
+	namedInAWarning = 5
 )
 
 // DescribeQuality tells an administrator how good the consensus is, and which sites need attention.
@@ -27,12 +36,6 @@ func (e *Exchange) DescribeQuality() wire.Quality {
 			ClassAUROCs: fractions(point.Consensus), BestSiteClassAUROCs: fractions(point.Best),
 		})
 	}
-	items := int(q.ValidationItems)
-	for class := range q.Classes {
-		for _, label := range e.Validation.Labels[class*items:][:items] {
-			q.Classes[class].ValidationPositives += uint32(label)
-		}
-	}
 	for id, site := range e.Sites {
 		if site.Active() || len(site.warningKinds()) > 0 {
 			q.Sites = append(q.Sites, e.describeSiteQuality(uint32(id)))
@@ -41,20 +44,42 @@ func (e *Exchange) DescribeQuality() wire.Quality {
 	return q
 }
 
-// DescribeFigures is the part of DescribeQuality that is cheap: the newest AUROCs, and the warnings that follow from them.
+// DescribeFigures is the part of DescribeQuality that is cheap: the newest AUROCs, and the warnings about the exchange.
 func (e *Exchange) DescribeFigures() wire.Quality {
 	q := wire.Quality{
 		Generation: e.Clock(), ValidationItems: uint32(e.ValidationShape().Items),
-		Trend: []wire.QualityPoint{}, Warnings: []string{}, Sites: []wire.SiteQuality{},
+		Trend: []wire.QualityPoint{}, Warnings: []string{}, WarningKinds: []wire.WarningKind{}, Sites: []wire.SiteQuality{},
 	}
-	for _, class := range e.Classes {
-		q.Classes = append(q.Classes, wire.ClassQuality{Class: class})
+	items := int(q.ValidationItems)
+	for class, name := range e.Classes {
+		positives := bytes.Count(e.Validation.Labels[class*items:][:items], []byte{1})
+		q.Classes = append(q.Classes, wire.ClassQuality{Class: name, ValidationPositives: uint32(positives), WarningKinds: []wire.WarningKind{}})
 	}
-	points := e.Trend.Points
-	if len(points) == 0 {
-		return q
+	if len(e.Trend.Points) > 0 {
+		e.describeAUROCs(&q)
+		e.warnOfMeanAUROC(&q)
+		e.warnOfClassesBehind(&q)
 	}
-	newest := &points[len(points)-1]
+	e.warnOfYieldedClasses(&q)
+	e.warnOfGroupsThatDisagree(&q)
+	return q
+}
+
+func warn(q *wire.Quality, kind wire.WarningKind, format string, args ...any) {
+	q.WarningKinds = append(q.WarningKinds, kind)
+	q.Warnings = append(q.Warnings, fmt.Sprintf(format, args...))
+}
+
+// listed joins the first few of some phrases.
+func listed(phrases []string) string {
+	if len(phrases) > namedInAWarning {
+		return fmt.Sprintf("%s and %d more", strings.Join(phrases[:namedInAWarning], ", "), len(phrases)-namedInAWarning)
+	}
+	return strings.Join(phrases, ", ")
+}
+
+func (e *Exchange) describeAUROCs(q *wire.Quality) {
+	newest := &e.Trend.Points[len(e.Trend.Points)-1]
 	best := func(auroc AUROC, place int) (*float64, string) {
 		if auroc == NoAUROC {
 			return nil, ""
@@ -68,23 +93,109 @@ func (e *Exchange) DescribeFigures() wire.Quality {
 		class.ValidationAUROC = newest.Consensus[i].fraction()
 		class.BestSiteAUROC, class.BestSite = best(newest.Best[i], i)
 	}
+}
+
+func (e *Exchange) warnOfMeanAUROC(q *wire.Quality) {
 	if q.ValidationAUROC == nil {
-		return q
+		return
 	}
 	// Within a generation the figures are replaced, so a fall shows only against earlier generations.
-	for _, earlier := range points[max(len(points)-1-fallPoints, 0) : len(points)-1] {
-		if fall := fallSince(earlier.Consensus, newest.Consensus); fall > fallAUROC {
-			q.Warnings = append(q.Warnings, fmt.Sprintf("The consensus's AUROC on the validation set has fallen by %.3f since generation %d. "+
-				"Check whether a hospital has left, or has a warning.", fall, earlier.Generation))
+	points := e.Trend.Points
+	newest := len(points) - 1
+	for _, earlier := range points[max(newest-fallPoints, 0):newest] {
+		if fall := fallSince(earlier.Consensus, points[newest].Consensus); fall > fallAUROC {
+			warn(q, wire.WarnFell, "The consensus's AUROC on the validation set has fallen by %.3f since generation %d. "+
+				"Check whether a hospital has left, or has a warning.", fall, earlier.Generation)
 			break
 		}
 	}
 	if q.BestSiteAUROC != nil && *q.BestSiteAUROC > *q.ValidationAUROC+trailAUROC {
-		q.Warnings = append(q.Warnings, fmt.Sprintf("The consensus's AUROC on the validation set is %.3f, and site %s alone has %.3f. "+
+		warn(q, wire.WarnBehindBestSite, "The consensus's AUROC on the validation set is %.3f, and site %s alone has %.3f. "+
 			"Most of the voices are weaker than that site: check their models, and that it has not trained on the validation items.",
-			*q.ValidationAUROC, q.BestSite, *q.BestSiteAUROC))
+			*q.ValidationAUROC, q.BestSite, *q.BestSiteAUROC)
 	}
-	return q
+}
+
+func (e *Exchange) warnOfClassesBehind(q *wire.Quality) {
+	var phrases []string
+	for i := range q.Classes {
+		c := &q.Classes[i]
+		if c.ValidationAUROC == nil || c.BestSiteAUROC == nil {
+			continue
+		}
+		consensus, best := *c.ValidationAUROC, *c.BestSiteAUROC
+		luck := leadByLuck((consensus+best)/2, c.ValidationPositives, q.ValidationItems-c.ValidationPositives, len(e.Sites))
+		if best-consensus > max(classTrailAUROC, luck) {
+			c.WarningKinds = append(c.WarningKinds, wire.WarnClassBehind)
+			phrases = append(phrases, fmt.Sprintf("%s (%.3f, where %s alone has %.3f)", c.Class, consensus, c.BestSite, best))
+		}
+	}
+	if len(phrases) > 0 {
+		warn(q, wire.WarnClassBehind, "The consensus is clearly worse than the best site in %s. That is more than chance would explain with so many cases. "+
+			"Check the other sites' models there; one that cannot tell a class should abstain from it.", listed(phrases))
+	}
+}
+
+// leadByLuck is how far the best of so many sites may be ahead of a consensus that is as good as any of them.
+// The standard error of an AUROC is that of Hanley and McNeil (1982). The highest of n draws is seldom more than
+// sqrt(2 ln n) standard errors above their mean, and one more allows for the luck of the consensus itself.
+func leadByLuck(auroc float64, positives, negatives uint32, sites int) float64 {
+	p, n := float64(positives), float64(negatives)
+	twoPositives := auroc/(2-auroc) - auroc*auroc
+	twoNegatives := 2*auroc*auroc/(1+auroc) - auroc*auroc
+	standardError := math.Sqrt((auroc*(1-auroc) + (p-1)*twoPositives + (n-1)*twoNegatives) / (p * n))
+	return (1 + math.Sqrt(2*math.Log(float64(sites)))) * standardError
+}
+
+func (e *Exchange) warnOfYieldedClasses(q *wire.Quality) {
+	for _, site := range e.Sites {
+		if site.Kind != wire.Hospital || !site.Active() {
+			continue
+		}
+		score := e.scoreOf(site, wire.MaxRevision)
+		if score == nil {
+			continue
+		}
+		for class := range q.Classes {
+			if score.frozen() || score.Losses[class] != scoring.NoLoss {
+				q.Classes[class].Hospitals++
+			}
+		}
+		for _, class := range e.yieldedClasses(site, score) {
+			q.Classes[class].YieldingHospitals++
+		}
+	}
+	var phrases []string
+	for i := range q.Classes {
+		c := &q.Classes[i]
+		if c.YieldingHospitals > 0 && 2*c.YieldingHospitals >= c.Hospitals {
+			c.WarningKinds = append(c.WarningKinds, wire.WarnClassYielded)
+			phrases = append(phrases, fmt.Sprintf("%s (%d of %d hospitals)", c.Class, c.YieldingHospitals, c.Hospitals))
+		}
+	}
+	if len(phrases) > 0 {
+		warn(q, wire.WarnClassYielded, "Hospitals are no better than a guess in %s, and have yielded to the clinics there. "+
+			"Those labels now rest on the clinics, which are easier to break into. Check why the hospitals miss it, and that the clinics really see it.", listed(phrases))
+	}
+}
+
+func (e *Exchange) warnOfGroupsThatDisagree(q *wire.Quality) {
+	var shards []uint32
+	for _, site := range e.Sites {
+		if site.Findings.Fault.Kind == wire.WarnGroupsDisagree {
+			shards = append(shards, site.Findings.Fault.Shard)
+		}
+	}
+	if len(shards) == 0 {
+		return
+	}
+	slices.Sort(shards)
+	var phrases []string
+	for _, shard := range slices.Compact(shards) {
+		phrases = append(phrases, fmt.Sprint("shard ", shard))
+	}
+	warn(q, wire.WarnGroupsDisagree, "The clinics and the hospitals disagree on %s, and perhaps on others: each group agrees within itself, and the labels follow the hospitals. "+
+		"Either the hospitals share an error that the validation set does not show, or the clinics share one or collude. Have somebody read some of those items.", listed(phrases))
 }
 
 // fallSince is the mean fall of the classes that have an AUROC both times.
@@ -116,10 +227,11 @@ func (e *Exchange) WarnedSites() (names []string, byKind map[wire.WarningKind]in
 
 func (s *Site) warningKinds() []wire.WarningKind {
 	var kinds []wire.WarningKind
-	for _, kind := range [...]wire.WarningKind{s.Findings.Fault.Kind, s.Findings.Skill} {
-		if kind != "" {
-			kinds = append(kinds, kind)
-		}
+	if s.Findings.Fault.Accuses() {
+		kinds = append(kinds, s.Findings.Fault.Kind)
+	}
+	if s.Findings.Skill != "" {
+		kinds = append(kinds, s.Findings.Skill)
 	}
 	return kinds
 }
@@ -136,6 +248,9 @@ func (e *Exchange) describeSiteQuality(id uint32) wire.SiteQuality {
 	}
 	if thousandths := site.Findings.DisagreementThousandths; thousandths != 0 {
 		q.Disagreement = new(float64(thousandths) / 1000)
+	}
+	if f := &site.Findings.Fault; f.Kind == wire.WarnGroupsDisagree {
+		q.Advice = append(q.Advice, fmt.Sprintf("It agrees with the other %ss on shard %d, where the clinics and the hospitals disagree.", site.Kind, f.Shard))
 	}
 	p := e.currentPredictions(id)
 	if p == nil {
@@ -166,6 +281,9 @@ func (e *Exchange) warningForOperator(kind wire.WarningKind, f *Fault) string {
 	case wire.WarnOffset:
 		return fmt.Sprintf("Its logits are about %.1f away from those of most other hospitals, for instance in %s, and without validation predictions "+
 			"the coordinator cannot correct that: check which hospitals train with pos_weight or balanced sampling, and have them undo the shift.", amount, where)
+	case wire.WarnCannotBeJudged:
+		return fmt.Sprintf("Its uploads cannot be judged: they are not from the model that was last scored, and are much further from the other sites' than that model is, for instance %s. "+
+			"It may have a worse model, or be lying. Have it send validation predictions with each model; until then its weight and the consensus's AUROC do not describe its uploads.", where)
 	case wire.WarnTooGood:
 		return "Its validation predictions are too good to be true, far better than the other sites': check whether it has trained on the validation items. " +
 			"If it knows their labels, its quality weight means nothing, and the validation set should be replaced."
@@ -198,6 +316,8 @@ func (e *Exchange) warningsForSite(id uint32) []string {
 		what = "has little or nothing in common with the other sites': check the order of its rows and classes, and that the model has been trained"
 	case wire.WarnOffset:
 		what = "has logits that are shifted from the other hospitals', which the coordinator cannot correct without validation predictions: if the model was trained with pos_weight, subtract its logarithm"
+	case wire.WarnCannotBeJudged:
+		what = "is unlike the model that was last scored, and cannot be judged: send validation predictions with each model"
 	default:
 		return nil
 	}

@@ -49,7 +49,7 @@ func qualityNotes(s *exchange.State) (notes []string) {
 			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, firstNames(names), e.Name))
 		}
 		if len(e.DescribeFigures().Warnings) > 0 {
-			notes = append(notes, fmt.Sprintf("In exchange %s, the consensus is worse than it was, or than one site alone. See `logitx exchange quality %s`.", e.Name, e.Name))
+			notes = append(notes, fmt.Sprintf("In exchange %s, the consensus needs attention. See `logitx exchange quality %s`.", e.Name, e.Name))
 		}
 	}
 	return notes

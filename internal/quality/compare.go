@@ -202,9 +202,10 @@ var probabilities = func() (table [256]float64) {
 
 const valuesPerLogit = 8
 
-// offset is how many logits apart the prevalences are that two uploads imply, as a mean over classes. The mean of the
-// logits themselves would also differ between a confident model and a cautious one.
-func offset(a, b *party) (mean float64, ok bool) {
+// offset is how many logits apart the prevalences are that two uploads imply, in the median class. The mean of the
+// logits themselves would also differ between a confident model and a cautious one. And a mean over the classes
+// would take a model that has never seen one of them for a shifted one.
+func offset(a, b *party) (logits float64, ok bool) {
 	logOdds := func(row []byte) float64 {
 		// Below this, a prevalence that is ten times as high makes no difference to anyone.
 		const negligible = 0.001
@@ -215,11 +216,11 @@ func offset(a, b *party) (mean float64, ok bool) {
 		p = min(max(p/float64(len(row)), negligible), 1-negligible)
 		return math.Log(p / (1 - p))
 	}
-	shared := sharedClasses(a, b)
-	for _, class := range shared {
-		mean += math.Abs(logOdds(a.upload.row(class))-logOdds(b.upload.row(class))) / float64(len(shared))
+	var shifts []float64
+	for _, class := range sharedClasses(a, b) {
+		shifts = append(shifts, logOdds(a.upload.row(class))-logOdds(b.upload.row(class)))
 	}
-	return mean, len(shared) > 0
+	return max(lowerMedian(shifts), -upperMedian(shifts), 0), len(shifts) > 0
 }
 
 // A basis says how much a site's validation predictions tell us about one of its uploads.
@@ -230,8 +231,10 @@ const (
 	basisNone basis = iota
 	// basisLaterModel means that the predictions are of a later model than the upload. It may be a far better one.
 	basisLaterModel
-	// basisOtherModels means that the upload's model has inherited its score, or that the peers have moved on.
+	// basisOtherModels means that too few peers' uploads are from the models that were scored.
 	basisOtherModels
+	// basisInherited means that the upload's model has inherited its score, and that no peer's upload is older than its predictions.
+	basisInherited
 	// basisSameModels means that every party's upload and predictions are from one model.
 	basisSameModels
 )
@@ -246,6 +249,8 @@ type comparison struct {
 
 	// doubtful is true if the peers were few, or at odds with each other. More of them might show a fault that these hide.
 	doubtful bool
+	// borneOutByFellows is true if the upload agrees with those of its own kind of site, which are at odds with the peers too.
+	borneOutByFellows bool
 
 	// overall and byClass are unset with basisNone. So is a class that too few peers answer.
 	overall excess
@@ -304,11 +309,14 @@ func chooseBasis(own *party, peers []*party) (basis, []*party) {
 	if own.Predictions == nil || len(own.Predictions.Values) < fewestItems*own.upload.classes {
 		return basisNone, peers
 	}
-	var scored, same []*party
+	var scored, notOlder, same []*party
 	for _, p := range peers {
 		// A peer's predictions can be thinned to match the site's, but not the other way round.
 		if p.Predictions != nil && len(p.Predictions.Values) >= len(own.Predictions.Values) {
 			scored = append(scored, p)
+			if p.Revision >= p.Predictions.Revision {
+				notOlder = append(notOlder, p)
+			}
 			if p.SameModel() {
 				same = append(same, p)
 			}
@@ -321,6 +329,8 @@ func chooseBasis(own *party, peers []*party) (basis, []*party) {
 		return basisLaterModel, scored
 	case own.SameModel() && len(same) >= fewestPeers:
 		return basisSameModels, same
+	case !own.SameModel() && len(notOlder) >= fewestPeers:
+		return basisInherited, notOlder
 	}
 	return basisOtherModels, scored
 }
@@ -465,12 +475,12 @@ func ranked(values []float64, rank int) float64 {
 	return values[rank]
 }
 
-// pool combines comparisons that have the same basis, of which there must be one at least.
+// pool combines comparisons that are alike in their basis and in borneOutByFellows. There must be one at least.
 func pool(comparisons []comparison) comparison {
 	first := comparisons[0]
 	pooled := comparison{
 		basis: first.basis, classes: first.classes, validationItems: first.validationItems,
-		byClass: make([]excess, len(first.byClass)),
+		borneOutByFellows: first.borneOutByFellows, byClass: make([]excess, len(first.byClass)),
 	}
 	n := float64(len(comparisons))
 	var offsets []float64

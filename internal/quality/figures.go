@@ -109,7 +109,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 
 // sameCard need not compare calibrations, because a model's is fixed when its predictions are kept.
 func sameCard(a, b exchange.Scorecard) bool {
-	return a.Predictions == b.Predictions && a.Listed.Pool == b.Listed.Pool &&
+	return a.Predictions == b.Predictions && a.Suspect == b.Suspect &&
 		bytes.Equal(a.Listed.Positives, b.Listed.Positives) && bytes.Equal(a.Listed.Quality, b.Listed.Quality)
 }
 
@@ -140,7 +140,7 @@ func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards [
 		}
 	}
 	for i, card := range cards {
-		if f.skills[i] == wire.WarnTooGood {
+		if f.skills[i] == wire.WarnTooGood || card.Suspect {
 			continue // it is no standard to hold the consensus to
 		}
 		aurocs := card.Predictions.AUROCs

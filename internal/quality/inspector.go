@@ -107,7 +107,7 @@ func (seen *siteWatch) next(site *exchange.Site, allReceipts uint64, idle time.D
 	if dueAt = seen.latest.at.Add(latestInterval); unseen && !dueAt.After(now) {
 		return dueAt, true
 	}
-	open := site.Findings.Fault.Kind != "" || !seen.settled
+	open := site.Findings.Fault.Accuses() || !seen.settled
 	switch {
 	case seen.failed || site.Live == 0 || open && allReceipts != seen.last.receipts:
 		return seen.last.at.Add(openInterval), unseen || seen.failed
@@ -225,7 +225,7 @@ func (w *watch) note(t *task, now time.Time) {
 	seen := &w.sites[t.site]
 	seen.last = sighting{now, w.receipts}
 	seen.settled = t.verdict.settled
-	seen.failed = t.failed
+	seen.failed = t.failedReads > 0
 	if t.latestFirst {
 		seen.latest = sighting{now, t.receipts}
 	} else {

@@ -194,14 +194,16 @@ func TestShardsThatAreHarderThanTheValidationSetAccuseNobody(t *testing.T) {
 func TestClinicsCannotFrameASiteBesideTwoHospitals(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(3, 1)
-	want := warnings{}
 	model := n.Honest(50, 0.6)
 	for i := range 12 {
-		name := fmt.Sprint("colluder", i)
-		n.publish(name, qualitytest.OnShards(model, qualitytest.Inverted(model)))
-		want[name] = disagrees
+		n.publish(fmt.Sprint("colluder", i), qualitytest.OnShards(model, qualitytest.Inverted(model)))
 	}
-	n.want(want)
+	n.want(warnings{theExchange: {wire.WarnGroupsDisagree}})
+	for _, site := range n.exchange().DescribeQuality().Sites {
+		if inDispute := len(site.Advice) > 0; inDispute != strings.HasPrefix(site.Name, "colluder") {
+			t.Errorf("%s has the advice %q", site.Name, site.Advice)
+		}
+	}
 }
 
 func TestShiftedModelsGetAdviceAndNoWarning(t *testing.T) {

@@ -2,7 +2,6 @@ package quality
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -22,6 +21,9 @@ const (
 	screeningPeers = 3
 	closePeers     = 7
 	closeUploads   = 8
+	// A look ends after mostDisputes uploads that the site's fellows bear out. They are the dearest to compare,
+	// and every clinic may have them.
+	mostDisputes = 2
 )
 
 // A look is one examination of one site.
@@ -34,10 +36,12 @@ type look struct {
 	latestFirst bool
 	known       exchange.Fault
 
+	// uploads has the payloads that the look has read, thinned.
+	uploads map[wire.Digest]matrix
 	// read counts the payloads that the look has asked for.
 	read int
-	// failed is true if some of them could not be had.
-	failed bool
+	// failedReads counts the times that some of them could not be had.
+	failedReads int
 }
 
 // A verdict is what a look has found.
@@ -85,29 +89,48 @@ func (l *look) lookClosely(ctx context.Context, samples []exchange.Sample) verdi
 		// suspect is the upload to name if the group as a whole has a fault.
 		suspect *exchange.Sample
 	}
-	groups := map[basis]*group{}
-	for i := range samples {
+	var groups []*group
+	// A dispute is the verdict only if nothing accuses the site itself.
+	var disputes []exchange.Fault
+	for i := 0; i < len(samples) && len(disputes) < mostDisputes; i++ {
 		sample := &samples[i]
+		failedBefore := l.failedReads
 		c, ok := l.compare(ctx, sample)
+		if ok && len(c.faults(screening)) > 0 {
+			c.borneOutByFellows = l.fellowsBearOut(ctx, sample)
+		}
 		showedFault := l.known.Kind != "" && sample.Shard == l.known.Shard && sample.Own.Version == l.known.Version
-		if l.failed && l.known.Kind != "" {
+		failed := l.failedReads > failedBefore
+		if failed && l.known.Kind != "" {
 			return verdict{fault: l.known} // a payload that cannot be had clears nobody
 		}
-		if !ok {
+		if failed || !ok {
 			continue
 		}
-		// A warning stands on less evidence than it took, so that it does not come and go.
 		suspicions := c.faults(screening)
+		var found verdict
 		if showedFault && slices.ContainsFunc(suspicions, func(f exchange.Fault) bool { return f.Kind == l.known.Kind }) {
-			return verdict{fault: l.known, settled: true}
+			// A warning stands on less evidence than it took, so that it does not come and go.
+			found = verdict{fault: l.known, settled: true}
+		} else if faults := c.faults(oneUpload); len(faults) > 0 {
+			found = verdict{fault: placed(faults[0], sample), ratio: c.overall.ratio, settled: true}
 		}
-		if faults := c.faults(oneUpload); len(faults) > 0 {
-			return verdict{fault: placed(faults[0], sample), ratio: c.overall.ratio, settled: true}
+		if found.fault.Accuses() {
+			return found
 		}
-		if groups[c.basis] == nil {
-			groups[c.basis] = new(group)
+		if found.fault.Kind != "" {
+			disputes = append(disputes, found.fault)
+			continue
 		}
-		g := groups[c.basis]
+
+		at := slices.IndexFunc(groups, func(g *group) bool {
+			return g.comparisons[0].basis == c.basis && g.comparisons[0].borneOutByFellows == c.borneOutByFellows
+		})
+		if at < 0 {
+			at = len(groups)
+			groups = append(groups, new(group))
+		}
+		g := groups[at]
 		g.comparisons = append(g.comparisons, c)
 		if g.suspect == nil && len(suspicions) > 0 {
 			g.suspect = sample
@@ -115,14 +138,23 @@ func (l *look) lookClosely(ctx context.Context, samples []exchange.Sample) verdi
 	}
 
 	var v verdict
-	for _, b := range slices.Backward(slices.Sorted(maps.Keys(groups))) { // the best basis first
-		g := groups[b]
+	slices.SortStableFunc(groups, func(a, b *group) int { return int(b.comparisons[0].basis - a.comparisons[0].basis) }) // the best first
+	for _, g := range groups {
 		pooled := pool(g.comparisons)
 		v.settled = v.settled || !pooled.doubtful
 		v.ratio = max(v.ratio, pooled.reliableRatio())
-		if faults := pooled.faults(severalUploads); len(faults) > 0 && pooled.uploads > 1 && g.suspect != nil {
-			return verdict{fault: placed(faults[0], g.suspect), ratio: pooled.overall.ratio, settled: true}
+		faults := pooled.faults(severalUploads)
+		if len(faults) == 0 || pooled.uploads == 1 || g.suspect == nil {
+			continue
 		}
+		fault := placed(faults[0], g.suspect)
+		if fault.Accuses() {
+			return verdict{fault: fault, ratio: pooled.overall.ratio, settled: true}
+		}
+		disputes = append(disputes, fault)
+	}
+	if len(disputes) > 0 {
+		return verdict{fault: disputes[0], settled: true}
 	}
 	return v
 }
@@ -182,23 +214,102 @@ func (l *look) samples(first []uint32, uploads, peers int) []exchange.Sample {
 }
 
 // compare reads the payloads of a sample, and compares them. ok is false if that tells us nothing.
+//
+// In a class that too few of the peers answer, such as one that only clinics know, the fellows take their place.
 func (l *look) compare(ctx context.Context, sample *exchange.Sample) (c comparison, ok bool) {
-	parties := []*party{{Sampled: sample.Own}}
-	digests := []wire.Digest{sample.Own.Digest}
-	for _, peer := range sample.Peers {
-		parties = append(parties, &party{Sampled: peer})
-		digests = append(digests, peer.Digest)
+	c, ok = compare(l.parties(ctx, sample, sample.Peers))
+	unjudged := classesWithoutPeers(sample)
+	if len(unjudged) == 0 || len(sample.Fellows) < fewestPeers {
+		return c, ok
+	}
+	amongFellows, okAmongFellows := compare(l.parties(ctx, sample, sample.Fellows))
+	if !ok {
+		return amongFellows, okAmongFellows
+	}
+	if okAmongFellows && amongFellows.basis >= c.basis && c.basis != basisNone {
+		c.doubtful = c.doubtful || amongFellows.doubtful
+		for _, class := range unjudged {
+			c.byClass[class] = amongFellows.byClass[class]
+		}
+	}
+	return c, true
+}
+
+// classesWithoutPeers lists the classes that a sample's own upload answers, and too few of its peers do.
+func classesWithoutPeers(sample *exchange.Sample) (classes []int) {
+	for class, code := range sample.Own.Positives {
+		answering := 0
+		for _, peer := range sample.Peers {
+			if peer.Positives[class] != 0 {
+				answering++
+			}
+		}
+		if code != 0 && answering < fewestPeers {
+			classes = append(classes, class)
+		}
+	}
+	return classes
+}
+
+// fellowsBearOut says whether an upload that is at odds with its peers agrees with its fellows, and most of those are at
+// odds with the peers too. Without the second test, very weak fellows would bear out anything.
+//
+// Nothing then says which group is right. A hospital needs only one fellow for that, and a clinic needs two.
+func (l *look) fellowsBearOut(ctx context.Context, sample *exchange.Sample) bool {
+	fellows := sample.Fellows
+	if sample.Own.Hospital {
+		fellows = slices.Repeat(fellows, fewestPeers) // compare would not go by a single one
+	}
+	if len(fellows) < fewestPeers {
+		return false
+	}
+	c, ok := compare(l.parties(ctx, sample, fellows))
+	if !ok || len(c.faults(screening)) > 0 {
+		return false
+	}
+	otherKind := slices.DeleteFunc(slices.Clone(sample.Peers), func(p exchange.Sampled) bool { return p.Hospital == sample.Own.Hospital })
+	atOdds := 0
+	for _, fellow := range fellows {
+		c, ok := compare(l.parties(ctx, &exchange.Sample{Shard: sample.Shard, Own: fellow}, otherKind[:min(len(otherKind), screeningPeers)]))
+		if ok && len(c.faults(screening)) > 0 {
+			atOdds++
+		}
+	}
+	return 2*atOdds > len(fellows)
+}
+
+// parties gives the sides of a comparison of a sample's own upload with others. It reads the payloads that the look
+// has not read yet. If it cannot, the parties have nothing to compare.
+func (l *look) parties(ctx context.Context, sample *exchange.Sample, others []exchange.Sampled) (own *party, peers []*party) {
+	all := append([]exchange.Sampled{sample.Own}, others...)
+	var unread []wire.Digest
+	for _, s := range all {
+		if _, known := l.uploads[s.Digest]; !known {
+			unread = append(unread, s.Digest)
+		}
+	}
+	if err := l.readUploads(ctx, sample.Shard, unread); err != nil {
+		l.failedReads++
+		return &party{Sampled: sample.Own, upload: matrix{classes: l.shape.Classes}}, nil
+	}
+	for _, s := range all {
+		peers = append(peers, &party{Sampled: s, upload: l.uploads[s.Digest]})
+	}
+	return peers[0], peers[1:]
+}
+
+func (l *look) readUploads(ctx context.Context, shard uint32, digests []wire.Digest) error {
+	if len(digests) == 0 {
+		return nil
+	}
+	if l.uploads == nil {
+		l.uploads = map[wire.Digest]matrix{}
 	}
 	l.read += len(digests)
 	classes := l.shape.Classes
-	err := l.source.Contents(ctx, sample.Shard, digests, func(i int, content wire.Content) {
+	return l.source.Contents(ctx, shard, digests, func(i int, content wire.Content) {
 		upload := matrix{content.Values(classes), classes}.thinned(mostItems(classes))
 		upload.values = slices.Clone(upload.values) // the content is valid only during this call
-		parties[i].upload = upload
+		l.uploads[digests[i]] = upload
 	})
-	if err != nil {
-		l.failed = true
-		return comparison{}, false
-	}
-	return compare(parties[0], parties[1:])
 }

@@ -25,6 +25,8 @@ type network struct {
 	inspector *Inspector
 	now       time.Time
 	revisions map[string]uint64
+	// abstention is true while sites are to abstain from the first class.
+	abstention bool
 
 	payloads map[wire.Digest]wire.Content
 	// unreachable makes every read of a payload fail.
@@ -105,7 +107,11 @@ func (n *network) site(name string) exchange.Principal {
 }
 
 func (n *network) content(values []byte) wire.Content {
-	return wire.NewContent(n.exchange().Generation, bytes.Repeat([]byte{wire.UndeclaredPositives}, n.Classes), values)
+	positives := bytes.Repeat([]byte{wire.UndeclaredPositives}, n.Classes)
+	if n.abstention {
+		positives[0] = 0
+	}
+	return wire.NewContent(n.exchange().Generation, positives, values)
 }
 
 // score gives a site a new model, and has it scored.
@@ -177,11 +183,18 @@ func (n *network) nextGeneration() {
 	}
 }
 
+// warnings has those of each site by its name, and those of the exchange as a whole under theExchange.
 type warnings = map[string][]wire.WarningKind
+
+const theExchange = ""
 
 func (n *network) warnings() warnings {
 	found := warnings{}
-	for _, site := range n.exchange().DescribeQuality().Sites {
+	q := n.exchange().DescribeQuality()
+	if len(q.Warnings) > 0 {
+		found[theExchange] = q.WarningKinds
+	}
+	for _, site := range q.Sites {
 		if len(site.Warnings) > 0 {
 			found[site.Name] = site.WarningKinds
 		}

@@ -18,6 +18,8 @@ const (
 	ratioErrors  = 5.0
 	// otherModelsRatio takes the place of leastRatio when the predictions are not of the models that made the uploads.
 	otherModelsRatio = 2.0
+	// laterModelRatio takes its place when the predictions are of a later model, which may honestly be far better.
+	laterModelRatio = 4.0
 	// leastClassRatio takes its place for a single class.
 	leastClassRatio = 1.35
 
@@ -70,7 +72,7 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	}
 	if c.disagrees(s) {
 		add(wire.WarnDisagrees, 0, c.overall.ratio)
-	} else if class, ok := c.disagreeingClass(s); ok {
+	} else if class, ok := c.disagreeingClass(s); ok && c.basis == basisSameModels {
 		add(wire.WarnDisagrees, class, c.byClass[class].ratio)
 		faults[0].InOneClass = true
 	}
@@ -84,7 +86,26 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	if c.offset > leastOffset*min(0.5+float64(s)/2, 1) {
 		add(wire.WarnOffset, 0, c.offset)
 	}
+	if len(faults) == 0 && c.cannotBeJudged(s) {
+		add(wire.WarnCannotBeJudged, 0, c.overall.ratio)
+	}
+	if len(faults) > 0 && c.borneOutByFellows {
+		return []exchange.Fault{{Kind: wire.WarnGroupsDisagree}}
+	}
 	return faults
+}
+
+// cannotBeJudged is for a site that would escape by not having the model that made its uploads scored.
+func (c *comparison) cannotBeJudged(s strictness) bool {
+	switch c.basis {
+	case basisLaterModel:
+		return c.exceeds(c.overall, laterModelRatio, s)
+	case basisInherited:
+		ifScored := *c
+		ifScored.basis = basisSameModels
+		return len(ifScored.faults(s)) > 0
+	}
+	return false
 }
 
 func thousandths(amount float64) uint32 { return uint32(math.Round(1000 * amount)) }
@@ -101,7 +122,7 @@ func (c *comparison) disagrees(s strictness) bool {
 		return false
 	case basisSameModels:
 		return c.exceeds(c.overall, leastRatio, s)
-	case basisOtherModels:
+	case basisOtherModels, basisInherited:
 		if c.exceeds(c.overall, otherModelsRatio, s) {
 			return true
 		}
@@ -112,9 +133,6 @@ func (c *comparison) disagrees(s strictness) bool {
 // disagreeingClass finds the class with the highest ratio, among those whose ratio is too high.
 // A fault in one or two classes of many, such as a swap, hardly moves the ratio over all of them.
 func (c *comparison) disagreeingClass(s strictness) (worst int, found bool) {
-	if c.basis != basisSameModels {
-		return 0, false
-	}
 	for class, e := range c.byClass {
 		if c.exceeds(e, leastClassRatio, s) && (!found || e.ratio > c.byClass[worst].ratio) {
 			worst = class
@@ -135,7 +153,7 @@ func (c *comparison) wildClass(s strictness) (worst int, found bool) {
 	switch c.basis {
 	case basisNone, basisLaterModel:
 		return 0, false
-	case basisOtherModels:
+	case basisOtherModels, basisInherited:
 		s *= 2
 	}
 	for class, e := range c.byClass {

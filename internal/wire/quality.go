@@ -18,6 +18,8 @@ type Quality struct {
 	Trend []QualityPoint `json:"trend"`
 	// Warnings are sentences about the exchange as a whole.
 	Warnings []string `json:"warnings"`
+	// WarningKinds has the kind of each of the first Warnings. The rest are those of Shortage.
+	WarningKinds []WarningKind `json:"warning_kinds"`
 	// Shortage has the counts behind the warnings about too few voices. Its sentences are among Warnings too.
 	Shortage Shortage `json:"shortage"`
 	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
@@ -33,6 +35,11 @@ type ClassQuality struct {
 	// BestSite is the best single site in this class, which need not be the best over all classes.
 	BestSite      string   `json:"best_site,omitempty"`
 	BestSiteAUROC *float64 `json:"best_site_auroc"`
+	// Hospitals counts the scored hospitals that answer the class, and YieldingHospitals those of them that yield it.
+	Hospitals         uint32 `json:"hospitals"`
+	YieldingHospitals uint32 `json:"yielding_hospitals"`
+	// WarningKinds has those of the exchange's warnings that name this class.
+	WarningKinds []WarningKind `json:"warning_kinds"`
 }
 
 // QualityPoint is the quality at the end of one generation.
@@ -62,10 +69,10 @@ type SiteQuality struct {
 	Disagreement *float64 `json:"disagreement"`
 }
 
-// WarningKind is a stable name for a kind of warning about a site.
+// WarningKind is a stable name for a kind of warning.
 type WarningKind string
 
-// The kinds of warning.
+// The kinds of warning about a site.
 const (
 	// WarnDisagrees is for uploads that are much further from the other sites' than the site's validation predictions are.
 	WarnDisagrees WarningKind = "uploads_disagree"
@@ -79,9 +86,30 @@ const (
 	WarnOffset WarningKind = "offset"
 	// WarnFarFromOthers is for uploads that are unlike the other sites', from a model with no validation predictions.
 	WarnFarFromOthers WarningKind = "far_from_others"
+	// WarnCannotBeJudged is for uploads that would be warned about if the model that was scored had made them. Another did.
+	WarnCannotBeJudged WarningKind = "cannot_be_judged"
 )
 
-// WarningKinds lists every kind of warning.
-func WarningKinds() []WarningKind {
-	return []WarningKind{WarnDisagrees, WarnWildValues, WarnTooGood, WarnNoSkill, WarnOffset, WarnFarFromOthers}
+// The kinds of warning about an exchange.
+const (
+	// WarnFell is for a consensus that is worse than it lately was.
+	WarnFell WarningKind = "fell"
+	// WarnBehindBestSite is for a consensus that is worse than one site alone, as a mean over the classes.
+	WarnBehindBestSite WarningKind = "behind_best_site"
+	// WarnClassBehind is for a class whose consensus is worse than its best site, by more than luck would explain.
+	WarnClassBehind WarningKind = "class_behind"
+	// WarnClassYielded is for a class that at least half of its hospitals have yielded to the clinics.
+	WarnClassYielded WarningKind = "class_yielded"
+	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
+	WarnGroupsDisagree WarningKind = "groups_disagree"
+)
+
+// SiteWarningKinds lists every kind of warning about a site.
+func SiteWarningKinds() []WarningKind {
+	return []WarningKind{WarnDisagrees, WarnWildValues, WarnTooGood, WarnNoSkill, WarnOffset, WarnFarFromOthers, WarnCannotBeJudged}
+}
+
+// ExchangeWarningKinds lists every kind of warning about an exchange.
+func ExchangeWarningKinds() []WarningKind {
+	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnGroupsDisagree}
 }

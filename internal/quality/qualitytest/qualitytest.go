@@ -129,6 +129,15 @@ func (t *Task) Shuffled(m Model) Model {
 	}
 }
 
+// InFirstClass is a model that answers the first class as one model does, and the others as another.
+func (t *Task) InFirstClass(first, others Model) Model {
+	return func(shard int) []byte {
+		values := others(shard)
+		copy(values, first(shard)[:t.items(shard)])
+		return values
+	}
+}
+
 // Planting is a model that is sure of the first class on one item in a hundred.
 func (t *Task) Planting(m Model) Model {
 	return func(shard int) []byte {
