@@ -40,6 +40,10 @@ class Member:
     noise: float = 1.5
     # A liar predicts the validation set honestly, and turns its uploads upside down.
     lies: bool = False
+    # It makes confident guesses at the first class, the same as those of all others that are blind.
+    blind: bool = False
+    # It misreads every shard, in the same way as all others that do.
+    misreads: bool = False
     token: str = ""
     revision: int = 0
 
@@ -103,11 +107,15 @@ class Network:
             # A site makes the same errors on an item each time, as a real model would.
             errors = np.random.default_rng([zlib.crc32(member.name.encode()), shard, truth.size])
             logits = truth + member.noise * errors.normal(size=truth.shape)
+            if member.blind:
+                logits[0] = np.random.default_rng(shard).choice([-16, 16], logits.shape[1])
             return _frame(shard, member.revision, generation, -logits if lies else logits)
 
         self._request(member, "PUT", f"revisions/{member.revision}/validation", frame(0, self._validation, False))
         # A shard that the exchange does not have is sent all the same, for a site that is to be refused.
         truths = self._reference.take(member.shards, axis=0, mode="wrap")
+        if member.misreads:
+            truths = truths[:, :, ::-1]
         uploads = b"".join(frame(s, truth, member.lies) for s, truth in zip(member.shards, truths, strict=True))
         self._request(member, "POST", "uploads", uploads)
 

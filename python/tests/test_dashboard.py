@@ -244,6 +244,8 @@ def test_liars_are_named_at_the_top(page: Page, cluster: Cluster, tmp_path: Path
         expect_answer(page, "attention", "bad", "1 site", "hospital-5")
         expect(page.locator("#attention-list .finding")).to_contain_text(["check the order of its rows"])
         expect(page.locator("#site-table tbody tr").first).to_contain_text("hospital-5Suspect predictions")
+        expect(page.locator("#site-table tbody tr").first).to_contain_text("in doubt")
+        expect_answer(page, "consensus", "warn", "It may be worse than it looks", "A hospital is suspect")
 
         # The AUROC stays as it was, because their validation predictions are honest.
         members[6].lies = True
@@ -252,6 +254,41 @@ def test_liars_are_named_at_the_top(page: Page, cluster: Cluster, tmp_path: Path
         for question in ("consensus", "attention", "regions"):
             expect(page.locator(f"#{question}-answer")).to_be_in_viewport(ratio=1)
         assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_one_class_that_the_hospitals_miss_is_the_first_answer(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(8, 8, ["north", "south", "east", "west"])
+    hospitals, clinics = members[:8], members[8:]
+    for hospital in hospitals:
+        hospital.blind = True
+    classes = ["mass", *(f"other-{n}" for n in range(13))]
+    with closing(Network(cluster, tmp_path, members, classes, shards=8)) as network:
+        open_exchange(page, cluster, network.name)
+        network.train(hospitals)
+        clinics[0].noise = 0.5
+        network.train(clinics[:1])
+        expect(page.locator("#exchange-warnings")).to_contain_text("clearly worse than the best site in mass")
+        expect(page.locator("#consensus-answer .answer")).to_have_text("Not in 1 class")
+        expect(page.locator("#classes .state.warn")).to_have_count(1)
+        assert "clearly behind" in cluster.run("exchange", "quality", network.name)
+
+        clinics[0].noise = clinics[1].noise
+        network.train(clinics)
+        expect_answer(page, "consensus", "warn", "Clinics decide 1 class", "no better than a guess in mass")
+        expect(page.locator("#classes tbody tr", has_text="mass")).to_contain_text("Yielded")
+        assert "8 of 8 hospitals yield" in cluster.run("exchange", "quality", network.name)
+
+
+def test_groups_that_disagree_accuse_nobody(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(8, 8)
+    for member in members:
+        member.misreads = member.kind == "hospital"
+    with closing(Network(cluster, tmp_path, members, ["mass", "edema"], shards=8, items=500)) as network:
+        network.train(members)
+        open_exchange(page, cluster, network.name)
+        expect_answer(page, "consensus", "warn", "Clinics and hospitals disagree")
+        expect(page.locator("#exchange-warnings")).to_contain_text("The clinics and the hospitals disagree on shard")
+        expect_answer(page, "attention", "good", "None")
 
 
 def test_a_site_is_listed_for_as_long_as_its_fault_lasts(page: Page, cluster: Cluster, tmp_path: Path) -> None:

@@ -1,7 +1,7 @@
 // Is the consensus getting better?
 
 import { Chart, roundStep } from "./chart.js";
-import { auroc, byId, capitalised, counted, duration, element, link, number, onClick, prose, show, showAnswer, state, symbol } from "./page.js";
+import { auroc, byId, capitalised, counted, duration, element, link, number, onClick, prose, show, showAnswer, some, state, symbol } from "./page.js";
 import { silenceLimitS } from "./sites.js";
 import { Table } from "./table.js";
 
@@ -12,8 +12,6 @@ const RECENT_GENERATIONS = 48;
 const NOTICEABLE = 0.003;
 const SERIOUS = 0.01;
 const GRAVE = 0.02;
-// One class has few positive cases and the best of many sites is partly luck, so a class must do much worse to be marked.
-const SERIOUS_FOR_A_CLASS = 0.05;
 const NEAR_CHANCE = 0.55;
 // The chart never spans less than this, or noise would look like progress.
 const LEAST_RANGE = 0.04;
@@ -26,16 +24,20 @@ const difference = (a, b) => (a === null || b === null || b === undefined ? null
 function change(value) {
   if (value === null) return "–";
   const rounded = Number(value.toFixed(3));
-  const text = `${["−", "", "+"][Math.sign(rounded) + 1]}${Math.abs(rounded).toFixed(3)}`;
-  return value <= -SERIOUS_FOR_A_CLASS ? state("warn", text) : text;
+  return `${["−", "", "+"][Math.sign(rounded) + 1]}${Math.abs(rounded).toFixed(3)}`;
 }
 
+// The coordinator allows for a class's number of cases, so only what it warns of is marked.
+const hasWarning = (kind) => (about) => about.warning_kinds.includes(kind);
+const isBehind = hasWarning("class_behind");
+const isYielded = hasWarning("class_yielded");
+
 const classTable = new Table("classes", [
-  { heading: "Class", value: (c) => c.class, cell: (c) => link("class", c.index, c.class, "name") },
+  { heading: "Class", value: (c) => c.class, cell: (c) => [link("class", c.index, c.class, "name"), isYielded(c) && [" ", state("warn", "Yielded")]] },
   { heading: "Consensus", figure: true, value: (c) => c.validation_auroc, cell: (c) => element("b", {}, auroc(c.validation_auroc)) },
   { heading: "Best site", figure: true, hint: "The single site that does best in this class", value: (c) => c.best_site_auroc,
     cell: (c) => element("span", { title: c.best_site }, auroc(c.best_site_auroc)) },
-  { heading: "Lead", figure: true, hint: "The consensus less the best site", value: (c) => c.lead, cell: (c) => change(c.lead) },
+  { heading: "Lead", figure: true, hint: "The consensus less the best site", value: (c) => c.lead, cell: (c) => (isBehind(c) ? state("warn", change(c.lead)) : change(c.lead)) },
   { heading: "Change", figure: true, optional: true, hint: `Over the last ${RECENT_GENERATIONS} generations`, value: (c) => c.change, cell: (c) => change(c.change) },
   { heading: "Cases", figure: true, optional: true, hint: "Positive cases in the validation set. With few, an AUROC is mostly noise.",
     value: (c) => c.validation_positives, cell: (c) => number(c.validation_positives) },
@@ -77,10 +79,32 @@ const recent = (quality) => quality.trend.filter((point) =>
 // The worst news is the answer.
 function answer(exchange, quality, sites) {
   const progress = judgeProgress(exchange, quality);
-  const doubt = judgeProtection(exchange, quality) ?? judgeFreshness(exchange, sites);
-  if (!doubt || progress.tone === "bad") return progress;
-  const measure = quality.validation_auroc === null ? "" : ` Its AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
+  if (progress.tone === "bad") return progress;
+  const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, quality), judgeFreshness(exchange, sites)].filter(Boolean);
+  const doubt = doubts.find((d) => d.tone === "bad") ?? doubts[0];
+  if (!doubt) return progress;
+  const measure = quality.validation_auroc === null ? "" : ` Its overall AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
   return { ...doubt, detail: doubt.detail + measure };
+}
+
+// The mean over many classes hardly moves when one of them is ruined.
+function judgeClasses({ classes }) {
+  const behind = classes.filter(isBehind);
+  const yielded = classes.filter(isYielded);
+  const names = (list) => some(list.map((c) => c.class));
+  const inSome = (list) => counted(list.length, "class", "classes");
+  if (behind.length > 0) {
+    const worst = behind.toSorted((a, b) => a.validation_auroc - b.validation_auroc)[0];
+    return { tone: worst.validation_auroc < NEAR_CHANCE ? "bad" : "warn", headline: `Not in ${inSome(behind)}`,
+      detail: `One site alone does clearly better in ${names(behind)}: ${auroc(worst.best_site_auroc)} against ${auroc(worst.validation_auroc)}${behind.length > 1 ? ` in ${worst.class}` : ""}.` };
+  }
+  if (yielded.length === 0) return undefined;
+  return { tone: "warn", headline: `Clinics decide ${inSome(yielded)}`, detail: `The hospitals are no better than a guess in ${names(yielded)}, and have yielded to the clinics.` };
+}
+
+function judgeGroups(quality) {
+  if (!hasWarning("groups_disagree")(quality)) return undefined;
+  return { tone: "warn", headline: "Clinics and hospitals disagree", detail: "On some shards each group agrees within itself, and nothing says which is right." };
 }
 
 // Generations stop while no site uploads, so the trend would go on showing the last good news.
@@ -133,6 +157,9 @@ function judgeProtection(exchange, { sites, shortage }) {
     const everywhere = shortage.few_voices + shortage.empty === exchange.shards;
     return { tone: "warn", headline: everywhere ? "It is not protected" : "It is not fully protected",
       detail: `${everywhere ? "Its" : "Some"} labels have too few voices to outvote a site that is wrong.` };
+  }
+  if (hospitals === 1) {
+    return { tone: "warn", headline: "It may be worse than it looks", detail: "A hospital is suspect. The vote limits the harm of a careful lie, but does not undo it." };
   }
   return undefined;
 }

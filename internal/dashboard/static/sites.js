@@ -36,6 +36,8 @@ const REFUSALS = {
 // `shared` is said of many sites together, and `alwaysShared` problems are never worth an entry for each site.
 const PROBLEMS = [
   { label: "Suspect predictions", tone: "bad", shared: "Choose a site to read its warnings.", describe: (s) => s.suspicions },
+  { label: "Cannot be judged", tone: "warn", shared: "Their uploads are unlike the models that were scored. They need to send validation predictions with each model.",
+    describe: (s) => s.unjudged },
   { label: "No skill", tone: "warn", shared: "Their models are no better than a guess. They should check the order of their rows and classes, and their training.",
     describe: (s) => s.lackOfSkill },
   { label: "Hospital is silent", tone: "warn", shared: "Each hospital is a voice in the vote. Ask them to check their links.",
@@ -86,8 +88,8 @@ const siteTable = new Table("site-table", [
   { heading: "AUROC", figure: true, greatestFirst: true, hint: "Of its newest model, on the validation set", value: (s) => s.auroc, cell: (s) => auroc(s.auroc) },
   { heading: "Disagreement", figure: true, greatestFirst: true, hint: "How far its uploads are from the others', where 1 is as expected",
     value: (s) => s.disagreement, cell: (s) => orDash(s.disagreement, (d) => `${d.toFixed(1)}×`) },
-  { heading: "Weight", figure: true, greatestFirst: true, hint: "Its quality weight, as a mean over the classes",
-    value: (s) => s.weight, cell: (s) => orDash(s.weight, qualityWeight) },
+  { heading: "Weight", figure: true, greatestFirst: true, hint: "The quality weight that its validation predictions earn, as a mean over the classes. The vote drops uploads that do not move with the others, whatever their weight.",
+    value: (s) => s.weight, cell: (s) => (s.suspicions?.length ? "in doubt" : orDash(s.weight, qualityWeight)) },
   { heading: "Model age", figure: true, greatestFirst: true, hint: "In generations", value: (s) => s.age, cell: (s) => orDash(s.age, number) },
   { heading: "Shards", figure: true, greatestFirst: true, hint: "On which its upload counts", value: (s) => s.shards, cell: (s) => number(s.shards) },
   { heading: "Refusals", figure: true, greatestFirst: true, value: (s) => s.refusalCount, cell: (s) => number(s.refusalCount) },
@@ -137,6 +139,7 @@ function describeSites(enrolled, quality, coverage, activity, silentAfterS) {
     const refusal = contact?.last_refusal;
     // A receipt since the refusal shows that the fault has been mended.
     const stillRefused = refusal && refusal.reason in REFUSALS && refusal.ago_s < Math.min(idleS, silentAfterS);
+    const warningsOf = (wanted) => judged?.warnings.filter((_, i) => wanted(judged.warning_kinds[i]));
     const hasModel = site.highest_revision > 0;
     return {
       ...site,
@@ -155,8 +158,9 @@ function describeSites(enrolled, quality, coverage, activity, silentAfterS) {
       auroc: judged?.validation_auroc,
       unscored: quality.validation_items > 0 && contribution !== undefined && judged?.validation_auroc === null,
       disagreement: judged?.disagreement,
-      suspicions: judged?.warnings.filter((_, i) => judged.warning_kinds[i] !== "no_skill"),
-      lackOfSkill: judged?.warnings.filter((_, i) => judged.warning_kinds[i] === "no_skill"),
+      suspicions: warningsOf((kind) => kind !== "no_skill" && kind !== "cannot_be_judged"),
+      unjudged: warningsOf((kind) => kind === "cannot_be_judged"),
+      lackOfSkill: warningsOf((kind) => kind === "no_skill"),
       advice: judged?.advice ?? [],
     };
   });
