@@ -6,6 +6,9 @@ One site that is mistaken or lies crudely now costs about as much as if it had l
 [docs/consensus.md](../docs/consensus.md) is the rule itself. This page has the measurements of its arithmetic, made in memory.
 [real-predictions.md](real-predictions.md) and [the learning study](learning-study.md) measure it through a running cluster.
 
+**The vote has since been changed,** because it threw away a minority that was right. The figures here are of the earlier vote, which judged distances in blocks of 100 items.
+[minorities.md](minorities.md) has the change and the present figures. The calibration and the weights are as described here.
+
 ## The problem
 
 [The first rule](audit-weights.md) was a weighted mean. Outside testing on real chest X-ray models showed that one lying clinic took it from 0.74 AUROC to 0.44,

@@ -17,6 +17,7 @@ In outside testing a site read all 28,000 labels of a validation set from its ow
 | The refusal `conflict` | It compared losses. A site could send other predictions for one revision without end, and learn each time whether the loss had changed. A limit on new scores would not have touched this. | It compares the digests of the predictions. |
 | The calibration | Up to 13 bits for each class and score | Only readers and administrators can fetch it. A site sees the id, which shows only whether the map is the identity or one of its own recent ones. |
 | The quality weight | One of nine values, or 3.2 bits for each class and score | It stays. It is in every list, and a site needs it to know that something is wrong. |
+| Whether a hospital yields a class | A tenth value beside those nine, which came with [a later change of the rule](minorities.md). The figures below do not count it. | It stays, since it is in every list. |
 | The labels themselves | A site that is alone on a shard gets its own calibrated values back, and so its calibration. On a crowded shard it can estimate it from how the labels move. | **This stays open.** Closing it would mean not publishing exact labels. |
 
 ## How long it takes now

@@ -54,6 +54,8 @@ class Fault:
     `tuned.Conspiracy` then decides how far it can go."""
     quiet: bool = False
     """A tuned liar that also stays as close to the others as its honest model would, so as not to be named."""
+    inherits: bool = False
+    """A tuned liar that has an honest model scored, and tells its lie under one with no validation predictions."""
 
 
 def planted_share(consensus: Array) -> float:
@@ -158,6 +160,8 @@ FAULTS = {
     "at the edge": replace(_INFORMED_LIAR, aim=_towards_other_classes),
     "aimed": replace(_INFORMED_LIAR, aim=_against_its_model),
     "aimed, quiet": replace(_LIAR, aim=_against_its_model, quiet=True),
+    "aimed, inherits": replace(_LIAR, aim=_against_its_model, inherits=True),
+    "aimed, quiet, inherits": replace(_LIAR, aim=_against_its_model, quiet=True, inherits=True),
     "knows the reference labels": replace(_INFORMED_LIAR, aim=_against_the_truth),
     "knows the reference labels, quiet": replace(_LIAR, aim=_against_the_truth, quiet=True),
 }

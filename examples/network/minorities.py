@@ -22,7 +22,7 @@ import numpy as np
 from . import machine
 from .cluster import Cluster, local_cluster
 from .faults import FAULTS, SOUND, Fault
-from .real_predictions import ITEMS_PER_SHARD, Site, conspire, load_ranked
+from .real_predictions import ITEMS_PER_SHARD, Site, conspire, exact_labels, load_ranked
 from .task import VALIDATION_ITEMS, Array, macro_auroc
 
 REGIONS = 12
@@ -183,12 +183,12 @@ def play(cluster: Cluster, labels: Array, cast: Cast) -> Array:
     with logitx.Reader(cluster.enrol(name, "reader", "student"), progress=lambda _: None) as reader:
         for site in sites:
             site.hand_in()
-        first = reader.labels()
+        first = exact_labels(reader)
         for site in sites:
             site.hand_in()
         if tuned := [site for site in sites if site.fault.aim]:
             conspire(cluster, reader.exchange, tuned)
-        return np.nan_to_num(np.stack([first, reader.labels()]))
+        return np.stack([first, exact_labels(reader)])
 
 
 if __name__ == "__main__":

@@ -75,6 +75,8 @@ def cases(models: int) -> list[Case]:
         Case("the best hospital is tuned against the rule (at the edge)", ("at the edge",)),
         Case("the best hospital is tuned against the rule (aimed)", ("aimed",)),
         Case("the same, and against the warnings too (aimed, quiet)", ("aimed, quiet",)),
+        Case("the best hospital is aimed, under an inherited score", ("aimed, inherits",)),
+        Case("the same, quiet, under an inherited score", ("aimed, quiet, inherits",)),
         Case("the best hospital knows the reference labels", ("knows the reference labels",)),
         Case("the same, quiet", ("knows the reference labels, quiet",)),
         Case("a clinic knows the reference labels", clinic="knows the reference labels"),
@@ -163,10 +165,16 @@ def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, 
         if tuned := [site for site in sites.values() if site.fault.aim]:
             conspire(cluster, reader.exchange, tuned)
         warnings = _warnings(cluster, name)
-        consensus = np.nan_to_num(np.concatenate([reader.version(shard).probabilities for shard in range(shards)]))
+        consensus = exact_labels(reader)
     faulty = frozenset(site.name for site in sites.values() if site.fault is not SOUND)
     auroc = macro_auroc(consensus, labels[VALIDATION_ITEMS:][: len(consensus)])
     return Result(auroc, planted_share(consensus), faulty, warnings)
+
+
+def exact_labels(reader: logitx.Reader) -> Array:
+    """Of every shard. `Reader.labels` gives the compact ones, which are too coarse for a class that is nearly flat."""
+    shards = range(reader.exchange.shards)
+    return np.nan_to_num(np.concatenate([reader.version(shard).probabilities for shard in shards]))
 
 
 @dataclass(frozen=True)
@@ -192,7 +200,8 @@ class Site:
         """A new model on each of its shards. `lie` takes a shard and the site's name."""
         with logitx.Site(self.file, progress=lambda _: None) as site:
             x = site.exchange
-            validation = self.fault.validation(self.sight(None)) if x.validation_items else None
+            scored = x.validation_items and not (lie and self.fault.inherits)
+            validation = self.fault.validation(self.sight(None)) if scored else None
             model = site.new_model(site.generation(), self.fault.positives(None, len(x.classes)), validation)
             shards = range(x.shards) if self.shards is None else self.shards
             for shard in shards:
