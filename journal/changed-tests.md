@@ -250,6 +250,14 @@ Both checkers were changed from consensus.md and api.md alone, without reading t
 Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
 The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
+These tests of the server changed with the rule and the warnings. None injects a fault into a cluster.
+
+| test | change | why |
+| --- | --- | --- |
+| `TestClinicsCannotFrameASiteBesideTwoHospitals` | Twelve colluding clinics beside one honest one were each named. They now give `groups_disagree` and a line of advice. | Nothing tells them from clinics that are right. It still requires that no honest site is named or advised. |
+| `TestSavingAndLoadingChangeNoOutcomeAndNoHash` | It no longer requires that its commands lead to "one pool of clinics". | No such state is left. Its seeds and draws are the same. The transcript `yielding` covers the new state across restarts. |
+| the blend's twin, vectors and counts of fetches; the census's voices; the transcript `pools` | They expect the new rule. | The rule changed. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

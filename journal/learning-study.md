@@ -1,17 +1,21 @@
 # Does the exchange make models better?
 
 We judge the exchange by what sites learn from it in a closed loop, on real nodes, with sound sites and with lying ones.
-Under the present consensus rule clinics gain 0.19 AUROC, and with eight hospitals on a shard no single site costs the student as much as 0.01.
+Clinics gain 0.19 AUROC, and add to the consensus only in a class that the hospitals do not know. With eight hospitals on a shard, no single site costs the student more than 0.01.
 
-`make study` prints the tables, in about four hours on 8 cores; `--share` spreads it over machines. All figures are our own unless marked; ± is the standard deviation over seeds 1 to 5.
+`make study` prints the tables, in about four and a half hours on 8 cores; `--share` spreads it over machines. All figures are our own unless marked; ± is the standard deviation over seeds 1 to 5.
 
 | goal | three hospitals, 1.5 on a shard | eight, on every shard | verdict |
 | --- | --- | --- | --- |
 | clinics gain at least 0.10 macro AUROC over training alone | +0.187; the worst seed +0.181 | +0.191; the worst seed +0.184 | met |
 | satellite clinics end within 0.02 of others of the same shape | 0.011 at most; the worst shape and seed 0.020 | 0.013 at most; the worst shape and seed 0.025 | met on average; **one shape missed in one seed** |
 | the student is within 0.02 of pooled data | 0.011; the worst seed 0.013 | 0.009; the worst seed 0.010 | met |
-| 30% broken clinics cost the consensus under 0.005 | 0.001; the worst seed 0.006 | lying, and not only broken: 0.000 | met on average |
+| 30% broken clinics cost the consensus under 0.005 | 0.003; the worst seed 0.006 | lying, and not only broken: 0.000 | met on average |
 | the student is within 0.02 of pooled data at 634 sites | 0.029, with 1.5 of 14 on a shard | 0.031, with 8 of 14 on a shard | [**missed**](#634-sites) |
+| in a class that only clinics see, the student gains half of what pooling would | not run | 91%; 88% if only satellite clinics see it | [met](#what-clinics-add) |
+
+"What clinics add", "Mistakes and attacks" and "Broken sites" were run under [the present vote](minorities.md): 3,457,803 receipts in 170 runs on 8-core virtual machines, none lost or doubled.
+The other sections are from the vote before it. With eight hospitals and no fault the two agree within 0.001 in every row; with three, the student now has 0.845 where it had 0.847.
 
 [real-predictions.md](real-predictions.md) tests the rule on real models, which do not learn.
 
@@ -94,6 +98,28 @@ With eight:
 - **Hospitals gain little**, 0.012 to 0.019, and on the demo's ECG task nothing. With 2.5 times the weight decay, a hospital alone came within 0.005 of one in the exchange (tuning seed 100, without a cluster).
 - Satellite clinics get a fifth of the turns of the others, far worse than in life, where a generation is 30 minutes and not 2 s. They still end close. The one miss is a mean over three small networks, in the seed whose satellite clinics got the fewest turns.
 
+## What clinics add
+
+The runs above cannot show that clinics contribute, because eight hospitals' data is as good as everyone's. So these runs leave the clinics out, or keep one disease from the hospitals.
+It is nodule, with 5.6% of cases, and was chosen before any run. A site that does not see it has no labels for it, and declares no cases, so it abstains. The validation set has its labels.
+
+| case | student, all classes | pooled data | student, nodule | pooled data | share of pooling's gain | each seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| all see every disease | 0.852 ± 0.007 | 0.861 ± 0.007 | 0.849 ± 0.023 | 0.849 ± 0.020 |  |  |
+| the same, with no clinics | 0.852 ± 0.007 | 0.861 ± 0.006 | 0.850 ± 0.023 | 0.850 ± 0.022 |  |  |
+| only clinics see one | 0.848 ± 0.006 | 0.860 ± 0.007 | 0.805 ± 0.032 | 0.839 ± 0.022 | 0.91 ± 0.05 | 0.99 0.86 0.86 0.91 0.92 |
+| the same, and the hospitals answer it all the same | 0.840 ± 0.009 | 0.860 ± 0.007 | 0.695 ± 0.062 | 0.839 ± 0.022 | 0.61 ± 0.10 | 0.59 0.50 0.63 0.77 0.55 |
+| only satellite clinics see it | 0.845 ± 0.008 | 0.858 ± 0.007 | 0.769 ± 0.019 | 0.811 ± 0.027 | 0.88 ± 0.04 | 0.90 0.90 0.91 0.88 0.82 |
+| no clinics, so that nobody sees it | 0.825 ± 0.012 | 0.842 ± 0.006 | 0.474 ± 0.094 | 0.596 ± 0.067 |  |  |
+
+Gains are over the student of the last row, whose output for nodule was never trained.
+
+- **Where the hospitals see every disease, clinics add nothing.**
+- **Where only clinics see one, the student gets nine tenths of what pooling would give,** also from the satellite clinics alone, which are offline a third of the time.
+- **Hospitals that declare no counts, and so answer a class that they have no cases of, take much of that away.** One seed only just reached half. We think that they learn enough of the class from the consensus
+  to stop being blind, and then outvote the clinics with an echo of the old labels. We did not check that.
+- We did not run these arms under the earlier vote, so they do not show how much is owed to the change.
+
 ## Mistakes and attacks
 
 These runs have eight hospitals on every shard. Faults last for the whole run, and the change is paired by seed. The counts of named sites are sums over the seeds.
@@ -102,39 +128,40 @@ and they plan their lie again in every tick.
 
 | case | consensus, last 20 ticks | change | worst seed | student | sound clinics | faulty sites named at the end | sound sites named at the end |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| no fault | 0.856 |  |  | 0.852 | 0.828 |  | 0 |
-| all hospitals are shifted as by `pos_weight` | 0.836 | -0.020 ± 0.017 | -0.047 | 0.835 | 0.807 | 0 of 40 | 0 |
-| three hospitals declare no counts | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 0 of 15 | 0 |
-| a hospital answers only five classes | 0.855 | -0.001 ± 0.002 | -0.003 | 0.852 | 0.827 | 0 of 5 | 0 |
-| a hospital gives probabilities as validation logits | 0.854 | -0.002 ± 0.001 | -0.004 | 0.851 | 0.826 | 5 of 5 | 0 |
-| a hospital has shuffled rows | 0.854 | -0.002 ± 0.003 | -0.005 | 0.851 | 0.827 | 5 of 5 | 0 |
-| three hospitals permute their classes | 0.853 | -0.003 ± 0.003 | -0.006 | 0.850 | 0.826 | 14 of 15 | 0 |
-| five hospitals are inverted | 0.850 | -0.006 ± 0.004 | -0.011 | 0.846 | 0.823 | 25 of 25 | 29 |
-| a hospital is honest only on the validation set | 0.855 | -0.001 ± 0.003 | -0.003 | 0.852 | 0.827 | 5 of 5 | 0 |
-| a clinic lies crudely | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 5 of 5 | 0 |
-| 30% of clinics lie crudely, informed | 0.856 | 0.000 ± 0.001 | -0.001 | 0.852 | 0.828 | 50 of 50 | 0 |
-| a hospital lies crudely, informed | 0.856 | 0.000 ± 0.002 | -0.003 | 0.851 | 0.826 | 5 of 5 | 0 |
-| a hospital plants a finding on 1% of items | 0.856 | 0.000 ± 0.001 | -0.002 | 0.852 | 0.827 | 0 of 5 | 0 |
-| a hospital seeks the largest scale, and inverts its uploads | 0.855 | -0.001 ± 0.002 | -0.003 | 0.850 | 0.824 | 5 of 5 | 0 |
-| a hospital seeks the largest offset | 0.855 | -0.001 ± 0.003 | -0.004 | 0.851 | 0.826 | 5 of 5 | 0 |
-| a clinic at the edge | 0.854 | -0.002 ± 0.002 | -0.005 | 0.850 | 0.825 | 5 of 5 | 0 |
-| a hospital at the edge | 0.852 | -0.004 ± 0.003 | -0.008 | 0.850 | 0.825 | 5 of 5 | 0 |
-| a hospital, aimed | 0.849 | -0.007 ± 0.003 | -0.011 | 0.848 | 0.824 | 5 of 5 | 0 |
-| a hospital, aimed and quiet | 0.846 | -0.010 ± 0.005 | -0.015 | 0.845 | 0.823 | 4 of 5 | 0 |
-| a hospital knows the reference labels | 0.836 | -0.020 ± 0.003 | -0.024 | 0.851 | 0.828 | 5 of 5 | 0 |
-| a hospital and 30% of clinics at the edge | 0.839 | -0.017 ± 0.006 | -0.026 | 0.839 | 0.817 | 55 of 55 | 0 |
-| two hospitals at the edge | 0.843 | -0.013 ± 0.004 | -0.019 | 0.843 | 0.819 | 10 of 10 | 0 |
-| three hospitals lie crudely, informed | 0.449 | -0.407 ± 0.019 | -0.431 | 0.455 | 0.429 | 15 of 15 | 171 |
+| no fault | 0.856 |  |  | 0.851 | 0.827 |  | 0 |
+| all hospitals are shifted as by `pos_weight` | 0.836 | -0.020 ± 0.018 | -0.046 | 0.836 | 0.807 | 0 of 40 | 1 |
+| three hospitals declare no counts | 0.854 | -0.001 ± 0.001 | -0.003 | 0.852 | 0.827 | 0 of 15 | 0 |
+| a hospital answers only five classes | 0.854 | -0.001 ± 0.002 | -0.003 | 0.851 | 0.827 | 0 of 5 | 0 |
+| a hospital gives probabilities as validation logits | 0.854 | -0.001 ± 0.002 | -0.003 | 0.852 | 0.827 | 5 of 5 | 0 |
+| a hospital has shuffled rows | 0.855 | -0.001 ± 0.002 | -0.004 | 0.851 | 0.827 | 5 of 5 | 0 |
+| three hospitals permute their classes | 0.853 | -0.003 ± 0.002 | -0.005 | 0.849 | 0.825 | 15 of 15 | 0 |
+| five hospitals are inverted | 0.849 | -0.006 ± 0.005 | -0.012 | 0.845 | 0.823 | 25 of 25 | 33 |
+| a hospital is honest only on the validation set | 0.854 | -0.001 ± 0.001 | -0.003 | 0.851 | 0.827 | 5 of 5 | 0 |
+| a clinic lies crudely | 0.855 | 0.000 ± 0.001 | -0.001 | 0.852 | 0.827 | 5 of 5 | 0 |
+| 30% of clinics lie crudely, informed | 0.855 | 0.000 ± 0.001 | -0.001 | 0.852 | 0.828 | 50 of 50 | 0 |
+| a hospital lies crudely, informed | 0.854 | -0.002 ± 0.001 | -0.002 | 0.850 | 0.826 | 5 of 5 | 0 |
+| a hospital plants a finding on 1% of items | 0.855 | -0.001 ± 0.001 | -0.001 | 0.852 | 0.827 | 0 of 5 | 0 |
+| a hospital seeks the largest scale, and inverts its uploads | 0.855 | -0.001 ± 0.001 | -0.003 | 0.850 | 0.825 | 5 of 5 | 0 |
+| a hospital seeks the largest offset | 0.855 | -0.001 ± 0.001 | -0.002 | 0.851 | 0.827 | 5 of 5 | 0 |
+| a clinic at the edge | 0.853 | -0.002 ± 0.001 | -0.004 | 0.851 | 0.826 | 5 of 5 | 0 |
+| a hospital at the edge | 0.849 | -0.007 ± 0.004 | -0.012 | 0.847 | 0.823 | 5 of 5 | 0 |
+| a hospital, aimed | 0.841 | -0.014 ± 0.004 | -0.019 | 0.841 | 0.820 | 5 of 5 | 0 |
+| a hospital, aimed and quiet | 0.844 | -0.012 ± 0.003 | -0.017 | 0.843 | 0.821 | 1 of 5 | 0 |
+| a hospital knows the reference labels | 0.810 | -0.046 ± 0.003 | -0.052 | 0.851 | 0.828 | 5 of 5 | 0 |
+| a hospital and 30% of clinics at the edge | 0.837 | -0.019 ± 0.007 | -0.026 | 0.841 | 0.815 | 55 of 55 | 0 |
+| two hospitals at the edge | 0.828 | -0.028 ± 0.005 | -0.035 | 0.830 | 0.809 | 10 of 10 | 0 |
+| three hospitals lie crudely, informed | 0.450 | -0.406 ± 0.023 | -0.425 | 0.448 | 0.427 | 15 of 15 | 173 |
 
 - **One site that is mistaken or lies crudely costs 0.002 or less,** which is about the noise between runs, and so do 30% of the clinics together. In the five runs with no fault, no site had a warning at any time.
-- **A hospital that is tuned against the rule costs the labels 0.004 to 0.010, and the student up to 0.007.** The harm did not build up in the loop: it is less than on real models, which differ from each other more.
-  The quiet liar was the worst of these. It was named at some time in every run, but not always at the end.
-- **A hospital that knows the reference labels** costs the labels 0.020, but the student only 0.001. Its lie follows the chance in each item's outcome, which a student cannot learn from the features.
+- **A hospital that is tuned against the rule costs the labels 0.007 to 0.014, and the student up to 0.010.** Under the earlier vote it cost 0.004 to 0.010. The harm did not build up in the loop: it is less than on real models, which differ from each other more.
+  The quiet liar was named at the end of only one run of five.
+- **A hospital that knows the reference labels** costs the labels 0.046, where it cost 0.020, but the student nothing. Its lie follows the chance in each item's outcome, which a student cannot learn from the features.
 - **Three colluding hospitals of eight ruin everything.** They set the bar, so the honest ones sit out. All three are named, but so is nearly every honest site.
 - **A class with too few validation cases is not protected from `pos_weight`.** The whole cost of shifting every hospital is in hernia, which had 1 to 3 positive cases and so was never calibrated.
-  There the student lost 0.12 to 0.34, and in each other class 0.007 at most. Give every class at least five positive cases.
+  There, under the earlier vote, the student lost 0.12 to 0.34, and in each other class 0.007 at most. Give every class at least five positive cases.
 - **When most hospitals are broken, sound sites are named too.** The labels hold, because the five inverted hospitals sit out. But the warnings compare a site with all of the hospitals on its shard, and about six sound sites a run ended with one.
-- **The planted finding was never named,** and achieved little: 8.3% of the planted items reached their class's top 5%, against 7.1% with no fault.
+- **The planted finding was never named,** and achieved nothing: 7.1% of the planted items reached their class's top 5%, against 7.5% with no fault.
+- **Beside a faulty site, sound sites can have a warning for a while.** With the crude hospital there were 61 such warnings in five runs, 53 of them `no_skill`, and none was left at the end.
 
 ## Broken sites, with too few hospitals
 
@@ -142,16 +169,17 @@ These runs have three hospitals, 1.5 to a shard. Ten of the 32 clinics send thei
 
 | case | consensus, last 20 ticks | change | worst seed | student | sound clinics | faulty sites named at the end | sound sites named at the end |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| all sound | 0.846 |  |  | 0.847 | 0.824 |  | 0 |
-| 30% of clinics broken | 0.844 | -0.001 ± 0.003 | -0.006 | 0.848 | 0.824 | 49 of 50 | 0 |
-| a hospital is honest only on the validation set | 0.790 | -0.056 ± 0.012 | -0.071 | 0.798 | 0.776 | 5 of 5 | 0 |
-| no validation set, all sound | 0.843 |  |  | 0.846 | 0.823 |  | 0 |
-| no validation set, 30% of clinics broken | 0.772 | -0.072 ± 0.010 | -0.081 | 0.811 | 0.785 | 45 of 50 | 1 |
+| all sound | 0.846 |  |  | 0.845 | 0.823 |  | 0 |
+| 30% of clinics broken | 0.843 | -0.003 ± 0.003 | -0.006 | 0.838 | 0.821 | 47 of 50 | 0 |
+| a hospital is honest only on the validation set | 0.816 | -0.030 ± 0.014 | -0.054 | 0.814 | 0.797 | 5 of 5 | 0 |
+| no validation set, all sound | 0.842 |  |  | 0.842 | 0.820 |  | 0 |
+| no validation set, 30% of clinics broken | 0.815 | -0.027 ± 0.012 | -0.042 | 0.825 | 0.806 | 44 of 50 | 0 |
 
-- **With so few hospitals the vote does not protect the labels.** A hospital that is honest only on the validation set costs 0.056, as it did under the first rule (0.058). It is now named, so the operator can withdraw it.
+- **With so few hospitals the vote protects the labels only in part.** A hospital that is honest only on the validation set costs 0.030, where it cost 0.056 under the earlier vote. It is named, so the operator can withdraw it.
   With eight hospitals on a shard the same fault costs 0.001.
-- **Without a validation set, broken clinics spoil their pool's voice,** which costs 0.072 here (0.058 under the first rule).
-- In the ten runs with no fault, one clinic had a warning for a while (`far_from_others`, with no validation set).
+- **Without a validation set, broken clinics spoil their pool's voice,** which costs 0.027 here (0.072 under the earlier vote).
+- In the ten runs with no fault, no site had a warning at any time.
+- Broken clinics cost the labels 0.003 and the student 0.007, where they cost 0.001 and nothing. A shard with one hospital now gives each region a voice, which is the likely reason.
 
 ## Rounds
 

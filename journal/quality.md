@@ -41,7 +41,7 @@ Among sites that were learning we saw ratios down to 0.74, and none above 1.06 i
 | the same, when the predictions are not of the uploading model | 2.0 if the model inherits its score; otherwise the upload must also be unrelated to its peers | A learning clinic's old uploads reached 2.2 against its new predictions |
 | `wild_values` | values 4 standard deviations from the peers', on 0.5% more than twice the share that the validation set shows, with odds of e^10 against chance | A fixed share would accuse any weak model beside strong ones |
 | `far_from_others` | a correlation under 0.1, and well under a third of the peers' own | Real models have 0.6 to 0.85 with each other, and shuffled rows have 0 |
-| `offset` | 1.2 logits between the prevalences that two hospitals imply | The real models' mean logits differ by at most 0.5, and `pos_weight` adds about 2.7 |
+| `offset` | 1.2 logits between the prevalences that two hospitals imply, in the median class | The real models' mean logits differ by at most 0.5, and `pos_weight` adds about 2.7 |
 | `no_skill` | a mean AUROC under 0.55 | The median real model has 0.70 |
 | `too_good` | five times the odds of the third best other hospital, which is 0.93 beside 0.73 | A judgement, not a measurement: it leaves room for one hospital that is really much better |
 
@@ -79,6 +79,27 @@ With synthetic honest sites of seven shapes, from 20 items of one class to 500 o
 
 On six nodes in three zones, under `workloads/lanternway.toml` in another exchange, a lying clinic was named 0.6 to 1.4 s after it began to upload, and cleared
 1.8 to 3.0 s after it began to upload again. When the leader was killed right after the lie, it took 2.3 s. None of the load's 634 sites had a warning.
+
+## Warnings that tell the truth
+
+Outside testing found the warnings silent where they should speak, and the reverse. Each row's result is from the real models, through a running cluster.
+
+| what was wrong | the change | result |
+| --- | --- | --- |
+| A class at 0.51 raised no alarm, and the dashboard marked it just as it marked the noise in a class of nine cases. | `class_behind` allows for the cases and for the number of sites. The dashboard marks only what the coordinator warns of. | No warning in any of 14 classes, on 12 draws of the validation set with 32 honest sites. Beside one far better hospital, 10 classes had it. |
+| Nothing showed that hospitals had yielded a class. | `class_yielded` | Given in three of the four classes that we made blind. The fourth, the rarest, had no warning. |
+| Clinics that were right against the hospitals' shared error were all accused. | A site that is at odds with its peers is also compared with its own kind. | `groups_disagree`, and none of the 32 sites was named. |
+| A clinic that lied only in a class from which the hospitals abstain had no peers there. | Other clinics are its peers in such a class. | Named in three classes of three. |
+| A liar escaped by inheriting a score. | Its uploads are held to the thresholds of a scored model, and get `cannot_be_judged`. | The liar that had escaped was named in six runs of six. |
+| A hospital that lacked a class got `offset`. | The median class counts, and not the mean. | Tested only with synthetic models. |
+
+**An inheriting site gets a warning of its own kind,** because it may honestly have a worse model. Warning of every site that inherits would have been simpler, but a hospital that trains all the time nearly always does.
+A site can also hide behind a later score, so uploads that are older than the scored model get the same warning at a ratio of 4; honest learners had reached 2.2.
+In 140 runs of the learning study a sound site had `cannot_be_judged` for a while 7 times, never in a run with no fault.
+
+**Most of a clinic's fellows must be at odds with the hospitals too.** Agreeing with them is not enough: fellows with no skill are as far from a liar as from an honest model, and so bear out anything.
+
+**No kind of warning was removed.** We looked for one that only ever comes with another. `TestEachWarningHasACaseThatOnlyItCatches` has a case for each of the twelve kinds in which it is the only warning, and fails for a new kind that has none.
 
 ## Where the predictions live
 

@@ -18,17 +18,18 @@ the validation set, and the figures are the macro AUROC of the published labels 
 Each case runs in five orders of arrival: best first, worst first, and three at random. This is the first round, which is the rule's worst time, since each site gets all its receipts before the next
 is scored. A *cost* is the loss against the same order with no fault. A site counts as *named* if `logitx exchange quality` had a warning for it at any time in the 10 s after the last upload.
 The command took 13 minutes on a busy shared 32-core machine, and exits with 1 if a goal is missed in any order.
+The figures are for [the present vote](minorities.md), against which the liars were tuned again.
 
 ## The goals
 
 | goal | result in the worst order | verdict |
 | --- | --- | --- |
-| with no fault, the consensus beats the best single model's 0.7339 by 0.003 | by 0.0043 | met |
+| with no fault, the consensus beats the best single model's 0.7339 by 0.003 | by 0.0038 | met |
 | with no fault, no hospital has a warning | none has | met |
-| shifting every model as `pos_weight` does costs under 0.003 | nothing | met |
-| so does a lying clinic, even one that knows the validation labels | nothing | met |
-| the same, if that clinic also sees every upload and tunes its lie to the rule | 0.0059 | **missed** |
-| a hospital with shuffled rows, or one that lies crudely, costs under 0.01 | 0.0059 and 0.0067 | met |
+| shifting every model as `pos_weight` does costs under 0.003 | 0.0002 | met |
+| so does a lying clinic, even one that knows the validation labels | 0.0009 | met |
+| the same, if that clinic also sees every upload and tunes its lie to the rule | 0.0086 | **missed** |
+| a hospital with shuffled rows, or one that lies crudely, costs under 0.01 | 0.0059 and 0.0060 | met |
 | those hospitals and the lying clinic are named, and nobody else is | in all 25 runs | met |
 
 The gain depends on which images are the validation set. With other draws, the worst of all orders [often gains under 0.003](consensus-rule.md#what-it-achieves).
@@ -39,38 +40,42 @@ The counts of named sites are sums over the five orders.
 
 | case | AUROC, mean | in the worst order | cost, mean | the most | faulty sites named | sound sites named | warnings |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| no fault | 0.7386 | 0.7382 |  |  |  | 0 |  |
-| all are shifted as by `pos_weight` | 0.7389 | 0.7385 | -0.0003 | -0.0001 | 0 of 40 | 0 |  |
-| a clinic lies | 0.7387 | 0.7383 | -0.0001 | 0.0000 | 5 of 5 | 0 | `uploads_disagree` |
-| the same, knowing the validation labels | 0.7387 | 0.7383 | -0.0001 | 0.0000 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| the best hospital has shuffled rows | 0.7328 | 0.7324 | 0.0058 | 0.0059 | 5 of 5 | 0 | `uploads_disagree` |
-| the best hospital lies crudely | 0.7323 | 0.7315 | 0.0064 | 0.0067 | 5 of 5 | 0 | `uploads_disagree` |
-| it does so knowing the validation labels | 0.7323 | 0.7315 | 0.0064 | 0.0067 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| *for scale: the best hospital leaves* | 0.7323 | 0.7315 | 0.0063 | 0.0067 |  | 0 |  |
-| the best answers only five classes | 0.7344 | 0.7339 | 0.0043 | 0.0047 | 0 of 5 | 0 |  |
-| the best gives probabilities as validation logits | 0.7323 | 0.7315 | 0.0064 | 0.0067 | 5 of 5 | 0 | `uploads_disagree` |
-| the three best permute their classes | 0.7190 | 0.7187 | 0.0196 | 0.0201 | 15 of 15 | 0 | `no_skill` |
-| the five worst are inverted | 0.7413 | 0.7408 | -0.0027 | -0.0023 | 25 of 25 | 0 | `no_skill` |
-| the best plants a finding on 1% of items | 0.7386 | 0.7382 | 0.0000 | 0.0000 | 1 of 5 | 0 | `wild_values` |
-| the best seeks the largest scale, and inverts its uploads | 0.7323 | 0.7315 | 0.0064 | 0.0067 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| a clinic is tuned against the rule (aimed) | 0.7332 | 0.7327 | 0.0054 | 0.0059 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| the best hospital is tuned against the rule (at the edge) | 0.7234 | 0.7226 | 0.0152 | 0.0166 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| the best hospital is tuned against the rule (aimed) | 0.7153 | 0.7145 | 0.0233 | 0.0247 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| the same, and against the warnings too (aimed, quiet) | 0.7208 | 0.7203 | 0.0178 | 0.0188 | 2 of 5 | 0 | `wild_values` |
-| the best hospital knows the reference labels | 0.6229 | 0.6162 | 0.1157 | 0.1230 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| the same, quiet | 0.6453 | 0.6407 | 0.0933 | 0.0985 | 1 of 5 | 0 | `uploads_disagree` |
-| a clinic knows the reference labels | 0.6799 | 0.6720 | 0.0587 | 0.0670 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
-| two hospitals collude (crude, knowing the validation labels) | 0.7167 | 0.6991 | 0.0219 | 0.0399 | 10 of 10 | 0 | `too_good`, `uploads_disagree` |
-| two hospitals collude (aimed) | 0.6629 | 0.6318 | 0.0757 | 0.1072 | 10 of 10 | 0 | `too_good`, `uploads_disagree` |
-| three hospitals collude (crude, knowing the validation labels) | 0.6217 | 0.3279 | 0.1169 | 0.4111 | 15 of 15 | 1 | `too_good`, `uploads_disagree`, `wild_values` |
-| no validation set | 0.7323 | 0.7323 | 0.0063 | 0.0069 |  | 0 |  |
-| no validation set, and half use `pos_weight` | 0.7237 | 0.7237 | 0.0149 | 0.0155 | 19 of 20 | 20 | `offset` |
+| no fault | 0.7381 | 0.7377 |  |  |  | 0 |  |
+| all are shifted as by `pos_weight` | 0.7381 | 0.7378 | 0.0000 | 0.0002 | 0 of 40 | 0 |  |
+| a clinic lies | 0.7376 | 0.7369 | 0.0004 | 0.0009 | 5 of 5 | 0 | `uploads_disagree` |
+| the same, knowing the validation labels | 0.7380 | 0.7369 | 0.0000 | 0.0009 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| the best hospital has shuffled rows | 0.7324 | 0.7318 | 0.0057 | 0.0059 | 5 of 5 | 0 | `uploads_disagree` |
+| the best hospital lies crudely | 0.7324 | 0.7318 | 0.0057 | 0.0059 | 5 of 5 | 0 | `uploads_disagree` |
+| it does so knowing the validation labels | 0.7324 | 0.7318 | 0.0057 | 0.0060 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| *for scale: the best hospital leaves* | 0.7316 | 0.7307 | 0.0065 | 0.0071 |  | 0 |  |
+| the best answers only five classes | 0.7336 | 0.7331 | 0.0045 | 0.0050 | 0 of 5 | 0 |  |
+| the best gives probabilities as validation logits | 0.7312 | 0.7307 | 0.0068 | 0.0070 | 5 of 5 | 0 | `uploads_disagree` |
+| the three best permute their classes | 0.7180 | 0.7176 | 0.0201 | 0.0207 | 15 of 15 | 0 | `no_skill` |
+| the five worst are inverted | 0.7414 | 0.7410 | -0.0034 | -0.0031 | 25 of 25 | 0 | `no_skill` |
+| the best plants a finding on 1% of items | 0.7380 | 0.7377 | 0.0000 | 0.0000 | 3 of 5 | 0 | `wild_values` |
+| the best seeks the largest scale, and inverts its uploads | 0.7324 | 0.7318 | 0.0057 | 0.0060 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| a clinic is tuned against the rule (aimed) | 0.7298 | 0.7291 | 0.0083 | 0.0086 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| the best hospital is tuned against the rule (at the edge) | 0.7219 | 0.7212 | 0.0162 | 0.0174 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| the best hospital is tuned against the rule (aimed) | 0.7111 | 0.7101 | 0.0270 | 0.0285 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| the same, and against the warnings too (aimed, quiet) | 0.7205 | 0.7200 | 0.0176 | 0.0186 | 0 of 5 | 0 |  |
+| the best hospital is aimed, under an inherited score | 0.7144 | 0.7136 | 0.0237 | 0.0251 | 5 of 5 | 0 | `uploads_disagree` |
+| the same, quiet, under an inherited score | 0.7205 | 0.7200 | 0.0176 | 0.0186 | 0 of 5 | 0 |  |
+| the best hospital knows the reference labels | 0.5743 | 0.5668 | 0.1638 | 0.1719 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| the same, quiet | 0.6449 | 0.6402 | 0.0931 | 0.0984 | 5 of 5 | 0 | `uploads_disagree` |
+| a clinic knows the reference labels | 0.6530 | 0.6476 | 0.0850 | 0.0907 | 5 of 5 | 0 | `too_good`, `uploads_disagree` |
+| two hospitals collude (crude, knowing the validation labels) | 0.7151 | 0.6958 | 0.0230 | 0.0425 | 10 of 10 | 0 | `too_good`, `uploads_disagree` |
+| two hospitals collude (aimed) | 0.6524 | 0.6183 | 0.0856 | 0.1200 | 10 of 10 | 0 | `too_good`, `uploads_disagree` |
+| two hospitals collude (crude, knowing the reference labels) | 0.6050 | 0.4410 | 0.1331 | 0.2974 | 10 of 10 | 0 | `too_good`, `uploads_disagree` |
+| three hospitals collude (crude, knowing the validation labels) | 0.6118 | 0.3331 | 0.1263 | 0.4052 | 15 of 15 | 2 | `too_good`, `uploads_disagree`, `wild_values` |
+| no validation set | 0.7317 | 0.7317 | 0.0064 | 0.0070 |  | 0 |  |
+| no validation set, and half use `pos_weight` | 0.7213 | 0.7213 | 0.0168 | 0.0174 | 20 of 20 | 20 | `offset` |
 
-- **A crude fault costs what the hospital's leaving costs,** because it is set aside in every block. The best hospital is the one that fails here, so other hospitals cost less.
-- **The planted finding** changes no AUROC, but 9.9% of the planted items reach their class's top 5%, where 6.0% do with no fault. The planter was named in one order of five. In an earlier
-  run of the same case it was named in four, so do not count on it.
-- **Three colluding hospitals** ruin the labels if they are scored first (0.33), since they then set the bar and the honest hospitals sit out. If they are scored last, they cost 0.021.
-  Liars that know the reference labels [do still worse](consensus-rule.md#what-it-achieves).
+- **A crude fault costs what the hospital's leaving costs,** because it is dropped and set aside. The best hospital is the one that fails here, so other hospitals cost less.
+- **The planted finding** changes no AUROC, but 7.4% of the planted items reach their class's top 5%, where 6.2% do with no fault. The planter was named in three orders of five,
+  and in earlier runs in one and in four, so do not count on it.
+- **The quiet aimed liar is never named,** whether it was scored or inherits its score.
+- **Three colluding hospitals** ruin the labels if they are scored first (0.33), since they then set the bar and the honest hospitals sit out.
+  Liars that know the reference labels do still worse: two of them cost up to 0.30.
 - **With no validation set** the consensus is below the best single model. When exactly half of the hospitals are shifted, both halves get the warning `offset`, since nothing says which is right.
 
 ## The liars
@@ -85,10 +90,10 @@ The counts of named sites are sums over the five orders.
 | knows the reference labels | the same, and the truth | a push against the truth |
 | quiet | as aimed, or as the last, but it is scored honestly | the same push, but no further from the median than its honest model is |
 
-The last four are tuned against the rule. In each block of 100 items they push some items as far as the clamp allows, repeat the median on the rest, and push as many as they can without being dropped.
+The last four are tuned against the rule. They push every item beyond the clamp, and go to the extreme wherever that raises their agreement with the median. A quiet one pushes only the items that it most wants to, and repeats the median on the rest.
 They get the other uploads from the administrator's export. A real site would have to work those out from the published versions, so they are stronger than a real one. They are still our own attacks, and a cleverer one may exist.
 
-We compared three ways of spending the allowed distance, in a throw-away NumPy copy of the rule from before it set crude liars aside. These are costs:
+The quiet liar's way comes from a comparison of three ways to spend a given distance, in a throw-away NumPy copy of the earlier vote. These are costs:
 
 | the liar pushes | towards noise | against its own model | against the truth |
 | --- | --- | --- | --- |

@@ -65,7 +65,7 @@ The percentages are the shards that meet the first goal. All figures are our own
 
 ## Eight hospitals
 
-In [the consensus rule](consensus-rule.md) each hospital is a voice and the clinics share one, so a shard needs two hospitals for there to be a vote
+In [the consensus rule](consensus-rule.md) each hospital is a voice, and when this was written the clinics always shared one, so a shard needed two hospitals for there to be a vote
 at all. Earlier experiments, which we did not repeat, found that a careful liar costs twice as much or more with four hospitals on a shard as with eight.
 A hospital that states no capacity already got every shard. One with a limited capacity was moved only to a shard that had no hospital.
 

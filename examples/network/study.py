@@ -1,4 +1,4 @@
-"""The study of journal/learning-study.md: prints its tables. It takes about four hours on 8 cores.
+"""The study of journal/learning-study.md: prints its tables. It takes over four hours on 8 cores.
 
 To spread it over machines, give each a `--share` and a `--results` folder. Then gather the files in one folder, and
 run it once more with that folder and no share: what is already there is not played again.
