@@ -35,11 +35,13 @@ type Round struct {
 	doubted []bool
 	// first and second have the names of the members that have answered each question.
 	first, second []string
+	// firstAnswers has what each of first said.
+	firstAnswers map[string][]bool
 }
 
 // Begin starts a round among the members. The membership may be out of date: the ledger checks that.
 func Begin(members *roster.Membership, payloads []wire.Digest) *Round {
-	return &Round{members: members, payloads: payloads, doubted: make([]bool, len(payloads))}
+	return &Round{members: members, payloads: payloads, doubted: make([]bool, len(payloads)), firstAnswers: map[string][]bool{}}
 }
 
 // Members is the membership that is being asked.
@@ -52,6 +54,7 @@ func (r *Round) Payloads() []wire.Digest { return r.payloads }
 // knows that it does not have that payload. A copy that it could not read is not a lack.
 func (r *Round) HearFirst(name string, lacks []bool) {
 	r.first = r.hear(r.first, name, lacks)
+	r.firstAnswers[name] = slices.Clone(lacks)
 }
 
 // HearSecond takes a member's answer to the second question, which must come from the same watch as its first.
@@ -80,6 +83,18 @@ func (r *Round) Silent() []string {
 		}
 	}
 	return names
+}
+
+// Claimants lists the members that have answered the first question, and have not called the payload at index i a lack.
+func (r *Round) Claimants(i int) (members []*roster.Member) {
+	for m := range r.members.Members {
+		member := &r.members.Members[m]
+		lacks := r.firstAnswers[member.Name]
+		if len(lacks) == len(r.payloads) && !lacks[i] {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // Unclaimed lists the payloads that every answer so far has called a lack. By itself that proves nothing.

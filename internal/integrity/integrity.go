@@ -62,5 +62,5 @@ func Advice(err error) string {
 		return "the disk is not at fault; give the node's user its files back (chown -R on the data directory)"
 	}
 	return "look for disk errors in the kernel's log. If they last and the other nodes are serving, keep this disk, " +
-		"and start the node with an empty data directory on a new one"
+		"and start the node on a new one, with a data directory that has only what can be copied of the payloads folder"
 }

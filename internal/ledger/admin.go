@@ -84,13 +84,13 @@ func (l *Ledger) Unapplied() (commands [][]byte) {
 
 // Override is the last resort when a majority of the disks is lost for good: this node
 // goes on as the only voter. The command is applied before any that is proposed afterwards.
-// The disks of the silent members are written off. It returns once the override is committed and applied;
+// It returns once the override is committed and applied;
 // the node answers again when it has fetched the payloads that it lacks, or they have been declared lost.
-func (l *Ledger) Override(ctx context.Context, command []byte, silent []string) error {
+func (l *Ledger) Override(ctx context.Context, command []byte, found roster.Remains) error {
 	before := l.KnownMembership().Lineage
 	err := ErrClosed
 	l.step(func(r *replica.Replica) {
-		if err = r.Override(command, silent); err != nil {
+		if err = r.Override(command, found); err != nil {
 			err = &Refusal{err}
 		}
 	})

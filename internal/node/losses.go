@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/inquiry"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -183,26 +184,34 @@ func (n *Node) search(ctx context.Context, uploads []*Upload) (found, notFound [
 }
 
 // survey is what an override would find: how many receipts it would keep, how many of those have their
-// content on no node that answers, and which nodes do not answer.
+// content on no node that answers, and what remains of the members.
 type survey struct {
 	receipts, lost int
-	silent         []string
+	roster.Remains
 }
 
-// surveyPayloads puts a round's first question about every receipt whose content is not on this disk.
+// need is the live receipts that have one payload.
+type need struct {
+	receipts int
+	// slices has those of their shards.
+	slices ledger.Slices
+}
+
+// surveyPayloads puts a round's first question about every receipt whose content this node does not hold.
 func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 	receipts, elsewhere, err := n.receiptsKeptByOverride()
 	if err != nil {
 		return survey{}, err
 	}
 	result := survey{receipts: receipts}
+	result.LastCopies = map[string]ledger.Slices{}
 	members := n.Ledger.KnownMembership()
 	// Asking about nothing finds out who answers, so that the silent are waited for only once.
 	roll := inquiry.Begin(members, nil)
 	n.Copies.Ask(ctx, roll).Close()
-	result.silent = roll.Silent()
+	result.Silent = roll.Silent()
 	answering := *members
-	answering.Members = slices.DeleteFunc(slices.Clone(members.Members), func(m ledger.Member) bool { return slices.Contains(result.silent, m.Name) })
+	answering.Members = slices.DeleteFunc(slices.Clone(members.Members), func(m ledger.Member) bool { return slices.Contains(result.Silent, m.Name) })
 	for some := range slices.Chunk(slices.Collect(maps.Keys(elsewhere)), inquiry.MaxPayloads) {
 		round := inquiry.Begin(&answering, some)
 		n.Copies.Ask(ctx, round).Close()
@@ -210,16 +219,33 @@ func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 			return survey{}, errors.Join(fmt.Errorf("counting what would be lost: no answer from %v", silent), ctx.Err())
 		}
 		for _, d := range round.Unclaimed() {
-			result.lost += elsewhere[d]
+			result.lost += elsewhere[d].receipts
+		}
+		for i, d := range some {
+			result.noteCopies(round.Claimants(i), elsewhere[d].slices)
 		}
 	}
 	return result, nil
 }
 
-// receiptsKeptByOverride counts the receipts that would be live after an override, and for each payload that
-// is not on this disk, how many of them need it. An override commits the entries that this node has logged
+// noteCopies takes the members that have one payload, and the slices that need it. A member keeps what it has handed
+// over only for a while, so the count may rely on such a copy only if the override has that member hold it again.
+func (s *survey) noteCopies(claimants []*ledger.Member, needed ledger.Slices) {
+	for _, member := range claimants {
+		needed = needed.Without(member.Held())
+	}
+	if needed.IsZero() {
+		return
+	}
+	for _, member := range claimants {
+		s.LastCopies[member.Name] = s.LastCopies[member.Name].Or(needed)
+	}
+}
+
+// receiptsKeptByOverride counts the receipts that would be live after an override, and says which of them need each
+// payload that this node does not hold. An override commits the entries that this node has logged
 // and not applied, so their uploads count too.
-func (n *Node) receiptsKeptByOverride() (receipts int, elsewhere map[wire.Digest]int, err error) {
+func (n *Node) receiptsKeptByOverride() (receipts int, elsewhere map[wire.Digest]need, err error) {
 	var logged []exchange.Upload
 	for _, encoded := range n.Ledger.Unapplied() {
 		command, err := exchange.Decode(encoded)
@@ -231,7 +257,7 @@ func (n *Node) receiptsKeptByOverride() (receipts int, elsewhere map[wire.Digest
 		}
 	}
 	type slot struct{ exchange, shard, site uint32 }
-	var needed []wire.Digest
+	var needed []payload.Item
 	n.Machine.View(func(s *exchange.State) {
 		coming := map[slot]*exchange.Upload{}
 		for i := range logged {
@@ -243,19 +269,24 @@ func (n *Node) receiptsKeptByOverride() (receipts int, elsewhere map[wire.Digest
 			}
 		}
 		for _, u := range coming {
-			needed = append(needed, u.Digest)
+			needed = append(needed, payload.Item{Digest: u.Digest, Group: u.Shard})
 		}
 		s.EachLive(func(r exchange.Row) {
 			if coming[slot{r.Exchange, r.Shard, r.Site}] == nil {
-				needed = append(needed, r.Digest)
+				needed = append(needed, payload.Item{Digest: r.Digest, Group: r.Shard})
 			}
 		})
 	})
-	elsewhere = map[wire.Digest]int{}
-	for _, d := range needed {
-		if !n.Payloads.Has(d) {
-			elsewhere[d]++
+	elsewhere = map[wire.Digest]need{}
+	held := n.Ledger.KnownMembership().HeldBy(n.Self.Name)
+	for _, item := range needed {
+		if held.Has(item.Group) && n.Payloads.Has(item.Digest) {
+			continue
 		}
+		of := elsewhere[item.Digest]
+		of.receipts++
+		of.slices.Add(item.Group)
+		elsewhere[item.Digest] = of
 	}
 	return len(needed), elsewhere, nil
 }
@@ -269,8 +300,8 @@ func (s survey) String() string {
 	}
 	words := fmt.Sprintf("%d of the %d live uploads in that ledger have their content on no node that answers. "+
 		"They will be declared lost, and their sites told.", s.lost, s.receipts)
-	if len(s.silent) > 0 {
-		words += fmt.Sprintf(" They may be on %s, so first bring back any whose disk may be good, even one that has diverged.", strings.Join(s.silent, " or "))
+	if len(s.Silent) > 0 {
+		words += fmt.Sprintf(" They may be on %s, so first bring back any whose disk may be good, even one that has diverged.", strings.Join(s.Silent, " or "))
 	}
 	return words
 }

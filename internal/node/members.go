@@ -94,7 +94,7 @@ func (n *Node) Override(confirm bool) (wire.OverridePlan, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	if err := n.Ledger.Override(ctx, exchange.Command{Genesis: &next}.Encode(), found.silent); err != nil {
+	if err := n.Ledger.Override(ctx, exchange.Command{Genesis: &next}.Encode(), found.Remains); err != nil {
 		return plan, n.ledgerRefusal(err)
 	}
 	// The override is done. Mostly the node answers a moment later, but it may have much to fetch first.

@@ -81,14 +81,13 @@ func (r *Replica) Unapplied() (commands [][]byte) {
 }
 
 // Override carries out PlanOverride, and commits the command with it. Nothing of it is acted on before it is durable.
-// The disks of the silent members are written off.
-func (r *Replica) Override(command []byte, silent []string) error {
+func (r *Replica) Override(command []byte, found roster.Remains) error {
 	loss, err := r.PlanOverride()
 	if err != nil {
 		return err
 	}
 	r.Log.Warn("the operator overrides a lost majority", "consequence", loss)
-	next := r.known.Override(r.Self.Name, silent, r.log.last(), r.Rand.Uint32())
+	next := r.known.Override(r.Self.Name, found, r.log.last(), r.Rand.Uint32())
 	self, _ := next.Named(r.Self.Name)
 	term, index := r.term()+1, r.log.lastIndex()+1
 	entries := founding(term, index, next, command)

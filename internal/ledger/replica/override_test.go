@@ -24,10 +24,10 @@ func at(term, index uint64) roster.Position { return roster.Position{Term: term,
 // The commit index reaches the disk only with the next write, so this node may have given a receipt for entry 3.
 func TestAnOverrideDiscardsNoEntryThatMayHaveBeenCommitted(t *testing.T) {
 	restarted := func() *Replica { return startWith("a", 2, Divergence{}, commandAt(2, 3, 7)) }
-	if discardsFor(t, restarted(), trio.Override("b", nil, at(1, 2), 0)) {
+	if discardsFor(t, restarted(), trio.Override("b", roster.Remains{}, at(1, 2), 0)) {
 		t.Error("the node has discarded an entry that the override lacks")
 	}
-	if !discardsFor(t, restarted(), trio.Override("b", nil, at(2, 3), 0)) {
+	if !discardsFor(t, restarted(), trio.Override("b", roster.Remains{}, at(2, 3), 0)) {
 		t.Error("the node has nothing that the override lacks, and does not rejoin")
 	}
 }
@@ -35,7 +35,7 @@ func TestAnOverrideDiscardsNoEntryThatMayHaveBeenCommitted(t *testing.T) {
 func TestASecondOverrideDoesNotHideWhatTheFirstGaveUp(t *testing.T) {
 	away := func() *Replica { return startWith("a", 3, Divergence{}, commandAt(2, 3, 7)) }
 	twice := func(first roster.Position) *roster.Membership {
-		return trio.Override("b", nil, first, 0).Override("b", nil, at(9, 100), 0)
+		return trio.Override("b", roster.Remains{}, first, 0).Override("b", roster.Remains{}, at(9, 100), 0)
 	}
 	if discardsFor(t, away(), twice(at(1, 2))) {
 		t.Error("the node has discarded an entry that the first override gave up")
@@ -46,15 +46,15 @@ func TestASecondOverrideDoesNotHideWhatTheFirstGaveUp(t *testing.T) {
 }
 
 func TestOfTwoOverridesThatKnewNothingOfEachOtherNeitherIsDiscarded(t *testing.T) {
-	ours := founding(2, 3, trio.Override("a", nil, at(1, 2), 1), []byte("genesis"))
-	if discardsFor(t, startWith("a", 4, Divergence{}, ours...), trio.Override("b", nil, at(9, 100), 2)) {
+	ours := founding(2, 3, trio.Override("a", roster.Remains{}, at(1, 2), 1), []byte("genesis"))
+	if discardsFor(t, startWith("a", 4, Divergence{}, ours...), trio.Override("b", roster.Remains{}, at(9, 100), 2)) {
 		t.Error("the node has discarded all that it committed since its own override")
 	}
 }
 
 // Such a node has not yet applied the override, so it meets it for a second time.
 func TestANodeThatRestartsWhileItRejoinsAfterAnOverrideGoesOn(t *testing.T) {
-	next := trio.Override("b", nil, at(1, 2), 0)
+	next := trio.Override("b", roster.Remains{}, at(1, 2), 0)
 	fetched := founding(2, 3, next, []byte("genesis"))
 	if !discardsFor(t, startWith("a", 2, Divergence{}, fetched...), next) {
 		t.Error("the node takes the override's own entries for ones that were given up")

@@ -117,10 +117,19 @@ func (m *Membership) Promote(name string) *Membership {
 	return next
 }
 
+// Remains is what an override has found of the members and their disks.
+type Remains struct {
+	// Silent names the members that did not answer. Their disks are written off.
+	Silent []string
+	// LastCopies has, by member, the slices that it has handed over and of which it may still have the only copy of a payload.
+	// It holds those again, so that nothing collects them, and lets go as after any move: once their owner is whole.
+	LastCopies map[string]Slices
+}
+
 // Override starts a lineage in which the survivor alone votes. The others become
 // new machines, which are promoted as they catch up. The salt tells apart two
-// overrides that knew nothing of each other. The disks of the silent members are written off.
-func (m *Membership) Override(survivor string, silent []string, fork Position, salt uint32) *Membership {
+// overrides that knew nothing of each other.
+func (m *Membership) Override(survivor string, found Remains, fork Position, salt uint32) *Membership {
 	next := m.next()
 	next.Lineage = (m.Lineage>>32+1)<<32 | uint64(salt)
 	next.Forks = map[uint64]Position{m.Lineage: fork}
@@ -135,8 +144,9 @@ func (m *Membership) Override(survivor string, silent []string, fork Position, s
 			Name: member.Name, Peer: member.Peer, Public: member.Public,
 			Replica: next.newReplica(i), Voter: member.Name == survivor,
 			Zone: member.Zone, Share: member.Share, Leaving: member.Leaving,
-			WrittenOff: slices.Contains(silent, member.Name),
+			WrittenOff: slices.Contains(found.Silent, member.Name),
 		}
+		next.Members[i].Holds = member.Holds.Or(found.LastCopies[member.Name])
 	}
 	return next
 }
