@@ -32,31 +32,40 @@ type trial struct {
 //
 // Until a connection shows its token, nothing tells it from one of a flood, and 200 clinics behind one carrier look
 // worse than any single address of the flood. But the flood's connections never show one, and that takes only seconds
-// to find out. An address is suspect for a while after one of its connections has failed its trial, unless it is
-// where some token last came from. The port's lock guards all of this.
+// to find out. An address is suspect for a while after one of its connections has outstayed its trial, or two have
+// hung up during theirs. An honest client hangs up on the nodes that lose its race, so one proves nothing.
+// An address from which some token last came is never suspect, however slow its handshakes. The port's lock guards all of this.
 type reputations struct {
 	// trials has those that have not been judged, the first to end first.
-	trials       []*trial
-	suspectUntil map[netip.Addr]time.Time
-	prunedAt     time.Time
+	trials   []*trial
+	failures map[netip.Addr]failures
+	prunedAt time.Time
 	// lastAddress has the address from which each token last came. So one token speaks for only one address.
 	lastAddress map[groupKey]netip.Addr
 	// tokens counts the entries of lastAddress by address.
 	tokens map[netip.Addr]int
 }
 
+// failures is what is remembered of an address's failed trials.
+type failures struct {
+	until time.Time
+	// suspect is false while there has been only one hang-up.
+	suspect bool
+}
+
 func newReputations() reputations {
 	return reputations{
-		suspectUntil: map[netip.Addr]time.Time{},
-		lastAddress:  map[groupKey]netip.Addr{},
-		tokens:       map[netip.Addr]int{},
+		failures:    map[netip.Addr]failures{},
+		lastAddress: map[groupKey]netip.Addr{},
+		tokens:      map[netip.Addr]int{},
 	}
 }
 
 // beginTrial is for a connection that has just been accepted.
 func (r *reputations) beginTrial(c *Conn, now time.Time) {
 	c.trial = &trial{address: c.address, ends: now.Add(trialLength), conn: c}
-	c.suspect = r.tokens[c.address] == 0 && now.Before(r.suspectUntil[c.address])
+	failed := r.failures[c.address]
+	c.suspect = r.tokens[c.address] == 0 && failed.suspect && now.Before(failed.until)
 	r.trials = append(r.trials, c.trial)
 }
 
@@ -74,7 +83,7 @@ func (r *reputations) acquit(c *Conn, holder groupKey) {
 	r.tokens[c.address]++
 }
 
-// judge settles the trials that have ended, and returns the open connections that have failed theirs.
+// judge settles the trials that have ended, and returns the open connections that have become suspect.
 func (r *reputations) judge(now time.Time) (failed []*Conn) {
 	for len(r.trials) > 0 && !now.Before(r.trials[0].ends) {
 		t := r.trials[0]
@@ -83,15 +92,19 @@ func (r *reputations) judge(now time.Time) (failed []*Conn) {
 		if t.void {
 			continue
 		}
-		if len(r.suspectUntil) < maxSuspects {
-			r.suspectUntil[t.address] = t.ends.Add(minSuspicion + rand.N(maxSuspicion-minSuspicion))
+		if len(r.failures) < maxSuspects {
+			failedBefore := t.ends.Before(r.failures[t.address].until)
+			r.failures[t.address] = failures{
+				until:   t.ends.Add(minSuspicion + rand.N(maxSuspicion-minSuspicion)),
+				suspect: failedBefore || t.conn != nil,
+			}
 		}
-		if t.conn != nil {
+		if t.conn != nil && r.tokens[t.address] == 0 {
 			failed = append(failed, t.conn)
 		}
 	}
 	if now.Sub(r.prunedAt) > minSuspicion {
-		maps.DeleteFunc(r.suspectUntil, func(_ netip.Addr, until time.Time) bool { return until.Before(now) })
+		maps.DeleteFunc(r.failures, func(_ netip.Addr, failed failures) bool { return failed.until.Before(now) })
 		r.prunedAt = now
 	}
 	return failed

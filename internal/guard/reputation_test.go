@@ -155,7 +155,7 @@ func TestSuspicionEndsAndOneTokenClearsOnlyOneAddress(t *testing.T) {
 			t.Error("the token does not speak for just the address from which it last came")
 		}
 		time.Sleep(trialLength + maxSuspicion + time.Second)
-		if r.connect(other, 0).suspect || len(r.reputations.suspectUntil) > 0 {
+		if r.connect(other, 0).suspect || len(r.reputations.failures) > 0 {
 			t.Error("an address is still suspect")
 		}
 	})
