@@ -93,6 +93,9 @@ Outside testing found the warnings silent where they should speak, and the rever
 | A liar escaped by inheriting a score. | Its uploads are held to the thresholds of a scored model, and get `cannot_be_judged`. | The liar that had escaped was named in six runs of six. |
 | A hospital that lacked a class got `offset`. | The median class counts, and not the mean. | Tested only with synthetic models. |
 
+An independent reading found two more escapes, which are closed. A liar under an inherited score had one more model scored, so that its uploads passed for an honest site's old ones.
+And hospitals that had yielded a class still counted as the peers by which clinics were judged in it. A liar whose lying model was scored itself can still escape in the first way, at the price of one of its three scores.
+
 **An inheriting site gets a warning of its own kind,** because it may honestly have a worse model. Warning of every site that inherits would have been simpler, but a hospital that trains all the time nearly always does.
 A site can also hide behind a later score, so uploads that are older than the scored model get the same warning at a ratio of 4; honest learners had reached 2.2.
 In 140 runs of the learning study a sound site had `cannot_be_judged` for a while 7 times, never in a run with no fault.

@@ -84,6 +84,8 @@ type Sampled struct {
 	Version, Revision uint64
 	Digest            wire.Digest
 	Positives         []byte
+	// Inherited is true if the model that made the upload has an earlier model's score.
+	Inherited bool
 	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
 	Predictions *Predictions
 }
@@ -146,8 +148,10 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {
 	row := e.row(shard, seat)
 	site := e.Sites[row.Site]
+	score := e.scoreOf(site, row.Revision)
 	return Sampled{
 		Hospital: site.Kind == wire.Hospital, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
 		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Predictions: site.predictions,
+		Inherited: score != nil && score.Revision != row.Revision,
 	}
 }

@@ -231,6 +231,8 @@ const (
 	basisNone basis = iota
 	// basisLaterModel means that the predictions are of a later model than the upload. It may be a far better one.
 	basisLaterModel
+	// basisNeverScored is basisLaterModel for an upload whose own model inherited its score, and so never stood a test.
+	basisNeverScored
 	// basisOtherModels means that too few peers' uploads are from the models that were scored.
 	basisOtherModels
 	// basisInherited means that the upload's model has inherited its score, and that no peer's upload is older than its predictions.
@@ -325,6 +327,8 @@ func chooseBasis(own *party, peers []*party) (basis, []*party) {
 	switch {
 	case len(scored) < fewestPeers:
 		return basisNone, peers
+	case own.Revision < own.Predictions.Revision && own.Inherited && len(notOlder) >= fewestPeers:
+		return basisNeverScored, notOlder
 	case own.Revision < own.Predictions.Revision:
 		return basisLaterModel, scored
 	case own.SameModel() && len(same) >= fewestPeers:

@@ -236,11 +236,13 @@ func (l *look) compare(ctx context.Context, sample *exchange.Sample) (c comparis
 }
 
 // classesWithoutPeers lists the classes that a sample's own upload answers, and too few of its peers do.
+// A hospital that has yielded a class can no more judge it than one that abstains.
 func classesWithoutPeers(sample *exchange.Sample) (classes []int) {
 	for class, code := range sample.Own.Positives {
 		answering := 0
 		for _, peer := range sample.Peers {
-			if peer.Positives[class] != 0 {
+			mayHaveYielded := peer.Hospital && peer.Positives[class] == wire.OnePositiveCode
+			if peer.Positives[class] != 0 && !mayHaveYielded {
 				answering++
 			}
 		}

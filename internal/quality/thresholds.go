@@ -100,7 +100,7 @@ func (c *comparison) cannotBeJudged(s strictness) bool {
 	switch c.basis {
 	case basisLaterModel:
 		return c.exceeds(c.overall, laterModelRatio, s)
-	case basisInherited:
+	case basisInherited, basisNeverScored:
 		ifScored := *c
 		ifScored.basis = basisSameModels
 		return len(ifScored.faults(s)) > 0
@@ -151,7 +151,7 @@ func (c *comparison) unrelated(s strictness) bool {
 // wildClass finds the class with the largest share of wild values, among those that have too many.
 func (c *comparison) wildClass(s strictness) (worst int, found bool) {
 	switch c.basis {
-	case basisNone, basisLaterModel:
+	case basisNone, basisLaterModel, basisNeverScored:
 		return 0, false
 	case basisOtherModels, basisInherited:
 		s *= 2
