@@ -70,12 +70,13 @@ with eight hospitals and 24 weak clinics unless the row says otherwise. *Informe
 | one clinic is informed and tuned | 6 | 8 | 8 |
 | 30 of 90 clinics are informed and tuned | 11 | 12 | 12 |
 | 30 of 54 clinics are informed and tuned | 11 | 28 | 18 |
-| everybody is weak in the class, and 30 of 90 clinics are crude | 13 | 95 | 110, with another draw of the sites |
-| everybody is weak in the class, and a hospital is tuned | 47 | 61 | not run |
+| everybody is weak in the class, and 30 of 90 clinics are crude | 13 | 95 | 95 |
+| everybody is weak in the class, and a hospital is tuned | 47 | 61 | 34 |
 | one of only three hospitals is crude | 29 | 33 | 33 |
 | one of only three hospitals is tuned | 118 | 137 | 97 |
 
 Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/security.md) quotes the higher figure.
+The cost of the 30 crude clinics in a weak class depends on how the weak sites are drawn. Six draws in NumPy gave 75 to 103, and the draw in `network.minorities` gives 110, in NumPy and through the cluster alike.
 
 **The prototype did not try two hospitals that know the reference labels, and upload their opposite.** They cost 0.13 on average over five orders, and 0.30 when they are scored first.
 In memory the same attack went from 0.022 to 0.073 when settled, and from 0.080 to 0.31 in that order. We think that two such liars bend a weak median far enough to agree with it, but did not check.

@@ -174,7 +174,8 @@ def play(cluster: Cluster, name: str, case: Case, models: Array, labels: Array, 
 def exact_labels(reader: logitx.Reader) -> Array:
     """Of every shard. `Reader.labels` gives the compact ones, which are too coarse for a class that is nearly flat."""
     shards = range(reader.exchange.shards)
-    return np.nan_to_num(np.concatenate([reader.version(shard).probabilities for shard in shards]))
+    labels: Array = np.concatenate([reader.version(shard).probabilities for shard in shards])
+    return np.nan_to_num(labels)
 
 
 @dataclass(frozen=True)
