@@ -17,6 +17,7 @@ func BenchmarkRead(b *testing.B) {
 		w := newWorld(1, wire.Shape{Classes: 14, Items: 500}, 4)
 		upload := func(site int) Upload {
 			u := w.uploadOf(1, w.bytes(w.shape.Values(), 64))
+			u.Site = uint32(site)
 			u.Positives = bytes.Repeat([]byte{4}, w.shape.Classes)
 			if site >= network.hospitals {
 				u.Pool = uint8(1 + site%network.pools)
@@ -33,19 +34,18 @@ func BenchmarkRead(b *testing.B) {
 		}
 
 		name := fmt.Sprintf("%d hospitals and %d clinics in %d pools", network.hospitals, network.clinics, network.pools)
-		read := func(how string, cacheBytes int64, changes uint64) {
+		read := func(how string, blend func([]Upload) (*Labels, error)) {
 			b.Run(name+"/"+how, func(b *testing.B) {
-				cache := NewCache(cacheBytes)
 				b.ReportAllocs()
-				for n := uint64(0); b.Loop(); n += changes {
-					if _, err := cache.Blend(1, w.versions+n, w.shape, w.halfLife, versions[n%2], w.fetch); err != nil {
+				for n := 0; b.Loop(); n++ {
+					if _, err := blend(versions[n%2]); err != nil {
 						b.Fatal(err)
 					}
 				}
 			})
 		}
-		read("from nothing", 0, 1)
-		read("by difference", 16<<20, 1)
-		read("unchanged", 16<<20, 0)
+		running := NewRunning(w.shape, w.halfLife)
+		read("from nothing", func(uploads []Upload) (*Labels, error) { return Blend(w.shape, w.halfLife, uploads, w.fetch) })
+		read("by difference", func(uploads []Upload) (*Labels, error) { return running.Become(uploads, w.fetch) })
 	}
 }

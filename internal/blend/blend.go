@@ -2,11 +2,12 @@
 // All arithmetic is on exact integers, so the labels are the same bytes however they were reached.
 //
 // The work has three stages. The list alone says which uploads form each voice (list.go, voices.go). The payloads are then
-// gathered into their voices, where a pool keeps sums that can be brought up to date by adding and subtracting
-// uploads (gather.go, sums.go). Last, the voices vote on each class (vote.go). The loops over items are in kernels.go.
+// gathered into their voices (gather.go, sums.go). A Running keeps those from one version to the next, and adds and
+// subtracts only the uploads that came and went. Last, the voices vote on each class (vote.go). The loops over items are in kernels.go.
 package blend
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"sync"
 
@@ -15,6 +16,8 @@ import (
 
 // Upload is one live upload, with everything that was fixed when its receipt was issued.
 type Upload struct {
+	// Site is the number of the site, which has at most one upload in a list. Only Running needs it.
+	Site uint32
 	// Version is unique among the uploads that a shard ever has.
 	Version    uint64
 	Digest     wire.Digest
@@ -60,10 +63,32 @@ func Blend(shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*L
 	}
 	defer b.release()
 	b.formVoices()
-	if err := b.gather(fetch); err != nil {
+	if err := b.fetchParts(b.startAnew(), fetch); err != nil {
 		return nil, err
 	}
 	return b.labels(), nil
+}
+
+// rule names the arithmetic of this package. It must change whenever the same uploads could give other labels or sums,
+// since those that were saved by an earlier release would otherwise be used.
+const rule = "logitx blend 1"
+
+// Inputs identifies all that the labels of a list depend on. The order of the list counts.
+func Inputs(shape wire.Shape, halfLife uint32, uploads []Upload) (wire.Digest, error) {
+	b, err := newBlending(shape, halfLife, uploads)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	defer b.release()
+	hash := sha256.New()
+	hash.Write(appendSettings(nil, shape, halfLife))
+	hash.Write(b.list.data)
+	return wire.Digest(hash.Sum(nil)), nil
+}
+
+// appendSettings appends all that labels depend on, apart from the list.
+func appendSettings(dst []byte, shape wire.Shape, halfLife uint32) []byte {
+	return fmt.Appendf(dst, "%s, %d classes, %d items, half-life %d\n", rule, shape.Classes, shape.Items, halfLife)
 }
 
 // CountVoices returns, for each class, the number of voices that take part in it. With fewer than VoicesForAVote,
@@ -121,7 +146,7 @@ func Explain(shape wire.Shape, halfLife uint32, uploads []Upload, values [][]byt
 	}
 	defer b.release()
 	b.formVoices()
-	for _, p := range b.startAnew(nil) {
+	for _, p := range b.startAnew() {
 		if len(values[p.index]) != shape.Values() {
 			return nil, fmt.Errorf("explaining upload %d: it has %d values, not %d", p.index, len(values[p.index]), shape.Values())
 		}

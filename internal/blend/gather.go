@@ -20,14 +20,11 @@ type blending struct {
 	ballots  []ballot         // by class
 	division division
 
-	// voices is complete after gather. Before that it may hold voices that were kept from an earlier version.
-	voices [seatCount]*voice
-
-	unmatched map[uint64]int
-	scratch   scratch
+	voices  [seatCount]*voice
+	scratch scratch
 }
 
-var spareBlendings = sync.Pool{New: func() any { return &blending{unmatched: map[uint64]int{}} }}
+var spareBlendings = sync.Pool{New: func() any { return new(blending) }}
 
 func newBlending(shape wire.Shape, halfLife uint32, uploads []Upload) (*blending, error) {
 	base, err := fewestDoublings(halfLife, uploads)
@@ -85,11 +82,6 @@ func (b *blending) formVoices() {
 		enter(b.ballots, s, r.positives(), r.quality())
 	}
 	b.divideClasses()
-	for s := range b.members {
-		if !b.division.uses(seat(s)) {
-			b.members[s] = b.members[s][:0]
-		}
-	}
 }
 
 // divideClasses follows the ballots in dividing the classes among the seats. It drops the kept voices that have other classes.
@@ -102,67 +94,39 @@ func (b *blending) divideClasses() {
 	}
 }
 
-// A part is an upload that is to be added to a voice, or subtracted from it.
+// A part is an upload that is to be added to its voices, or subtracted from them.
 type part struct {
-	voice  *voice
+	// voices has that of the upload's own seat, and that of allClinics. Either may be nil.
+	// A clinic needs both where only some classes are split, and its payload is still read only once.
+	voices [2]*voice
 	record record
 	sign   sign
-	index  int // in the list, of an upload that is added
+	index  int // in the list, if there is one
 }
 
-// gather fetches the payloads that the voices lack. After an error the voices are of no use.
-func (b *blending) gather(fetch Fetch) error {
-	leaving, joining := b.changesToKeptVoices()
-	if err := b.fetchParts(leaving, fetch); err != nil {
-		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
-		for s := range b.voices {
-			b.dropVoice(seat(s))
-		}
-		joining = joining[:0]
-	}
-	for _, v := range b.voices {
-		if v != nil {
-			v.rebase(b.base)
-		}
-	}
-	return b.fetchParts(b.startAnew(joining), fetch)
-}
-
-// changesToKeptVoices returns what would bring the kept voices up to date. It drops those for which starting again is cheaper,
-// and a voice of one upload after any change, since that has no totals to add to.
-func (b *blending) changesToKeptVoices() (leaving, joining []part) {
-	for s, v := range b.voices {
-		if v == nil {
-			continue
-		}
-		gone, fresh := v.difference(b.list, b.members[s], b.unmatched)
-		changes := len(gone) + len(fresh)
-		if changes >= len(b.members[s]) || (changes > 0 && !v.pooled()) {
-			b.dropVoice(seat(s))
-			continue
-		}
-		for _, i := range gone {
-			leaving = append(leaving, part{voice: v, record: v.members.at(i), sign: subtract})
-		}
-		for _, i := range fresh {
-			joining = append(joining, part{voice: v, record: b.list.at(i), sign: add, index: i})
-		}
-	}
-	return leaving, joining
-}
-
-// startAnew makes an empty voice for each seat that needs one, and appends all of their uploads to joining.
-func (b *blending) startAnew(joining []part) []part {
+// startAnew makes an empty voice for each seat that needs one, and returns all the uploads.
+// Those of one voice come together, so that its totals stay in the processor's cache.
+func (b *blending) startAnew() []part {
 	for s, members := range b.members {
-		if b.voices[s] != nil || len(members) == 0 {
-			continue
-		}
-		b.voices[s] = newVoice(b.shape, b.division.classesOf(seat(s)), b.base, len(members) > 1)
-		for _, i := range members {
-			joining = append(joining, part{voice: b.voices[s], record: b.list.at(i), sign: add, index: i})
+		if len(members) > 0 && b.division.uses(seat(s)) {
+			b.voices[s] = newVoice(b.shape, b.division.classesOf(seat(s)), b.base, len(members) > 1)
 		}
 	}
-	return joining
+	parts := make([]part, 0, b.list.len())
+	for s := range allClinics {
+		for _, i := range b.members[s] {
+			parts = append(parts, part{voices: voicesOf(s, &b.voices), record: b.list.at(i), sign: add, index: i})
+		}
+	}
+	return parts
+}
+
+// voicesOf picks those to which an upload in this seat belongs.
+func voicesOf(s seat, voices *[seatCount]*voice) [2]*voice {
+	if s.isHospital() {
+		return [2]*voice{voices[s]}
+	}
+	return [2]*voice{voices[s], voices[allClinics]}
 }
 
 // fetchParts makes a single call to fetch, since that may have to ask a peer.
@@ -197,6 +161,10 @@ func (b *blending) mix(p part, values []byte) error {
 	if err := p.record.checkWeights(); err != nil {
 		return fmt.Errorf("blending the upload of version %d: %w", p.record.version(), err)
 	}
-	p.voice.mix(p.record, values, p.sign, b.halfLife, b.scratch.values)
+	for _, v := range p.voices {
+		if v != nil {
+			v.mix(p.record, values, p.sign, b.halfLife, b.scratch.values)
+		}
+	}
 	return nil
 }

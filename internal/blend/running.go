@@ -1,20 +1,25 @@
 package blend
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Running blends one shard's versions in turn, from what has changed between them. Unlike a Cache it never looks at
-// the whole list, so a version costs the same however many sites the shard has. In exchange it must be told of every change.
+// fewestKeptMembers is the size from which a pool is kept between versions. Its totals are the size of eight payloads.
+const fewestKeptMembers = 8
+
+// Running blends one shard's versions in turn, and fetches only the uploads that have come or gone, and those of small pools.
+// It knows which uploads its sums hold, so whatever list it is given, it gives that list's labels.
 //
 // It is not safe for concurrent use.
 type Running struct {
-	// b has the voices, all of which keep totals. Its list and members are not used.
+	// b has the voices. Its list and members are not used.
 	b blending
 
-	members     []member // by site
+	members     []member       // one for each site that has ever had an upload
+	memberOf    map[uint32]int // by site, an index in members
 	uploads     int
 	hospitals   int
 	grouped     bool           // as in seating
@@ -25,6 +30,7 @@ type Running struct {
 // A member is a site's upload. Its record is nil if the site has none.
 type member struct {
 	record record
+	site   uint32
 	seat   seat
 }
 
@@ -52,7 +58,11 @@ type classTally struct {
 
 // NewRunning starts from a shard that has no uploads.
 func NewRunning(shape wire.Shape, halfLife uint32) *Running {
-	r := &Running{b: blending{shape: shape, halfLife: halfLife, ballots: make([]ballot, shape.Classes)}, generations: map[uint32]int{}}
+	r := &Running{
+		b:           blending{shape: shape, halfLife: halfLife, ballots: make([]ballot, shape.Classes)},
+		memberOf:    map[uint32]int{},
+		generations: map[uint32]int{},
+	}
 	r.b.scratch.fit(shape.Items)
 	for s := range r.seats {
 		r.seats[s] = tally{classes: make([]classTally, shape.Classes)}
@@ -62,23 +72,65 @@ func NewRunning(shape wire.Shape, halfLife uint32) *Running {
 
 // Bytes is about how much memory it holds.
 func (r *Running) Bytes() int64 {
-	const bytesPerSite = 32
-	bytes := int64(bytesPerSite*cap(r.members) + r.uploads*recordBytes(r.b.shape.Classes))
+	const bytesPerSite = 64
+	total := int64(bytesPerSite*len(r.members) + r.uploads*recordBytes(r.b.shape.Classes))
 	for _, v := range r.b.voices {
 		if v != nil {
-			bytes += v.bytes()
+			total += v.bytes()
 		}
 	}
-	return bytes
+	return total
 }
 
-// Advance takes out the uploads of the sites that have left, makes uploads[i] that of sites[i], and returns the same
-// labels as Blend would for all that it then has. A site may be named only once. Nothing that the uploads point to is kept.
-// After an error it is of no further use.
-func (r *Running) Advance(left, sites []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+// IsFor says whether it was made for these settings.
+func (r *Running) IsFor(shape wire.Shape, halfLife uint32) bool {
+	return r.b.shape == shape && r.b.halfLife == halfLife
+}
+
+// Release lets other blends use its memory. It is of no further use.
+func (r *Running) Release() {
+	for s := range seat(seatCount) {
+		r.b.dropVoice(s)
+	}
+}
+
+// Become is Advance for a caller that has the whole list, and does not know what has changed.
+func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
+	stays := make([]bool, len(r.members))
+	wanted := make(record, recordBytes(r.b.shape.Classes))
+	var fresh []Upload
+	for i := range uploads {
+		u := &uploads[i]
+		at, known := r.memberOf[u.Site]
+		if known && checkForm(u, r.b.shape.Classes) == nil {
+			stays[at] = true
+			wanted.fill(u)
+			if bytes.Equal(wanted, r.members[at].record) {
+				continue
+			}
+		}
+		fresh = append(fresh, *u)
+	}
+	var left []uint32
+	for at, m := range r.members {
+		if !stays[at] {
+			left = append(left, m.site)
+		}
+	}
+	return r.Advance(left, fresh, fetch)
+}
+
+// Advance takes out the uploads of the sites that have left, puts the given ones in place of any that their sites had,
+// and returns the same labels as Blend would for all that it then has. Its cost does not grow with the uploads that stay.
+// A site may have only one of the uploads. Nothing that they point to is kept. After an error it is of no further use.
+func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
 	var fresh records
 	if err := fresh.encode(r.b.shape.Classes, uploads); err != nil {
 		return nil, err
+	}
+	sites := make([]uint32, len(uploads))
+	for i := range uploads {
+		sites[i] = uploads[i].Site
 	}
 	gone := r.remove(r.remove(nil, left), sites)
 	r.admit(sites, fresh)
@@ -98,17 +150,24 @@ func (r *Running) Advance(left, sites []uint32, uploads []Upload, fetch Fetch) (
 	if err := r.b.fetchParts(r.missingParts(sites), fetch); err != nil {
 		return nil, err
 	}
-	return r.b.labels(), nil
+	labels := r.b.labels()
+	for s, v := range r.b.voices {
+		if v != nil && v.pooled() && r.seats[s].uploads < fewestKeptMembers {
+			r.b.dropVoice(seat(s))
+		}
+	}
+	return labels, nil
 }
 
 // remove takes the uploads of some sites out of the counts, though not yet out of the voices, and appends them to gone.
 func (r *Running) remove(gone []member, sites []uint32) []member {
 	for _, site := range sites {
-		if int(site) >= len(r.members) || r.members[site].record == nil {
+		at, known := r.memberOf[site]
+		if !known || r.members[at].record == nil {
 			continue
 		}
-		m := r.members[site]
-		r.members[site] = member{}
+		m := r.members[at]
+		r.members[at].record = nil
 		r.countInShard(m.record, -1)
 		r.countInSeat(m, -1)
 		gone = append(gone, m)
@@ -126,9 +185,6 @@ func (r *Running) admit(sites []uint32, fresh records) {
 		r.reseatHospitals()
 	}
 	for i, site := range sites {
-		if short := int(site) + 1 - len(r.members); short > 0 {
-			r.members = append(r.members, make([]member, short)...)
-		}
 		// The record is copied, since one that stays for long would otherwise keep all that came with it in memory.
 		r.seat(site, append(record(nil), fresh.at(i)...))
 	}
@@ -136,29 +192,39 @@ func (r *Running) admit(sites []uint32, fresh records) {
 
 // reseatHospitals is for when the hospitals have become too many for a voice each, or few enough again.
 func (r *Running) reseatHospitals() {
-	var sites []uint32
-	for site, m := range r.members {
+	var hospitals []member
+	for _, m := range r.members {
 		if m.record != nil && m.record[poolAt] == wire.HospitalPool {
 			r.countInSeat(m, -1)
-			sites = append(sites, uint32(site))
+			hospitals = append(hospitals, m)
 		}
 	}
 	for s := range seat(wire.HospitalGroups) {
 		r.b.dropVoice(s)
 	}
-	for _, site := range sites {
-		r.seat(site, r.members[site].record)
+	for _, m := range hospitals {
+		r.seat(m.site, m.record)
 	}
 }
 
 // seat gives a hospital that is a voice of its own the first empty seat. The labels do not depend on which one that is.
 func (r *Running) seat(site uint32, upload record) {
 	seats := seating{grouped: r.grouped}
-	m := member{record: upload, seat: seats.next(upload[poolAt], upload[groupAt])}
+	m := member{record: upload, site: site, seat: seats.next(upload[poolAt], upload[groupAt])}
 	for upload[poolAt] == wire.HospitalPool && !r.grouped && r.seats[m.seat].uploads != 0 {
 		m.seat++
 	}
-	r.members[site] = m
+	r.place(m)
+}
+
+// place makes m the member of its site, and counts it in its seat.
+func (r *Running) place(m member) {
+	if at, known := r.memberOf[m.site]; known {
+		r.members[at] = m
+	} else {
+		r.memberOf[m.site] = len(r.members)
+		r.members = append(r.members, m)
+	}
 	r.countInSeat(m, +1)
 }
 
@@ -208,16 +274,18 @@ func (r *Running) fewestDoublings() (uint32, error) {
 }
 
 // subtract takes uploads out of their voices, or drops those voices for which starting again is cheaper.
+// A voice of one upload has no totals to add to, so it is dropped at any change.
 func (r *Running) subtract(gone []member, fetch Fetch) {
-	for s := range r.seats {
-		if t := &r.seats[s]; t.changes >= t.uploads {
+	for s, v := range r.b.voices {
+		t := &r.seats[s]
+		if v != nil && (t.changes >= t.uploads || t.changes > 0 && !v.pooled()) {
 			r.b.dropVoice(seat(s))
 		}
-		r.seats[s].changes = 0
+		t.changes = 0
 	}
 	var parts []part
 	for _, m := range gone {
-		parts = appendParts(parts, m, &r.b.voices, subtract)
+		parts = appendPart(parts, m, &r.b.voices, subtract)
 	}
 	if err := r.b.fetchParts(parts, fetch); err != nil {
 		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
@@ -229,27 +297,26 @@ func (r *Running) subtract(gone []member, fetch Fetch) {
 	}
 }
 
-// appendParts appends a member's part in each of its seats that has one of the voices.
-func appendParts(parts []part, m member, voices *[seatCount]*voice, sign sign) []part {
-	for s := range m.seats().all() {
-		if voices[s] != nil {
-			parts = append(parts, part{voice: voices[s], record: m.record, sign: sign})
-		}
+// appendPart appends a member's part in those of the voices that it belongs to, if there are any.
+func appendPart(parts []part, m member, voices *[seatCount]*voice, sign sign) []part {
+	p := part{voices: voicesOf(m.seat, voices), record: m.record, sign: sign}
+	if p.voices == [2]*voice{} {
+		return parts
 	}
-	return parts
+	return append(parts, p)
 }
 
 // missingParts makes an empty voice for each seat that needs one. It returns all the uploads of those,
 // and for the other voices the uploads of the sites that have just changed.
 func (r *Running) missingParts(changed []uint32) (parts []part) {
 	for _, site := range changed {
-		parts = appendParts(parts, r.members[site], &r.b.voices, add)
+		parts = appendPart(parts, r.members[r.memberOf[site]], &r.b.voices, add)
 	}
 	var empty [seatCount]*voice
 	anyEmpty := false
 	for s := range seat(seatCount) {
 		if r.b.voices[s] == nil && r.seats[s].uploads != 0 && r.b.division.uses(s) {
-			empty[s] = newVoice(r.b.shape, r.b.division.classesOf(s), r.b.base, true)
+			empty[s] = newVoice(r.b.shape, r.b.division.classesOf(s), r.b.base, r.seats[s].uploads > 1)
 			r.b.voices[s] = empty[s]
 			anyEmpty = true
 		}
@@ -259,7 +326,7 @@ func (r *Running) missingParts(changed []uint32) (parts []part) {
 	}
 	for _, m := range r.members {
 		if m.record != nil {
-			parts = appendParts(parts, m, &empty, add)
+			parts = appendPart(parts, m, &empty, add)
 		}
 	}
 	return parts

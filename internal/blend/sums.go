@@ -1,9 +1,7 @@
 package blend
 
 import (
-	"bytes"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -33,8 +31,6 @@ type voice struct {
 
 	// totals is the numerator of the weighted mean, class-major. It is empty for a voice of one upload.
 	totals []uint64
-	// members lists the voice's uploads. It is set only while the voice is in a cache.
-	members records
 }
 
 // Spare voices were lately in use, and so are likely to be in the processor's cache. Pools are nine times the size of the rest.
@@ -71,7 +67,7 @@ func (v *voice) release() {
 func (v *voice) pooled() bool { return len(v.totals) != 0 }
 
 func (v *voice) bytes() int64 {
-	return int64(8*len(v.weights) + len(v.values) + 8*len(v.totals) + cap(v.members.data))
+	return int64(8*len(v.weights) + len(v.values) + 8*len(v.totals))
 }
 
 // mix adds or subtracts one upload. Scratch has room for the items of one class.
@@ -126,47 +122,4 @@ func (v *voice) rebase(base uint32) {
 		}
 	}
 	v.base = base
-}
-
-// difference compares the voice's members with the wanted records of a list. It returns the indices of the members
-// that must leave, and the indices in the list of the records that must join. Unmatched is scratch space.
-func (v *voice) difference(list records, wanted []int, unmatched map[uint64]int) (gone, fresh []int) {
-	clear(unmatched)
-	// A list keeps its order, so most members are where they were, and only the rest need looking up.
-	var moved []int
-	for i := range max(v.members.len(), len(wanted)) {
-		isMember := i < v.members.len()
-		isWanted := i < len(wanted)
-		if isMember && isWanted && bytes.Equal(v.members.at(i), list.at(wanted[i])) {
-			continue
-		}
-		if isWanted {
-			moved = append(moved, wanted[i])
-		}
-		if isMember {
-			unmatched[v.members.at(i).version()] = len(gone)
-			gone = append(gone, i)
-		}
-	}
-
-	const stays = -1
-	for _, index := range moved {
-		r := list.at(index)
-		at, found := unmatched[r.version()]
-		if found && gone[at] != stays && bytes.Equal(v.members.at(gone[at]), r) {
-			gone[at] = stays
-		} else {
-			fresh = append(fresh, index)
-		}
-	}
-	return slices.DeleteFunc(gone, func(i int) bool { return i == stays }), fresh
-}
-
-// remember records which uploads of the list the voice now holds.
-func (v *voice) remember(list records, members []int) {
-	v.members.each = list.each
-	v.members.data = resize(v.members.data, list.each*len(members))
-	for i, index := range members {
-		copy(v.members.at(i), list.at(index))
-	}
 }

@@ -12,15 +12,15 @@ import (
 
 // A connection carries one job at a time. Integers are little-endian.
 //
-//	job:    Head | uploads u32 | for each: version u64 | generation u32 | pool | group | digest [32] |
+//	job:    Head | uploads u32 | for each: site u32 | version u64 | generation u32 | pool | group | digest [32] |
 //	        positives | quality | a scale and an offset for each class
 //	answer: present | exact labels. A node that cannot give them hangs up.
 //
 // A job carries its calibrations whole, because the node that does it may not have applied their scores yet.
 // A model has at most one upload in a shard, so a job has no model's calibration twice.
 const (
-	service     = "labels/2"
-	uploadBytes = 8 + 4 + 2 + 32 // and four more for each class
+	service     = "labels/3"
+	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
 )
 
@@ -36,8 +36,8 @@ type Job struct {
 type Head struct {
 	Exchange, Shard uint32
 	Number          uint64
-	// Newest is false for a look back, which is not worth caching.
-	Newest                   bool
+	// Cache is false for a look back at a short list, which is not worth keeping.
+	Cache                    bool
 	Classes, Items, HalfLife uint32
 }
 
@@ -50,6 +50,7 @@ func (j *Job) append(b []byte) []byte {
 	classes := int(j.Classes)
 	for i := range j.Uploads {
 		u := &j.Uploads[i]
+		b = le.AppendUint32(b, u.Site)
 		b = le.AppendUint64(b, u.Version)
 		b = le.AppendUint32(b, u.Generation)
 		b = append(b, u.Pool, u.Group)
@@ -105,11 +106,12 @@ func (r *reader) read(from io.Reader) (*Job, error) {
 			calibration.Offset = append(calibration.Offset, int8(pair[1]))
 		}
 		r.job.Uploads = append(r.job.Uploads, blend.Upload{
-			Version:     le.Uint64(b),
-			Generation:  le.Uint32(b[8:]),
-			Pool:        b[12],
-			Group:       b[13],
-			Digest:      wire.Digest(b[14:uploadBytes]),
+			Site:        le.Uint32(b),
+			Version:     le.Uint64(b[4:]),
+			Generation:  le.Uint32(b[12:]),
+			Pool:        b[16],
+			Group:       b[17],
+			Digest:      wire.Digest(b[18:uploadBytes]),
 			Positives:   byClass[:classes],
 			Quality:     byClass[classes : 2*classes],
 			Calibration: calibration,

@@ -100,9 +100,9 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	}
 }
 
-// EndedSince gives a change for each site that has left a shard's list after version base and has not returned,
+// EndedSince appends a change for each site that has left a shard's list after version base and has not returned,
 // in no particular order. A slot is never dropped, so no base is too old.
-func (e *Exchange) EndedSince(shard uint32, base uint64) (ended []wire.Change) {
+func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []wire.Change {
 	for p := range e.shards[shard].pagesChangedSince(base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Fate != Live && r.End > base {

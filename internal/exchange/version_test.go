@@ -67,7 +67,7 @@ func TestTheChangesSinceAnyVersionLeadToTheNewest(t *testing.T) {
 
 		base := numbers[len(numbers)-1-random.IntN(len(numbers))>>random.IntN(12)]
 		got := maps.Clone(lists[base])
-		for _, ended := range e.EndedSince(0, base) {
+		for _, ended := range e.EndedSince(0, base, nil) {
 			delete(got, ended.Place)
 			endings++
 		}

@@ -43,9 +43,8 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 		if err = n.findCalibrations(c, v); err != nil {
 			break
 		}
-		v.PastWindow = false // its payloads are pinned
 		var exact *wire.Version
-		if exact, err = n.exact(cut.charter, v, &r); err != nil {
+		if exact, err = n.exact(cut, v, &r); err != nil {
 			break
 		}
 		if err = writeCalibrations(out, cut.charter, v, sent); err != nil {
@@ -65,6 +64,7 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 type cut struct {
 	head     wire.Cut
 	charter  *exchange.Charter
+	key      cacheKey // of its first shard
 	versions []Query
 	resets   uint64
 	// elsewhere has the payloads of the shards that are not all on this disk.
@@ -85,6 +85,7 @@ func (n *Node) take(c Caller, q ExportQuery, cut *cut) error {
 	defer resumeCollection()
 	err := n.Read(c, func(e *exchange.Exchange) error {
 		cut.charter, cut.head.Exchange = &e.Charter, e.Describe()
+		cut.key = newestKey(e, 0, forLabels)
 		if q.Shard != nil {
 			cut.versions = []Query{{Shard: *q.Shard, Number: q.Number}}
 			return nil
@@ -143,9 +144,12 @@ func (n *Node) rebuild(c Caller, cut *cut, i int) (v *exchange.Version, err erro
 	return v, err
 }
 
-// exact takes the labels from the same sums as a reader's, so that an auditor checks what readers are given.
-func (n *Node) exact(charter *exchange.Charter, v *exchange.Version, r *reading) (*wire.Version, error) {
-	labels, err := n.labels(charter, v, r, true)
+// exact gives the very labels that readers were given if it can, so that an auditor checks those.
+func (n *Node) exact(cut *cut, v *exchange.Version, r *reading) (*wire.Version, error) {
+	charter := cut.charter
+	key := cut.key
+	key.shard = v.Shard
+	labels, err := n.labelsOf(key, r.jobOf(charter, v), keepTurn)
 	if err != nil {
 		return nil, err
 	}

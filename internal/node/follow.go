@@ -2,10 +2,7 @@ package node
 
 import (
 	"cmp"
-	"container/list"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"weak"
 
 	"github.com/lanternway/logitx/internal/blend"
@@ -13,176 +10,159 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const (
-	// fewestFollowed is the length of list from which a shard's newest version is followed instead of being copied for
-	// each read. It is above the 634 sites of a network whose students go through 4,000 shards in turn. So many
-	// followers would not fit, whereas the blend's cache has room for all their labels.
-	fewestFollowed = 1024
-	// followerBytes has room for about 45 shards of 20,000 sites.
-	followerBytes = 256 << 20
-)
-
-// A sharedVersion never changes, so all the readers of a version use the same one.
-type sharedVersion struct {
-	generation uint32
-	list       *wire.SharedList
-	labels     *blend.Labels // nil if its follower keeps none
+// newestKey is called under the terms of Machine.View.
+func newestKey(e *exchange.Exchange, shard uint32, p purpose) cacheKey {
+	return cacheKey{state: weak.Make(e), exchange: e.ID, shard: shard, purpose: p}
 }
 
-// A follower keeps up with the newest version of one crowded shard. It moves only when a reader needs a later version
-// than it has, and then takes from the state only what has changed. All the rest is done outside the state's lock.
-type follower struct {
-	key    followerKey
-	newest atomic.Pointer[sharedVersion] // nil before the first read
-
-	// turn is held while the follower moves, and guards running. The readers who wait for it share the next move.
-	turn    chan struct{}
-	running *blend.Running
-
-	bytes int64 // guarded by followers.mu
-}
-
-type followerKey struct {
-	// exchange names the very object in memory. A state that is reset, or restored from a snapshot, has new ones,
-	// so the changes of one state are never applied to a version of another.
-	exchange weak.Pointer[exchange.Exchange]
-	shard    uint32
-	// withLabels keeps the readers of lists alone from depending on payloads, which may be slow to fetch, or lost.
-	withLabels bool
-}
-
-// followers keeps those that were used most recently.
-type followers struct {
-	limits ListThresholds
-
-	mu     sync.Mutex
-	byKey  map[followerKey]*list.Element // of *follower, in recent
-	recent list.List                     // the most recently used is first
-	bytes  int64
-}
-
-// find returns nil if a shard is not followed and is not crowded. It is called under the terms of Machine.View.
-func (fs *followers) find(e *exchange.Exchange, shard uint32, withLabels bool) *follower {
-	if e.MostReceipts(shard, true) < fs.limits.Followed {
+// answering returns the shard's version if it has all that a reader wants, and has this number or a later one.
+func (s *cachedShard) answering(q Query, number uint64) *sharedVersion {
+	v := s.version.Load()
+	if v == nil || v.list == nil && (q.List || v.labels == nil) {
 		return nil
 	}
-	key := followerKey{exchange: weak.Make(e), shard: shard, withLabels: withLabels}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	element := fs.byKey[key]
-	if element == nil {
-		if e.MostReceipts(shard, false) < fs.limits.Followed {
-			return nil
-		}
-		if fs.byKey == nil {
-			fs.byKey = map[followerKey]*list.Element{}
-		}
-		element = fs.recent.PushFront(&follower{key: key, turn: make(chan struct{}, 1)})
-		fs.byKey[key] = element
-	}
-	fs.recent.MoveToFront(element)
-	return element.Value.(*follower)
-}
-
-// resize records a follower's size, and forgets those that no longer fit. One that is forgotten still serves those who have it.
-func (fs *followers) resize(f *follower, bytes int64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if element := fs.byKey[f.key]; element == nil || element.Value != f {
-		return
-	}
-	fs.bytes += bytes - f.bytes
-	f.bytes = bytes
-	for fs.bytes > fs.limits.FollowedBytes {
-		last := fs.recent.Remove(fs.recent.Back()).(*follower)
-		delete(fs.byKey, last.key)
-		fs.bytes -= last.bytes
-	}
-}
-
-// atLeast returns the follower's version if it has this number or a later one, and otherwise nil.
-func (f *follower) atLeast(number uint64) *sharedVersion {
-	if v := f.newest.Load(); v != nil && v.list.Number() >= number {
+	if v.number >= number {
 		return v
 	}
 	return nil
 }
 
-// follow returns a version no earlier than number, which was the newest at some moment after the reader's barrier.
-// A later one is as good an answer: it was the newest at a later moment, before the read was over.
-func (n *Node) follow(b Barrier, c Caller, f *follower, number uint64) (*sharedVersion, error) {
-	if v := f.atLeast(number); v != nil {
-		return v, nil
+// awaitTurn returns once the caller holds the shard's turn, which it must then end.
+func (n *Node) awaitTurn(s *cachedShard, lend func(wait func())) (err error) {
+	select {
+	case s.turn <- struct{}{}:
+		return nil
+	default:
 	}
 	ctx, cancel := n.inContact()
 	defer cancel()
-	select {
-	case f.turn <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	defer func() { <-f.turn }()
-	if v := f.atLeast(number); v != nil {
-		return v, nil
-	}
-	return n.move(b, c, f)
+	lend(func() {
+		select {
+		case s.turn <- struct{}{}:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	})
+	return err
 }
 
-// move brings a follower, whose turn is held, to the newest version.
-func (n *Node) move(b Barrier, c Caller, f *follower) (*sharedVersion, error) {
-	shard := f.key.shard
-	last := new(wire.SharedList)
-	if v := f.newest.Load(); v != nil {
-		last = v.list
+func (s *cachedShard) endTurn() { <-s.turn }
+
+// newest returns a version no earlier than number, which was the newest at some moment after the reader's barrier.
+// A later one is as good an answer: it was the newest at a later moment, before the read was over.
+//
+// If the result has no list and the reader wants one, r has it.
+func (n *Node) newest(b Barrier, c Caller, q Query, s *cachedShard, number uint64, r *reading) (*sharedVersion, error) {
+	if v := s.answering(q, number); v != nil {
+		return v, nil
 	}
-	r := readings.Get().(*reading)
-	defer readings.Put(r)
+	if err := n.awaitTurn(s, q.Lend); err != nil {
+		return nil, err
+	}
+	defer s.endTurn()
+	if v := s.answering(q, number); v != nil {
+		return v, nil
+	}
+	return n.move(b, c, q, s, r)
+}
+
+// move brings a shard, whose turn is held, to its newest version. It takes from the state only what has changed if
+// it can, and otherwise the whole list. All the rest is done outside the state's lock.
+func (n *Node) move(b Barrier, c Caller, q Query, s *cachedShard, r *reading) (*sharedVersion, error) {
+	last, sums := n.cache.take(s)
+	withLabels := s.key.purpose == forLabels
+	keeper := n.Copies.Keeper(q.Shard)
+	if keeper != nil {
+		sums = nil // the keeper has them
+	}
+	followed := last != nil && last.list != nil && (sums != nil || !withLabels)
+
 	var charter *exchange.Charter
-	var ended []wire.Change
 	err := n.readAfter(b, c, func(e *exchange.Exchange) error {
-		if weak.Make(e) != f.key.exchange {
+		if weak.Make(e) != s.key.state {
 			return wire.Refuse(wire.Unavailable, "node %s has just replaced its state", n.Self.Name)
 		}
 		charter = &e.Charter
-		e.ListedSince(shard, last.Number(), &r.version)
-		ended = e.EndedSince(shard, last.Number())
+		// A version adds one receipt at most. More changes than this would take as much memory as a whole list, and reserve none.
+		followed = followed && e.NewestNumber(q.Shard)-last.number <= uint64(last.receipts/2+1)
+		if followed {
+			e.ListedSince(q.Shard, last.number, &r.version)
+			r.ended = e.EndedSince(q.Shard, last.number, r.ended[:0])
+		} else if err := n.copyNewest(e, q, r); err != nil {
+			return err
+		}
 		return asError(e.FindCalibrations(&r.version))
 	})
+	if err != nil {
+		if last != nil {
+			n.cache.store(s, last, sums)
+		}
+		return nil, err
+	}
+
+	v := &r.version
+	next := &sharedVersion{number: v.Number, generation: v.Generation, receipts: len(v.List)}
+	switch {
+	case !withLabels:
+	case followed:
+		next.labels, err = sums.Advance(r.left(), r.uploadsOf(v), n.fetcher(q.Shard, q.Lend))
+	case last != nil && last.number == v.Number:
+		next.labels = last.labels
+	default:
+		job := r.jobOf(charter, v)
+		next.labels = n.askKeeper(keeper, job, q.Lend)
+		if next.labels == nil {
+			next.labels, sums, err = n.blendList(job, last, sums, q.Lend)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 
-	next := &sharedVersion{generation: r.version.Generation, list: last.Apply(r.version.Number, r.changes(ended))}
-	bytes := int64(next.list.Bytes())
-	if f.key.withLabels {
-		if f.running == nil {
-			f.running = blend.NewRunning(charter.Shape(), *charter.HalfLife)
-		}
-		left := make([]uint32, len(ended))
-		for i := range ended {
-			left[i] = ended[i].Place
-		}
-		fetch := func(digests []wire.Digest, use func(int, wire.Content)) error {
-			return n.contents(shard, digests, use)
-		}
-		next.labels, err = f.running.Advance(left, r.version.Sites, r.uploadsOf(&r.version), fetch)
-		if err != nil { // the sums are half changed, so the next reader starts from nothing
-			f.running = nil
-			f.newest.Store(nil)
-			return nil, err
-		}
-		bytes += f.running.Bytes()
+	if followed {
+		next.list = last.list.Apply(v.Number, r.changes())
+		next.receipts = next.list.Len()
+	} else if n.worthAList(len(v.List), sums) && (q.List || sums != nil || !withLabels) {
+		next.list = new(wire.SharedList).Apply(v.Number, r.changes())
 	}
-	f.newest.Store(next)
-	n.followers.resize(f, bytes)
+	n.cache.store(s, next, sums)
 	return next, nil
+}
+
+// worthAList says whether a list should be kept beside a shard's labels. Without sums it saves only its own copying.
+func (n *Node) worthAList(receipts int, sums *blend.Running) bool {
+	return receipts >= n.Lists.SentAsChanges && (sums != nil || receipts >= n.Lists.Followed)
+}
+
+// copyNewest copies a shard's whole list into r, if the reader may have the memory. It is called under the terms of Machine.View.
+func (n *Node) copyNewest(e *exchange.Exchange, q Query, r *reading) error {
+	if err := q.Reserve(e.Shape(), e.MostReceipts(q.Shard, false)); err != nil {
+		return err
+	}
+	if refusal := e.Newest(q.Shard, &r.version); refusal != nil {
+		return refusal
+	}
+	r.ended = r.ended[:0]
+	if len(r.version.List) >= n.Lists.SentAsChanges {
+		r.ended = e.EndedSince(q.Shard, 0, r.ended)
+	}
+	return nil
+}
+
+// left gives the sites whose receipts have ended.
+func (r *reading) left() []uint32 {
+	sites := make([]uint32, len(r.ended))
+	for i := range r.ended {
+		sites[i] = r.ended[i].Place
+	}
+	return sites
 }
 
 // changes joins the receipts of the reading's version to those that have ended, in the form that a SharedList applies.
 // The result lasts as long as the reading.
-func (r *reading) changes(ended []wire.Change) []wire.Change {
+func (r *reading) changes() []wire.Change {
 	v := &r.version
-	r.edits = append(r.edits[:0], ended...)
+	r.edits = append(r.edits[:0], r.ended...)
 	r.lines = r.lines[:0]
 	for i := range v.List {
 		start := len(r.lines)

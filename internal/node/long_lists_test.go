@@ -195,6 +195,58 @@ func TestNothingOfALongListOutlivesAStateThatIsReplaced(t *testing.T) {
 	}))
 }
 
+// blendedAgain reads every shard twice, and counts those whose labels were not the very same memory the second time.
+func (c *crowd) blendedAgain(q node.Query) (again int) {
+	labelsOf := func(shard uint32) (first *byte) {
+		barrier, err := c.Barrier()
+		require(c.t, err)
+		q.Shard = shard
+		require(c.t, c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(v *wire.Version) { first = &v.Labels[0] }))
+		return first
+	}
+	var firstPass []*byte
+	for shard := range c.shards {
+		firstPass = append(firstPass, labelsOf(shard))
+	}
+	for shard := range c.shards {
+		if labelsOf(shard) != firstPass[shard] {
+			again++
+		}
+	}
+	return again
+}
+
+// The labels of all these shards take 5 MB, and their sums more than there is room for. A student goes through them in turn,
+// and nothing changes meanwhile.
+func TestLabelsThatHaveNotChangedAreNotBlendedAgainHoweverManySitesAShardHas(t *testing.T) {
+	const shards = 250
+	c := newCrowd(startCluster(t, 1)[0], longList, shards, wire.Shape{Classes: 14, Items: 500})
+	for _, sites := range [][]exchange.Principal{c.sites[:longList-1], c.sites[longList-1:]} {
+		c.upload(sites, 1, 7)
+		for _, withList := range []bool{false, true} {
+			if again := c.blendedAgain(node.Query{Labels: wire.ExactLabels, List: withList}); again != 0 {
+				t.Errorf("after the uploads of %d more sites, %d of %d shards were blended again (with lists: %t)", len(sites), again, shards, withList)
+			}
+		}
+	}
+}
+
+// A read that finds no sums copies the whole list and blends it from nothing. The node must be able to refuse that
+// for lack of memory, as it can any other large read.
+func TestTheFirstReadOfACrowdedShardAsksForItsMemory(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	asked := 0
+	refuse := func(_ wire.Shape, receipts int) error {
+		asked = receipts
+		return wire.Refuse(wire.Overloaded, "no memory")
+	}
+	if _, err := c.read(node.Query{Labels: wire.ExactLabels, Reserve: refuse}); asked != longList || !wire.IsRefusal(err, wire.Overloaded) {
+		t.Errorf("a read of %d uploads asked for the memory of %d, and ended with %v", longList, asked, err)
+	}
+	c.checkNewest()
+}
+
 // This test runs alone, since it looks at the heap of the whole process.
 func TestWhatIsKeptForLongListsStaysWithinItsMemory(t *testing.T) {
 	const (

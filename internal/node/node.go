@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternway/logitx/internal/activity"
 	"github.com/lanternway/logitx/internal/blend"
@@ -28,8 +31,6 @@ const (
 	// patience bounds one request on a node that is in touch with a majority. Losing touch ends it sooner.
 	patience   = 8 * time.Second
 	watchEvery = 25 * time.Millisecond
-	// blendCacheBytes holds 4,000 shards of 634 sites. A reader who goes through more than fit finds none of them.
-	blendCacheBytes = 512 << 20
 	// maxCommandBytes has room for the largest valid request. The rules check a request only once it is in the
 	// log, and an invalid one can grow when encoded, past what nodes take from each other.
 	maxCommandBytes = 24 << 20
@@ -60,8 +61,8 @@ type Parts struct {
 // Node serves one node's clients.
 type Node struct {
 	Parts
-	blends     *blend.Cache
-	followers  followers
+	cache      shardCache
+	longBlends *semaphore.Weighted // see fetcher
 	delegates  *delegate.Delegates
 	queue      uploadQueue
 	allowances allowances
@@ -92,12 +93,14 @@ type contact struct {
 // New makes a node. It answers nothing until Run.
 func New(p Parts) *Node {
 	p.Lists = p.Lists.withDefaults()
-	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), blends: blend.NewCache(blendCacheBytes), fitting: newFitting()}
-	n.followers.limits = p.Lists
+	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), fitting: newFitting()}
+	n.cache.maxFollowedBytes = p.Lists.FollowedBytes
+	n.cache.byKey = map[cacheKey]*cachedShard{}
+	n.longBlends = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
-	n.delegates = delegate.New(p.Network, n.blendHere)
+	n.delegates = delegate.New(p.Network, func(job *delegate.Job) (*blend.Labels, error) { return n.blendGiven(job, keepTurn) })
 	n.statuses = newPoll(n, statusService, func(struct{}) wire.NodeStatus { return n.OwnStatus() })
 	n.activities = newPoll(n, "activity", n.Recent.Answer)
 	return n

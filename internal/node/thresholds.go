@@ -7,9 +7,9 @@ import "cmp"
 type ListThresholds struct {
 	// SentAsChanges is the length from which a reader that holds an earlier list is sent only what has changed.
 	SentAsChanges int
-	// Followed is the length from which a shard's newest version is kept up to date between reads.
+	// Followed is the length from which a shard's sums and list are kept between reads, however much changes.
 	Followed int
-	// FollowedBytes is the memory that all such shards may take together.
+	// FollowedBytes is the memory that all the sums and lists that are kept may take together.
 	FollowedBytes int64
 }
 
@@ -17,6 +17,6 @@ func (t ListThresholds) withDefaults() ListThresholds {
 	return ListThresholds{
 		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:      cmp.Or(t.Followed, fewestFollowed),
-		FollowedBytes: cmp.Or(t.FollowedBytes, followerBytes),
+		FollowedBytes: cmp.Or(t.FollowedBytes, followedBytes),
 	}
 }

@@ -1,15 +1,12 @@
 package node
 
 import (
-	"context"
 	"iter"
 	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
-	"github.com/lanternway/logitx/internal/delegate"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -25,14 +22,31 @@ type Query struct {
 	Since     uint64
 	// Has, if set, says whether the caller already has a version, which is then given with its number alone.
 	Has func(number uint64) bool
-	// Reserve, if set, is told how large the version may be before any of it is copied, and can refuse the read.
-	// It is called under the terms of Machine.View, and not at all for a version that readers share.
+	// Reserve, if set, is told how large the version may be before its whole list is copied, and can refuse the read.
+	// It is called under the terms of Machine.View, and not at all for a version that is in the cache or made from its changes.
 	Reserve func(shape wire.Shape, receipts int) error
+	// Lend, if set, runs the parts of the read in which it only waits: for a peer, or for another read of its shard.
+	Lend func(wait func())
+}
+
+// keepTurn is the Lend of a read that has nothing to lend.
+func keepTurn(wait func()) { wait() }
+
+func (q Query) withDefaults() Query {
+	if q.Reserve == nil {
+		q.Reserve = func(wire.Shape, int) error { return nil }
+	}
+	if q.Lend == nil {
+		q.Lend = keepTurn
+	}
+	return q
 }
 
 // reading is the memory of one read. A hot shard's list is large, and read hundreds of times a second.
 type reading struct {
 	version exchange.Version
+	// ended has the sites that have left the list. Beside a whole list, it is filled only if that can be sent as changes.
+	ended   []wire.Change
 	uploads []blend.Upload
 	edits   []wire.Change
 	lines   []byte
@@ -45,17 +59,17 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // Version passes the version asked for to use, which must not keep it. The request must have passed the barrier.
 func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
+	q = q.withDefaults()
 	archive := n.Machine.Archive()
-	keeper := n.Copies.Keeper(q.Shard)
 	r := readings.Get().(*reading)
 	defer readings.Put(r)
 	var charter *exchange.Charter
+	var newest, base uint64
+	// At most one of these is set. If none is, r has the newest version's list, and no labels are wanted.
+	var had bool
 	var past *exchange.Past
-	var had, newest, base uint64
-	var followed *follower
-	var ended []wire.Change
-	asChanges := false
-	v := &r.version
+	var cached *cachedShard
+	var key cacheKey // set only for a read by number of the newest version
 	err := n.readAfter(b, c, func(e *exchange.Exchange) error {
 		refusal := e.CheckShard(q.Shard)
 		if refusal != nil {
@@ -63,99 +77,104 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 		}
 		charter = &e.Charter
 		newest = e.NewestNumber(q.Shard)
-		wantsPast := q.Number != 0 && q.Number != newest
-		if !wantsPast && q.Has != nil && newest != 0 && q.Has(newest) {
-			had = newest
-			return nil
-		}
 		base = e.CommonBase(q.Shard, q.Since)
-		// A node that does not hold the payloads has the labels made by one that does, which needs the whole list.
-		if q.Number == 0 && (q.Labels == wire.NoLabels || keeper == nil) {
-			followed = n.followers.find(e, q.Shard, q.Labels != wire.NoLabels)
-		}
-		if followed != nil {
-			return nil
-		}
-		if q.Reserve != nil {
-			if err := q.Reserve(charter.Shape(), e.MostReceipts(q.Shard, wantsPast)); err != nil {
+		wantsNewest := q.Number == 0 || q.Number == newest
+		switch {
+		case wantsNewest && newest != 0 && q.Has != nil && q.Has(newest):
+			had = true
+		case q.Number != 0 && (!wantsNewest || q.Labels != wire.NoLabels):
+			if err := q.Reserve(charter.Shape(), e.MostReceipts(q.Shard, true)); err != nil {
 				return err
 			}
-		}
-		if wantsPast {
 			past, refusal = e.Past(q.Shard)
-			return asError(refusal)
-		}
-		refusal = e.Newest(q.Shard, v)
-		if refusal == nil && q.Labels != wire.NoLabels {
-			refusal = e.FindCalibrations(v)
-		}
-		asChanges = refusal == nil && q.AsChanges && len(v.List) >= n.Lists.SentAsChanges
-		if asChanges && base != 0 {
-			ended = e.EndedSince(q.Shard, base)
+			if wantsNewest {
+				key = newestKey(e, q.Shard, forLabels)
+			}
+		case newest != 0 && q.Labels != wire.NoLabels:
+			cached = n.cache.find(newestKey(e, q.Shard, forLabels))
+		case q.Number == 0 && e.MostReceipts(q.Shard, true) >= n.Lists.Followed:
+			cached = n.cache.find(newestKey(e, q.Shard, forListAlone))
+		default:
+			return n.copyNewest(e, q, r)
 		}
 		return asError(refusal)
 	})
-	if err == nil && followed != nil {
-		var shared *sharedVersion
-		shared, err = n.follow(b, c, followed, newest)
-		if err == nil {
-			use(shared.answer(q, charter.Shape(), base))
-		}
+	if err != nil {
 		return n.refusal(err)
 	}
-	if err == nil && past != nil {
-		v, err = past.Version(archive, q.Number)
-		if err == nil && q.Labels != wire.NoLabels {
-			err = n.findCalibrations(c, v)
-		}
+
+	var v *sharedVersion
+	switch {
+	case had:
+		use(&wire.Version{Shard: q.Shard, Number: newest})
+		return nil
+	case past != nil:
+		v, err = n.byNumber(c, q, charter, past, archive, key, r)
+	case cached != nil:
+		v, err = n.newest(b, c, q, cached, newest, r)
+	default:
+		v = r.described()
 	}
 	if err != nil {
 		return n.refusal(err)
 	}
-	if had != 0 {
-		use(&wire.Version{Shard: q.Shard, Number: had})
-		return nil
-	}
-
-	out := &wire.Version{
-		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(),
-		Receipts: len(v.List), Form: q.Labels, HasList: q.List,
-	}
-	if asChanges {
-		out.Changes = new(wire.SharedList).Apply(v.Number, r.changes(ended)).Since(base)
-	} else if q.List {
-		out.List = v.List
-	}
-	if q.Labels == wire.NoLabels {
-		out.Present = present(slices.Values(v.List), len(charter.Classes))
-	} else {
-		// The readers of a crowded shard's newest version have a follower, which leaves the blend's cache to earlier versions.
-		usesCache := past == nil || len(v.List) >= n.Lists.Followed
-		labels, err := n.labels(charter, v, r, usesCache)
-		if err != nil {
-			return n.refusal(err)
-		}
-		setLabels(out, labels)
-	}
-	use(out)
+	use(n.answer(q, charter.Shape(), base, v, r))
 	return nil
 }
 
-// answer gives the parts of the version that a reader asked for. Its changes are those since base.
-func (v *sharedVersion) answer(q Query, shape wire.Shape, base uint64) *wire.Version {
-	out := &wire.Version{
-		Shard: q.Shard, Number: v.list.Number(), Generation: v.generation, Shape: shape,
-		Receipts: v.list.Len(), Form: q.Labels, HasList: q.List,
+// described is the version whose whole list the reading has, without its labels.
+func (r *reading) described() *sharedVersion {
+	return &sharedVersion{number: r.version.Number, generation: r.version.Generation, receipts: len(r.version.List)}
+}
+
+// byNumber rebuilds a version's list in r, and blends its labels if they are wanted.
+func (n *Node) byNumber(c Caller, q Query, charter *exchange.Charter, past *exchange.Past, archive exchange.Archive, key cacheKey, r *reading) (*sharedVersion, error) {
+	rebuilt, err := past.Version(archive, q.Number)
+	if err != nil {
+		return nil, err
 	}
+	r.version = *rebuilt
+	v := r.described()
 	if q.Labels == wire.NoLabels {
-		out.Present = present(v.list.Receipts(), shape.Classes)
-	} else {
-		setLabels(out, v.labels)
+		return v, nil
 	}
-	if q.AsChanges {
+	if rebuilt.PastWindow {
+		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", q.Number)
+	}
+	if err := n.findCalibrations(c, rebuilt); err != nil {
+		return nil, err
+	}
+	job := r.jobOf(charter, rebuilt)
+	job.Cache = key != cacheKey{} || v.receipts >= n.Lists.Followed
+	v.labels, err = n.labelsOf(key, job, q.Lend)
+	return v, err
+}
+
+// answer gives the parts of a version that a reader asked for. Its changes are those since base.
+// If the version has no list of its own, and one is needed, r has it.
+func (n *Node) answer(q Query, shape wire.Shape, base uint64, v *sharedVersion, r *reading) *wire.Version {
+	out := &wire.Version{
+		Shard: q.Shard, Number: v.number, Generation: v.generation, Shape: shape,
+		Receipts: v.receipts, Form: q.Labels, HasList: q.List,
+	}
+	switch {
+	case q.Labels != wire.NoLabels:
+		setLabels(out, v.labels)
+	case v.list != nil:
+		out.Present = present(v.list.Receipts(), shape.Classes)
+	default:
+		out.Present = present(slices.Values(r.version.List), shape.Classes)
+	}
+	switch {
+	case !q.List:
+	case v.list != nil && q.AsChanges:
 		out.Changes = v.list.Since(base)
-	} else if q.List {
+	case v.list != nil:
 		out.Shared = v.list
+	case q.AsChanges && v.receipts >= n.Lists.SentAsChanges:
+		out.Changes = new(wire.SharedList).Apply(v.number, r.changes()).Since(base)
+	default:
+		out.List = r.version.List
 	}
 	return out
 }
@@ -183,63 +202,6 @@ func present(list iter.Seq[wire.Listed], classes int) []byte {
 		}
 	}
 	return p
-}
-
-// uploadsOf expects the version's calibrations to have been found. The result lasts as long as the reading.
-func (r *reading) uploadsOf(v *exchange.Version) []blend.Upload {
-	r.uploads = r.uploads[:0]
-	for i, l := range v.List {
-		r.uploads = append(r.uploads, blend.Upload{
-			Version: l.Version, Digest: v.Digests[i], Generation: l.Generation,
-			Pool: l.Pool, Group: l.Group, Calibration: v.Calibrations[i], Positives: l.Positives, Quality: l.Quality,
-		})
-	}
-	return r.uploads
-}
-
-// labels expects the version's calibrations to have been found.
-func (n *Node) labels(charter *exchange.Charter, v *exchange.Version, r *reading, usesCache bool) (*blend.Labels, error) {
-	if v.PastWindow {
-		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or of a site that was withdrawn; its list can still be had", v.Number)
-	}
-	job := delegate.Job{Uploads: r.uploadsOf(v), Head: delegate.Head{
-		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Newest: usesCache,
-		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
-	}}
-	if keeper := n.Copies.Keeper(v.Shard); keeper != nil {
-		ctx, cancel := n.inContact()
-		defer cancel()
-		if labels, err := n.delegates.Ask(ctx, keeper.Name, keeper.Peer, &job); err == nil {
-			return labels, nil
-		}
-	}
-	return n.blendHere(&job)
-}
-
-func (n *Node) blendHere(j *delegate.Job) (*blend.Labels, error) {
-	fetch := func(digests []wire.Digest, use func(int, wire.Content)) error {
-		return n.contents(j.Shard, digests, use)
-	}
-	if !j.Newest { // an old version must not displace the sums that the next reader needs
-		return blend.Blend(j.Shape(), j.HalfLife, j.Uploads, fetch)
-	}
-	return n.blends.Blend(uint64(j.Exchange)<<32|uint64(j.Shard), j.Number, j.Shape(), j.HalfLife, j.Uploads, fetch)
-}
-
-// contents reads payloads of one shard, from peers if need be.
-func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
-	ctx, cancel := n.inContact()
-	defer cancel()
-	return n.contentsWithin(ctx, shard, digests, use)
-}
-
-// contentsWithin is contents for a caller that has a deadline of its own.
-func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
-	items := make([]payload.Item, len(digests))
-	for i, d := range digests {
-		items[i] = payload.Item{Digest: d, Group: shard}
-	}
-	return n.Copies.View(ctx, items, func(i int, data []byte) { use(i, data) })
 }
 
 // Shards gives every shard's newest number, at one instant.

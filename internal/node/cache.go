@@ -1,0 +1,189 @@
+package node
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// cachedLabelBytes holds the labels of 12,000 shards of the usual shape. A reader who goes through more than fit finds none of them.
+	cachedLabelBytes = 256 << 20
+	// followedBytes has room for the lists and sums of about 45 shards of 20,000 sites.
+	followedBytes = 256 << 20
+)
+
+// shardCache keeps what has been worked out for the shards that were read most recently.
+//
+// It always keeps a shard's labels, so a version is blended only once. For a shard that changes little between two reads
+// it also keeps the sums and the list, so that the next version costs only what has changed. Such a shard is "followed".
+// Sums and lists are up to 300 times the size of the labels, so they have a budget of their own and are evicted first.
+type shardCache struct {
+	maxFollowedBytes int64
+
+	mu            sync.Mutex
+	byKey         map[cacheKey]*cachedShard
+	recent        list.List // of *cachedShard; the most recently used is first
+	followed      list.List // of those that have sums or a list, in the same order
+	labelBytes    int64
+	followedBytes int64
+}
+
+type cacheKey struct {
+	// state names the very object in memory. A state that is reset, or restored from a snapshot, has new ones,
+	// so a version number always means the same version here. It is zero for forGivenLists.
+	state           weak.Pointer[exchange.Exchange]
+	exchange, shard uint32
+	purpose         purpose
+}
+
+// A purpose keeps apart the readers of one shard who would only get in each other's way.
+type purpose uint8
+
+const (
+	// forLabels is for the readers of the newest version's labels, with or without its list.
+	forLabels purpose = iota
+	// forListAlone keeps the readers of a long list from depending on payloads, which may be slow to fetch, or lost.
+	forListAlone
+	// forGivenLists is for the lists that come whole from a peer, from an export or from an earlier version.
+	forGivenLists
+)
+
+type cachedShard struct {
+	key cacheKey
+	// version is nil before the first read. It is stored only under the cache's lock.
+	version atomic.Pointer[sharedVersion]
+	// turn is held while the next version is worked out. The readers who wait for it share the result.
+	turn chan struct{}
+
+	// The rest is guarded by the cache's lock.
+
+	// sums is nil, or has exactly the uploads of version. Whoever has the turn takes it away, so eviction never has to wait.
+	sums                      *blend.Running
+	inRecent, inFollowed      *list.Element // nil if it is not in that list
+	labelBytes, followedBytes int64
+}
+
+// A sharedVersion never changes, so all the readers of a version use the same one.
+type sharedVersion struct {
+	number     uint64
+	generation uint32
+	receipts   int
+	labels     *blend.Labels    // nil for forListAlone
+	list       *wire.SharedList // nil unless the shard is followed
+	// inputs is set only for forGivenLists, where the number proves nothing.
+	inputs wire.Digest
+}
+
+// find returns the shard under key, which becomes the most recently used.
+func (c *shardCache) find(key cacheKey) *cachedShard {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.byKey[key]
+	if s == nil {
+		s = &cachedShard{key: key, turn: make(chan struct{}, 1)}
+		s.inRecent = c.recent.PushFront(s)
+		c.byKey[key] = s
+	}
+	c.recent.MoveToFront(s.inRecent)
+	if s.inFollowed != nil {
+		c.followed.MoveToFront(s.inFollowed)
+	}
+	return s
+}
+
+// peek returns the version under key, or nil, and does not count as a use.
+func (c *shardCache) peek(key cacheKey) *sharedVersion {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.byKey[key]; s != nil {
+		return s.version.Load()
+	}
+	return nil
+}
+
+// take gives the holder of a shard's turn its version and its sums. Either may be nil.
+// A read that fails does not give the sums back, since they are half changed.
+func (c *shardCache) take(s *cachedShard) (*sharedVersion, *blend.Running) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sums := s.sums
+	s.sums = nil
+	return s.version.Load(), sums
+}
+
+// store is for the holder of a shard's turn. It evicts what no longer fits.
+func (c *shardCache) store(s *cachedShard, v *sharedVersion, sums *blend.Running) {
+	const (
+		overheadBytes = 512
+		// An exact label has two bytes, and its compact form at most one more.
+		labelBytesPerExactByte = 1.5
+	)
+	labelBytes := int64(overheadBytes)
+	if v.labels != nil {
+		labelBytes += int64(labelBytesPerExactByte * float64(len(v.labels.Exact)))
+	}
+	var followedBytes int64
+	if v.list != nil {
+		followedBytes += int64(v.list.Bytes())
+	}
+	if sums != nil {
+		followedBytes += sums.Bytes()
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unlist(s)
+	s.version.Store(v)
+	if s.inRecent == nil {
+		return // it was evicted while in use, and serves only those who have it already
+	}
+	c.labelBytes += labelBytes - s.labelBytes
+	s.labelBytes = labelBytes
+	if followedBytes != 0 {
+		s.sums = sums
+		s.followedBytes = followedBytes
+		s.inFollowed = c.followed.PushFront(s)
+		c.followedBytes += followedBytes
+	}
+
+	for c.followedBytes > c.maxFollowedBytes {
+		c.stopFollowing(c.followed.Back().Value.(*cachedShard))
+	}
+	for c.labelBytes > cachedLabelBytes {
+		last := c.recent.Remove(c.recent.Back()).(*cachedShard)
+		last.inRecent = nil
+		delete(c.byKey, last.key)
+		c.labelBytes -= last.labelBytes
+		c.stopFollowing(last)
+	}
+}
+
+// unlist takes a shard out of the budget for followed shards. It needs the cache's lock.
+func (c *shardCache) unlist(s *cachedShard) {
+	if s.inFollowed != nil {
+		c.followed.Remove(s.inFollowed)
+	}
+	c.followedBytes -= s.followedBytes
+	s.inFollowed = nil
+	s.followedBytes = 0
+}
+
+// stopFollowing leaves a shard only its labels. It needs the cache's lock.
+func (c *shardCache) stopFollowing(s *cachedShard) {
+	c.unlist(s)
+	if s.sums != nil {
+		s.sums.Release()
+		s.sums = nil
+	}
+	if v := s.version.Load(); v != nil && v.list != nil {
+		bare := *v
+		bare.list = nil
+		s.version.Store(&bare)
+	}
+}

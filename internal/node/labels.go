@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/delegate"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// fewestFollowed is the length of list that costs so much to blend that its sums are kept before they have proved useful.
+	// It is above the 634 sites of a network whose students go through 4,000 shards in turn, which would only evict each other.
+	fewestFollowed = 1024
+	// fewestSummed is the length of list below which sums take more memory than they save time. They are about a megabyte at most.
+	fewestSummed = 128
+	// manyPayloads take some milliseconds to blend. More than that are blended so many at a time, in turns.
+	manyPayloads = 1024
+)
+
+// uploadsOf expects the version's calibrations to have been found. The result lasts as long as the reading.
+func (r *reading) uploadsOf(v *exchange.Version) []blend.Upload {
+	r.uploads = r.uploads[:0]
+	for i, l := range v.List {
+		r.uploads = append(r.uploads, blend.Upload{
+			Site: v.Sites[i], Version: l.Version, Digest: v.Digests[i], Generation: l.Generation,
+			Pool: l.Pool, Group: l.Group, Calibration: v.Calibrations[i], Positives: l.Positives, Quality: l.Quality,
+		})
+	}
+	return r.uploads
+}
+
+// jobOf is uploadsOf, with all else that the labels depend on.
+func (r *reading) jobOf(charter *exchange.Charter, v *exchange.Version) *delegate.Job {
+	return &delegate.Job{Uploads: r.uploadsOf(v), Head: delegate.Head{
+		Exchange: charter.ID, Shard: v.Shard, Number: v.Number, Cache: true,
+		Classes: uint32(len(charter.Classes)), Items: charter.ItemsPerShard, HalfLife: *charter.HalfLife,
+	}}
+}
+
+// labelsOf gives the labels of a list that has been copied whole, such as an earlier version's.
+// If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
+func (n *Node) labelsOf(key cacheKey, job *delegate.Job, lend func(wait func())) (*blend.Labels, error) {
+	if read := n.cache.peek(key); read != nil && read.number == job.Number {
+		return read.labels, nil
+	}
+	if labels := n.askKeeper(n.Copies.Keeper(job.Shard), job, lend); labels != nil {
+		return labels, nil
+	}
+	return n.blendGiven(job, lend)
+}
+
+// askKeeper has the labels made by a node that holds the payloads. It returns nil if there is none, or if that fails.
+func (n *Node) askKeeper(keeper *ledger.Member, job *delegate.Job, lend func(wait func())) (labels *blend.Labels) {
+	if keeper == nil {
+		return nil
+	}
+	ctx, cancel := n.inContact()
+	defer cancel()
+	lend(func() { labels, _ = n.delegates.Ask(ctx, keeper.Name, keeper.Peer, job) }) // the payloads can be fetched instead
+	return labels
+}
+
+// blendGiven blends a list here, whichever node's state it is from. It compares lists, never version numbers.
+func (n *Node) blendGiven(job *delegate.Job, lend func(wait func())) (*blend.Labels, error) {
+	if !job.Cache {
+		return blend.Blend(job.Shape(), job.HalfLife, job.Uploads, n.fetcher(job.Shard, lend))
+	}
+	inputs, err := blend.Inputs(job.Shape(), job.HalfLife, job.Uploads)
+	if err != nil {
+		return nil, err
+	}
+	s := n.cache.find(cacheKey{exchange: job.Exchange, shard: job.Shard, purpose: forGivenLists})
+	if err := n.awaitTurn(s, lend); err != nil {
+		return nil, err
+	}
+	defer s.endTurn()
+	if v := s.version.Load(); v != nil && v.inputs == inputs {
+		return v.labels, nil
+	}
+	last, sums := n.cache.take(s)
+	if sums != nil && !sums.IsFor(job.Shape(), job.HalfLife) { // an override has given the exchange's number to another
+		sums = nil
+	}
+	labels, sums, err := n.blendList(job, last, sums, lend)
+	if err != nil {
+		return nil, err
+	}
+	n.cache.store(s, &sharedVersion{number: job.Number, receipts: len(job.Uploads), labels: labels, inputs: inputs}, sums)
+	return labels, nil
+}
+
+// blendList blends a whole list, with the help of the sums of the version that was read last, if there are any.
+// It returns the sums that are worth keeping for the next read, if any are.
+func (n *Node) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Running, lend func(wait func())) (*blend.Labels, *blend.Running, error) {
+	fetch := n.fetcher(job.Shard, lend)
+	worthSums := len(job.Uploads) >= n.Lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle(last, job.Uploads)
+	if !worthSums {
+		if sums != nil {
+			sums.Release()
+		}
+		labels, err := blend.Blend(job.Shape(), job.HalfLife, job.Uploads, fetch)
+		return labels, nil, err
+	}
+	if sums == nil {
+		sums = blend.NewRunning(job.Shape(), job.HalfLife)
+	}
+	labels, err := sums.Become(job.Uploads, fetch)
+	return labels, sums, err
+}
+
+// changedLittle says whether sums would have saved at least half of a read's work. They are of no use where most uploads
+// change between two reads. The answer affects only the cost, so it can trust the version numbers.
+func changedLittle(last *sharedVersion, uploads []blend.Upload) bool {
+	if last == nil {
+		return false
+	}
+	fresh := 0
+	for i := range uploads {
+		if uploads[i].Version > last.number {
+			fresh++
+		}
+	}
+	gone := last.receipts - (len(uploads) - fresh)
+	return 2*(fresh+gone) <= len(uploads)
+}
+
+// fetcher reads the payloads of one shard for the blend.
+//
+// Blending a crowded shard from nothing takes far longer than a read's turn. So that any number of such reads leave
+// processors for the receipts, they share a few turns of their own.
+func (n *Node) fetcher(shard uint32, lend func(wait func())) blend.Fetch {
+	return func(digests []wire.Digest, use func(int, wire.Content)) error {
+		ctx, cancel := n.inContact()
+		defer cancel()
+		if len(digests) < manyPayloads {
+			return n.contentsWithin(ctx, shard, digests, use)
+		}
+		var err error
+		lend(func() { err = n.fetchInTurns(ctx, shard, digests, use) })
+		return err
+	}
+}
+
+func (n *Node) fetchInTurns(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	first := 0
+	for some := range slices.Chunk(digests, manyPayloads) {
+		if err := n.longBlends.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		err := n.contentsWithin(ctx, shard, some, func(i int, c wire.Content) { use(first+i, c) })
+		n.longBlends.Release(1)
+		if err != nil {
+			return err
+		}
+		first += len(some)
+	}
+	return nil
+}
+
+// contents reads payloads of one shard, from peers if need be.
+func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	return n.contentsWithin(ctx, shard, digests, use)
+}
+
+// contentsWithin is contents for a caller that has a deadline of its own.
+func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	return n.Copies.View(ctx, itemsOf(shard, digests), func(i int, data []byte) { use(i, data) })
+}
+
+func itemsOf(shard uint32, digests []wire.Digest) []payload.Item {
+	items := make([]payload.Item, len(digests))
+	for i, d := range digests {
+		items[i] = payload.Item{Digest: d, Group: shard}
+	}
+	return items
+}
