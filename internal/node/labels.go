@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"slices"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/delegate"
@@ -18,7 +18,7 @@ const (
 	fewestFollowed = 1024
 	// fewestSummed is the length of list below which sums take more memory than they save time. They are about a megabyte at most.
 	fewestSummed = 128
-	// manyPayloads take some milliseconds to blend. More than that are blended so many at a time, in turns.
+	// manyPayloads take a good part of a read's turn to blend.
 	manyPayloads = 1024
 )
 
@@ -137,29 +137,26 @@ func (n *Node) fetcher(shard uint32, lend func(wait func())) blend.Fetch {
 	return func(digests []wire.Digest, use func(int, wire.Content)) error {
 		ctx, cancel := n.inContact()
 		defer cancel()
+		view := func(lend func(wait func())) error {
+			return n.Copies.ViewLending(ctx, itemsOf(shard, digests), lend, func(i int, data []byte) { use(i, data) })
+		}
 		if len(digests) < manyPayloads {
-			return n.contentsWithin(ctx, shard, digests, use)
+			return view(lend)
 		}
 		var err error
-		lend(func() { err = n.fetchInTurns(ctx, shard, digests, use) })
+		lend(func() {
+			if err = n.longBlends.Acquire(ctx, 1); err != nil {
+				return
+			}
+			release := sync.OnceFunc(func() { n.longBlends.Release(1) })
+			defer release()
+			err = view(func(waitForPeers func()) {
+				release()
+				waitForPeers()
+			})
+		})
 		return err
 	}
-}
-
-func (n *Node) fetchInTurns(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
-	first := 0
-	for some := range slices.Chunk(digests, manyPayloads) {
-		if err := n.longBlends.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		err := n.contentsWithin(ctx, shard, some, func(i int, c wire.Content) { use(first+i, c) })
-		n.longBlends.Release(1)
-		if err != nil {
-			return err
-		}
-		first += len(some)
-	}
-	return nil
 }
 
 // contents reads payloads of one shard, from peers if need be.
