@@ -111,7 +111,7 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 	rig := newEmptyRig(anotherDesk(t))
 	token := wire.NewToken()
 	for _, f := range []flood{
-		{name: "unread answers", connections: 12_000, abuse: func(f *flooder) { f.leaveUnread(token, longList) }},
+		{name: "unread answers", connections: 12_000, abuse: func(f *flooder) { f.leaveRefusalsUnread(token) }},
 		{name: "declared trailers", connections: 12_000, churns: true, abuse: func(f *flooder) { f.declareTrailersAfter(token) }},
 		{name: "unfinished headers", connections: 2000, abuse: func(f *flooder) {
 			f.send(f.secure(), request("GET", longList, token, 0), "GET / HTTP/1.1\r\n", manyFields)

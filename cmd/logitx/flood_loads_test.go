@@ -58,8 +58,10 @@ func shortNames(count int) (names []string) {
 
 var (
 	manyFields = strings.Join(shortNames(3000), ":\r\n") + ":\r\n"
-	// manyTrailers is a request that declares thousands of trailers, and whose body never comes.
-	manyTrailers = "POST /healthz HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\nTrailer: " + strings.Join(shortNames(3500), ",") + "\r\n\r\n"
+	// trailerFields declare thousands of trailers, after a body that never comes.
+	trailerFields = "Host: x\r\nTransfer-Encoding: chunked\r\nTrailer: " + strings.Join(shortNames(3500), ",") + "\r\n\r\n"
+	// manyTrailers is a request that no handler sees. net/http keeps its trailers while it waits for the body.
+	manyTrailers = "OPTIONS * HTTP/1.1\r\n" + trailerFields
 	// emptyLookups is just under the limit on a body, and has 349,001 elements.
 	emptyLookups = `{"uploads":[` + strings.Repeat("{},", 349_000) + "{}]}"
 	mostLookups  = `{"uploads":[` + strings.Repeat("{},", wire.MaxLookups-1) + "{}]}"
@@ -76,7 +78,7 @@ var floods = []flood{
 	{name: "unread answers, no token, ever new connections", connections: 6400, churns: true, limit: "public_connections",
 		abuse: func(f *flooder) { f.leaveUnread("", dashboardFile) }},
 	{name: "unread answers, unknown token", connections: 6400, limit: "public_connections",
-		abuse: func(f *flooder) { f.leaveUnread(wire.NewToken(), longList) }},
+		abuse: func(f *flooder) { f.leaveRefusalsUnread(wire.NewToken()) }},
 	{name: "unread answers, labels, a reader", connections: 6400, limit: "buffers",
 		abuse: func(f *flooder) { f.leaveUnread(f.reader.Token, allLabels) }},
 	{name: "unread answers, labels, a site", connections: 6400, limit: "buffers",
@@ -93,6 +95,8 @@ var floods = []flood{
 		abuse: func(f *flooder) { f.declareTrailersAfter("") }},
 	{name: "declared trailers after a token", connections: 6400, churns: true, limit: "public_connections",
 		abuse: func(f *flooder) { f.declareTrailersAfter(f.reader.Token) }},
+	{name: "declared trailers that a handler refuses", connections: 6400, churns: true, limit: "public_connections",
+		abuse: func(f *flooder) { f.send(f.secure(), "POST /healthz HTTP/1.1\r\n"+trailerFields) }},
 	{name: "unread answers that net/http gives by itself", connections: 4000, limit: "public_connections",
 		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat("OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n", 2000)) }},
 	{name: "rapid resets", connections: 400, churns: true,
@@ -250,6 +254,12 @@ func (f *flooder) sayHello(address string) {
 // leaveUnread asks for a path many times on one connection, and takes none of the answers.
 func (f *flooder) leaveUnread(token, path string) {
 	f.send(f.secure(), strings.Repeat(request("GET", path, token, 0), 32))
+}
+
+// leaveRefusalsUnread is leaveUnread for a token that is refused. A refusal is so short that it takes hundreds to fill
+// the socket, and only then does the node have to hold one.
+func (f *flooder) leaveRefusalsUnread(token string) {
+	f.send(f.secure(), strings.Repeat(request("GET", longList, token, 0), 500))
 }
 
 // declareTrailersAfter sends manyTrailers behind an ordinary request.

@@ -310,6 +310,7 @@ func (r *floodRig) honestCallers(t *testing.T) map[string]func(context.Context) 
 		"a site that stays connected": func(ctx context.Context) error { return upload(ctx, connected) },
 		"a site that connects afresh": afresh(r.honestSite, upload),
 		"a reader of labels":          afresh(r.honestReader, get(allLabels)),
+		"another reader of labels":    afresh(r.honestReader, get(allLabels)),
 		"a reader of an export":       afresh(r.honestReader, get("/v1/exchanges/x/export?shard=1")),
 		"monitoring": func(ctx context.Context) error {
 			_, err := r.monitored(ctx, "/metrics")
