@@ -118,8 +118,28 @@ func (f *fork) returnC() {
 	f.run("status", fmt.Sprintf("node%d is diverged: its ledger differs", f.c), "Serving: 2 of 3", "logitx node salvage")
 }
 
+// eachRecovery plays a fork twice. Once c keeps its payloads, as the guide says, and once it comes back with an empty disk.
+func eachRecovery(t *testing.T, play func(*fork)) {
+	t.Parallel()
+	for name, setAside := range map[string]func(d desk, node int, aside string){
+		"keeping its payloads": desk.setLedgerAside,
+		"with an empty disk":   desk.setDiskAside,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t)
+			play(f)
+			f.returnC()
+			f.recoverC(setAside)
+		})
+	}
+}
+
+func (d desk) setDiskAside(node int, aside string) {
+	ensure(os.Rename(d.file("node%d", node), d.file("%s", aside)))
+}
+
 // recoverC follows "When replicas differ" in docs/operations.md.
-func (f *fork) recoverC() {
+func (f *fork) recoverC(setAside func(d desk, node int, aside string)) {
 	before := f.filesOf(f.c)
 	end(f.nodes[f.c], syscall.SIGKILL)
 	monitor := f.monitor(f.c)
@@ -143,7 +163,7 @@ func (f *fork) recoverC() {
 	}
 
 	end(f.nodes[f.c], syscall.SIGTERM)
-	f.setLedgerAside(f.c, "diverged")
+	setAside(f.desk, f.c, "diverged")
 	f.serve(f.c)
 	f.survives(1)
 	f.run("site revoke other --exchange xray")
@@ -183,13 +203,16 @@ func (d desk) filesOf(node int) map[string][sha256.Size]byte {
 }
 
 func TestANodeIsOutvotedAfterAnotherIsCreatedASecondTime(t *testing.T) {
-	f := newFork(t)
+	eachRecovery(t, (*fork).createBAgain)
+}
+
+func (f *fork) createBAgain() {
 	f.goOnWithoutA(3)
 	f.loseDiskOfB()
 
 	waiting := f.serve(f.a)
-	await(t, "the first node to wait", func() bool {
-		_, err := f.client("admin.json").StatusAt(t.Context(), f.a-1)
+	await(f.T, "the first node to wait", func() bool {
+		_, err := f.client("admin.json").StatusAt(f.Context(), f.a-1)
 		return err == nil
 	})
 	f.fails("create --config spare.json", fmt.Sprintf("there is a ledger on node%d", f.a))
@@ -197,12 +220,13 @@ func TestANodeIsOutvotedAfterAnotherIsCreatedASecondTime(t *testing.T) {
 	f.run("create --config spare.json") // nothing can stop this while no other node answers
 
 	f.goOnWithoutC(40) // the majority's log is now the longer one
-	f.returnC()
-	f.recoverC()
 }
 
 func TestANodeIsOutvotedAfterAnotherIsRestoredWithItsMarker(t *testing.T) {
-	f := newFork(t)
+	eachRecovery(t, (*fork).restoreBWithItsMarker)
+}
+
+func (f *fork) restoreBWithItsMarker() {
 	end(f.nodes[f.b], syscall.SIGKILL)
 	cfg := must(config.Load(f.file("node%d.json", f.b)))
 	images := map[string]string{cfg.DataDir: f.file("data-image"), cfg.WitnessDir: f.file("marker-image")}
@@ -218,8 +242,6 @@ func TestANodeIsOutvotedAfterAnotherIsRestoredWithItsMarker(t *testing.T) {
 		ensure(os.CopyFS(dir, os.DirFS(image)))
 	}
 	f.goOnWithoutC(1) // the majority's log is now the shorter one
-	f.returnC()
-	f.recoverC()
 }
 
 func (d desk) corrupt(node int, change func(*exchange.State, *exchange.Changes)) {

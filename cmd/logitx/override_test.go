@@ -138,6 +138,7 @@ func (z *divergedZones) wantNothingLost(plan string) {
 func TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride(t *testing.T) {
 	z := newDivergedZones(t, 1)
 	plan := z.choose(1)
+	time.Sleep(3 * time.Second) // a node that seems sound at first may yet stop
 	for node := 3; node <= 6; node++ {
 		await(t, "a node to rejoin or stop", func() bool { return z.nodeStatus(node).State == wire.NodeSound || z.stoppedForGood(node) })
 		if z.stoppedForGood(node) {
@@ -147,7 +148,7 @@ func TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride(t *testing.T) {
 
 	// The node that is wrong has no last copy, so here even an empty disk will do.
 	end(z.nodes[1], syscall.SIGTERM)
-	ensure(os.Rename(z.file("node1"), z.file("aside")))
+	z.setDiskAside(1, "aside")
 	z.serve(1)
 	z.wantNothingLost(plan)
 }

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"runtime"
@@ -40,11 +41,13 @@ func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcom
 	return outcome
 }
 
-func TestShortRun(t *testing.T) {
-	for _, name := range []string{Random, "fence/rollback\\+reboot/pause/3"} {
-		s := Schedules(1, 1, regexp.MustCompile(name))[0]
-		t.Run(s.Name, func(t *testing.T) {
+// requireSound plays a schedule with its own thresholds for long lists, and with those that a real node has.
+func requireSound(t *testing.T, s Schedule) {
+	for _, lists := range slices.Compact([]cluster.ListThresholds{s.Lists, {}}) {
+		t.Run(fmt.Sprintf("%+v", lists), func(t *testing.T) {
 			t.Parallel()
+			s := NewSchedule(s.Seed) // playHere changes its workload
+			s.Lists = lists
 			if o := playHere(t, s, nil); len(o.Violations) > 0 || o.Faults == 0 || o.VersionsChecked == 0 {
 				t.Errorf("%+v", o)
 			}
@@ -52,12 +55,19 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
+func TestShortRun(t *testing.T) {
+	for _, name := range []string{Random, "fence/rollback\\+reboot/pause/3"} {
+		s := Schedules(1, 1, regexp.MustCompile(name))[0]
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			requireSound(t, s)
+		})
+	}
+}
+
 func TestLosingAZone(t *testing.T) {
 	t.Parallel()
-	s := Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0]
-	if o := playHere(t, s, nil); len(o.Violations) > 0 || o.Faults == 0 || o.VersionsChecked == 0 {
-		t.Errorf("%+v", o)
-	}
+	requireSound(t, Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0])
 }
 
 func TestStatusIsRightBesideAHungDisk(t *testing.T) {
