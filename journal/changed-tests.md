@@ -216,7 +216,7 @@ and torture, up to 2b96168. None weakens a test. They were judged by reading, an
 
 None of these tests had failed. The nodes [stopped serving HTTP/2](caller-limits.md#only-http11), so each test that spoke it was ported, or removed if it had
 an HTTP/1.1 twin or tested code that is gone. The floods' limits are unchanged: 400 MB, and 5 s for an honest answer. An HTTP/2 connection could hold 16 requests open and
-an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 times the connections. **This list is its author's, and awaits an independent check.**
+an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 times the connections. This list is its author's. An independent check follows it.
 
 | test | what became of it | why |
 | --- | --- | --- |
@@ -236,9 +236,28 @@ an HTTP/1.1 connection holds one, so a flood that held requests open now has 16 
 | `TestAnOverdraftEndsWhenMemoryIsReallyUsed`, and the two tests of the idle timer | Removed with their code. | net/http's own idle timer is used again. |
 | `TestSitesThatHangUpTogetherDoNotPauseThePort` | The port forgets each connection, which is never closed. The assertion is the same. | Handlers are no longer counted. In HTTP/1.1 a connection is closed only once its handler has ended. |
 | crosscheck: half of the busy exchange's sites, the brief exchange's callers, the passing readers and the probes' site `a` | They speak HTTP/1.1, like its other clients. The reset of a stream is no longer told from the close of a connection. | No rule of the judge changed. The brief exchange's tokens still share connections, but one request after another. |
+
+### An independent check of the ports
+
+This check and the three below were made by someone who wrote none of the changes, from the whole difference between e63aae4 and 3af7825.
+
+| change | is the new form as strict? |
+| --- | --- |
+| The floods of declared trailers, also at an empty disk | **It was not, and that hid a defect.** A handler refused the ported request and closed its connection within two seconds, whereas no handler saw the old one and the node had to hold it. They now send `OPTIONS *`, which is held, and the refused request is a flood of its own. **"declared trailers after a token" then took 644 MB in both of two runs, against the limit of 400, and was left failing.** `endRequest` charges a connection with a token nothing for what was read ahead, and no handler charges it later. In a trial that charged it, the peak was 220 MB. |
+| Unread answers to an unknown token, and at an empty disk | **It was not.** Their 32 refusals take 12 kB, which the socket holds, so no answer ever stalled. They now send 500 requests, and pass. |
+| The other floods of unread answers, and the one that replaces the pings | Yes. Their answers are more than the socket holds, and their limits are the same. |
+| Rapid resets | They are lighter, since a reset now ends all of a connection's requests. HTTP/1.1 has no cheaper way to cancel a request, so the old attack no longer exists. |
+| Lines of a megabyte, idle connections, full-size records and the dashboard | Yes. Only the limit on streams is gone. |
+| The honest reader over HTTP/2 | **Not quite,** since each round made one call fewer on a new connection. A second reader of labels now makes it. |
+| The tests that ran over both protocols, and the 16 largest reads | Yes. Their HTTP/1.1 halves have the same limits and assertions. |
+| The refusal that allows 512 KiB | Yes, for what still exists. About 250 kB are sent, which the sockets hold. With `timeToHangUp` set to 0 it fails, after 7 MB. |
+| The tests of the overdraft and the idle timer | Their code is gone. No test shows that the node sets `IdleTimeout`, but the old ones also tried only the timer itself. |
+| `TestSitesThatHangUpTogetherDoNotPauseThePort` | Yes. It fails if a protected connection is counted as lingering. |
+| The crosscheck's clients | Yes. Its judge and its workload are the same, and the exception that was removed matched only an error of HTTP/2. |
+
 ## The changes that came with the vote on agreement, and with hospitals that yield
 
-Both checkers were changed from consensus.md and api.md alone, without reading the server. These changes await an independent check.
+Both checkers were changed from consensus.md and api.md alone, without reading the server.
 
 | change | what is checked now |
 | --- | --- |
@@ -250,9 +269,21 @@ Both checkers were changed from consensus.md and api.md alone, without reading t
 Three bugs that were planted in the lab's random model were not found: yielding with no score, to too few clinics, and to clinics that are no better.
 The likely reason is that its records nearly always leave room for a score and for five better clinics. `TestWhenAHospitalCanHaveYielded` has those cases at their exact limits instead.
 
+### An independent check of the vote's tests
+
+| change | is the new form as strict? |
+| --- | --- |
+| Both copies of the rule, the naive twin and the worked example | Yes. Each has the vote of consensus.md, and labels are still compared exactly. The NumPy vectors now cover voices that are set aside. |
+| A clinic's pool, in the lab's checker and the transcript `pools` | The checker is stricter, since it accepts one pool where it could accept two. The transcript's revoked hospital tested a count that is gone. |
+| The pools that the crosscheck's probe expects (118f5d8) | The first expectation was wrong. By api.md, the clinics `a` and `b` are each a region of their own, and they are enrolled first. The new one is as exact, and the probe did not check pools before. |
+| Positives that may be lowered, and the crosscheck's hash of a list | Yes, apart from what the rule now allows. Every list that is hashed also has its lines recorded, and both checkers require that positives never change. |
+| `TestACrudeLiarMightAsWellBeAbsent` has a liar that reverses the truth, not one that uploads loud noise. Not reported. | **No.** The old rule set noise aside, and the new one often keeps it. `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` has the old liar beside the new honest voices. It passes at e63aae4, **and was left failing.** On the synthetic task, one noisy hospital of 3, 4 or 8 now costs 0.014, 0.011 or 0.004 more AUROC than its absence, against at most 0.0004 before. |
+| The tests of the census, the blend's cache, its kernels and the order of a list. Not reported. | Yes. Their expectations follow the new voices, and are as exact. |
+| `TestSavingAndLoadingChangeNoOutcomeAndNoHash` no longer requires "one pool of clinics". Not reported. | That situation no longer exists. Its script has only two clinics, so no hospital yields in it, which is a gap. |
+
 ## The changes that came with overrides in torture
 
-No limit, seed or assertion was changed. These are reported by their author, and await an independent check.
+No limit, seed or assertion was changed. These are reported by their author.
 
 | change | why |
 | --- | --- |
@@ -260,9 +291,19 @@ No limit, seed or assertion was changed. These are reported by their author, and
 | The two tests of an outvoted node set aside its state and ledger, not its whole data directory. | They follow the guide, which now keeps `payloads`. `TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride` and `TestAStateThatDiffersIsOutvoted` still bring such a node back empty. |
 | Most torture schedules lower the thresholds for long lists, and half of the random ones end with a disaster. | Both have random streams of their own, so each seed keeps its faults and its load. A quarter of the schedules keep each threshold's default. |
 | The helper that corrupts a node's state has moved into the lab, and the canary shares its upload with the disaster. | Torture needs them too. They do what they did. |
+
+### An independent check of the overrides' tests
+
+| change | is the new form as strict? |
+| --- | --- |
+| "no two states agree" | Yes, and the old test was wrong. It fails with seed 30 because two nodes rightly outvote the third. The new one passes 100 seeds with the same assertions, and fails if its premise never holds. |
+| `recoverC` keeps the payloads | **Not quite.** No test on real nodes brought back with an empty disk a node whose *ledger* had forked. Both tests now play both ways, and pass. |
+| Torture's lower thresholds for long lists | **Not for each seed.** Three schedules in four now read some newest versions by a path that a real node of their size does not take. `TestShortRun` and `TestLosingAZone` now also play with the default thresholds. A run of `logitx torture` needs up to four times the seeds to try the usual path as often as before. |
+| The disasters, `CorruptState` and the canary's upload | Yes. A disaster comes only after the schedule has been judged, and the other two do what they did. |
+
 ## The changes that came with floods from many addresses, and with the Python client's scores
 
-**These too are listed by their author, and await an independent check.**
+These too are listed by their author.
 
 | test | what became of it | why |
 | --- | --- | --- |
@@ -270,6 +311,21 @@ No limit, seed or assertion was changed. These are reported by their author, and
 | `TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer` | It no longer lets a second pass first. | An idle connection without a token is now suspect at once. |
 | all floods, in `make test` | The test runs without the race detector. | The nodes never had it. It only slowed the floods, which now come faster. |
 | `test_predictions_are_not_left_with_a_node_that_freezes` | Before its first commit, its model's logits were shifted by 3. Its limit of 20 s is the same. | It failed because it required a calibration other than the identity of a model that needed none. |
+
+### An independent check of these, and of the tests that came with findings
+
+| change | is the new form as strict? |
+| --- | --- |
+| `TestNewcomersPauseUntilEvictedConnectionsHaveEnded` | Yes. It fails if newcomers do not pause. |
+| `TestAnIdleConnectionIsClosedBeforeOneThatAwaitsItsAnswer` | It is stricter, since the idle connection must go at once. |
+| The floods without the race detector | Yes, for the nodes, which never had it and now meet faster floods. The Go client is no longer watched for races during a flood, but it is in the other tests. |
+| `test_predictions_are_not_left_with_a_node_that_freezes` | There is no earlier test to compare. The shift is needed, since the identity is calibration 0. |
+| The test of an override between diverged zones is now `TestNodesThatAgreeWithTheChosenOneRejoinAfterAnOverride`. | It asserts more, but it had lost the 3 s in which a node that seemed sound could still stop. They are back, and it passes. |
+| The findings' tests of the survivor's reboot, the sole voter, the wrong copy, the older image, the removal and the readmitted node | Each is the same or stricter. |
+| The findings' two tests of a follower are now in `long_lists_test.go`. | Yes. The second has 256 late receipts, not one, and fails if half-changed sums are kept. |
+| The findings' four tests of the Python client | Yes. They assert more within the same time limits, though their validation labels are another draw. |
+
+The findings' tests that are named here also pass in their first form, except that the readmitted node's, which is unchanged, was not run again.
 
 ## Benchmarks
 
