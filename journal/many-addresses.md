@@ -49,7 +49,7 @@ single sites under that mixture, in up to 6.7 s.
 In the first run, one clinic of 1,100 in the first waves had no receipt in 15 s. We did not trace that clinic, but found a flaw that would explain it. A connection's cost rises when its request arrives,
 so among equal handshakes the honest one became the costliest just before it showed its token. It was closed, and blamed for it. A unit test showed the closing. Now everything that an honest newcomer does weighs the same.
 
-An independent reading found that the first version was too quick to suspect. It cut every handshake that took over 5 s during a flood, even from a carrier whose tokens the node had seen,
+An independent reading found that the first version was too quick to suspect. It cut handshakes that took over 5 s during a flood, even at a carrier whose tokens the node had seen,
 and one handshake that a client abandoned made a new carrier suspect. Known addresses are now exempt, and it takes two hang-ups. We kept one connection that stays open as enough,
 since a flood of one silent connection at each address would otherwise take twice as long to be found out.
 

@@ -21,7 +21,7 @@ func TestSitesThatHaveCalledBeforeAreNotCutForASlowHandshake(t *testing.T) {
 		w.run(2*trialLength + time.Second)
 
 		var handshakes []*Conn
-		for range sites {
+		for range 2 * sites { // each has a connection for its uploads and one for its questions
 			handshakes = append(handshakes, w.connect(carrier, helloBytes))
 		}
 		w.run(trialLength + time.Second)
@@ -34,7 +34,7 @@ func TestSitesThatHaveCalledBeforeAreNotCutForASlowHandshake(t *testing.T) {
 			c.Vouch(wire.HashToken(fmt.Sprint(carrier, site)))
 		}
 		if cut > 0 {
-			t.Errorf("%d of %d sites were cut, although the flood had been found out and their address was known", cut, sites)
+			t.Errorf("%d of %d handshakes were cut, although the flood had been found out and their address was known", cut, len(handshakes))
 		}
 	})
 }
