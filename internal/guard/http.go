@@ -12,6 +12,10 @@ import (
 // maxHeaderBytes bounds the header of a request.
 const maxHeaderBytes = 16 << 10
 
+// framingBytes is at least what an ordinary request takes beyond the size of its header: the fixed words, a space
+// in each field, and the overhead of TLS.
+const framingBytes = 64
+
 type connKey struct{}
 
 // Attach lets a Port follow the requests on its connections. It wraps the server's Handler, and takes over its
@@ -67,14 +71,16 @@ func (c *Conn) endRequest() {
 		return
 	}
 	c.port.update(c, func() {
+		readAhead := c.received.Load()
+		if c.vouched.Load() {
+			// Without this, the bytes of a reader's past requests would add up until its idle connections filled the port.
+			readAhead = max(readAhead-c.headerBytes-framingBytes, 0)
+		} else {
+			c.suspect = true
+		}
+		c.received.Store(min(readAhead, maxReadAheadBytes))
 		c.headerBytes = 0
 		c.served = true
-		if c.vouched.Load() {
-			c.received.Store(0) // or a reader's many idle connections would fill the port
-			return
-		}
-		c.received.Store(min(c.received.Load(), maxReadAheadBytes))
-		c.suspect = true
 	})
 }
 
