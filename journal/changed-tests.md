@@ -243,7 +243,7 @@ This check and the three below were made by someone who wrote none of the change
 
 | change | is the new form as strict? |
 | --- | --- |
-| The floods of declared trailers, also at an empty disk | **It was not, and that hid a defect.** A handler refused the ported request and closed its connection within two seconds, whereas no handler saw the old one and the node had to hold it. They now send `OPTIONS *`, which is held, and the refused request is a flood of its own. **"declared trailers after a token" then took 644 MB in both of two runs, against the limit of 400, and was left failing.** `endRequest` charges a connection with a token nothing for what was read ahead, and no handler charges it later. In a trial that charged it, the peak was 220 MB. |
+| The floods of declared trailers, also at an empty disk | **It was not, and that hid a defect.** A handler refused the ported request and closed its connection within two seconds, whereas no handler saw the old one and the node had to hold it. They now send `OPTIONS *`, which is held, and the refused request is a flood of its own. **"declared trailers after a token" then took 644 MB in both of two runs, against the limit of 400, and was left failing** (it passes since such a connection is charged for what it has received beyond its requests). `endRequest` charges a connection with a token nothing for what was read ahead, and no handler charges it later. In a trial that charged it, the peak was 220 MB. |
 | Unread answers to an unknown token, and at an empty disk | **It was not.** Their 32 refusals take 12 kB, which the socket holds, so no answer ever stalled. They now send 500 requests, and pass. |
 | The other floods of unread answers, and the one that replaces the pings | Yes. Their answers are more than the socket holds, and their limits are the same. |
 | Rapid resets | They are lighter, since a reset now ends all of a connection's requests. HTTP/1.1 has no cheaper way to cancel a request, so the old attack no longer exists. |
@@ -296,7 +296,7 @@ These tests of the server changed with the rule and the warnings. None injects a
 | A clinic's pool, in the lab's checker and the transcript `pools` | The checker is stricter, since it accepts one pool where it could accept two. The transcript's revoked hospital tested a count that is gone. |
 | The pools that the crosscheck's probe expects (118f5d8) | The first expectation was wrong. By api.md, the clinics `a` and `b` are each a region of their own, and they are enrolled first. The new one is as exact, and the probe did not check pools before. |
 | Positives that may be lowered, and the crosscheck's hash of a list | Yes, apart from what the rule now allows. Every list that is hashed also has its lines recorded, and both checkers require that positives never change. |
-| `TestACrudeLiarMightAsWellBeAbsent` has a liar that reverses the truth, not one that uploads loud noise. Not reported. | **No.** The old rule set noise aside, and the new one often keeps it. `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` has the old liar beside the new honest voices. It passes at e63aae4, **and was left failing.** On the synthetic task, one noisy hospital of 3, 4 or 8 now costs 0.014, 0.011 or 0.004 more AUROC than its absence, against at most 0.0004 before. |
+| `TestACrudeLiarMightAsWellBeAbsent` has a liar that reverses the truth, not one that uploads loud noise. Not reported. | **No.** The old rule set noise aside, and the new one often keeps it. `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` has the old liar beside the new honest voices. It passes at e63aae4, **and was left failing.** It was then removed, because the new rule gives up that property on purpose: [security.md](../docs/security.md#what-a-lying-site-can-do) has the cost, and `TestAMinorityCannotMoveALabelFar` the bound that remains. On the synthetic task, one noisy hospital of 3, 4 or 8 now costs 0.014, 0.011 or 0.004 more AUROC than its absence, against at most 0.0004 before. |
 | The tests of the census, the blend's cache, its kernels and the order of a list. Not reported. | Yes. Their expectations follow the new voices, and are as exact. |
 | `TestSavingAndLoadingChangeNoOutcomeAndNoHash` no longer requires "one pool of clinics". Not reported. | That situation no longer exists. Its script has only two clinics, so no hospital yields in it, which is a gap. |
 

@@ -261,18 +261,6 @@ func TestACrudeLiarMightAsWellBeAbsent(t *testing.T) {
 	}
 }
 
-func TestAVoiceOfLoudNoiseMightAsWellBeAbsent(t *testing.T) {
-	w := newWorld(1, wire.Shape{Classes: 2, Items: 250}, 0)
-	liar := w.uploadOf(1, w.bytes(w.shape.Values(), 256))
-	var honest []Upload
-	for range wire.HospitalGroups - 1 {
-		honest = append(honest, w.nearTruth(1))
-		if len(honest) >= VoicesForAVote && !slices.Equal(w.blend(t, append([]Upload{liar}, honest...)), w.blend(t, honest)) {
-			t.Errorf("the noise changed the labels of %d honest voices", len(honest))
-		}
-	}
-}
-
 func TestAVoiceThatMovesFurtherThanTheMedianIsKept(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 1, Items: 2}, 0)
 	usual := w.uploadOf(1, signed(-1, 1))
