@@ -1,0 +1,268 @@
+// Package rice packs rows of predictions with a Rice code, laid out so that a row decodes with no branch for each value.
+//
+// The values of one class lie around a centre. Each is replaced by its distance from that centre, folded so that
+// 0, -1, 1, -2, ... become 0, 1, 2, 3, ... The low bits of such a number are nearly random, and are kept as they are.
+// What is left, the quotient, is mostly 0, 1 or 2, and is written in unary. A row is
+//
+//	centre u8 | step u8 | width u8 | planes [width][groups] | quotients
+//
+// The row is first padded to whole groups of eight values. All of its distances are multiples of 2^step, as they are when
+// a site rounds coarsely, and are divided by that. Plane j has bit j of each number. A quotient q is q zero bits and then
+// a one, and the last is followed by zeros up to a whole byte. Bits count from the lowest in a byte.
+// A row of equal values has a step of 8, and ends after its header.
+package rice
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	headerBytes = 3
+	// groupValues are handled at once, as the bytes of one uint64.
+	groupValues = 8
+	valueBits   = 8
+
+	// Slack is how many bytes beyond a row Decode may overwrite: the padding, and the widest store that begins within it.
+	Slack = groupValues + 64
+
+	lowBits = 0x0101010101010101
+	topBits = 0x8080808080808080
+)
+
+var le = binary.LittleEndian
+
+// header says how a row is coded.
+type header struct{ centre, step, width uint8 }
+
+func groupsOf(values int) int { return (values + groupValues - 1) / groupValues }
+
+// An Encoder has the memory for packing rows. The zero value is ready.
+type Encoder struct{ groups []uint64 }
+
+// Append appends a row of signed values, which must not be empty.
+func (e *Encoder) Append(dst, row []byte) []byte {
+	e.load(row)
+	h := locate(e.groups)
+	if h.step == valueBits {
+		return append(dst, h.centre, h.step, h.width)
+	}
+	total := fold(e.groups, h)
+	h.width = bestWidth(total, len(e.groups)*groupValues, h.step)
+	dst = append(dst, h.centre, h.step, h.width)
+	for bit := range h.width {
+		dst = appendPlane(dst, e.groups, bit)
+	}
+	return appendQuotients(dst, e.groups, h.width, total)
+}
+
+// load pads the row with its last value.
+func (e *Encoder) load(row []byte) {
+	count := groupsOf(len(row))
+	e.groups = slices.Grow(e.groups[:0], count)[:count]
+	for i := range count - 1 {
+		e.groups[i] = le.Uint64(row[i*groupValues:])
+	}
+	var last [groupValues]byte
+	le.PutUint64(last[:], uint64(row[len(row)-1])*lowBits)
+	copy(last[:], row[(count-1)*groupValues:])
+	e.groups[count-1] = le.Uint64(last[:])
+}
+
+// locate finds the step, and as the centre the value nearest to the mean that is a whole number of steps from the others.
+func locate(groups []uint64) header {
+	first := uint8(groups[0])
+	var differences uint64
+	biasedSum := 0
+	for _, group := range groups {
+		differences |= group ^ uint64(first)*lowBits
+		biasedSum += sumOfBytes(group ^ topBits)
+	}
+	differences |= differences >> 32
+	differences |= differences >> 16
+	differences |= differences >> 8
+	step := bits.TrailingZeros8(uint8(differences))
+
+	count := len(groups) * groupValues
+	mean := uint8((biasedSum+count/2)/count) ^ 0x80
+	stepsFromFirst := (int(mean-first) + 1<<step/2) >> step
+	return header{centre: first + uint8(stepsFromFirst<<step), step: uint8(step)}
+}
+
+// fold replaces each value with its folded distance from the centre, in steps, and returns the sum of those.
+func fold(groups []uint64, h header) (total int) {
+	opposite := uint64(-h.centre) * lowBits
+	kept := uint64(0xff>>h.step) * lowBits
+	for i, group := range groups {
+		distances := addBytes(group, opposite)
+		negative := distances & topBits >> 7 * 0xff
+		folded := (distances&^topBits<<1 ^ negative) >> (h.step & 7) & kept
+		groups[i] = folded
+		total += sumOfBytes(folded)
+	}
+	return total
+}
+
+// bestWidth adds a plane for as long as that saves more than its one bit a value. A plane halves the quotients, and
+// the rounding down takes a further quarter from each on average.
+func bestWidth(total, count int, step uint8) (width uint8) {
+	for width+step < valueBits-1 && 2*total+count > count<<(width+2) {
+		width++
+	}
+	return width
+}
+
+func appendPlane(dst []byte, groups []uint64, bit uint8) []byte {
+	// The multiplication moves the lowest bit of byte i to bit 56+i.
+	const gather = 0x0102040810204080
+	dst = slices.Grow(dst, len(groups))
+	plane := dst[len(dst):][:len(groups)]
+	for i, group := range groups {
+		plane[i] = byte(group >> (bit & 7) & lowBits * gather >> 56)
+	}
+	return dst[:len(dst)+len(groups)]
+}
+
+// appendQuotients is given the sum of the numbers, which bounds the length of their quotients.
+func appendQuotients(dst []byte, groups []uint64, width uint8, total int) []byte {
+	// pending has the bits of the byte at end. With up to 7 of those, a code of longestCode bits still fits a uint64.
+	const longestCode, storeBytes = 56, 8
+	end := len(dst)
+	dst = slices.Grow(dst, len(groups)+total>>width/8+1+storeBytes)
+	dst = dst[:cap(dst)]
+	var pending, pendingBits uint64
+	put := func(code, length uint64) {
+		pending |= code << (pendingBits & 63)
+		pendingBits += length
+		le.PutUint64(dst[end:], pending)
+		end += int(pendingBits / 8)
+		pending >>= pendingBits & longestCode
+		pendingBits %= 8
+	}
+	kept := uint64(0xff>>width) * lowBits
+	for _, group := range groups {
+		quotients := group >> (width & 7) & kept
+		if length := uint64(sumOfBytes(quotients)) + groupValues; length <= longestCode {
+			// Byte i of ones is the position of the one that ends quotient i.
+			ones := quotients*lowBits + 0x0706050403020100
+			put(1<<(ones&63)|1<<(ones>>8&63)|1<<(ones>>16&63)|1<<(ones>>24&63)|
+				1<<(ones>>32&63)|1<<(ones>>40&63)|1<<(ones>>48&63)|1<<(ones>>56&63), length)
+			continue
+		}
+		for i := range groupValues {
+			zeros := quotients >> (8 * i) & 0xff
+			for ; zeros >= longestCode; zeros -= longestCode {
+				put(0, longestCode)
+			}
+			put(1<<zeros, zeros+1)
+		}
+	}
+	if pendingBits > 0 {
+		dst[end] = byte(pending)
+		end++
+	}
+	return dst[:end]
+}
+
+// Decode fills the first count bytes of dst, which must have Slack more, with the row that packed begins with.
+// It returns what follows the row. Whatever packed holds, Decode takes time in proportion to count and the bytes that it
+// reads. It is false if the row is cut short or has no valid header. Other damage gives wrong values.
+func Decode(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
+	if len(packed) < headerBytes {
+		return nil, false
+	}
+	h := header{centre: packed[0], step: packed[1], width: packed[2]}
+	packed = packed[headerBytes:]
+	groups := groupsOf(count)
+	if h.step == valueBits {
+		for i := range groups {
+			le.PutUint64(dst[i*groupValues:], uint64(h.centre)*lowBits)
+		}
+		return packed, true
+	}
+	planeBytes := int(h.width) * groups
+	if int(h.step)+int(h.width) >= valueBits || len(packed) < planeBytes {
+		return nil, false
+	}
+	rest, ok = readQuotients(dst, groups*groupValues, packed[planeBytes:])
+	if ok {
+		merge(dst[:groups*groupValues], packed[:planeBytes], h)
+	}
+	return rest, ok
+}
+
+// unary says what each byte of quotients holds.
+var unary = func() (table [256]struct {
+	// quotients has a byte for each one bit: the number of zeros before it.
+	quotients uint64
+	count     uint8
+	// zerosAfter belong to the next quotient. So do the zeros before this byte if it has no one, and carried is then 0xff.
+	zerosAfter, carried uint8
+}) {
+	for b := range table {
+		entry := &table[b]
+		for bit := range 8 {
+			if b>>bit&1 == 0 {
+				entry.zerosAfter++
+				continue
+			}
+			entry.quotients |= uint64(entry.zerosAfter) << (8 * entry.count)
+			entry.count++
+			entry.zerosAfter = 0
+		}
+	}
+	table[0].carried = 0xff
+	return table
+}()
+
+// readQuotientsPortably fills dst with count quotients, of which the first has this many zeros before packed.
+func readQuotientsPortably(dst []byte, count int, packed []byte, zeros uint8) (rest []byte, ok bool) {
+	filled := 0
+	for i, b := range packed {
+		entry := &unary[b]
+		le.PutUint64(dst[filled:filled+groupValues], entry.quotients)
+		dst[filled] += zeros
+		zeros = zeros&entry.carried + entry.zerosAfter
+		filled += int(entry.count)
+		if filled >= count {
+			return packed[i+1:], true
+		}
+	}
+	return nil, false
+}
+
+// spread has bit i of its index in byte i.
+var spread = func() (table [256]uint64) {
+	for b := range table {
+		for bit := range 8 {
+			table[b] |= uint64(b>>bit&1) << (8 * bit)
+		}
+	}
+	return table
+}()
+
+// mergePortably turns a row's quotients into its values, from the given group on.
+func mergePortably(row, planes []byte, h header, from int) {
+	groups := len(row) / groupValues
+	centres := uint64(h.centre) * lowBits
+	quotientMask := uint64(0xff>>h.width) * lowBits
+	distanceMask := uint64(0xff>>h.step) * lowBits
+	for i := from; i < groups; i++ {
+		group := row[i*groupValues:][:groupValues]
+		folded := le.Uint64(group) & quotientMask
+		for at := len(planes) - groups + i; at >= 0; at -= groups {
+			folded = folded<<1 | spread[planes[at]]
+		}
+		distances := folded>>1&^topBits ^ folded&lowBits*0xff
+		le.PutUint64(group, addBytes(distances&distanceMask<<(h.step&7), centres))
+	}
+}
+
+// addBytes adds byte by byte, modulo 256. The top bits are left out of the sum, so that no carry reaches the next byte.
+func addBytes(a, b uint64) uint64 { return (a&^topBits + b&^topBits) ^ (a^b)&topBits }
+
+func sumOfBytes(group uint64) int {
+	const evenBytes, eachPair = 0x00ff00ff00ff00ff, 0x0001000100010001
+	return int((group&evenBytes + group>>8&evenBytes) * eachPair >> 48)
+}
