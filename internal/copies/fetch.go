@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/payload"
 )
 
-// fetch asks the peer for the wanted items, and calls use with those that it has and that match their digest.
+// fetch asks the peer for the wanted items, and calls use with the stored form of those that it has and that match their digest.
 // If it returns nil, the peer lacks the rest. If the peer could not read one, the error is payload.ErrUnreadable.
 func (l *link) fetch(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	dial := func() (net.Conn, error) {

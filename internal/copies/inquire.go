@@ -144,7 +144,7 @@ func (s *search) first() ([]bool, error) {
 				continue
 			}
 		}
-		err := s.store.View(d, func([]byte) {})
+		err := s.store.ViewStored(d, func([]byte) {})
 		// Any other error says nothing of what is on the disk.
 		s.lacks[i] = errors.Is(err, payload.ErrMissing)
 	}

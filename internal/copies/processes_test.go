@@ -197,7 +197,7 @@ func (l *lab) readAll(node int) {
 
 // eachSegment calls do with each of a node's files of payloads, and what is in it.
 func (l *lab) eachSegment(node int, do func(f *os.File, data []byte)) {
-	paths, err := filepath.Glob(filepath.Join(l.Dir(), fmt.Sprint("node", node), server.PayloadDir, "*.seg1"))
+	paths, err := filepath.Glob(filepath.Join(l.Dir(), fmt.Sprint("node", node), server.PayloadDir, "*.seg2"))
 	l.must(err)
 	for _, path := range paths {
 		f, err := os.OpenFile(path, os.O_RDWR, 0)

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The services. Integers are little-endian; a format's number is in its service's name.
+// The services. Integers are little-endian; a format's number is in its service's name. Data is a payload's stored form.
 //
 // On pushService the caller streams pushes, and is answered in any order:
 //
@@ -38,8 +38,8 @@ import (
 //	second: askAgain u8
 //	reply:  0 u8 | for each digest: lacksIt u8, or 0
 const (
-	pushService    = "payloads/push/2"
-	fetchService   = "payloads/fetch/2"
+	pushService    = "payloads/push/3"
+	fetchService   = "payloads/fetch/3"
 	pinService     = "payloads/pin/1"
 	inquiryService = "payloads/inquiry/1"
 

@@ -129,12 +129,13 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 		writes.Done()
 	}
 	stamp := c.clock()
-	rest, err := c.gather(c.ctx, items, wanted, repairPatience, func(i int, data []byte) {
+	rest, err := c.gather(c.ctx, items, wanted, repairPatience, func(i int, stored []byte) bool {
 		writes.Add(1)
-		item := payload.Item{Digest: items[i].Digest, Group: items[i].Group, Data: data}
+		item := payload.Item{Digest: items[i].Digest, Group: items[i].Group, Data: stored}
 		if err := c.store.AppendRepair(c.ctx, []payload.Item{item}, stamp, written); err != nil {
 			written(err)
 		}
+		return true
 	})
 	queued := time.Now()
 	writes.Wait()

@@ -104,7 +104,7 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 			return
 		}
 		for ; len(digests) > 0; digests = digests[digestBytes:] {
-			err := c.store.View(wire.Digest(digests), func(data []byte) {
+			err := c.store.ViewStored(wire.Digest(digests), func(data []byte) {
 				_, _ = w.Write(le.AppendUint32(w.AvailableBuffer(), uint32(len(data))))
 				_, _ = w.Write(data)
 			})

@@ -19,7 +19,7 @@ var ErrUnreachable = errors.New("a node that may have the payload cannot be reac
 // viewPatience is how long a reader waits for a peer that sends nothing before it also asks the next.
 const viewPatience = 150 * time.Millisecond
 
-// View calls use once with the bytes of each item, checked, from this node or else from its peers. The calls
+// View calls use once with the content of each item, checked, from this node or else from its peers. The calls
 // are serial, in any order, and over when View returns.
 //
 // It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
@@ -33,7 +33,7 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	if len(wanted) == 0 {
 		return nil
 	}
-	wanted, err := c.gather(ctx, items, wanted, viewPatience, use)
+	wanted, err := c.gather(ctx, items, wanted, viewPatience, unpacking(use))
 	// They may have arrived meanwhile.
 	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
@@ -77,19 +77,25 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 
 // gathering is the state of one gather.
 type gathering struct {
-	use func(i int, data []byte)
+	use func(i int, stored []byte) (used bool)
 
 	mu     sync.Mutex
 	wanted []int
 	got    map[int]bool
 }
 
-func (g *gathering) deliver(i int, data []byte) {
+// unpacking makes a user of contents one of stored forms.
+func unpacking(use func(i int, content []byte)) func(int, []byte) bool {
+	return func(i int, stored []byte) bool {
+		return payload.Unpack(stored, func(content []byte) { use(i, content) }) == nil
+	}
+}
+
+func (g *gathering) deliver(i int, stored []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.got[i] {
-		g.got[i] = true
-		g.use(i, data)
+		g.got[i] = g.use(i, stored)
 	}
 }
 
@@ -101,7 +107,7 @@ func (g *gathering) rest() []int {
 
 // gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
 // A peer that has sent nothing for patience goes on beside the next.
-func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, patience time.Duration, use func(int, []byte)) (rest []int, why error) {
+func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, patience time.Duration, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
 	if why = payload.ErrMissing; !all {
 		why = ErrUnreachable

@@ -112,7 +112,7 @@ func (a *allowances) settle(uploads []*Upload, now time.Time) {
 	for _, u := range uploads {
 		u.account.inFlight--
 		if u.verdict.Refusal != nil || u.verdict.Retried {
-			u.account.charge(len(u.content)+commandOverheadBytes, now)
+			u.account.charge(u.contentBytes+commandOverheadBytes, now)
 		}
 	}
 }

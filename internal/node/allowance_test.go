@@ -27,7 +27,7 @@ func withRoomForOne(t *testing.T) *exchange.State {
 
 func laterUploads(count, bytes int) (uploads []*Upload) {
 	for i := range count {
-		uploads = append(uploads, &Upload{record: exchange.Upload{Revision: uint64(i + 2), Generation: 1}, content: make([]byte, bytes)})
+		uploads = append(uploads, &Upload{record: exchange.Upload{Revision: uint64(i + 2), Generation: 1}, contentBytes: bytes})
 	}
 	return uploads
 }

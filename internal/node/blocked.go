@@ -39,8 +39,8 @@ func (b *batch) save(ctx context.Context, members *ledger.Membership, items []pa
 func (b *batch) detach(uploads []*Upload) {
 	var copied []*Upload
 	for _, u := range uploads {
-		if size := len(u.content); b.group.reserve(size) {
-			c := &Upload{record: u.record, content: slices.Clone(u.content), sink: detachedSink{b.group, size}}
+		if size := len(u.stored); b.group.reserve(size) {
+			c := &Upload{record: u.record, stored: slices.Clone(u.stored), contentBytes: u.contentBytes, sink: detachedSink{b.group, size}}
 			c.record.Positives = slices.Clone(u.record.Positives) // it points into the content
 			copied = append(copied, c)
 		}

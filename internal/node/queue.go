@@ -21,12 +21,14 @@ const (
 
 // Upload is one upload on its way through the node.
 type Upload struct {
-	record  exchange.Upload
-	content wire.Content
-	cohort  payload.Cohort
-	account *account // of its site, once it is in flight
-	sink    Sink
-	verdict exchange.Verdict
+	record exchange.Upload
+	// stored is the form of the content that disks and peers get. Limits count contentBytes, so they do not depend on how well it packs.
+	stored       []byte
+	contentBytes int
+	cohort       payload.Cohort
+	account      *account // of its site, once it is in flight
+	sink         Sink
+	verdict      exchange.Verdict
 }
 
 // Sink hears what becomes of one upload.
@@ -36,18 +38,19 @@ type Sink interface {
 	Answered(version uint64, refusal *wire.Refusal)
 }
 
-// Init prepares a site's frame for Submit. It returns the upload's digest.
+// Init prepares a site's frame for Submit, and packs its content in place. It returns the upload's digest.
 func (u *Upload) Init(site exchange.Principal, classes int, f wire.Frame, sink Sink) wire.Digest {
-	*u = Upload{content: f.Content, sink: sink, record: exchange.Upload{
+	*u = Upload{contentBytes: len(f.Content), sink: sink, record: exchange.Upload{
 		Exchange: site.Exchange, Site: site.ID, Serial: site.Serial, Shard: f.Shard, Revision: f.Revision,
 		Generation: f.Content.Generation(), Digest: f.Content.Digest(), Positives: f.Content.Positives(classes),
 	}}
+	u.stored = payload.Pack(f.Content, classes)
 	return u.record.Digest
 }
 
 // DropContent lets go of the content of an upload that has been answered, so that keeping the upload does not keep that.
 func (u *Upload) DropContent() {
-	u.content = nil
+	u.stored = nil
 	u.record.Positives = nil
 }
 
@@ -111,7 +114,7 @@ func (n *Node) gather(ctx context.Context) {
 func batchSize(uploads []*Upload) int {
 	count := 0
 	for bytes := 0; count < len(uploads) && bytes < maxBatchBytes; count++ {
-		bytes += len(uploads[count].content)
+		bytes += len(uploads[count].stored)
 	}
 	return count
 }

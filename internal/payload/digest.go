@@ -15,8 +15,11 @@ import (
 // the same, at a fraction of the cost. A copy that a peer has pushed is compared before it is acknowledged, since one bad
 // bit on the sender would otherwise spoil every copy. Any other is compared the first time that it is read, by whomever.
 
-// Matches says whether data is the payload that has this digest. It is the only place that knows how the two are related.
-func Matches(d wire.Digest, data []byte) bool { return sha256.Sum256(data) == d }
+// Matches says whether stored is a form of the payload that has this digest. It is the only place that knows how the two are related.
+func Matches(d wire.Digest, stored []byte) (matches bool) {
+	err := Unpack(stored, func(content []byte) { matches = sha256.Sum256(content) == d })
+	return err == nil && matches
+}
 
 // readCopy is readRecord for a copy in the segment g, which it also compares with its digest unless that has been done.
 func (s *Store) readCopy(file io.ReaderAt, g *segment, d wire.Digest, offset uint32, b []byte) error {

@@ -11,24 +11,26 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The files of format 1. All integers are little-endian, and checksums are CRC-32C.
+// The files of format 2. All integers are little-endian, and checksums are CRC-32C.
 //
-// MARK.seg1 is a segment: records, with padding after each group so that no synced page is written again.
+// MARK.seg2 is a segment: records, with padding after each group so that no synced page is written again.
 //
 //	mark u64 | checksum u32, of the rest | size u32 | group u32 | stamp u64 | digest [32] | data [size]
 //
-// MARK.idx1 is the index of a sealed segment. It can be rebuilt from the segment.
+// The data is the payload's stored form, which packed.go describes.
+//
+// MARK.idx2 is the index of a sealed segment. It can be rebuilt from the segment.
 //
 //	for each record: offset u32 | size u32 | group u32 | stamp u64 | digest [32]
 //	then:            mark u64 | checksum u32, of the whole file before it
 //
-// MARK.spare1 is a dead segment that waits to be written over.
+// MARK.spare2 is a dead segment that waits to be written over.
 //
 // The mark is random and never leaves the node. So the next record can be found after any damage, and neither
 // a payload's data nor what a file held in an earlier life can pass for a record. The format's number is in
 // the names, where no flipped bit in a file can change it.
 const (
-	format = "1"
+	format = "2"
 
 	segmentKind = "seg"
 	indexKind   = "idx"

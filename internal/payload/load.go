@@ -1,10 +1,13 @@
 package payload
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/logitx/internal/integrity"
@@ -48,6 +51,23 @@ func (s *Store) load() error {
 		return err
 	}
 	return s.failed()
+}
+
+// CheckFormat refuses a store of another format, as Open does, but only reads. A directory that does not exist passes.
+func CheckFormat(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return integrity.Unreadable(err)
+	}
+	for _, name := range names {
+		if _, _, err := parseName(name); err != nil {
+			return fmt.Errorf("opening the payloads in %s: %w", dir, err)
+		}
+	}
+	return nil
 }
 
 // makeDir creates the directory so that it survives a crash, with any parents that it needs.

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,11 +20,18 @@ var (
 	errMoved = errors.New("the payload is no longer there")
 )
 
-// View calls use with a payload's bytes, which match the digest and are valid only during the call.
+// View calls use with a payload's content, which matches the digest and is valid only during the call.
 //
 // It fails with ErrMissing if the payload is absent or turns out to be damaged, and with ErrUnreadable if the disk
 // returned an error. Only the first says that this node lacks the payload.
-func (s *Store) View(d wire.Digest, use func(data []byte)) error {
+func (s *Store) View(d wire.Digest, use func(content []byte)) error {
+	var unpacking error // only bad memory can give one, since the copy has matched its digest
+	err := s.ViewStored(d, func(stored []byte) { unpacking = Unpack(stored, use) })
+	return cmp.Or(err, unpacking)
+}
+
+// ViewStored is View, but gives the stored form.
+func (s *Store) ViewStored(d wire.Digest, use func(stored []byte)) error {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	for {

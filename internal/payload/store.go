@@ -47,12 +47,13 @@ var (
 
 // Item is one payload.
 type Item struct {
-	// Digest is the SHA-256 of Data. The store checks that before the copy is first used.
+	// Digest is the SHA-256 of the content. The store checks that before the copy is first used.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
 	Group  uint32
 	Cohort Cohort
-	Data   []byte
+	// Data is the content, or what Pack has made of it.
+	Data []byte
 }
 
 // Options may all be left out.

@@ -136,9 +136,9 @@ func TestItemsOfAnySizeSurviveACrash(t *testing.T) {
 func TestAnUnknownFormatIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	must(t, openStill(t, fs).Close())
-	_, err := fs.Create(testDir+"/0123456789abcdef.seg2", "")
+	_, err := fs.Create(testDir+"/0123456789abcdef.seg3", "")
 	must(t, err)
-	if _, err := Open(fs, testDir, testOptions()); err == nil || !strings.Contains(err.Error(), "has format 2") {
+	if _, err := Open(fs, testDir, testOptions()); err == nil || !strings.Contains(err.Error(), "has format 3") {
 		t.Fatal(err)
 	}
 }

@@ -32,8 +32,7 @@ func (s *Store) ViewEarly(d wire.Digest, use func(data []byte)) error {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	if s.readUnsynced(d, buffer) && Matches(d, (*buffer)[headerBytes:]) {
-		use((*buffer)[headerBytes:])
-		return nil
+		return Unpack((*buffer)[headerBytes:], use)
 	}
 	// A commit enters its payloads in the table before they stop being unsynced, so this finds one that was just synced.
 	return s.View(d, use)

@@ -17,8 +17,16 @@ import (
 
 // A node's state has no format until it is first flushed, so only the log can say which rules its entries were for.
 func TestADirectoryWithAnEarlierLogIsRefusedUntouched(t *testing.T) {
+	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log1")
+}
+
+func TestADirectoryWithEarlierPayloadsIsRefusedUntouched(t *testing.T) {
+	requireRefusedUntouched(t, PayloadDir, "31b7e9075756de7b.seg1")
+}
+
+func requireRefusedUntouched(t *testing.T, store, file string) {
 	dir := t.TempDir()
-	segment := filepath.Join(dir, LedgerDir, "0000000000000000-31b7e9075756de7b.log1")
+	segment := filepath.Join(dir, store, file)
 	if err := os.Mkdir(filepath.Dir(segment), 0o700); err != nil {
 		t.Fatal(err)
 	}

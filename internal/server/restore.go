@@ -70,7 +70,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 	if err != nil {
 		return err
 	}
-	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts, founders.HeldBy(cfg.Name)); err != nil {
+	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts, founders.HeldBy(cfg.Name), s.Exchanges); err != nil {
 		return err
 	}
 	if parts.Checksum != cfg.Restore.Backup {
@@ -87,8 +87,13 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 }
 
 // stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
-func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Slices) (err error) {
+func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Slices, exchanges []*exchange.Exchange) (err error) {
 	const batchBytes = 8 << 20
+	// A backup does not say which exchange a payload is of. A wrong shape of the right length would only pack worse.
+	classesByLength := map[int]int{}
+	for _, e := range exchanges {
+		classesByLength[e.Shape().ContentBytes()] = e.Shape().Classes
+	}
 	payloads, err := payload.Open(env.FS, dir, payload.Options{Log: env.Log})
 	if err != nil {
 		return err
@@ -109,7 +114,11 @@ func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Slic
 		if !held.Has(shard) {
 			continue
 		}
-		batch = append(batch, payload.Item{Digest: content.Digest(), Group: shard, Data: content})
+		item := payload.Item{Digest: content.Digest(), Group: shard, Data: content}
+		if classes, known := classesByLength[len(content)]; known {
+			item.Data = payload.Pack(content, classes)
+		}
+		batch = append(batch, item)
 		if bytes += len(content); bytes >= batchBytes {
 			if err := payloads.Put(batch, 0); err != nil {
 				return err

@@ -106,6 +106,9 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 		if err := ledger.CheckFormat(env.FS, dir); err != nil {
 			return err
 		}
+		if err := payload.CheckFormat(env.FS, env.FS.PathJoin(cfg.DataDir, PayloadDir)); err != nil {
+			return err
+		}
 		return ledger.CheckNotOutvoted(env.FS, dir)
 	})
 	if outvoted, ok := errors.AsType[*ledger.Outvoted](err); ok {

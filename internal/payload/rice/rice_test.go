@@ -120,7 +120,7 @@ func TestReadingQuotientsAgreesWithItsPortableTwinOnAnyBytes(t *testing.T) {
 	for range 20_000 {
 		count := groupValues * (1 + random.IntN(40))
 		packed := make([]byte, random.IntN(400))
-		for range random.IntN(1 << random.IntN(13)) * min(len(packed), 1) {
+		for range random.IntN(1<<random.IntN(13)) * min(len(packed), 1) {
 			packed[random.IntN(len(packed))] |= 1 << random.IntN(8)
 		}
 		got := make([]byte, count+Slack-groupValues)
