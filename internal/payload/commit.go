@@ -72,10 +72,11 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 	for _, c := range taken {
 		offset := uint32(g.end)
 		s.queue.move(c, whereabouts{handedOver: true})
-		earlier := len(records)
-		records = finishRecords(records, c.data, g.mark, offset)
-		kept := c.checkBeforeWrite(records[earlier:])
-		records = records[:earlier+len(kept)]
+		for _, r := range c.records {
+			le.PutUint64(c.data[r.offset:], g.mark)
+			r.offset += offset
+			records = append(records, r)
+		}
 		n, err := g.writer.Write(append(c.data, make([]byte, -len(c.data)&(pageBytes-1))...))
 		g.end += int64(n)
 		s.writtenBytes.Add(int64(n))

@@ -129,13 +129,17 @@ func TestTheScrubSavesAFileRemovedUnderIt(t *testing.T) {
 
 func FuzzScanRecords(f *testing.F) {
 	item := newItem(5)
-	b := appendRecord(appendRecord(nil, &item, 1), &item, 2)
-	finishRecords(nil, b, 7, 0)
-	f.Add(b)
+	recordOf := func(item Item, stamp uint64) []byte {
+		d := describeItem(&item, stamp)
+		b := d.appendRecord(nil)
+		le.PutUint64(b, 7)
+		return b
+	}
+	f.Add(append(recordOf(item, 1), recordOf(item, 2)...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, r := range scanRecords(b, 7) {
-			again := appendRecord(nil, &Item{Digest: r.digest, Group: r.group, Data: b[r.offset:][headerBytes:r.bytes()]}, r.stamp)
-			if finishRecords(nil, again, 7, 0); !bytes.HasPrefix(b[r.offset:], again) {
+			again := recordOf(Item{Digest: r.digest, Group: r.group, Data: b[r.offset:][headerBytes:r.bytes()]}, r.stamp)
+			if !bytes.HasPrefix(b[r.offset:], again) {
 				t.Fatalf("%+v is not what the bytes say", r)
 			}
 		}

@@ -3,7 +3,6 @@ package payload
 import (
 	"crypto/sha256"
 	"io"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -40,27 +39,13 @@ func (s *Store) readCopy(file io.ReaderAt, g *segment, d wire.Digest, offset uin
 	return nil
 }
 
-// awaitedCheck is a record that must be compared with its digest before its call is told that it is stored.
-type awaitedCheck struct {
-	// record counts from the first of its chunk.
-	record int
-	call   *call
-}
-
-// checkBeforeWrite compares those of a chunk's records that await it with their digests, and deletes those
-// that differ, in place. The checksums have been made already, so a bit that flips later does not go unnoticed either.
-func (c *chunk) checkBeforeWrite(records []record) []record {
-	var wrong []uint32
-	for _, check := range c.awaitedChecks {
-		r := &records[check.record]
-		b := c.data[r.offset-records[0].offset:][:r.bytes()]
-		r.matchesDigest = Matches(r.digest, b[headerBytes:])
-		if !r.matchesDigest {
-			// Neither the index nor a scan of the file may find this record, since it could displace a good copy.
-			b[markBytes] ^= 1
-			wrong = append(wrong, r.offset)
-			check.call.failure.Store(&ErrWrongContent)
-		}
+// describe makes the records of items, checksums included, in the caller's goroutine and under no lock, so that the disk
+// never waits for it. With compare, it then hashes each item. In that order, a bit that flips at any moment is noticed.
+func describe(items []Item, stamp func(i int) uint64, compare bool) []described {
+	all := make([]described, len(items))
+	for i := range items {
+		all[i] = describeItem(&items[i], stamp(i))
+		all[i].matchesDigest = compare && Matches(items[i].Digest, items[i].Data)
 	}
-	return slices.DeleteFunc(records, func(r record) bool { return slices.Contains(wrong, r.offset) })
+	return all
 }

@@ -85,22 +85,25 @@ func parseDescription(b []byte, offset uint32) record {
 	return record{offset: offset, size: le.Uint32(b), group: le.Uint32(b[4:]), stamp: le.Uint64(b[8:]), digest: wire.Digest(b[16:descriptionBytes])}
 }
 
-// appendRecord leaves the mark and the checksum to finishRecords.
-func appendRecord(dst []byte, item *Item, stamp uint64) []byte {
-	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
-	dst = append(dst, make([]byte, markBytes+checksumBytes)...)
-	return append(r.appendDescription(dst), item.Data...)
+// described is the record of an item that is yet to be written. It has no offset.
+type described struct {
+	record
+	checksum uint32
+	item     *Item
 }
 
-// finishRecords readies b for the given offset of a segment, and appends its records to records.
-func finishRecords(records []record, b []byte, mark uint64, offset uint32) []record {
-	for len(b) > 0 {
-		r := parseDescription(b[markBytes+checksumBytes:], offset)
-		le.PutUint64(b, mark)
-		le.PutUint32(b[markBytes:], crc32.Checksum(b[markBytes+checksumBytes:r.bytes()], castagnoli))
-		records, b, offset = append(records, r), b[r.bytes():], offset+uint32(r.bytes())
-	}
-	return records
+func describeItem(item *Item, stamp uint64) described {
+	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
+	var description [descriptionBytes]byte
+	checksum := crc32.Checksum(r.appendDescription(description[:0]), castagnoli)
+	return described{record: r, checksum: crc32.Update(checksum, castagnoli, item.Data), item: item}
+}
+
+// appendRecord leaves room for the mark, which is known only once the record has a segment.
+func (d *described) appendRecord(dst []byte) []byte {
+	dst = append(dst, make([]byte, markBytes)...)
+	dst = le.AppendUint32(dst, d.checksum)
+	return append(d.appendDescription(dst), d.item.Data...)
 }
 
 // parseRecord checks the record that b starts with, but for its mark.

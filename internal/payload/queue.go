@@ -32,10 +32,9 @@ type chunk struct {
 	lane  lane
 	data  []byte
 	calls []*call
-	// digests are those of the records in data.
-	digests       []wire.Digest
-	awaitedChecks []awaitedCheck
-	whereabouts   whereabouts
+	// records are those in data, with their offsets there.
+	records     []record
+	whereabouts whereabouts
 }
 
 var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chunkBytes)} }}
@@ -78,7 +77,7 @@ func (s *Store) Append(ctx context.Context, items []Item, stamp uint64, done fun
 	return s.enqueue(items, func(int) uint64 { return stamp }, forUpload, done, s.waitForRoom(ctx))
 }
 
-// AppendChecked is Append for items whose digests another node has made. If one does not match, the outcome is ErrWrongContent.
+// AppendChecked is Append for items whose digests another node has made. If one does not match, the error or the outcome is ErrWrongContent.
 func (s *Store) AppendChecked(ctx context.Context, items []Item, stamp uint64, done func(error)) error {
 	return s.enqueue(items, func(int) uint64 { return stamp }, forPushedUpload, done, s.waitForRoom(ctx))
 }
@@ -124,7 +123,28 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, why purpose, don
 	if err := s.failed(); err != nil {
 		return err
 	}
+	records := describe(items, stamp, why == forPushedUpload)
+	this := &call{done: done}
+	if why == forPushedUpload {
+		// A wrong copy is not written at all, since it could displace a good one.
+		records = slices.DeleteFunc(records, func(d described) bool { return !d.matchesDigest })
+		if len(records) == 0 {
+			return ErrWrongContent
+		}
+		if len(records) < len(items) {
+			this.failure.Store(&ErrWrongContent)
+		}
+	}
+	return s.enqueueRecords(records, this, why, takeRoom)
+}
+
+func (s *Store) enqueueRecords(records []described, this *call, why purpose, takeRoom func(int64) error) error {
+	size := 0
+	for i := range records {
+		size += records[i].bytes()
+	}
 	roomBytes := int64(min(size, backlogBytes))
+	this.roomBytes = roomBytes
 	if err := takeRoom(roomBytes); err != nil {
 		return err
 	}
@@ -141,16 +161,13 @@ func (s *Store) enqueue(items []Item, stamp func(i int) uint64, why purpose, don
 	}
 	s.space.promisedBytes.Add(int64(size))
 	q.lanes.review(time.Now())
-	this := &call{done: done, roomBytes: roomBytes}
-	for i := range items {
-		c := q.tail(q.lanes.of(&items[i]), headerBytes+len(items[i].Data))
-		start := len(c.data)
-		c.data = appendRecord(c.data, &items[i], stamp(i))
-		if why == forPushedUpload {
-			c.awaitedChecks = append(c.awaitedChecks, awaitedCheck{record: len(c.digests), call: this})
-		}
-		c.digests = append(c.digests, items[i].Digest)
-		q.unsynced[items[i].Digest] = unsynced{c, uint32(start), uint32(len(c.data) - start)}
+	for i := range records {
+		r := &records[i]
+		c := q.tail(q.lanes.of(r.item), r.bytes())
+		r.offset = uint32(len(c.data))
+		c.data = r.appendRecord(c.data)
+		c.records = append(c.records, r.record)
+		q.unsynced[r.digest] = unsynced{c, r.offset, uint32(r.bytes())}
 		if n := len(c.calls); n == 0 || c.calls[n-1] != this {
 			c.calls = append(c.calls, this)
 			this.chunks.Add(1)
@@ -238,8 +255,7 @@ func (s *Store) finish(taken []*chunk, err error) {
 		}
 		if cap(c.data) == chunkBytes {
 			clear(c.calls)
-			clear(c.awaitedChecks)
-			*c = chunk{data: c.data[:0], calls: c.calls[:0], digests: c.digests[:0], awaitedChecks: c.awaitedChecks[:0]}
+			*c = chunk{data: c.data[:0], calls: c.calls[:0], records: c.records[:0]}
 			chunks.Put(c)
 		}
 	}

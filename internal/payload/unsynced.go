@@ -72,7 +72,7 @@ func (q *queue) move(c *chunk, to whereabouts) {
 func (q *queue) forgetUnsynced(c *chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, d := range c.digests {
-		delete(q.unsynced, d)
+	for i := range c.records {
+		delete(q.unsynced, c.records[i].digest)
 	}
 }
