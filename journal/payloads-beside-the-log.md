@@ -135,5 +135,8 @@ An independent check flipped one bit before a write. That node then served other
 | pushed copies before they are acknowledged, and all others at their first read (chosen) | two on the way to the receipt, side by side, and one more if the receiving node reads it | the receiving node's own copy may be wrong until it is read, like any one bad disk |
 
 We built the third first, because under heavy load most uploads are replaced before every node has read them. But it let one fault on one node lose an upload that had a receipt,
-which the first promise forbids. A pushed copy is now hashed in the commit, after its checksum has been made, so no moment is left uncovered and that copy is not hashed again.
-A peer that refuses the same push twice shows that the sender's bytes are wrong, and the save then fails at once instead of holding its batch until the timeout.
+which the first promise forbids. A pushed copy is now hashed as it is queued, after its checksum has been made, so no moment is left uncovered and that copy is not hashed again.
+At first that happened inside the commit, where the disk waited for it. Now the goroutine that reads the push does it, while earlier commits are being written.
+
+When a peer refuses a push, the sender hashes its own bytes. If they are wrong, the save fails at once instead of holding its batch until the timeout. Otherwise that peer merely does not count.
+We first took two refusals by one peer as proof against the sender, and an independent check showed that one peer with bad memory could then fail a save that a sound majority would have finished.

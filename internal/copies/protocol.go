@@ -82,7 +82,7 @@ type push struct {
 	data    []byte
 	born    time.Time
 	users   atomic.Int32
-	settled atomic.Bool // its Save has returned
+	settled atomic.Bool // its Save has no more use for it
 }
 
 // pushes has a pool for each power of two of capacity.

@@ -70,8 +70,6 @@ type holder struct {
 	retryAt time.Time // zero while it is being tried, or once it has counted
 	// full and unsound are why its last answer did not count, if it gave one.
 	full, unsound bool
-	// gotWrongContent is set once it has found that an item does not match its digest.
-	gotWrongContent bool
 }
 
 // parcel is the items in some slices. Members that hold the same ones share it.
@@ -79,6 +77,19 @@ type parcel struct {
 	slices ledger.Slices
 	items  []payload.Item
 	push   *push // nil until a peer needs it
+}
+
+// dropPush lets the links drop the encoded push once it is stale. Another try encodes it again.
+func (p *parcel) dropPush() {
+	if p.push != nil {
+		p.push.settled.Store(true)
+		p.push.release()
+		p.push = nil
+	}
+}
+
+func (p *parcel) matchesDigests() bool {
+	return !slices.ContainsFunc(p.items, func(item payload.Item) bool { return !payload.Matches(item.Digest, item.Data) })
 }
 
 // deal finds the holders of the items.
@@ -123,10 +134,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 	s.deal(m, items)
 	defer func() {
 		for _, p := range s.parcels {
-			if p.push != nil {
-				p.push.settled.Store(true)
-				p.push.release()
-			}
+			p.dropPush()
 		}
 	}()
 	for i := range s.holders {
@@ -151,11 +159,11 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 					return replicas, nil
 				}
 			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
-			case r.outcome == wrongContent && holder.gotWrongContent: // twice, so the bit has flipped here, and not there
+			case r.outcome == wrongContent && !holder.matchesDigests():
 				return nil, fmt.Errorf("saving payloads at %s: %w", holder.Name, payload.ErrWrongContent)
-			case r.outcome == wrongContent:
-				holder.gotWrongContent = true
-				fallthrough
+			case r.outcome == wrongContent: // the bit has flipped at that holder, or in the encoded push
+				holder.dropPush()
+				holder.retryAt = time.Now().Add(retryRefused)
 			case r.outcome == lost:
 				holder.retryAt = time.Now().Add(retryLost)
 				timer.Reset(s.untilRetry())
