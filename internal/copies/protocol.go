@@ -17,7 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The services. Integers are little-endian; a format's number is in its service's name.
+// The services. Integers are little-endian; a format's number is in its service's name. Data is a payload's stored form.
 //
 // On pushService the caller streams pushes, and is answered in any order:
 //
@@ -39,8 +39,8 @@ import (
 //	second: askAgain u8
 //	reply:  0 u8 | for each digest: lacksIt u8, or 0
 const (
-	pushService    = "payloads/push/2"
-	fetchService   = "payloads/fetch/2"
+	pushService    = "payloads/push/3"
+	fetchService   = "payloads/fetch/3"
 	pinService     = "payloads/pin/1"
 	inquiryService = "payloads/inquiry/1"
 
@@ -82,7 +82,7 @@ type push struct {
 	data    []byte
 	born    time.Time
 	users   atomic.Int32
-	settled atomic.Bool // its Save has returned
+	settled atomic.Bool // its Save has no more use for it
 }
 
 // pushes has a pool for each power of two of capacity.

@@ -68,7 +68,7 @@ func (c *crowd) upload(sites []exchange.Principal, revision uint64, value byte) 
 		for _, site := range some {
 			for shard := range c.shards {
 				u := new(node.Upload)
-				u.Init(site, c.shape.Classes, wire.Frame{Shard: shard, Revision: revision, Content: content}, answers)
+				u.Init(site, c.shape.Classes, wire.Frame{Shard: shard, Revision: revision, Content: bytes.Clone(content)}, answers)
 				c.Submit(u)
 			}
 		}

@@ -32,8 +32,7 @@ func (s *Store) ViewEarly(d wire.Digest, use func(data []byte)) error {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	if s.readUnsynced(d, buffer) && Matches(d, (*buffer)[headerBytes:]) {
-		use((*buffer)[headerBytes:])
-		return nil
+		return Unpack((*buffer)[headerBytes:], use)
 	}
 	// A commit enters its payloads in the table before they stop being unsynced, so this finds one that was just synced.
 	return s.View(d, use)
@@ -73,7 +72,7 @@ func (q *queue) move(c *chunk, to whereabouts) {
 func (q *queue) forgetUnsynced(c *chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, d := range c.digests {
-		delete(q.unsynced, d)
+	for i := range c.records {
+		delete(q.unsynced, c.records[i].digest)
 	}
 }
