@@ -184,16 +184,25 @@ paths:
       operationId: changeExchange
       tags: [administration]
       x-roles: [admin]
-      summary: Change the quota of the exchange's sites
+      summary: Change the exchange's settings; those that are left out stay as they are
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [site_quota_bytes]
+              minProperties: 1
               properties:
                 site_quota_bytes: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: The quota of each site that has none of its own.}
+                archives: {type: string, maxLength: 2000, description: "The http or https URL of the folder that has the archives of the items, or empty for none."}
+                forbid_fixed_models: {type: boolean, description: Refuse the uploads of models that were declared fixed.}
+                validation_manifest:
+                  type: object
+                  description: Pins the list of the items of the present validation set.
+                  required: [set, digest]
+                  properties:
+                    set: {$ref: "#/components/schemas/Name"}
+                    digest: {$ref: "#/components/schemas/Digest"}
             example: {site_quota_bytes: 5000000000}
       responses:
         "200": {$ref: "#/components/responses/Exchange"}
@@ -398,6 +407,7 @@ paths:
           example: [0, 1]
           schema: {type: array, minItems: 1, maxItems: 128, items: {$ref: "#/components/schemas/Uint32"}}
         - {name: labels, in: query, schema: {type: string, enum: [exact, compact, none], default: exact}}
+        - {name: step, in: query, description: "Only with `labels=compact`: the step between logits, 0.125 if it is left out.", schema: {type: string, enum: ["0.125", "0.25", "0.5", "1"]}}
       responses:
         "200":
           description: See "Versions" in docs/api.md.
@@ -980,7 +990,7 @@ components:
           enum: [stale, superseded, conflict, withdrawn, too_old, future_generation, not_received, wrong_shape, wrong_validation_set,
                  unknown_shard, malformed, too_large, unknown_format, bad_checksum, cut_stream, unknown_exchange,
                  no_version, not_found, exists, unsafe, bad_token, forbidden, overloaded, no_quorum, catching_up,
-                 over_quota, disk_full, unavailable]
+                 over_quota, disk_full, unavailable, fixed_model]
         final: {type: boolean, description: Sending the same thing again is pointless.}
         detail: {type: string}
         next: {type: string, description: What to do about it.}
@@ -1266,6 +1276,9 @@ components:
             validation_items: {type: integer, minimum: 0, description: 0 if there is no validation set.}
             validation_set: {allOf: [$ref: "#/components/schemas/Name"], description: "The name of the validation set, if there is one."}
             manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the reference set, if the exchange is pinned to one."}
+            validation_manifest: {allOf: [$ref: "#/components/schemas/Digest"], description: "Of the list of the validation set's items, if one is pinned."}
+            archives: {type: string, description: "The URL of the folder that has the archives of the items, if there is one."}
+            forbid_fixed_models: {type: boolean, description: Absent if fixed models are allowed.}
 
     Enrolments:
       type: object
@@ -1300,6 +1313,7 @@ components:
         positives_cap: {$ref: "#/components/schemas/PositivesCap"}
         highest_revision: {$ref: "#/components/schemas/Count"}
         model_generation: {allOf: [$ref: "#/components/schemas/Uint32"], description: That of the highest revision.}
+        fixed_model: {type: boolean, description: Present if the site declared its newest model to be fixed.}
         receipts: {$ref: "#/components/schemas/Count"}
         used_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: What counts against its quota.}
         archive_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: The part of that which is its rows in the archive.}
@@ -1364,6 +1378,7 @@ components:
               id: {allOf: [$ref: "#/components/schemas/Count"], description: Drawn at random when the model was made.}
               revision: {$ref: "#/components/schemas/Revision"}
               generation: {type: integer, format: int64, minimum: 1, maximum: 4294967295}
+              fixed: {type: boolean, description: "The model does not learn, and its generation is that in which it predicted."}
     Numbering:
       allOf:
         - $ref: "#/components/schemas/Standing"

@@ -29,7 +29,7 @@ func exchangeCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: arguments(1),
 		Short:   "Create an exchange",
-		Long:    "Create an exchange. Of its settings, only the sites' quota and the validation set can be changed later. Repeating the same command is harmless.",
+		Long:    "Create an exchange. Only the validation set, and the settings of \"logitx exchange set\", can be changed later. Repeating the same command is harmless.",
 		Example: "  logitx exchange create xray --classes effusion,nodule,pneumonia --shards 51 --items-per-shard 500",
 	}
 	var x wire.NewExchange
@@ -111,6 +111,40 @@ func exchangeShowCommand() *cobra.Command {
 	})
 }
 
+func exchangeSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "set NAME", Short: "Change an exchange's settings", Args: arguments(1),
+		Long: "Change an exchange's settings.\n\n" + quotaHelp + `
+
+A fixed model, such as a vendor's, does not learn from the consensus. Its site dates it when it predicts, so it never
+becomes stale. "logitx site list" shows which sites have declared one. If they are forbidden, their new uploads are
+refused, and those that were accepted count until they are stale.`,
+		Example: `  logitx exchange set xray --site-quota 5GB
+  logitx exchange set xray --archives https://files.example.org/xray
+  logitx exchange set xray --forbid-fixed-models`,
+	}
+	var change wire.ExchangeChange
+	f := cmd.Flags()
+	f.Var((*sizeFlag)(&change.SiteQuotaBytes), "site-quota", "the quota of every site that has none of its own")
+	archives := f.String("archives", "", "the `URL` at which a web server has the folder that \"logitx manifest pack\" wrote; '' for none")
+	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
+	cmd.MarkFlagsOneRequired("site-quota", "archives", "forbid-fixed-models")
+	asJSON := jsonFlag(cmd)
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if f.Changed("archives") {
+			change.Archives = archives
+		}
+		if f.Changed("forbid-fixed-models") {
+			change.ForbidFixedModels = forbid
+		}
+		changed, err := c.ChangeExchange(ctx, args[0], change)
+		if err != nil {
+			return err
+		}
+		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
+	})
+}
+
 func exchangeLostCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "lost NAME", Short: "List the uploads that are lost, and that their sites have not sent again", Args: arguments(1),
@@ -162,6 +196,15 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 	}
 	if x.Manifest != (wire.Digest{}) {
 		rows = append(rows, []any{"manifest", x.Manifest})
+	}
+	if x.ValidationManifest != (wire.Digest{}) {
+		rows = append(rows, []any{"validation manifest", x.ValidationManifest})
+	}
+	if x.Archives != "" {
+		rows = append(rows, []any{"archives", x.Archives})
+	}
+	if x.ForbidFixedModels {
+		rows = append(rows, []any{"fixed models", "forbidden"})
 	}
 	return printTable(w, "exchange,"+x.Name, rows, func(row []any) []any { return row })
 }

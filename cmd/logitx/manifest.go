@@ -2,21 +2,56 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/manifest"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func manifestCommand() *cobra.Command {
 	return parent("manifest", "Name a reference set's items by their hashes, and pin an exchange to them",
 		manifestBuildCommand(),
+		manifestValidationCommand(),
 		manifestPinCommand(),
+		manifestPackCommand(),
 	)
+}
+
+// itemFlags say which files of a folder are its items.
+type itemFlags struct {
+	match, table, column string
+	with                 []string
+}
+
+func newItemFlags(cmd *cobra.Command) *itemFlags {
+	var items itemFlags
+	f := cmd.Flags()
+	f.StringVar(&items.match, "match", "*", "take only files whose names match this `PATTERN`")
+	f.StringVar(&items.table, "csv", "", "a `FILE` that lists the items' paths from FOLDER, in order")
+	f.StringVar(&items.column, "column", "path", "the `HEADING` of the paths in --csv")
+	f.StringSliceVar(&items.with, "with", nil, "each item also has the files of its name with these `EXTENSIONS`; a WFDB header's signal files need no mention")
+	cmd.MarkFlagsMutuallyExclusive("match", "csv")
+	return &items
+}
+
+func (items *itemFlags) list(root string) ([]string, error) {
+	if items.table == "" {
+		return manifest.ListFolder(root, items.match)
+	}
+	file, err := os.Open(items.table)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return manifest.ListCSV(file, items.column)
 }
 
 func manifestBuildCommand() *cobra.Command {
@@ -25,46 +60,111 @@ func manifestBuildCommand() *cobra.Command {
 		Short: "Hash the items in a folder, and write its manifest",
 		Long: `Hash the items in FOLDER, and write FOLDER/` + manifest.Folder + `, which is handed out with them.
 The items are in the order of their paths, or of the rows of --csv. No cluster is needed.`,
-		Example: `  logitx manifest build reference --items-per-shard 500 --match '*.png'
+		Example: `  logitx manifest build reference --items-per-shard 500 --match '*.png' --validation validation
+  logitx manifest build records --items-per-shard 500 --match '*.hea'
   logitx manifest build reference/images --items-per-shard 500 --csv entries.csv --column 'Image Index'`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
 	itemsPerShard := f.Uint32("items-per-shard", 0, "how many items each shard has")
 	shards := f.Uint32("shards", 0, "take only the items that fill this many shards")
-	match := f.String("match", "*", "take only files whose names match this `PATTERN`")
-	table := f.String("csv", "", "a `FILE` that lists the items' paths from FOLDER, in order")
-	column := f.String("column", "path", "the `HEADING` of the paths in --csv")
+	chosen := newItemFlags(cmd)
+	subfolder := f.String("validation", "", "the items in this `SUBFOLDER` of FOLDER are the validation set, in the order of its labels, and in no shard")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("items-per-shard"))
-	cmd.MarkFlagsMutuallyExclusive("match", "csv")
-	list := func(root string) ([]string, error) {
-		if *table == "" {
-			return manifest.ListFolder(root, *match)
-		}
-		file, err := os.Open(*table)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		return manifest.ListCSV(file, *column)
-	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		items, err := list(args[0])
+		items, err := chosen.list(args[0])
 		if err != nil {
 			return err
+		}
+		var validationItems []string
+		if *subfolder != "" {
+			validationItems, items = manifest.Under(items, *subfolder)
+			if len(validationItems) == 0 {
+				return noItemsIn(args[0], *subfolder)
+			}
 		}
 		if wanted := uint64(*shards) * uint64(*itemsPerShard); wanted > uint64(len(items)) {
 			return fmt.Errorf("%d shards need %d items, and there are %d", *shards, wanted, len(items))
 		} else if wanted > 0 {
 			items = items[:wanted]
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "hashing %d items\n", len(items))
-		built, err := manifest.Build(cmd.Context(), args[0], items, int(*itemsPerShard))
+		fmt.Fprintf(cmd.ErrOrStderr(), "hashing %d items\n", len(items)+len(validationItems))
+		var built manifestReport
+		built.Summary, err = manifest.Build(cmd.Context(), args[0], items, int(*itemsPerShard), chosen.with...)
 		if err != nil {
 			return err
 		}
-		return printManifest(cmd.OutOrStdout(), built, *asJSON)
+		if len(validationItems) > 0 {
+			built.Validation, err = manifest.BuildValidation(args[0], wire.InitialValidationSet, validationItems, chosen.with...)
+			if err != nil {
+				return err
+			}
+		}
+		return built.print(cmd.OutOrStdout(), *asJSON)
+	}
+	return cmd
+}
+
+func noItemsIn(root, subfolder string) error {
+	return fmt.Errorf("no item is in %s; name a subfolder of %s, by its path from there", filepath.Join(root, subfolder), root)
+}
+
+func manifestValidationCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add-validation FOLDER SUBFOLDER --set SET", Args: arguments(2),
+		Short: "List the items of a later validation set in a manifest",
+		Long: `List the items in SUBFOLDER of FOLDER as those of a validation set. Their order, by path or by the rows of --csv,
+must be that of the set's labels. Then run "logitx manifest pack", "logitx exchange replace-validation" and
+"logitx manifest pin", in that order, and the sites' agents fetch and predict the new items by themselves.`,
+		Example: "  logitx manifest add-validation reference spring --set 2027-spring --match '*.png'",
+	}
+	set := requiredFlag(cmd, "set", "the set's `NAME`; the one that an exchange is created with is "+wire.InitialValidationSet)
+	chosen, asJSON := newItemFlags(cmd), jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		summary, err := manifest.Describe(args[0])
+		if err != nil {
+			return err
+		}
+		items, err := chosen.list(args[0])
+		if err != nil {
+			return err
+		}
+		items, _ = manifest.Under(items, args[1])
+		if len(items) == 0 {
+			return noItemsIn(args[0], args[1])
+		}
+		validation, err := manifest.BuildValidation(args[0], *set, items, chosen.with...)
+		if err != nil {
+			return err
+		}
+		return manifestReport{summary, validation}.print(cmd.OutOrStdout(), *asJSON)
+	}
+	return cmd
+}
+
+func manifestPackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "pack FOLDER --out ARCHIVES", Args: arguments(1),
+		Short: "Pack the items into one archive for each shard, for sites to fetch",
+		Long: `Pack the items in FOLDER into one zip file for each shard, and one for each validation set. Put ARCHIVES on any
+static web server and record its URL with "logitx exchange set X --archives URL", or copy it to a USB drive.
+Sites check every file against the manifest, so the server need not be trusted. It is sent no token: anyone who can
+reach it can have the items. A command that was cut short goes on where it stopped.`,
+		Example: "  logitx manifest pack reference --out /srv/www/xray",
+	}
+	out := requiredFlag(cmd, "out", "the `FOLDER` to write")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		packed, err := manifest.Pack(cmd.Context(), args[0], *out)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), packed)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has %d archives, of %s in all\n", *out, packed.Archives, formatBytes(packed.Bytes))
+		return err
 	}
 	return cmd
 }
@@ -74,6 +174,7 @@ func manifestPinCommand() *cobra.Command {
 		Use: "pin FOLDER --exchange X", Args: arguments(1),
 		Short: "Pin an exchange to the manifest in a folder",
 		Long: `Pin an exchange to the manifest in FOLDER, for good. Repeating the same command is harmless.
+If the manifest lists the items of the exchange's present validation set, that list is pinned too.
 The cluster keeps only the manifest's digest, so back up the folder.`,
 	}
 	name, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
@@ -90,17 +191,53 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 			return fmt.Errorf("the manifest has %d shards of %d items, and exchange %s has %d of %d",
 				m.Shards, m.ItemsPerShard, x.Name, x.Shards, x.ItemsPerShard)
 		}
+		validation, err := describeValidationItems(cmd, args[0], x)
+		if err != nil {
+			return err
+		}
 		if err := c.Pin(ctx, x.Name, m.Digest); err != nil {
 			return err
 		}
-		return printManifest(cmd.OutOrStdout(), m, *asJSON)
+		if validation.Items > 0 {
+			pin := wire.ValidationManifest{Set: validation.Set, Digest: validation.Digest}
+			if _, err := c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{ValidationManifest: &pin}); err != nil {
+				return err
+			}
+		}
+		return manifestReport{m, validation}.print(cmd.OutOrStdout(), *asJSON)
 	})
 }
 
-func printManifest(w io.Writer, m manifest.Summary, asJSON bool) error {
+// describeValidationItems is empty if the manifest does not list the items of the exchange's validation set.
+func describeValidationItems(cmd *cobra.Command, root string, x wire.Exchange) (manifest.Validation, error) {
+	if x.ValidationSet == "" {
+		return manifest.Validation{}, nil
+	}
+	v, err := manifest.DescribeValidation(root, x.ValidationSet)
+	if errors.Is(err, fs.ErrNotExist) {
+		cmd.PrintErrf("logitx: warning: the manifest does not list the items of the validation set %s, so no site agent's model can be scored; see \"logitx manifest add-validation\"\n", x.ValidationSet)
+		return manifest.Validation{}, nil
+	}
+	if err == nil && v.Items != int(x.ValidationItems) {
+		err = fmt.Errorf("the manifest lists %d items of the validation set %s, and exchange %s has labels for %d", v.Items, v.Set, x.Name, x.ValidationItems)
+	}
+	return v, err
+}
+
+// manifestReport is what the commands print.
+type manifestReport struct {
+	manifest.Summary
+	Validation manifest.Validation `json:"validation,omitzero"`
+}
+
+func (m manifestReport) print(w io.Writer, asJSON bool) error {
 	if asJSON {
 		return printJSON(w, m)
 	}
-	_, err := fmt.Fprintf(w, "manifest %s: %d shards of %d items\n", m.Digest, m.Shards, m.ItemsPerShard)
+	text := fmt.Sprintf("manifest %s: %d shards of %d items", m.Digest, m.Shards, m.ItemsPerShard)
+	if m.Validation.Items > 0 {
+		text += fmt.Sprintf(", and %d items of the validation set %s", m.Validation.Items, m.Validation.Set)
+	}
+	_, err := fmt.Fprintln(w, text)
 	return err
 }

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -54,24 +52,5 @@ func siteQuotaCommand() *cobra.Command {
 			return amendment, "has the exchange's quota"
 		}
 		return amendment, fmt.Sprint("has a quota of ", &size)
-	})
-}
-
-func exchangeSetCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "set NAME --site-quota SIZE", Short: "Change an exchange's settings", Args: arguments(1),
-		Long:    "Change an exchange's settings.\n\n" + quotaHelp,
-		Example: "  logitx exchange set xray --site-quota 5GB",
-	}
-	var change wire.ExchangeChange
-	cmd.Flags().Var((*sizeFlag)(&change.SiteQuotaBytes), "site-quota", "the quota of every site that has none of its own")
-	cobra.CheckErr(cmd.MarkFlagRequired("site-quota"))
-	asJSON := jsonFlag(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		changed, err := c.ChangeExchange(ctx, args[0], change)
-		if err != nil {
-			return err
-		}
-		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
 	})
 }

@@ -49,8 +49,12 @@ func siteListCommand() *cobra.Command {
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
 			}
+			state := standing(s.Revoked, s.Withdrawn)
+			if s.FixedModel {
+				state += ", fixed model"
+			}
 			return []any{
-				s.Name, s.Kind, cmp.Or(s.Region, "-"), standing(s.Revoked, s.Withdrawn), s.HighestRevision, s.ModelGeneration, s.Receipts, last,
+				s.Name, s.Kind, cmp.Or(s.Region, "-"), state, s.HighestRevision, s.ModelGeneration, s.Receipts, last,
 				s.PositivesCap, formatBytes(int64(s.UsedBytes)), formatBytes(int64(s.QuotaBytes)),
 			}
 		})

@@ -35,6 +35,10 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err != nil {
 		return err
 	}
+	stride, err := wire.ParseStep(params.Get("step"), form)
+	if err != nil {
+		return err
+	}
 	var queries []node.Query
 	for field := range strings.SplitSeq(params.Get("shards"), ",") {
 		shard, err := strconv.ParseUint(field, 10, 32)
@@ -66,7 +70,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	}
 	var parts [][]byte
 	err = a.reads.Do(r.Context(), holderOf(c), func(*admit.Turn) (err error) {
-		parts, err = a.labelsParts(r.Context(), barrier, c, queries)
+		parts, err = a.labelsParts(r.Context(), barrier, c, queries, stride)
 		return err
 	})
 	if err != nil {
@@ -76,7 +80,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 }
 
 // labelsParts reads the parts of an answer, several at once.
-func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Caller, queries []node.Query) (parts [][]byte, err error) {
+func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Caller, queries []node.Query, stride int) (parts [][]byte, err error) {
 	parts = make([][]byte, len(queries))
 	// The reads of large shards may together need more than the token's share of memory, which would refuse this request
 	// every time. So those that find no room are put off until the others have ended, and then made one at a time.
@@ -85,7 +89,7 @@ func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Call
 	reads.SetLimit(labelsAtOnce)
 	for i, q := range queries {
 		reads.Go(func() (err error) {
-			parts[i], err = a.labelsPart(failed, barrier, c, q, func(memory *admit.Reservation, bytes int) error {
+			parts[i], err = a.labelsPart(failed, barrier, c, q, stride, func(memory *admit.Reservation, bytes int) error {
 				if memory.Resize(bytes) != nil {
 					return errPutOff
 				}
@@ -105,7 +109,7 @@ func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Call
 		if !putOff[i] {
 			continue
 		}
-		parts[i], err = a.labelsPart(ctx, barrier, c, q, func(memory *admit.Reservation, bytes int) error {
+		parts[i], err = a.labelsPart(ctx, barrier, c, q, stride, func(memory *admit.Reservation, bytes int) error {
 			return a.resize(memory, c, bytes)
 		})
 		if err != nil {
@@ -119,17 +123,18 @@ func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Call
 var errPutOff = wire.Refuse(wire.Overloaded, "the read must wait for the others of its request")
 
 // labelsPart reads one shard's part of the answer, which is empty if the shard has no version.
-func (a *API) labelsPart(ctx context.Context, barrier node.Barrier, c node.Caller, q node.Query, resize func(*admit.Reservation, int) error) (part []byte, err error) {
+func (a *API) labelsPart(ctx context.Context, barrier node.Barrier, c node.Caller, q node.Query, stride int, resize func(*admit.Reservation, int) error) (part []byte, err error) {
 	if ctx.Err() != nil {
 		return nil, wire.Refuse(wire.Unavailable, "the request has ended")
 	}
 	working := a.memory.Reserve(holderOf(c))
 	defer working.Release()
 	q.Reserve = func(shape wire.Shape, receipts int) error {
-		return resize(&working, versionBytes(q, shape, receipts))
+		return resize(&working, versionBytes(q, shape, receipts)+wire.CoarsenBytes(shape, stride))
 	}
 	err = a.node.Version(barrier, c, q, func(v *wire.Version) {
 		a.node.Recent.Read()
+		v = v.Coarsen(stride)
 		part = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 		binary.LittleEndian.PutUint32(part, uint32(len(part)-4))
 	})

@@ -55,6 +55,11 @@ type Progress struct {
 	// FirstEra is the oldest era of the archive that is not forgotten.
 	FirstEra uint32
 	Manifest wire.Digest
+	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
+	ValidationManifest wire.Digest `json:",omitzero"`
+	// Archives is the URL of the folder from which sites fetch the items.
+	Archives          string `json:",omitempty"`
+	ForbidFixedModels bool   `json:",omitempty"`
 	// AmendedQuotaBytes, unless it is 0, takes the place of the SiteQuotaBytes that the exchange was created with.
 	AmendedQuotaBytes uint64 `json:",omitempty"`
 	// CrowdedIn is the last generation that turned a site away for lack of room, and
@@ -78,6 +83,7 @@ func (e *Exchange) Describe() wire.Exchange {
 	return wire.Exchange{
 		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
 		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 	}
 }
 

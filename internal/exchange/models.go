@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -17,6 +18,8 @@ type Models struct {
 	// No model that has been forgotten had a higher revision or generation than these.
 	ForgottenRevision   uint64 `json:",omitempty"`
 	ForgottenGeneration uint32 `json:",omitempty"`
+	// NewestIsFixed outlasts the lists, which forget a model once it is stale.
+	NewestIsFixed bool `json:",omitempty"`
 }
 
 // NumberModels gives each model, oldest first, the revision that it had before, or else one above all of the site's.
@@ -38,6 +41,7 @@ func (s *State) NumberModels(p Principal, asked wire.Models) ([]wire.Numbered, *
 				list, m.Revision = &ms.Moved, revision
 			}
 			*list, highest, changed = append(*list, m), revision, true
+			ms.NewestIsFixed = m.Fixed
 		}
 		if refusal := wire.CheckModel(revision, m.Generation); refusal != nil {
 			return nil, refusal
@@ -72,6 +76,17 @@ func (ms *Models) recall(m wire.Model) (revision uint64, known bool) {
 		}
 	}
 	return m.Revision, m.Revision <= ms.ForgottenRevision && m.Generation <= ms.ForgottenGeneration
+}
+
+// isFixed says whether the site declared the model of this revision to be fixed.
+func (ms *Models) isFixed(revision uint64) bool {
+	for _, list := range [...][]wire.Model{ms.Asked, ms.Moved} {
+		i, found := slices.BinarySearchFunc(list, revision, func(m wire.Model, r uint64) int { return cmp.Compare(m.Revision, r) })
+		if found {
+			return list[i].Fixed
+		}
+	}
+	return false
 }
 
 func (ms *Models) highest() uint64 {

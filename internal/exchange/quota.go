@@ -213,19 +213,3 @@ func (s *Site) setOwnQuota(bytes uint64) string {
 	}
 	return fmt.Sprintf("set its quota to %d bytes", bytes)
 }
-
-// change carries out an administrator's change of the exchange's settings.
-func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
-	if c.SiteQuotaBytes == 0 {
-		return "", wire.Refuse(wire.Malformed, "the request changes no setting")
-	}
-	if refusal := checkQuota(c.SiteQuotaBytes); refusal != nil {
-		return "", refusal
-	}
-	if c.SiteQuotaBytes == e.siteQuotaBytes() {
-		return "", nil
-	}
-	e.AmendedQuotaBytes = c.SiteQuotaBytes
-	e.saveProgress()
-	return fmt.Sprintf("set the quota of each site to %d bytes", c.SiteQuotaBytes), nil
-}

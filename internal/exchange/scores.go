@@ -78,14 +78,14 @@ func (s *State) WouldScore(r *ScoreRequest) (bool, *wire.Refusal) {
 		}
 		if e.scoreOf(site, r.Revision) == nil {
 			// The score has lapsed, so the model is stale too. An answer with no score would advise the site to send this again.
-			return false, e.checkModel(site, r.Generation)
+			return false, e.checkModel(site, r.Revision, r.Generation)
 		}
 		return false, nil
 	}
 	if refusal := e.checkLeap(r.By.ID, r.Revision); refusal != nil {
 		return false, refusal
 	}
-	if refusal := e.checkModel(site, r.Generation); refusal != nil {
+	if refusal := e.checkModel(site, r.Revision, r.Generation); refusal != nil {
 		return false, refusal
 	}
 	return !e.BelowKeptScores(r.By.ID, r.Revision) && e.scoresLeft(r.By.ID) > 0, nil

@@ -89,7 +89,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
-		LostReceipts: s.LostReceipts,
+		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed,
 	}
 	d.QuotaBytes = e.QuotaBytes(id)
 	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)

@@ -55,7 +55,7 @@ func (s *State) Judge(u *Upload) Verdict {
 	}
 	superseded := latest != nil && latest.Revision > u.Revision
 	v := Verdict{InDoubt: superseded && u.Revision >= latest.FirstRevision}
-	if v.Refusal = e.checkModel(site, u.Generation); v.Refusal == nil && superseded {
+	if v.Refusal = e.checkModel(site, u.Revision, u.Generation); v.Refusal == nil && superseded {
 		v.Refusal = wire.Refuse(wire.Superseded, "revision %d of shard %d comes after revision %d was accepted", u.Revision, u.Shard, latest.Revision).
 			With("revision", u.Revision).With("accepted_revision", latest.Revision)
 	}
@@ -78,10 +78,12 @@ func retried(u *Upload, r *Receipt) Verdict {
 	return Verdict{Version: r.Version, Retried: true}
 }
 
-func (e *Exchange) checkModel(site *Site, generation uint32) *wire.Refusal {
+func (e *Exchange) checkModel(site *Site, revision uint64, generation uint32) *wire.Refusal {
 	switch oldest := e.oldestAccepted(); {
 	case site.Withdrawn:
 		return wire.Refuse(wire.Withdrawn, "site %s has been withdrawn", site.Name)
+	case e.ForbidFixedModels && site.Models.isFixed(revision):
+		return wire.Refuse(wire.FixedModel, "revision %d was declared a fixed model, which the operator of %s has forbidden", revision, e.Name)
 	case generation < oldest:
 		return wire.Refuse(wire.Stale, "model is from generation %d; oldest accepted is %d", generation, oldest).
 			With("generation", uint64(generation)).With("oldest_accepted", uint64(oldest))

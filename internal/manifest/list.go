@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -33,6 +34,54 @@ func ListFolder(root, pattern string) (items []string, err error) {
 	}
 	slices.Sort(items)
 	return items, nil
+}
+
+// Under divides items into those in a subfolder and the others.
+func Under(items []string, subfolder string) (inside, outside []string) {
+	prefix := path.Clean(filepath.ToSlash(subfolder)) + "/"
+	for _, item := range items {
+		if strings.HasPrefix(item, prefix) {
+			inside = append(inside, item)
+		} else {
+			outside = append(outside, item)
+		}
+	}
+	return inside, outside
+}
+
+// furtherFiles gives the other files of an item: those with its name and one of these extensions, and, if the item is
+// the header of a WFDB record, the signal files that it names.
+func furtherFiles(root, item string, extensions []string) (files []string, err error) {
+	for _, extension := range extensions {
+		files = append(files, strings.TrimSuffix(item, path.Ext(item))+"."+strings.TrimPrefix(extension, "."))
+	}
+	if path.Ext(item) == ".hea" {
+		header, err := os.ReadFile(filepath.Join(root, item))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range signalFiles(string(header)) {
+			files = append(files, path.Join(path.Dir(item), name))
+		}
+	}
+	slices.Sort(files)
+	return slices.DeleteFunc(slices.Compact(files), func(name string) bool { return name == item }), nil
+}
+
+// signalFiles reads a WFDB header. Its first line describes the record, and each later one begins with a signal's file.
+func signalFiles(header string) (names []string) {
+	pastRecordLine := false
+	for row := range strings.Lines(header) {
+		fields := strings.Fields(row)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		if pastRecordLine {
+			names = append(names, fields[0])
+		}
+		pastRecordLine = true
+	}
+	return names
 }
 
 // ListCSV gives the paths in one column of a table with headings, in the table's order.

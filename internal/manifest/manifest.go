@@ -2,6 +2,8 @@
 //
 // A manifest is a folder that travels with the items: a part for each shard, which lists its items in order, and an
 // index, which lists the parts. Both are in the format of sha256sum. An exchange pins only the index's digest.
+//
+// A validation set has a part too. It is not in the index, because the set can be replaced and the index cannot.
 package manifest
 
 import (
@@ -30,6 +32,8 @@ const indexName = Folder + "/index.sha256"
 
 func partName(shard int) string { return fmt.Sprintf("%s/%07d.sha256", Folder, shard) }
 
+func validationName(set string) string { return fmt.Sprintf("%s/validation-%s.sha256", Folder, set) }
+
 // Summary describes a manifest.
 type Summary struct {
 	Digest        wire.Digest `json:"digest"`
@@ -41,10 +45,14 @@ type Summary struct {
 type line struct {
 	digest wire.Digest
 	path   string
+	// further marks a file that belongs to the item of the line above. It is written as the asterisk that sha256sum
+	// allows before a path, so that tool can still check every file.
+	further bool
 }
 
 // Build hashes the items, which must fill whole shards, and writes their manifest under root.
-func Build(ctx context.Context, root string, items []string, itemsPerShard int) (Summary, error) {
+// With each item go the files that have its name but one of the extensions in `with`.
+func Build(ctx context.Context, root string, items []string, itemsPerShard int, with ...string) (Summary, error) {
 	if _, err := os.Stat(filepath.Join(root, indexName)); err == nil {
 		return Summary{}, fmt.Errorf("%s already has a manifest; if no exchange is pinned to it, remove %s", root, Folder)
 	}
@@ -55,12 +63,10 @@ func Build(ctx context.Context, root string, items []string, itemsPerShard int) 
 		return Summary{}, err
 	}
 	index := make([]line, len(items)/itemsPerShard)
-	err := inParallel(ctx, len(index), func(shard int) (err error) {
-		part := make([]line, itemsPerShard)
-		for i, item := range items[shard*itemsPerShard:][:itemsPerShard] {
-			if part[i], err = hash(root, item); err != nil {
-				return err
-			}
+	err := inParallel(ctx, len(index), func(shard int) error {
+		part, err := hashItems(root, items[shard*itemsPerShard:][:itemsPerShard], with)
+		if err != nil {
+			return err
 		}
 		index[shard], err = write(root, partName(shard), part)
 		return err
@@ -73,11 +79,82 @@ func Build(ctx context.Context, root string, items []string, itemsPerShard int) 
 	return Summary{top.digest, len(index), itemsPerShard}, err
 }
 
+// Validation describes the part that lists a validation set's items.
+type Validation struct {
+	Set    string      `json:"set"`
+	Digest wire.Digest `json:"digest"`
+	Items  int         `json:"items"`
+}
+
+// BuildValidation hashes the items of a validation set, which are in the order of its labels, and writes their part.
+func BuildValidation(root, set string, items []string, with ...string) (Validation, error) {
+	if refusal := wire.CheckName("validation set", set); refusal != nil {
+		return Validation{}, refusal
+	}
+	if len(items) == 0 {
+		return Validation{}, fmt.Errorf("the validation set %s has no items", set)
+	}
+	if err := checkItems(items, len(items)); err != nil {
+		return Validation{}, err
+	}
+	if err := os.MkdirAll(filepath.Join(root, Folder), 0o755); err != nil {
+		return Validation{}, err
+	}
+	part, err := hashItems(root, items, with)
+	if err != nil {
+		return Validation{}, err
+	}
+	written, err := write(root, validationName(set), part)
+	return Validation{set, written.digest, len(items)}, err
+}
+
+// DescribeValidation gives an error that wraps fs.ErrNotExist if the manifest has no part for the set.
+func DescribeValidation(root, set string) (Validation, error) {
+	file, err := hash(root, validationName(set))
+	if err != nil {
+		return Validation{}, err
+	}
+	part, err := read(root, file)
+	return Validation{set, file.digest, countItems(part)}, err
+}
+
+func countItems(part []line) (items int) {
+	for _, l := range part {
+		if !l.further {
+			items++
+		}
+	}
+	return items
+}
+
+// hashItems gives the lines of a part: each item, and after it its further files.
+func hashItems(root string, items, with []string) ([]line, error) {
+	var part []line
+	for _, item := range items {
+		further, err := furtherFiles(root, item, with)
+		if err != nil {
+			return nil, err
+		}
+		for i, name := range append([]string{item}, further...) {
+			if err := checkPath(name); err != nil {
+				return nil, err
+			}
+			l, err := hash(root, name)
+			if err != nil {
+				return nil, err
+			}
+			l.further = i > 0
+			part = append(part, l)
+		}
+	}
+	return part, nil
+}
+
 // Describe checks every part under root against the index. It does not read the items.
 func Describe(root string) (Summary, error) {
-	top, err := hash(root, indexName)
+	top, err := hashIndex(root)
 	if err != nil {
-		return Summary{}, fmt.Errorf("%w; \"logitx manifest build\" makes a manifest", err)
+		return Summary{}, err
 	}
 	index, err := read(root, top)
 	if err != nil {
@@ -89,12 +166,21 @@ func Describe(root string) (Summary, error) {
 		if err != nil {
 			return Summary{}, err
 		}
-		if shard > 0 && len(part) != s.ItemsPerShard {
-			return Summary{}, fmt.Errorf("%s has %d items, and the shards before it %d", l.path, len(part), s.ItemsPerShard)
+		items := countItems(part)
+		if shard > 0 && items != s.ItemsPerShard {
+			return Summary{}, fmt.Errorf("%s has %d items, and the shards before it %d", l.path, items, s.ItemsPerShard)
 		}
-		s.ItemsPerShard = len(part)
+		s.ItemsPerShard = items
 	}
 	return s, nil
+}
+
+func hashIndex(root string) (line, error) {
+	top, err := hash(root, indexName)
+	if err != nil {
+		return line{}, fmt.Errorf("%w; \"logitx manifest build\" makes a manifest", err)
+	}
+	return top, nil
 }
 
 func checkItems(items []string, itemsPerShard int) error {
@@ -107,12 +193,19 @@ func checkItems(items []string, itemsPerShard int) error {
 	}
 	sorted := slices.Sorted(slices.Values(items))
 	for i, item := range sorted {
-		if !fs.ValidPath(item) || strings.ContainsAny(item, "\\:\r\n") {
-			return fmt.Errorf("%q is not a path inside the folder that every system can use", item)
+		if err := checkPath(item); err != nil {
+			return err
 		}
 		if i > 0 && item == sorted[i-1] {
 			return fmt.Errorf("%q is listed twice", item)
 		}
+	}
+	return nil
+}
+
+func checkPath(name string) error {
+	if !fs.ValidPath(name) || strings.ContainsAny(name, "\\:\r\n") {
+		return fmt.Errorf("%q is not a path inside the folder that every system can use", name)
 	}
 	return nil
 }
@@ -134,19 +227,23 @@ func hash(root, name string) (line, error) {
 	defer f.Close()
 	sum := sha256.New()
 	_, err = io.Copy(sum, f)
-	return line{wire.Digest(sum.Sum(nil)), name}, err
+	return line{digest: wire.Digest(sum.Sum(nil)), path: name}, err
 }
 
 func write(root, name string, lines []line) (line, error) {
 	var text []byte
 	for _, l := range lines {
-		text = fmt.Appendf(text, "%s  %s\n", l.digest, l.path)
+		mark := ' '
+		if l.further {
+			mark = '*'
+		}
+		text = fmt.Appendf(text, "%s %c%s\n", l.digest, mark, l.path)
 	}
 	unfinished := filepath.Join(root, Folder, "."+path.Base(name))
 	if err := os.WriteFile(unfinished, text, 0o644); err != nil {
 		return line{}, err
 	}
-	return line{sha256.Sum256(text), name}, os.Rename(unfinished, filepath.Join(root, name))
+	return line{digest: sha256.Sum256(text), path: name}, os.Rename(unfinished, filepath.Join(root, name))
 }
 
 func read(root string, file line) (lines []line, err error) {
@@ -158,8 +255,12 @@ func read(root string, file line) (lines []line, err error) {
 		return nil, fmt.Errorf("%s does not match the index", file.path)
 	}
 	for row := range strings.Lines(string(text)) {
-		digest, name, _ := strings.Cut(strings.TrimSuffix(row, "\n"), "  ")
-		l := line{path: name}
+		digest, name, _ := strings.Cut(strings.TrimSuffix(row, "\n"), " ")
+		name, further := strings.CutPrefix(name, "*")
+		if !further {
+			name = strings.TrimPrefix(name, " ")
+		}
+		l := line{path: name, further: further}
 		if err := l.digest.UnmarshalText([]byte(digest)); err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", file.path, len(lines)+1, err)
 		}

@@ -27,6 +27,16 @@ type Settings struct {
 // ExchangeChange changes an exchange's settings. Those that it leaves out stay as they are.
 type ExchangeChange struct {
 	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
+	// Archives is the URL of the folder that has the archives of the items. An empty one says that there is none.
+	Archives           *string             `json:"archives,omitempty"`
+	ForbidFixedModels  *bool               `json:"forbid_fixed_models,omitempty"`
+	ValidationManifest *ValidationManifest `json:"validation_manifest,omitempty"`
+}
+
+// ValidationManifest names the part of the manifest that lists the items of a validation set.
+type ValidationManifest struct {
+	Set    string `json:"set"`
+	Digest Digest `json:"digest"`
 }
 
 // NewExchange creates an exchange. Repeating the same request is harmless.
@@ -45,6 +55,11 @@ type Exchange struct {
 	ValidationSet string `json:"validation_set,omitempty"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
+	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
+	ValidationManifest Digest `json:"validation_manifest,omitzero"`
+	// Archives is the URL of the folder from which sites fetch the items, if there is one.
+	Archives          string `json:"archives,omitempty"`
+	ForbidFixedModels bool   `json:"forbid_fixed_models,omitempty"`
 }
 
 // InitialValidationSet is the name of the validation set that an exchange is created with.
@@ -123,7 +138,9 @@ type Site struct {
 	HighestRevision uint64 `json:"highest_revision"`
 	// ModelGeneration is that of the highest revision.
 	ModelGeneration uint32 `json:"model_generation"`
-	Receipts        uint64 `json:"receipts"`
+	// FixedModel says that the site declared its newest model to be fixed.
+	FixedModel bool   `json:"fixed_model,omitempty"`
+	Receipts   uint64 `json:"receipts"`
 	// UsedBytes is what counts against QuotaBytes. ArchiveBytes is the part of it that is rows of the archive.
 	UsedBytes    uint64 `json:"used_bytes"`
 	ArchiveBytes uint64 `json:"archive_bytes"`

@@ -19,6 +19,8 @@ type Model struct {
 	ID         uint64 `json:"id"`
 	Revision   uint64 `json:"revision"`
 	Generation uint32 `json:"generation"`
+	// Fixed declares a model that does not learn, such as a vendor's. Its generation is that in which it predicted.
+	Fixed bool `json:"fixed,omitempty"`
 }
 
 // Check refuses numbers that are out of range.

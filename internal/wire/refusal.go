@@ -44,6 +44,7 @@ const (
 	Unavailable      Reason = "unavailable"
 
 	WrongValidationSet Reason = "wrong_validation_set"
+	FixedModel         Reason = "fixed_model"
 )
 
 const tryElsewhere = "send the same request to another node"
@@ -82,6 +83,7 @@ var reasons = map[Reason]struct {
 	Unavailable:      {503, 200 * time.Millisecond, tryElsewhere},
 
 	WrongValidationSet: {409, 0, "drop these predictions and send the model's uploads; ask the operator for the current validation items"},
+	FixedModel:         {403, 0, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
 }
 
 // Reasons lists them all.

@@ -26,6 +26,12 @@ var (
 // AppendPacked appends the packed encoding of class-major values. Centring each class lets one
 // Huffman code fit them all; predictions have no repeats for a longer search to find.
 func AppendPacked(dst, values []byte, classes int) []byte {
+	return appendPacked(dst, values, classes, 1)
+}
+
+// appendPacked is for values that are all multiples of stride. The centres must be multiples too, or each class
+// would need symbols of its own.
+func appendPacked(dst, values []byte, classes, stride int) []byte {
 	items := len(values) / classes
 	centred := make([]byte, classes+len(values))
 	for c := range classes {
@@ -33,7 +39,7 @@ func AppendPacked(dst, values []byte, classes int) []byte {
 		for _, v := range row {
 			sum += int(int8(v))
 		}
-		centre := byte(sum / items)
+		centre := byte(sum / items / stride * stride)
 		centred[c] = centre
 		centredRow := centred[classes+c*items:][:items]
 		copy(centredRow, row)

@@ -180,7 +180,8 @@ function ordinaryState(site) {
   if (site.withdrawn) return { tone: "neutral", label: "Withdrawn" };
   if (site.revoked) return { tone: "neutral", label: "Revoked" };
   if (site.inDarkRegion && site.silent) return { tone: "warn", label: "Region is dark" };
-  return site.silent ? { tone: "neutral", label: "Away" } : { tone: "good", label: "Working" };
+  if (site.silent) return { tone: "neutral", label: "Away" };
+  return { tone: "good", label: site.fixed_model ? "Fixed model" : "Working" };
 }
 
 function showAttention(sites) {

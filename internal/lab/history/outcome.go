@@ -21,7 +21,7 @@ var outcomes = []wire.Reason{
 	"unknown", "ok",
 	wire.Stale, wire.Superseded, wire.Conflict, wire.Withdrawn, wire.TooOld,
 	wire.WrongShape, wire.UnknownShard, wire.Malformed, wire.TooLarge, wire.UnknownFormat,
-	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden, wire.WrongValidationSet,
+	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden, wire.WrongValidationSet, wire.FixedModel,
 	wire.FutureGeneration, wire.NotReceived, wire.BadChecksum, wire.CutStream,
 	wire.Overloaded, wire.NoQuorum, wire.CatchingUp, wire.DiskFull, wire.Unavailable, wire.OverQuota,
 }

@@ -1,0 +1,67 @@
+package exchange
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const maxArchivesBytes = 2000
+
+// change carries out an administrator's change of settings, all or none. It returns words for the audit log.
+func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
+	if refusal := e.checkChange(c); refusal != nil {
+		return "", refusal
+	}
+	var done []string
+	if c.SiteQuotaBytes != 0 && c.SiteQuotaBytes != e.siteQuotaBytes() {
+		e.AmendedQuotaBytes = c.SiteQuotaBytes
+		done = append(done, fmt.Sprintf("set the quota of each site to %d bytes", c.SiteQuotaBytes))
+	}
+	if c.Archives != nil && *c.Archives != e.Archives {
+		e.Archives = *c.Archives
+		done = append(done, fmt.Sprintf("set the place of the archives to %q", e.Archives))
+	}
+	if c.ForbidFixedModels != nil && *c.ForbidFixedModels != e.ForbidFixedModels {
+		e.ForbidFixedModels = *c.ForbidFixedModels
+		if e.ForbidFixedModels {
+			done = append(done, "forbade fixed models")
+		} else {
+			done = append(done, "allowed fixed models")
+		}
+	}
+	if pin := c.ValidationManifest; pin != nil && pin.Digest != e.ValidationManifest {
+		e.ValidationManifest = pin.Digest
+		done = append(done, fmt.Sprintf("pinned the items of the validation set %s to %s", pin.Set, pin.Digest))
+	}
+	if len(done) > 0 {
+		e.saveProgress()
+	}
+	return strings.Join(done, "; "), nil
+}
+
+func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
+	if *c == (wire.ExchangeChange{}) {
+		return wire.Refuse(wire.Malformed, "the request changes no setting")
+	}
+	if c.Archives != nil && *c.Archives != "" && !isFolderURL(*c.Archives) {
+		return wire.Refuse(wire.Malformed, "the archives are at an http:// or https:// URL with no query or space, of at most %d bytes, unlike %.80q", maxArchivesBytes, *c.Archives)
+	}
+	if c.ValidationManifest != nil {
+		if refusal := e.CheckValidationSet(c.ValidationManifest.Set); refusal != nil {
+			return refusal
+		}
+	}
+	if c.SiteQuotaBytes != 0 {
+		return checkQuota(c.SiteQuotaBytes)
+	}
+	return nil
+}
+
+// isFolderURL does not use net/url, whose verdicts change between releases of Go. Every node must reach the same one.
+func isFolderURL(url string) bool {
+	scheme, rest, _ := strings.Cut(url, "://")
+	unfit := func(r rune) bool { return r <= ' ' || r == '?' || r == '#' }
+	return (scheme == "http" || scheme == "https") && rest != "" && len(url) <= maxArchivesBytes && !strings.ContainsFunc(rest, unfit)
+}

@@ -1,0 +1,88 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (n numberer) change(c wire.ExchangeChange) *wire.Refusal {
+	return n.apply(n.act("x", exchange.Act{Change: &c})).Refusal
+}
+
+// upload gives the reason for which an upload of this revision is refused, if it is.
+func (n numberer) upload(revision uint64) wire.Reason {
+	verdict, _ := n.submit(0, exchange.Upload{Site: n.site.ID, Serial: n.site.Serial, Revision: revision, Generation: 1, Positives: []byte{1}})
+	if verdict.Refusal == nil {
+		return ""
+	}
+	return verdict.Refusal.Reason
+}
+
+func TestAnOperatorSeesAndForbidsFixedModels(t *testing.T) {
+	n := newNumberer(t)
+	fixed := func(revision uint64) wire.Model {
+		m := model(revision, 1)
+		m.Fixed = true
+		return m
+	}
+	expect := func(revision uint64, want wire.Reason, shownAsFixed bool) {
+		t.Helper()
+		n.restart()
+		if got := n.upload(revision); got != want {
+			t.Errorf("revision %d: got %q, want %q", revision, got, want)
+		}
+		if got := n.state.Exchanges[0].DescribeSite(0).FixedModel; got != shownAsFixed {
+			t.Errorf("revision %d: the site is shown as fixed: %v", revision, got)
+		}
+	}
+	n.number(0, fixed(1_000_001))
+	expect(1_000_001, "", true)
+
+	n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
+	expect(1_000_001, "", true) // a retry keeps its receipt
+	n.number(0, fixed(1_000_000))
+	expect(2_000_000, wire.FixedModel, true)
+	n.number(0, model(3_000_003, 1), fixed(4_000_004), model(5_000_005, 1))
+	expect(3_000_003, "", false)
+	expect(4_000_004, wire.FixedModel, false)
+
+	n.change(wire.ExchangeChange{ForbidFixedModels: new(false)})
+	expect(4_000_004, "", false)
+}
+
+func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
+	n := newNumberer(t)
+	replace := func(name string) {
+		n.apply(n.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: name, Labels: []byte{0, 1}}}))
+	}
+	describe := func() wire.Exchange {
+		n.restart()
+		n.step(1) // this compares the hash with that of a replica which has not restarted
+		return n.state.Exchanges[0].Describe()
+	}
+	replace("spring")
+	const url = "https://files.example.org/xray"
+	pin := wire.ValidationManifest{Set: "spring", Digest: digestOf("items")}
+	if refusal := n.change(wire.ExchangeChange{Archives: new(url), ValidationManifest: &pin}); refusal != nil {
+		t.Fatal(refusal)
+	}
+	for _, wrong := range []wire.ExchangeChange{
+		{Archives: new("file:///etc")},
+		{Archives: new("https://")},
+		{Archives: new(url + "?key=1")},
+		{Archives: new(url + "/other"), ValidationManifest: &wire.ValidationManifest{Set: "winter"}},
+	} {
+		if n.change(wrong) == nil {
+			t.Errorf("%q was accepted", *wrong.Archives)
+		}
+	}
+	if x := describe(); x.Archives != url || x.ValidationManifest != pin.Digest {
+		t.Errorf("the exchange has %q and %v", x.Archives, x.ValidationManifest)
+	}
+	replace("summer")
+	if x := describe(); x.ValidationManifest != (wire.Digest{}) {
+		t.Errorf("the new set has the old one's items, %v", x.ValidationManifest)
+	}
+}

@@ -1,0 +1,142 @@
+package manifest
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Packed describes a folder of archives.
+type Packed struct {
+	Archives int   `json:"archives"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// Pack writes into out a zip file for each part of root's manifest, with the part and its files, and one with the index.
+// The same items always give the same bytes, so a site can finish its download of an archive that was packed again.
+func Pack(ctx context.Context, root, out string) (Packed, error) {
+	top, err := hashIndex(root)
+	if err != nil {
+		return Packed{}, err
+	}
+	parts, err := read(root, top)
+	if err != nil {
+		return Packed{}, err
+	}
+	validationParts, err := fs.Glob(os.DirFS(root), validationName("*"))
+	if err != nil {
+		return Packed{}, err
+	}
+	for _, name := range validationParts {
+		part, err := hash(root, name)
+		if err != nil {
+			return Packed{}, err
+		}
+		parts = append(parts, part)
+	}
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return Packed{}, err
+	}
+	var total atomic.Int64
+	err = inParallel(ctx, len(parts), func(i int) error {
+		files, err := read(root, parts[i])
+		if err != nil {
+			return err
+		}
+		size, err := packListing(root, out, parts[i], files)
+		total.Add(size)
+		return err
+	})
+	if err != nil {
+		return Packed{}, err
+	}
+	size, err := packListing(root, out, top, nil)
+	return Packed{Archives: len(parts) + 1, Bytes: total.Load() + size}, err
+}
+
+// packListing writes one archive, unless it is already there, and gives its size. An archive's comment is the digest
+// of its listing, which is how one from another manifest is told apart.
+func packListing(root, out string, listing line, files []line) (size int64, err error) {
+	name := strings.TrimSuffix(path.Base(listing.path), ".sha256") + ".zip"
+	archive := filepath.Join(out, name)
+	if commentOf(archive) != listing.digest.String() {
+		// A web server must never hand out half of an archive.
+		unfinished := filepath.Join(out, "."+name)
+		defer os.Remove(unfinished)
+		if err := writeArchive(root, unfinished, listing, files); err != nil {
+			return 0, err
+		}
+		if err := os.Rename(unfinished, archive); err != nil {
+			return 0, err
+		}
+	}
+	info, err := os.Stat(archive)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// commentOf is empty for an archive that is missing or cannot be read.
+func commentOf(archive string) string {
+	r, err := zip.OpenReader(archive)
+	if err != nil {
+		return ""
+	}
+	defer r.Close()
+	return r.Comment
+}
+
+func writeArchive(root, name string, listing line, files []line) (err error) {
+	f, err := os.Create(name)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	w := zip.NewWriter(f)
+	added := map[string]bool{} // items may share a further file
+	for _, file := range append([]line{listing}, files...) {
+		if added[file.path] {
+			continue
+		}
+		added[file.path] = true
+		if err := addFile(w, root, file); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(w.SetComment(listing.digest.String()), w.Close()); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+func addFile(w *zip.Writer, root string, file line) error {
+	in, err := os.Open(filepath.Join(root, file.path))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	member, err := w.Create(file.path)
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(member, sum), in); err != nil {
+		return err
+	}
+	if wire.Digest(sum.Sum(nil)) != file.digest {
+		return fmt.Errorf("%s has changed since the manifest was built; put back the file as it was", in.Name())
+	}
+	return nil
+}
