@@ -142,6 +142,7 @@ func (n *Node) watch(ctx context.Context) {
 		}
 	}
 	n.contact.Load().end(ledger.ErrClosed)
+	n.beginContact().end(ledger.ErrClosed) // one that had ended already has kept its cause, and inContact would wait for the next
 }
 
 // Ready refuses if this node cannot serve now.
@@ -150,8 +151,9 @@ func (n *Node) Ready() error { return n.refusal(n.Ledger.Ready()) }
 // inContact gives the context for one request.
 func (n *Node) inContact() (context.Context, context.CancelFunc) {
 	c := n.contact.Load()
-	if c.ctx.Err() != nil && n.Ledger.Ready() == nil {
-		time.Sleep(2 * watchEvery) // status already says that we serve: let watch notice
+	// Status already says that this node serves, so the request waits for watch to notice, however busy the processors are.
+	for c.ctx.Err() != nil && !errors.Is(context.Cause(c.ctx), ledger.ErrClosed) && n.Ledger.Ready() == nil {
+		time.Sleep(watchEvery)
 		c = n.contact.Load()
 	}
 	return context.WithTimeout(c.ctx, patience)
