@@ -42,6 +42,8 @@ func (s *State) NumberModels(p Principal, asked wire.Models) ([]wire.Numbered, *
 			}
 			*list, highest, changed = append(*list, m), revision, true
 			ms.NewestIsFixed = m.Fixed
+		} else if m.Fixed && ms.declareFixed(m.ID) {
+			changed = true
 		}
 		if refusal := wire.CheckModel(revision, m.Generation); refusal != nil {
 			return nil, refusal
@@ -76,6 +78,19 @@ func (ms *Models) recall(m wire.Model) (revision uint64, known bool) {
 		}
 	}
 	return m.Revision, m.Revision <= ms.ForgottenRevision && m.Generation <= ms.ForgottenGeneration
+}
+
+// declareFixed marks a model that was numbered without the mark, and says whether there was one. No request removes a mark.
+func (ms *Models) declareFixed(id uint64) bool {
+	for _, list := range [...][]wire.Model{ms.Asked, ms.Moved} {
+		i := slices.IndexFunc(list, func(old wire.Model) bool { return old.ID == id })
+		if i >= 0 && !list[i].Fixed {
+			list[i].Fixed = true
+			ms.NewestIsFixed = ms.NewestIsFixed || list[i].Revision == ms.highest()
+			return true
+		}
+	}
+	return false
 }
 
 // isFixed says whether the site declared the model of this revision to be fixed.

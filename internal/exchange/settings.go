@@ -46,9 +46,12 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 		return wire.Refuse(wire.Malformed, "the request changes no setting")
 	}
 	if c.Archives != nil && *c.Archives != "" && !isFolderURL(*c.Archives) {
-		return wire.Refuse(wire.Malformed, "the archives are at an http:// or https:// URL with no query or space, of at most %d bytes, unlike %.80q", maxArchivesBytes, *c.Archives)
+		return wire.Refuse(wire.Malformed, "the archives are at an http:// or https:// URL with no password, query or space, of at most %d bytes", maxArchivesBytes)
 	}
 	if c.ValidationManifest != nil {
+		if c.ValidationManifest.Digest == (wire.Digest{}) {
+			return wire.Refuse(wire.Malformed, "validation_manifest needs the digest of the list of items")
+		}
 		if refusal := e.CheckValidationSet(c.ValidationManifest.Set); refusal != nil {
 			return refusal
 		}
@@ -60,8 +63,9 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 }
 
 // isFolderURL does not use net/url, whose verdicts change between releases of Go. Every node must reach the same one.
+// A password in the URL would reach the audit log and every participant.
 func isFolderURL(url string) bool {
 	scheme, rest, _ := strings.Cut(url, "://")
-	unfit := func(r rune) bool { return r <= ' ' || r == '?' || r == '#' }
+	unfit := func(r rune) bool { return r <= ' ' || r == '?' || r == '#' || r == '@' }
 	return (scheme == "http" || scheme == "https") && rest != "" && len(url) <= maxArchivesBytes && !strings.ContainsFunc(rest, unfit)
 }

@@ -47,9 +47,11 @@ func TestAnOperatorSeesAndForbidsFixedModels(t *testing.T) {
 	n.number(0, model(3_000_003, 1), fixed(4_000_004), model(5_000_005, 1))
 	expect(3_000_003, "", false)
 	expect(4_000_004, wire.FixedModel, false)
+	n.number(0, fixed(5_000_005)) // it was numbered as one that learns
+	expect(5_000_005, wire.FixedModel, true)
 
 	n.change(wire.ExchangeChange{ForbidFixedModels: new(false)})
-	expect(4_000_004, "", false)
+	expect(4_000_004, "", true)
 }
 
 func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
@@ -71,8 +73,10 @@ func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
 	for _, wrong := range []wire.ExchangeChange{
 		{Archives: new("file:///etc")},
 		{Archives: new("https://")},
+		{Archives: new("https://user:password@files.example.org")},
+		{Archives: new(url), ValidationManifest: &wire.ValidationManifest{Set: "spring"}},
 		{Archives: new(url + "?key=1")},
-		{Archives: new(url + "/other"), ValidationManifest: &wire.ValidationManifest{Set: "winter"}},
+		{Archives: new(url + "/other"), ValidationManifest: &wire.ValidationManifest{Set: "winter", Digest: pin.Digest}},
 	} {
 		if n.change(wrong) == nil {
 			t.Errorf("%q was accepted", *wrong.Archives)
