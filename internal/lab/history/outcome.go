@@ -16,17 +16,19 @@ const (
 	OK
 )
 
-// outcomes names each Outcome. The refusals from firstRetryable on are not final.
+// outcomes names each Outcome. The refusals from firstRetryable to lastRetryable are not final.
+// A position is a code in recorded files, so a new reason goes at the end.
 var outcomes = []wire.Reason{
 	"unknown", "ok",
 	wire.Stale, wire.Superseded, wire.Conflict, wire.Withdrawn, wire.TooOld,
 	wire.WrongShape, wire.UnknownShard, wire.Malformed, wire.TooLarge, wire.UnknownFormat,
-	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden, wire.WrongValidationSet, wire.FixedModel,
+	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden, wire.WrongValidationSet,
 	wire.FutureGeneration, wire.NotReceived, wire.BadChecksum, wire.CutStream,
 	wire.Overloaded, wire.NoQuorum, wire.CatchingUp, wire.DiskFull, wire.Unavailable, wire.OverQuota,
+	wire.FixedModel,
 }
 
-var firstRetryable = Refused(wire.FutureGeneration)
+var firstRetryable, lastRetryable = Refused(wire.FutureGeneration), Refused(wire.OverQuota)
 
 // Refused is the outcome for a reason; Unknown for one that docs/api.md does not list.
 func Refused(reason wire.Reason) Outcome { return Outcome(max(0, slices.Index(outcomes, reason))) }
@@ -37,7 +39,7 @@ func (o Outcome) Reason() wire.Reason { return outcomes[o] }
 func (o Outcome) String() string { return string(outcomes[o]) }
 
 // Final is true for a refusal after which sending the same again is pointless.
-func (o Outcome) Final() bool { return o > OK && o < firstRetryable }
+func (o Outcome) Final() bool { return o > OK && (o < firstRetryable || o > lastRetryable) }
 
 // End is what a fate says of a receipt.
 type End uint8
