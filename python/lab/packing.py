@@ -52,7 +52,7 @@ def main(path: str) -> None:
         print(f"step {stride / 8}: macro AUROC {mean:.4f} for the models' mean, {alone:.4f} for one alone")
         if not stride:
             continue
-        values = [from_logits("logits", s, s.shape, single_label=False, stride=stride) for s in shards]
+        values = [from_logits(s, single_label=False, stride=stride) for s in shards]
         for name, way in WAYS.items():
             began, bits = time.perf_counter(), 8 * sum(len(way(v, stride)) for v in values) / shards.size
             print(f"  {name:34}{bits:.2f} bits a value {(time.perf_counter() - began) / len(values) * 1e6:6.0f} µs")

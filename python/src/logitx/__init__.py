@@ -16,7 +16,7 @@ from ._errors import (
 )
 from ._exchange import Exchange, Shard
 from ._reader import Reader
-from ._reference import Reference
+from ._reference import Item, Reference
 from ._site import Model, Site
 from ._values import COARSE, FINE
 from ._version import Calibration, Listed, Version
@@ -31,6 +31,7 @@ __all__ = [
     "Dataset",
     "Exchange",
     "Fate",
+    "Item",
     "Listed",
     "LogitxError",
     "ManifestError",

@@ -64,7 +64,9 @@ class Backlog:
     def unfixed(self, limit: int) -> list[sqlite3.Row]:
         """Those with nothing to send too: an image of this disk may hold their uploads."""
         with self._database.read() as db:
-            query = "SELECT id, revision, run, generation FROM models WHERE NOT fixed ORDER BY id LIMIT ?"
+            query = (
+                "SELECT id, revision, run, generation, declared_fixed FROM models WHERE NOT fixed ORDER BY id LIMIT ?"
+            )
             return db.execute(query, (limit,)).fetchall()
 
     def highest_fixed(self) -> int:

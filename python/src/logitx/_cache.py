@@ -15,11 +15,15 @@ from ._exchange import Credentials
 from ._values import Floats
 from ._version import parse_version
 
-_SCHEMA = "CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);"
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);
+-- The step in which a shard's labels were fetched, in eighths of a logit. With no row it is 1.
+CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
+"""
 
 
 class Cache:
-    """One version of each shard, in the compact form, and the manifest's digest. All of it can be fetched again."""
+    """One compact version of each shard, and what is known of the exchange. All can be fetched again."""
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._exchange = credentials.exchange
@@ -29,6 +33,7 @@ class Cache:
             if notes.get(db, "owner") != owner:
                 db.execute("DELETE FROM labels")
                 notes.put(db, "manifest", None)
+                notes.put(db, "description", None)
                 notes.put(db, "owner", owner)
 
     def close(self) -> None:
@@ -45,10 +50,24 @@ class Cache:
         with self._database.read() as db:
             return {shard: number for shard, number in db.execute("SELECT shard, number FROM labels")}  # noqa: C416
 
-    def put(self, versions: list[bytes]) -> None:
+    def coarser_than(self, stride: int) -> set[int]:
+        with self._database.read() as db:
+            return {shard for (shard,) in db.execute("SELECT shard FROM strides WHERE stride > ?", (stride,))}
+
+    def description(self) -> dict[str, Any] | None:
+        with self._database.read() as db:
+            described: dict[str, Any] | None = notes.get(db, "description")
+        return described
+
+    def put_description(self, described: dict[str, Any]) -> None:
+        with self._database.write() as db:
+            notes.put(db, "description", described)
+
+    def put(self, versions: list[bytes], stride: int) -> None:
         rows = [((v := parse_version(data, self._exchange)).shard, v.number, data) for data in versions]
         with self._database.write() as db:
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
+            db.executemany("INSERT OR REPLACE INTO strides VALUES (?, ?)", [(shard, stride) for shard, *_ in rows])
 
     def drop(self, shard: int) -> None:
         with self._database.write() as db:

@@ -1,10 +1,12 @@
 """A SQLite file that threads and processes share."""
 
+import os
 import sqlite3
 import threading
 import time
+import weakref
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from ._disk import make_folder, sync_names
@@ -13,11 +15,61 @@ from ._errors import SpoolError
 _BUSY_S = 60.0
 
 
-class Database:
-    def __init__(self, path: Path, schema: str, *, durable: bool) -> None:
-        self._path = path
+class _Connection:
+    """A connection that is used only under its lock, so that a fork can wait until no thread is inside SQLite.
+
+    Otherwise the child could inherit one of SQLite's own locks from a thread that it does not have, and wait for ever.
+    """
+
+    _db: sqlite3.Connection
+
+    def __init__(self) -> None:
         self._lock = threading.RLock()
-        with self._failures():
+        with _registry_lock:
+            _connections.add(self)
+
+    def close(self) -> None:
+        with self._lock:
+            self._db.close()
+
+
+_registry_lock = threading.RLock()
+_connections: weakref.WeakSet[_Connection] = weakref.WeakSet()
+_held_for_fork: list[_Connection] = []
+
+
+def _before_fork() -> None:
+    _registry_lock.acquire()
+    for connection in list(_connections):
+        connection._lock.acquire()
+        _held_for_fork.append(connection)
+
+
+def _after_fork() -> None:
+    while _held_for_fork:
+        _held_for_fork.pop()._lock.release()
+    _registry_lock.release()
+
+
+def _after_fork_in_child() -> None:
+    """SQLite keeps one record of file locks for a whole process. While the parent's connections were in it, the child's
+    own would rely on locks that it does not hold. No transaction is open, so closing them changes nothing on disk."""
+    for connection in _held_for_fork:
+        with suppress(AttributeError, sqlite3.Error):  # one that was still to be opened has no _db
+            connection.close()
+    _after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork_in_child)
+
+
+class Database(_Connection):
+    def __init__(self, path: Path, schema: str, *, durable: bool) -> None:
+        super().__init__()
+        self._path = path
+        self._process = os.getpid()
+        with self._lock, self._failures():
             make_folder(path.parent)
             self._db = sqlite3.connect(path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
             self._db.row_factory = sqlite3.Row
@@ -33,6 +85,7 @@ class Database:
 
     @contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:
+        check_process(self._process)
         with self._lock, self._failures():
             yield self._db
 
@@ -42,10 +95,6 @@ class Database:
         with self.read() as db, db:
             db.execute("BEGIN IMMEDIATE")
             yield db
-
-    def close(self) -> None:
-        with self._lock:
-            self._db.close()
 
     def _use_write_ahead_log(self) -> None:
         """SQLite does not wait for this lock, which processes that start together compete for."""
@@ -67,21 +116,27 @@ class Database:
             raise SpoolError(f"cannot use {self._path}: {error}") from error
 
 
-class Turn:
+class Turn(_Connection):
     """A lock between processes that ends with its holder, however that dies. SQLite's works on every system."""
 
     def __init__(self, path: Path) -> None:
-        self._db = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
+        super().__init__()
+        with self._lock:
+            self._db = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
 
     def take(self) -> bool:
-        try:
-            if not self._db.in_transaction:
-                self._db.execute("PRAGMA journal_mode = OFF")
-                self._db.execute("BEGIN IMMEDIATE")
-        except sqlite3.OperationalError as error:
-            if "locked" not in str(error):
-                raise SpoolError(f"cannot lock the spool: {error}") from error
-        return self._db.in_transaction
+        with self._lock:
+            try:
+                if not self._db.in_transaction:
+                    self._db.execute("PRAGMA journal_mode = OFF")
+                    self._db.execute("BEGIN IMMEDIATE")
+            except sqlite3.OperationalError as error:
+                if "locked" not in str(error):
+                    raise SpoolError(f"cannot lock the spool: {error}") from error
+            return self._db.in_transaction
 
-    def close(self) -> None:
-        self._db.close()
+
+def check_process(opened_in: int) -> None:
+    """A forked child has none of its parent's threads, and shares its connections."""
+    if opened_in != os.getpid():
+        raise SpoolError("this Site or Reader was opened before the process forked; open another in the child")

@@ -63,6 +63,8 @@ class Credentials:
     """The exchange's generation and history at enrolment."""
     manifest: str | None
     """The reference set's digest, if the exchange was pinned by then."""
+    description: dict[str, Any]
+    """The whole of the exchange's description at enrolment."""
 
     @property
     def cluster(self) -> str:
@@ -99,6 +101,7 @@ class Credentials:
                 exchange,
                 clock,
                 x.get("manifest"),
+                x,
             )
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise CredentialsError(f"cannot read credentials from {path}: {error!r}") from error

@@ -14,6 +14,7 @@ from ._blocked import BlockedShards
 from ._errors import OverQuotaError, UnreachableError
 from ._frames import frame
 from ._link import Link, Quiet, SilenceError, is_verdict
+from ._signal import Signal
 
 Answered = tuple[Upload, dict[str, Any]]
 
@@ -50,7 +51,7 @@ def lookups(uploads: list[Upload]) -> dict[str, Any]:
 class Lanes:
     """Only the network is used here. An answer that is dropped is found again by a lookup."""
 
-    def __init__(self, link: Link, classes: int, wake: threading.Event, blocked: BlockedShards) -> None:
+    def __init__(self, link: Link, classes: int, wake: Signal, blocked: BlockedShards) -> None:
         self._link, self._classes, self._wake = link, classes, wake
         self._blocked = blocked
         self._events: queue.SimpleQueue[Answered | Upload | Exception | None] = queue.SimpleQueue()

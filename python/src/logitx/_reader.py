@@ -15,13 +15,14 @@ import numpy as np
 
 from ._answers import Fate, OnProgress, Progress, Receipt, known_fields
 from ._cache import Cache, Dataset
-from ._errors import RefusedError, UnreachableError
+from ._database import check_process
+from ._errors import ManifestError, RefusedError, UnreachableError
 from ._exchange import Credentials, Exchange, Shard
 from ._link import Link, side_by_side
 from ._lists import HeldLists
 from ._progress import Meter
-from ._reference import Reference
-from ._values import Floats
+from ._reference import Item, Reference
+from ._values import FINE, Floats, stride_of
 from ._version import (
     MEDIA_VERSION,
     Calibration,
@@ -56,6 +57,9 @@ class Reader:
     ----------
     credentials
         The file that `logitx reader add` or `logitx site add` wrote.
+    step
+        The step between the logits of cached labels: `logitx.FINE`, or `logitx.COARSE` for a slow link.
+        The attribute of this name can be changed later.
     spool
         The folder for local files. By default it is beside the credentials, with `.spool` added to their name.
     ca_bundle
@@ -68,13 +72,17 @@ class Reader:
         self,
         credentials: str | os.PathLike[str],
         *,
+        step: float = FINE,
         spool: str | os.PathLike[str] | None = None,
         ca_bundle: str | os.PathLike[str] | None = None,
         progress: OnProgress | None = None,
     ) -> None:
+        stride_of(step)
+        self.step = step
+        self._process = os.getpid()
         self._credentials = Credentials.load(Path(credentials))
         self._directory = Path(spool or f"{os.fspath(credentials)}.spool").absolute()
-        self._link = Link(self._credentials, self._directory, ca_bundle)
+        self._own_link = Link(self._credentials, self._directory, ca_bundle)
         self._progress = progress
         self.name: str = self._credentials.name
         self.exchange: Exchange = self._credentials.exchange
@@ -88,7 +96,13 @@ class Reader:
         self.close()
 
     def close(self) -> None:
-        self._link.close()
+        if self._process == os.getpid():
+            self._link.close()
+
+    @property
+    def _link(self) -> Link:
+        check_process(self._process)
+        return self._own_link
 
     def generation(self, *, timeout_s: float = 30.0) -> int:
         """The exchange's current generation."""
@@ -157,6 +171,23 @@ class Reader:
         with closing(Cache(self._directory, self._credentials)) as cache:
             return Reference(Path(folder), self.exchange, self._credentials.manifest or cache.manifest(fetch))
 
+    def validation_items(self, reference: Reference, *, timeout_s: float = OFFLINE_S) -> tuple[str, list[Item]]:
+        """The name of the present validation set, and its items in this copy. Offline, the last one known."""
+        x = self._describe(timeout_s)[0]
+        if "validation_manifest" not in x:
+            raise ManifestError(f"the operator has not pinned any validation items of {self.exchange.name}")
+        return x["validation_set"], reference.validation_items(x["validation_set"], x["validation_manifest"])
+
+    def _describe(self, timeout_s: float) -> tuple[dict[str, Any], UnreachableError | None]:
+        """The exchange as `GET X` gives it. If the cluster cannot be reached, it is as last known, with the error."""
+        with closing(Cache(self._directory, self._credentials)) as cache:
+            try:
+                described: dict[str, Any] = self._link.ask("GET", "", timeout_s=timeout_s).json()
+            except UnreachableError as error:
+                return cache.description() or self._credentials.description, error
+            cache.put_description(described)
+        return described, None
+
     def refresh(self, shards: Shards = None, *, timeout_s: float = 30.0) -> int:
         """Fetches the labels of those shards that changed into the local cache, and returns how many did.
 
@@ -168,7 +199,7 @@ class Reader:
     def labels(self, shards: Shards = None, *, refresh: bool = True) -> Floats:
         """The soft labels of these shards, or of all, one after another: items x classes, NaN where there are none.
 
-        They come from the cache, in steps of 1/8 of a logit. It is refreshed first, as far as the link allows.
+        They come from the cache, in steps of `step` logits or finer. It is refreshed first, as far as the link allows.
         """
         wanted = self._shards(shards)
         if refresh:
@@ -188,26 +219,29 @@ class Reader:
         return Dataset(rows[known], labels[known], items)
 
     def _refresh(self, wanted: list[Shard], newest: dict[str, Any], timeout_s: float | None) -> int:
+        stride = stride_of(self.step)
         with closing(Cache(self._directory, self._credentials)) as cache, self._meter() as report:
-            cached, changed = cache.numbers(), []
+            cached, too_coarse = cache.numbers(), cache.coarser_than(stride)
+            changed = []
             for shard in dict.fromkeys(wanted):
                 number = newest["versions"][shard]
                 if number == 0 and shard in cached:  # the cluster was restored to before the shard's first upload
                     cache.drop(shard)
-                elif number != cached.get(shard, 0):
+                elif number != cached.get(shard, 0) or shard in too_coarse:
                     changed.append(shard)
             done = 0
-            for versions in self._fetch_labels(changed, timeout_s):
-                cache.put(versions)
+            for versions in self._fetch_labels(changed, stride, timeout_s):
+                cache.put(versions, stride)
                 for _ in versions:
                     report(Progress("labels", done := done + 1, len(changed)))
         return len(changed)
 
-    def _fetch_labels(self, shards: list[Shard], timeout_s: float | None) -> Iterator[list[bytes]]:
+    def _fetch_labels(self, shards: list[Shard], stride: int, timeout_s: float | None) -> Iterator[list[bytes]]:
         """Asks for more at a time while answers come quickly. A slow link keeps to one, and loses little in a cut."""
+        path = "/labels?labels=compact" + (f"&step={stride * FINE:g}" if stride > 1 else "")
 
         def fetch(some: list[Shard]) -> list[bytes]:
-            return split_versions(self._fetch(f"/labels?labels=compact&shards={','.join(map(str, some))}", timeout_s))
+            return split_versions(self._fetch(f"{path}&shards={','.join(map(str, some))}", timeout_s))
 
         x, size = self.exchange, 1
         while shards and 4 * size <= min(64, 2**20 // (x.items_per_shard * len(x.classes))):

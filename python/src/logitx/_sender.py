@@ -21,6 +21,7 @@ from ._frames import frame
 from ._lanes import Lanes, ReplacedError, lookups
 from ._link import Link, SilenceError, is_verdict
 from ._pace import backoff_s
+from ._signal import Signal
 from ._spool import Spool
 
 log = logging.getLogger("logitx")
@@ -30,6 +31,8 @@ _POLL_S = 0.2
 """How soon the sender notices what another process has spooled, and saves the answers of a slow request."""
 _LINGER_S = 0.05
 """Sending each upload as it is spooled would take the disk and the interpreter from the program that submits."""
+_STOP_S = 2.0
+"""Ctrl-C can leave the main thread holding a lock that the sender waits for. Once closed, the sender can do no harm."""
 _TRIM_S = 60.0
 _QUOTA_WARNING_S = 600.0
 """How often a site that stays at its quota is told so."""
@@ -44,9 +47,9 @@ _NOT_IN_SPOOL = {
 
 class Sender:
     def __init__(self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, classes: int) -> None:
-        self.wake = threading.Event()
+        self.wake = Signal()
         self._saved = threading.Event()
-        self._hurry = threading.Event()
+        self._hurry = Signal()
         self._attended_until = 0.0
         self.fault: Exception | None = None
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
@@ -85,7 +88,7 @@ class Sender:
         self._hurry.set()
         self.wake.set()
         self._link.close()
-        self._thread.join()
+        self._thread.join(_STOP_S)
         self._turn.close()
 
     def _run(self) -> None:
@@ -171,6 +174,7 @@ class Sender:
                 "id": revisions.model_id(m["run"], m["revision"]),
                 "revision": m["revision"],
                 "generation": m["generation"],
+                **({"fixed": True} if m["declared_fixed"] else {}),
             }
             for m in unfixed
         ]

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import json
 import logging
 import math
 import operator
 import os
 import sqlite3
 import time
+from collections.abc import Iterable, Sequence
 from typing import Any, SupportsIndex
 
 from . import _errors as errors
@@ -15,7 +17,7 @@ from . import _frames as frames
 from . import _values as values
 from ._advice import Adviser
 from ._answers import Answer, OnProgress, Progress, Receipt, Standing, parse_standing
-from ._database import Turn
+from ._database import Turn, check_process
 from ._errors import BadInputError, CredentialsError, UnreachableError
 from ._exchange import INITIAL_VALIDATION_SET, Shard
 from ._reader import OFFLINE_S, Reader, Shards
@@ -30,6 +32,8 @@ class Model:
 
     def __init__(self, spool: Spool, row: sqlite3.Row) -> None:
         self.generation: int = row["generation"]
+        self.classes: tuple[str, ...] | None = None if row["classes"] is None else tuple(json.loads(row["classes"]))
+        """The names of the columns of its arrays, if `new_model` was given them."""
         self._spool = spool
         self._id: int = row["id"]
         self._positives: bytes = row["positives"]
@@ -47,12 +51,7 @@ class Site(Reader):
     Uploads wait in a spool on disk and are sent in the background. Threads and processes may share one spool.
     Closing does not wait: what is left is sent when the spool is next opened.
 
-    Parameters
-    ----------
-    step
-        The step between logits for new models: `logitx.FINE`, or `logitx.COARSE` for a slow link.
-
-    The others are as for `Reader`.
+    The parameters are as for `Reader`, and `step` is also that of the uploads of new models.
     """
 
     def __init__(
@@ -64,8 +63,7 @@ class Site(Reader):
         ca_bundle: str | os.PathLike[str] | None = None,
         progress: OnProgress | None = None,
     ) -> None:
-        self._stride = values.stride_of(step)
-        super().__init__(credentials, spool=spool, ca_bundle=ca_bundle, progress=progress)
+        super().__init__(credentials, step=step, spool=spool, ca_bundle=ca_bundle, progress=progress)
         if self._credentials.role != "site":
             raise CredentialsError(f"{credentials} is a {self._credentials.role}'s; a site needs `logitx site add`")
         self._spool = Spool(self._directory, self._credentials)
@@ -75,6 +73,8 @@ class Site(Reader):
         )
 
     def close(self) -> None:
+        if self._process != os.getpid():
+            return  # it is the parent's to close
         self._sender.stop()
         self._spool.close()
 
@@ -116,7 +116,11 @@ class Site(Reader):
         positives: Any = None,
         validation_logits: Any = None,
         *,
+        validation_probabilities: Any = None,
+        validation_unreadable: Iterable[int] = (),
         validation_set: str = INITIAL_VALIDATION_SET,
+        classes: Sequence[str] | None = None,
+        fixed: bool = False,
     ) -> Model:
         """Declares a newly trained model. It needs no connection.
 
@@ -127,26 +131,44 @@ class Site(Reader):
         positives
             The number of positive cases of each class that it was trained on; 0 abstains from a class.
             Only the nearest power of two leaves the site. Leaving the counts out costs the site no weight.
+            A dict or a Series is read by its names.
         validation_logits
             Its logits for the exchange's validation items, as items x classes. The cluster calibrates and weighs
             the model by them. Without them, it has the score of the site's last model that sent some.
+        validation_probabilities
+            In place of `validation_logits`.
+        validation_unreadable
+            As `unreadable` is for `submit`.
         validation_set
             The name that came with the validation items, if the operator has ever replaced them.
+        classes
+            The names of the model's outputs, in its own order. It abstains from the exchange's other classes.
+        fixed
+            The model does not learn, as a vendor's does not, and `generation` is that in which it predicts.
+            The operator sees this, and may forbid it.
         """
         x = self.exchange
         if not isinstance(generation, SupportsIndex) or not 1 <= operator.index(generation) < 2**32:
             raise BadInputError(f"generation is {generation!r}; give what site.generation() returned before training")
-        codes = values.positives_codes(positives, len(x.classes))
+        if classes is not None and not isinstance(classes, str):
+            classes = tuple(map(str, classes))
+        codes = values.positives_codes(positives, x.classes, classes)
         validation = None
-        if validation_logits is not None:
-            # Always fine: ties between coarse values would lower the model's score.
-            shape = (self._validation_items(validation_set), len(x.classes))
-            scored = values.from_logits(
-                "validation_logits", validation_logits, shape, single_label=x.single_label, stride=1
+        if validation_logits is not None or validation_probabilities is not None:
+            scored = values.Layout(x, None if classes is None else tuple(classes), codes).values(
+                "validation_",
+                validation_logits,
+                validation_probabilities,
+                items=self._validation_items(validation_set),
+                stride=1,  # ties between coarse values would lower the model's score
+                unreadable=validation_unreadable,
             )
             # The codes go with them, so that the model is not judged on the classes from which it abstains.
             validation = frames.seal(codes, frames.pack(scored, 1))
-        row = self._spool.add_model(operator.index(generation), codes, self._stride, validation, validation_set)
+        stride = values.stride_of(self.step)
+        row = self._spool.add_model(
+            operator.index(generation), codes, stride, validation, validation_set, classes, fixed
+        )
         return Model(self._spool, row)
 
     def last_model(self) -> Model | None:
@@ -158,19 +180,26 @@ class Site(Reader):
         """The shards that this model has submitted, answered or not."""
         return self._spool.submitted(self._own(model))
 
-    def submit(self, model: Model, shard: SupportsIndex, *, logits: Any = None, probabilities: Any = None) -> None:
+    def submit(
+        self,
+        model: Model,
+        shard: SupportsIndex,
+        *,
+        logits: Any = None,
+        probabilities: Any = None,
+        unreadable: Iterable[int] = (),
+    ) -> None:
         """Spools one shard's predictions, as items x classes, and returns once they are on disk.
 
         The same values again are a retry, which counts once. Other values for a model and shard get `conflict`.
+        `unreadable` are the rows whose items could not be read. Whatever they hold, they get the median of the others.
         """
         x = self.exchange
-        model_id, number, shape = self._own(model), x.shard(shard), (x.items_per_shard, len(x.classes))
-        if (logits is None) == (probabilities is None):
-            raise BadInputError("give either logits= or probabilities=")
-        if logits is not None:
-            plain = values.from_logits("logits", logits, shape, single_label=x.single_label, stride=model._stride)
-        else:
-            plain = values.from_probabilities(probabilities, shape, stride=model._stride)
+        model_id = self._own(model)
+        number = x.shard(shard)
+        plain = values.Layout(x, model.classes, model._positives).values(
+            "", logits, probabilities, items=x.items_per_shard, stride=model._stride, unreadable=unreadable
+        )
         digest = frames.digest(model.generation, model._positives, plain)
         self._spool.add(model_id, number, digest, frames.seal(model._positives, frames.pack(plain, model._stride)))
         self._sender.wake.set()
@@ -182,6 +211,7 @@ class Site(Reader):
         Uploads with no answer yet stay in the spool; `pending` counts them. If they wait for something that
         only a person can mend, and there is no answer to return, it raises a `SetupError` that says what.
         """
+        check_process(self._process)
         deadline = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
         unsure = self._sender.may_have_losses()
         left = total = self.pending

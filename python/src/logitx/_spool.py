@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import secrets
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -54,6 +54,10 @@ _LATER_COLUMNS = (
     ("uploads", "raised", "INTEGER NOT NULL DEFAULT 0"),
     # The set whose items the model's validation predictions are for.
     ("models", "validation_set", f"TEXT NOT NULL DEFAULT '{INITIAL_VALIDATION_SET}'"),
+    # The names of the columns of the model's arrays as JSON, unless they are the exchange's classes in order.
+    ("models", "classes", "TEXT"),
+    # Whether the model was declared to be one that does not learn.
+    ("models", "declared_fixed", "INTEGER NOT NULL DEFAULT 0"),
 )
 """Earlier spools lack these, so they are added at the opening."""
 _ANSWERS = "SELECT u.shard, u.answer, m.revision + u.raised AS revision FROM uploads u JOIN models m ON m.id = u.model"
@@ -122,22 +126,30 @@ class Spool:
             )
 
     def add_model(
-        self, generation: int, positives: bytes, stride: int, validation: bytes | None, validation_set: str
+        self,
+        generation: int,
+        positives: bytes,
+        stride: int,
+        validation: bytes | None,
+        validation_set: str,
+        classes: Sequence[str] | None,
+        declared_fixed: bool,
     ) -> sqlite3.Row:
+        names = None if classes is None else json.dumps(list(classes))
         with self.database.write() as db:
             (own,) = db.execute("SELECT coalesce(max(revision), 0) FROM models").fetchone()
             revision = revisions.after(max(own, notes.get(db, "highest_revision")))
             cursor = db.execute(
-                """INSERT INTO models (revision, run, generation, positives, stride, validation, validation_set)
-                   VALUES (?, ?, ?, ?, ?, ?, ?)""",
-                (revision, self.run, generation, positives, stride, validation, validation_set),
+                """INSERT INTO models (revision, run, generation, positives, stride, validation, validation_set,
+                                       classes, declared_fixed) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)""",
+                (revision, self.run, generation, positives, stride, validation, validation_set, names, declared_fixed),
             )
             return self.model(cursor.lastrowid or 0)
 
     def model(self, model: int) -> sqlite3.Row:
         with self.database.read() as db:
             row: sqlite3.Row | None = db.execute(
-                "SELECT id, revision, generation, positives, stride FROM models WHERE id = ?", (model,)
+                "SELECT id, revision, generation, positives, stride, classes FROM models WHERE id = ?", (model,)
             ).fetchone()
         if row is None:
             raise BadInputError("this model is so old that the spool has forgotten it; make a new one")

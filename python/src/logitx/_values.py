@@ -1,11 +1,16 @@
 """From a caller's arrays to the signed bytes of an upload."""
 
+import difflib
+import warnings
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import BadInputError
+from ._exchange import Exchange
 
 FINE = 0.125
 """The default step between logits, and the finest that an upload can carry."""
@@ -16,7 +21,12 @@ MAX_POSITIVES_CODE = 11
 _UNDECLARED = MAX_POSITIVES_CODE
 """The cluster lowers every count to the site's cap, so a site that keeps its counts to itself is given its cap."""
 
+_HUGE = 1e30
+_ENOUGH_TO_TELL = 20
+"""Fewer logits than this could all be within 0..1 by chance."""
+
 Floats = NDArray[np.float32]
+Doubles = NDArray[np.float64]
 Values = NDArray[np.int8]
 """Logits times 8, as classes x items: the order of the wire."""
 
@@ -28,36 +38,152 @@ def stride_of(step: float) -> int:
     return int(step / FINE)
 
 
-def from_logits(what: str, array: Any, shape: tuple[int | None, int], *, single_label: bool, stride: int) -> Values:
-    """If the first of `shape` is None, the array may have any number of items."""
-    logits = _checked(what, array, shape)
+@dataclass(frozen=True)
+class Layout:
+    """How the columns of one model's arrays go into the exchange's classes."""
+
+    exchange: Exchange
+    columns: tuple[str, ...] | None
+    """The classes that the columns are, if they are not the exchange's in order. A DataFrame names its own."""
+    positives: bytes
+    """A code for each of the exchange's classes. The model abstains where it is 0."""
+
+    def values(
+        self,
+        prefix: str,
+        logits: Any,
+        probabilities: Any,
+        *,
+        items: int | None,
+        stride: int,
+        unreadable: Iterable[int] = (),
+    ) -> Values:
+        """`prefix` is that of the arguments' names. If `items` is None, the array may have any number of rows."""
+        if (logits is None) == (probabilities is None):
+            raise BadInputError(f"give either {prefix}logits= or {prefix}probabilities=")
+        what = prefix + ("probabilities" if logits is None else "logits")
+        table = self._arrange(what, probabilities if logits is None else logits, items)
+        readable = _readable_rows(len(table), unreadable)
+        nan = np.isnan(table) & readable[:, None] & (np.frombuffer(self.positives, np.uint8) > 0)
+        if nan.any():
+            row, column = np.argwhere(nan)[0].tolist()
+            name = self.exchange.classes[column]
+            raise BadInputError(f"{what} holds {nan.sum()} NaN, the first at {[row, column]}, in the class {name}")
+        known = table[readable]
+        if logits is None:
+            plain = from_probabilities(what, np.nan_to_num(known, nan=0.0), stride=stride)
+        else:
+            _check_logits(what, known, strict=bool(prefix))
+            known = np.nan_to_num(known, nan=-_HUGE)
+            plain = from_logits(known, single_label=self.exchange.single_label, stride=stride)
+        if readable.all():
+            return plain
+        # An upload has no way to leave a row out. The model's typical answer says as little about an item as any can.
+        medians = np.sort(plain, axis=1)[:, len(known) // 2]
+        filled = np.repeat(medians[:, None], len(table), axis=1)
+        filled[:, readable] = plain
+        return filled
+
+    def _arrange(self, what: str, array: Any, items: int | None) -> Doubles:
+        """Gives items x the exchange's classes, with NaN in the classes that the array lacks."""
+        classes = self.exchange.classes
+        names = _names_of(getattr(array, "columns", None)) or self.columns
+        given = _real(what, array, (items, len(names or classes)))
+        if names is None:
+            return given
+        table = np.full((len(given), len(classes)), np.nan)
+        table[:, places(what, names, classes)] = given
+        lacking = [name for name, code in zip(classes, self.positives, strict=True) if code and name not in names]
+        if lacking:
+            raise BadInputError(f"{what} lacks {', '.join(lacking)}; to abstain, pass classes= to new_model")
+        return table
+
+
+def from_logits(logits: Doubles, *, single_label: bool, stride: int) -> Values:
     if not single_label:
         return _quantise(logits, stride)
     # The wire carries one sigmoid for each class, so a softmax has to be taken here.
-    logits = np.clip(logits, -1e30, 1e30)
+    logits = np.clip(logits, -_HUGE, _HUGE)
     odds = np.exp(logits - logits.max(axis=1, keepdims=True))
     return _quantise(_logit(odds / odds.sum(axis=1, keepdims=True)), stride)
 
 
-def from_probabilities(array: Any, shape: tuple[int, int], *, stride: int) -> Values:
-    p = _checked("probabilities", array, shape)
+def from_probabilities(what: str, p: Doubles, *, stride: int) -> Values:
     if p.min() < 0 or p.max() > 1:
-        raise BadInputError(f"probabilities must be in 0..1, but run from {p.min():g} to {p.max():g}; are they logits?")
+        raise BadInputError(f"{what} must be in 0..1, but run from {p.min():g} to {p.max():g}; are they logits?")
     return _quantise(_logit(p), stride)
 
 
-def positives_codes(positives: Any, classes: int) -> bytes:
-    """Rounds counts to powers of two, so that the exact counts never leave the site."""
+def places(what: str, names: Sequence[str], classes: Sequence[str]) -> list[int]:
+    """Where each of these names is among the exchange's classes."""
+    if isinstance(names, str) or not len(names):
+        raise BadInputError(f"{what} must be a list of the names of one or more classes")
+    for i, name in enumerate(names):
+        if name not in classes:
+            by_lower_case = {known.lower(): known for known in classes}
+            close = difflib.get_close_matches(str(name).lower(), by_lower_case, n=1)
+            hint = f" (did you mean {by_lower_case[close[0]]!r}?)" if close else ""
+            raise BadInputError(f"{what} names {name!r}{hint}, but the exchange's classes are {', '.join(classes)}")
+        if name in names[:i]:
+            raise BadInputError(f"{what} names {name!r} twice")
+    return [classes.index(name) for name in names]
+
+
+def positives_codes(positives: Any, classes: Sequence[str], columns: Sequence[str] | None = None) -> bytes:
+    """Rounds counts to powers of two, so that the exact counts never leave the site.
+
+    The counts are in the order of `columns`, unless they have names of their own, as a dict or a Series has.
+    """
+    answered = np.zeros(len(classes), bool)
+    answered[places("classes", classes if columns is None else columns, classes)] = True
     if positives is None:
-        return bytes([_UNDECLARED] * classes)
-    counts = _checked("positives", positives, (classes,))
-    if counts.min() < 0:
-        raise BadInputError(f"positives counts cases, so it cannot hold {counts.min():g}")
+        return np.where(answered, _UNDECLARED, 0).astype(np.uint8).tobytes()
+    own_names = _names_of(positives.keys() if hasattr(positives, "keys") else None)
+    if own_names:
+        positives = [count for _, count in positives.items()]
+    names = own_names or columns or classes
+    given = _real("positives", positives, (len(names),))
+    if not (given >= 0).all():
+        raise BadInputError(f"positives counts cases, so it cannot hold {given.min():g}")
+    counts = np.zeros(len(classes))
+    counts[places("positives", names, classes)] = given
     codes = np.minimum(np.rint(np.log2(np.maximum(counts, 1))) + 1, MAX_POSITIVES_CODE)
-    return np.where(counts == 0, 0, codes).astype(np.uint8).tobytes()
+    return np.where((counts > 0) & answered, codes, 0).astype(np.uint8).tobytes()
 
 
-def _checked(what: str, array: Any, shape: tuple[int | None, ...]) -> NDArray[np.float64]:
+def _names_of(labels: Iterable[Any] | None) -> tuple[str, ...] | None:
+    """The labels of a DataFrame or a Series, unless they are only the numbers that pandas gives by default."""
+    if labels is None:
+        return None
+    given = list(labels)
+    return None if given == list(range(len(given))) else tuple(map(str, given))
+
+
+def _readable_rows(count: int, unreadable: Iterable[int]) -> NDArray[np.bool_]:
+    rows = set(unreadable)
+    if not rows < set(range(count)):
+        raise BadInputError(f"unreadable must be some, but not all, of the rows 0 to {count - 1}")
+    return ~np.isin(np.arange(count), list(rows))
+
+
+def looks_like_probabilities(logits: Doubles) -> bool:
+    given = logits[~np.isnan(logits)]
+    return given.size >= _ENOUGH_TO_TELL and bool(0 <= given.min() < given.max() <= 1)
+
+
+def _check_logits(what: str, table: Doubles, *, strict: bool) -> None:
+    """No model's logits for a whole validation set are all within 0..1. For one shard it is only unlikely."""
+    if not looks_like_probabilities(table):
+        return
+    instead = what.replace("logits", "probabilities")
+    doubt = f"{what} are all in 0..1; if they are probabilities, pass them as {instead}="
+    if strict:
+        raise BadInputError(doubt)
+    warnings.warn(doubt, stacklevel=4)
+
+
+def _real(what: str, array: Any, shape: tuple[int | None, ...]) -> Doubles:
+    """Gives a copy. If the first of `shape` is None, the array may have any number of rows."""
     if hasattr(array, "detach"):  # a torch tensor, which may need a gradient, be on a GPU or be bfloat16
         array = array.detach().cpu().double().numpy()
     try:
@@ -71,17 +197,14 @@ def _checked(what: str, array: Any, shape: tuple[int | None, ...]) -> NDArray[np
     if given.shape != shape:
         meaning = "items x classes" if len(shape) == 2 else "one for each class"
         raise BadInputError(f"{what} has shape {given.shape}; this exchange needs {shape}, {meaning}")
-    floats = given.astype(np.float64)
-    if (nan := np.isnan(floats)).any():
-        raise BadInputError(f"{what} holds {nan.sum()} NaN, the first at {np.argwhere(nan)[0].tolist()}")
-    return floats
+    return given.astype(np.float64)
 
 
-def _logit(p: NDArray[np.float64]) -> NDArray[np.float64]:
+def _logit(p: Doubles) -> Doubles:
     p = np.clip(p, 1e-9, 1 - 1e-9)
     return np.asarray(np.log(p) - np.log1p(-p))
 
 
-def _quantise(logits: NDArray[np.float64], stride: int) -> Values:
+def _quantise(logits: Doubles, stride: int) -> Values:
     steps = np.rint(np.clip(logits.T, -17, 17) / (FINE * stride))
     return np.ascontiguousarray(np.clip(steps, -128 // stride, 127 // stride) * stride, dtype=np.int8)

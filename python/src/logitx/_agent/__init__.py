@@ -1,0 +1,9 @@
+"""`logitx-site`: a site that runs from one file of settings, with no code. docs/agent.md describes it.
+
+The `agent` gives each exchange of the `settings` to a `member`, whose turn is: `supply` gets the items into the `stock`
+from `archives`; `trainers` say which model is current and how old it is; `outputs` runs the `models` on what `items`
+reads; the spool takes the predictions.
+
+The built-in `learner` fits a `head` to the site's `cases` and the consensus, and `export` writes it out.
+All that `status` tells is in the `record`.
+"""

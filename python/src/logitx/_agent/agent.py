@@ -1,0 +1,162 @@
+"""The loop: a turn for each exchange, and then a wait."""
+
+from __future__ import annotations
+
+import logging
+import random
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+
+from .._database import Turn
+from .._disk import make_folder
+from .._errors import LogitxError
+from . import settings as settings_file
+from .member import Member
+from .problems import ProblemError, explain
+from .record import Record
+from .room import Room
+from .settings import ExchangeSettings, Settings
+
+log = logging.getLogger("logitx")
+
+_POLL_S = 0.5
+_STALLED_S = 20.0
+"""Uploads that get no answer for this long are not using the link, so they keep no download waiting."""
+_ONCE_STALLED_S = 120.0
+_ONCE_OFFLINE_S = 10.0
+"""How long `--once` waits for the next answer, and how long if the turn has found the link down."""
+_LONGEST_REST_S = 300.0
+_OFFLINE_REST_S = 60.0
+_LOCK_S = 2.0
+"""`status` holds the lock for a moment, to see whether the agent runs."""
+
+
+def lock_of(settings: ExchangeSettings) -> Turn:
+    make_folder(settings.state)
+    return Turn(settings.state / "agent.lock")
+
+
+class Agent:
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._members: list[Member] = []
+        self._stalled_at: int | None = None
+        """How many uploads were pending when they last stopped getting answers."""
+        self.all_opened = True
+
+    @contextmanager
+    def opened(self) -> Iterator[Agent]:
+        """An exchange that cannot be opened is reported, and does not stop the others."""
+        room = Room(self._settings)
+        with ExitStack() as stack:
+            for x in self._settings.exchanges:
+                _take(stack.enter_context(closing(lock_of(x))), x)
+                try:
+                    member = Member(self._settings, x, room, self._let_uploads_go_first)
+                except (LogitxError, OSError) as error:
+                    self.all_opened = False
+                    _note_failure(x, explain(error, x.credentials))
+                else:
+                    self._members.append(stack.enter_context(closing(member)))
+            yield self
+
+    def once(self) -> bool:
+        """Returns whether every assigned shard has its receipt."""
+        for member in self._members:
+            member.turn(once=True)
+        online = any(member.context.online for member in self._members)
+        self._wait_for_answers(_ONCE_STALLED_S if online else _ONCE_OFFLINE_S)
+        for member in self._members:
+            member.take_answers(_POLL_S)
+        return self.all_opened and all(member.is_done() for member in self._members)
+
+    def run(self) -> None:
+        """Returns when the settings or credentials have changed, or an exchange that failed is due another try."""
+        setup = [self._settings.file, *(x.credentials for x in self._settings.exchanges)]
+        as_opened, began = _stamps(setup), time.monotonic()
+        due_at = dict.fromkeys(self._members, 0.0)
+        inputs: dict[Member, object] = {}
+        while _stamps(setup) == as_opened and (self.all_opened or time.monotonic() - began < _OFFLINE_REST_S):
+            for member in self._members:
+                if time.monotonic() >= due_at[member] or _inputs(member) != inputs[member]:
+                    inputs[member] = _inputs(member)
+                    member.turn(once=False)
+                    due_at[member] = time.monotonic() + _rest_s(member)
+                member.take_answers(0)
+            time.sleep(_POLL_S)
+
+    def _let_uploads_go_first(self) -> None:
+        """Uploads age while they wait, and items do not. All the exchanges share one link."""
+        if self._pending() not in (0, self._stalled_at):
+            self._wait_for_answers(_STALLED_S)
+            self._stalled_at = self._pending()
+
+    def _wait_for_answers(self, stalled_s: float) -> None:
+        left, moved_at = self._pending(), time.monotonic()
+        while left and time.monotonic() - moved_at < stalled_s:
+            waiting = [member for member in self._members if member.pending and not member.is_refused]
+            if not waiting:
+                return
+            for member in waiting:
+                member.take_answers(_POLL_S)
+            if self._pending() < left:
+                moved_at = time.monotonic()
+            left = self._pending()
+
+    def _pending(self) -> int:
+        return sum(member.pending for member in self._members)
+
+
+def run_for_ever(settings: Settings) -> None:
+    while True:
+        with Agent(settings).opened() as agent:
+            agent.run()
+        try:
+            settings = settings_file.load(settings.file)
+        except ProblemError as error:
+            log.error("%s The agent goes on with the settings as they were.", error)
+
+
+def _take(lock: Turn, settings: ExchangeSettings) -> None:
+    deadline = time.monotonic() + _LOCK_S
+    while not lock.take():
+        if time.monotonic() > deadline:
+            raise ProblemError(
+                f"Another agent is already running for {settings.credentials}. `logitx-site status` says what it is at."
+            )
+        time.sleep(0.05)
+
+
+def _note_failure(settings: ExchangeSettings, sentence: str) -> None:
+    log.error("%s", sentence)
+    with suppress(OSError):  # the failure may be that the disk is full
+        record = Record.load(settings.state)
+        record.problems = [sentence]
+        record.save(settings.state)
+
+
+def _rest_s(member: Member) -> float:
+    """It is uneven, so that the boxes of a region whose power has come back do not stay in step."""
+    if member.has_more:
+        return 0.0
+    longest_s = _LONGEST_REST_S if member.context.online and not member.is_waiting else _OFFLINE_REST_S
+    return min(longest_s, max(member.context.every_s / 4, 1.0)) * random.uniform(0.5, 1.0)
+
+
+def _inputs(member: Member) -> object:
+    """A change to the model or the cases ends the rest. The training command's own work does not count."""
+    settings = member.context.settings
+    files = [] if settings.command else [settings.model.file, *settings.model.further_files]
+    return _stamps([*files, *([settings.learner.cases] if settings.learner else [])])
+
+
+def _stamps(files: list[Path]) -> list[int | None]:
+    stamps: list[int | None] = []
+    for file in files:
+        try:
+            stamps.append(file.stat().st_mtime_ns)
+        except OSError:
+            stamps.append(None)
+    return stamps

@@ -1,0 +1,155 @@
+"""`logitx-site check`: tries the settings on a few items, and uploads nothing."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from .._errors import LogitxError, ManifestError, UnreachableError
+from .._reader import Reader
+from .._values import looks_like_probabilities
+from . import cases as case_table
+from . import models, trainers
+from .context import Context
+from .problems import ProblemError, UnreadableError, count, duration, explain, need
+from .room import Room
+from .settings import ExchangeSettings, Settings
+from .stock import too_many
+from .supply import CLINIC_SHARDS, Supply
+
+_TRIED = 8
+
+
+def check(top: Settings, settings: ExchangeSettings, say: Callable[[str], None]) -> bool:
+    """Goes on after a problem, so that one run shows as many as possible. Returns whether there is none."""
+    try:
+        reader = Reader(settings.credentials)
+    except (LogitxError, OSError) as error:
+        say(f"PROBLEM  {explain(error, settings.credentials)}")
+        return False
+    is_well = True
+    with reader, closing(Context(top, settings, reader, Room(top), lambda: None)) as context:
+        say(f"{reader.name} in {reader.exchange.name}, whose classes are {', '.join(reader.exchange.classes)}")
+        trial = _Trial(context)
+        for step in (trial.credentials, trial.connection, trial.classes, trial.cases, trial.items, trial.model):
+            try:
+                sentence = step()
+                if sentence:
+                    say(f"ok       {sentence}")
+            except (LogitxError, OSError) as error:
+                say(f"PROBLEM  {explain(error, settings.credentials)}")
+                is_well = False
+        for warning in context.record.warnings:
+            say(f"note     {warning}")
+    return is_well
+
+
+class _Trial:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._settings = context.settings
+        self._paths: list[Path] = []
+        context.record.warnings = []  # this copy of the record is never saved
+
+    def credentials(self) -> None:
+        if self._settings.upload and self._context.client._credentials.role != "site":
+            raise ProblemError(
+                f"{self._settings.credentials} allows receiving only. Add upload = false to {self._context.top.file}, "
+                "or ask the operator for a site's credentials."
+            )
+
+    def connection(self) -> str | None:
+        context = self._context
+        context.contact()
+        if not context.online:
+            context.warn(f"The coordinator cannot be reached now, and the agent would wait: {context.record.offline}")
+            return None
+        if self._settings.model.fixed and context.described.get("forbid_fixed_models"):
+            raise ProblemError(f"The operator does not accept fixed models such as {self._settings.model.file}.")
+        return "The coordinator answers, and accepts the credentials."
+
+    def classes(self) -> str | None:
+        context, model = self._context, self._settings.model
+        trainers.check_classes(context.top, model, context.exchange)
+        if not model.classes:
+            return None
+        lacking = [name for name in context.exchange.classes if name not in model.classes]
+        return f"The model answers for {', '.join(model.classes)}" + (
+            f", and not for {', '.join(lacking)}." if lacking else "."
+        )
+
+    def cases(self) -> str | None:
+        learner = self._settings.learner
+        if learner is None:
+            return None
+        need("onnx", "onnx", f"Writing {learner.export}")
+        cases = case_table.read(learner.cases, self._context.exchange)
+        found = [case for case in cases if case.path.is_file()]
+        if len(found) < len(cases):
+            first = next(case.path for case in cases if not case.path.is_file())
+            sentence = (
+                f"{learner.cases} names {count(len(cases) - len(found), 'file')} that cannot be found, such as {first}."
+            )
+            if too_many(len(cases) - len(found), len(cases)):
+                raise ProblemError(f"{sentence} Write each name as it is seen from the table's own folder.")
+            self._context.warn(sentence)
+        trainers.usable_cases(learner.cases, found)
+        self._paths += [case.path for case in found[:_TRIED]]
+        positives = np.nansum(case_table.labels_of(found), axis=0)
+        counts = ", ".join(
+            f"{n:.0f} of {name}" for name, n in zip(self._context.exchange.classes, positives, strict=True)
+        )
+        return f"{learner.cases} has {count(len(found), 'case')}: {counts}."
+
+    def items(self) -> str | None:
+        """If no shard is here yet, it fetches one."""
+        context = self._context
+        with closing(Supply(context, lambda: None)) as supply:
+            try:
+                supply.open()
+                shards = range(context.exchange.shards)
+                shard = next((s for s in shards if supply.stock.holds(supply.reference, s)), None)
+                if shard is None:
+                    shard = next((s for s in shards if supply.stock.in_folder(supply.reference.part(s))), 0)
+                    supply.stock.fetch(supply.reference.part(shard))
+            except UnreachableError as error:
+                context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
+                return None
+            for item in supply.reference.items(shard)[:_TRIED]:
+                try:
+                    item.verify()
+                except ManifestError as error:
+                    raise ProblemError(f"A reference item is damaged: {error}.") from error
+                self._paths.append(item.path)
+        return f"The reference items in {self._settings.reference} are the right ones, as far as they were tried."
+
+    def model(self) -> str | None:
+        context, settings = self._context, self._settings
+        if settings.command and not settings.model.exists():
+            context.warn("The files of the model are not all there yet, so the training command must write them.")
+            return None
+        network = models.load(settings.model, settings.preprocess, context.top.threads)
+        if not self._paths:
+            return f"{settings.model.file} can be loaded. There is no item to try it on yet."
+        network.run(self._paths[:1])  # the first item is always slow
+        began = time.monotonic()
+        rows = network.run(self._paths)
+        each_s = (time.monotonic() - began) / len(rows)
+        for row in rows:
+            if isinstance(row, UnreadableError):
+                raise ProblemError(f"{row}.")
+        if not settings.learner and not settings.model.gives_probabilities and looks_like_probabilities(np.array(rows)):
+            context.warn(
+                f"All that {settings.model.file} gives is within 0..1. If those are probabilities, add "
+                'gives = "probabilities" under [model].'
+            )
+        shards = min(settings.shards or CLINIC_SHARDS, context.exchange.shards)
+        pass_s = each_s * shards * context.exchange.items_per_shard
+        if not settings.learner:
+            context.warn_if_too_slow(context.generation, pass_s, shards)
+        estimate = f"{count(shards, 'shard')} will take about {duration(max(pass_s, 1))}"
+        return f"{settings.model.file} works on {count(len(rows), 'item')}. {estimate}."

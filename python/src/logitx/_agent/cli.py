@@ -1,0 +1,117 @@
+"""The command line."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import logging
+import os
+import signal
+import sys
+from pathlib import Path
+
+from .._errors import LogitxError
+from . import scaffold, status
+from . import settings as settings_file
+from .agent import Agent, run_for_ever
+from .check import check
+from .problems import explain
+from .settings import Settings
+
+_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
+_INTERRUPTED = 130
+
+
+def main() -> int:
+    arguments = _parser().parse_args()
+    try:
+        return 0 if _obey(arguments) else 1
+    except (LogitxError, OSError) as error:
+        print(explain(error, Path(arguments.file)), file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        print("Stopped. Nothing is lost: the next run goes on from here.", file=sys.stderr)
+        return _INTERRUPTED
+
+
+def _obey(arguments: argparse.Namespace) -> bool:
+    if arguments.command == "init":
+        scaffold.init(arguments, print)
+        return True
+    settings = settings_file.load(Path(arguments.file))
+    if arguments.command == "status":
+        return _status(settings, as_json=arguments.json)
+    _limit_threads(settings)
+    if arguments.command == "check":
+        verdicts = [check(settings, x, print) for x in settings.exchanges]
+        print(
+            "All is ready. Next, run: logitx-site run --once" if all(verdicts) else "Put that right, and check again."
+        )
+        return all(verdicts)
+    _start_log()
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    if not arguments.once:
+        run_for_ever(settings)
+    with Agent(settings).opened() as agent:
+        is_done = agent.once()
+    print("\n\n".join(status.describe(x, status.gather(x), just_ran=True) for x in settings.exchanges))
+    return is_done
+
+
+def _status(settings: Settings, *, as_json: bool) -> bool:
+    facts = [status.gather(x) for x in settings.exchanges]
+    if as_json:
+        print(json.dumps({"exchanges": facts}, indent=2))
+    else:
+        print("\n\n".join(map(status.describe, settings.exchanges, facts)))
+    return not any(exchange["problems"] for exchange in facts)
+
+
+def _limit_threads(settings: Settings) -> None:
+    """Numerical libraries read their limits when they are loaded, which numpy has been. So the program starts again."""
+    limits = dict.fromkeys(_THREAD_VARIABLES, str(settings.threads))
+    if settings.threads is None or limits.items() <= os.environ.items():
+        return
+    os.environ.update(limits)
+    if os.name == "posix":
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def _start_log() -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(message)s", "%Y-%m-%d %H:%M:%S"))
+    log = logging.getLogger("logitx")
+    log.addHandler(handler)
+    log.setLevel(logging.INFO)
+    log.propagate = False
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="logitx-site",
+        description="Take part in a logitx exchange without writing a program.",
+        epilog="The first time, use them in this order: init, check, run --once.",
+    )
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+
+    def command(name: str, summary: str, more: str = "") -> argparse.ArgumentParser:
+        added = commands.add_parser(name, help=summary, description=f"{summary[0].upper()}{summary[1:]}. {more}")
+        added.add_argument("file", nargs="?", default="site.toml", metavar="SITE.toml", help="default: site.toml")
+        return added
+
+    init = command("init", "write the file of settings", "It looks in the file's folder for what is not named.")
+    init.add_argument("--credentials", type=Path, metavar="FILE", help="the file from the operator")
+    init.add_argument("--model", type=Path, metavar="FILE", help="an ONNX file, or FILE.py:FUNCTION")
+    init.add_argument("--cases", type=Path, metavar="FILE", help="a CSV table of your labelled cases, to learn from")
+    init.add_argument("--classes", metavar="A,B", help="use the model as it is; these are its outputs, in order")
+    init.add_argument("--fixed", action="store_true", help="the model is never retrained, as a vendor's is not")
+    init.add_argument("--archives", metavar="FOLDER", help="where the items are, if they came on a drive")
+    init.add_argument("--receive-only", action="store_true", help="learn from the others, and upload nothing")
+    command("check", "try the settings on a few items, and explain any problem", "It uploads nothing.")
+    run = command("run", "fetch, learn, predict and upload, for ever", "It may be stopped at any moment.")
+    run.add_argument(
+        "--once", action="store_true", help="do one turn, wait for the answers, and exit 0 if all are receipts"
+    )
+    told = command("status", "say what is done, waiting or wrong", "It exits 1 if something is wrong.")
+    told.add_argument("--json", action="store_true", help="for a program to read")
+    return parser

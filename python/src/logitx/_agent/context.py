@@ -1,0 +1,173 @@
+"""What the steps of a turn share: the connection, the exchange's clock, the record and the model's outputs."""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from .._errors import UnreachableError
+from .._reader import OFFLINE_S, Reader
+from .._values import COARSE, FINE
+from . import models
+from .outputs import Outputs, Table
+from .problems import TooManyUnreadableError, count, duration
+from .record import Record
+from .room import Room
+from .settings import ExchangeSettings, Settings, seconds
+from .stock import too_many
+
+log = logging.getLogger("logitx")
+
+_SLOW_BYTES_PER_S = 125_000
+"""Below 1 Mbit/s the coarse step is worth its small cost."""
+_ENOUGH_TO_TIME_BYTES = 32_000
+_ENOUGH_TO_TIME_S = 0.5
+_SLOW_ROUND_TRIP_S = 0.4
+"""That of a satellite."""
+_CLINIC_BYTES_PER_S = 32_000
+_BITS_A_VALUE = {FINE: 5.4, COARSE: 3.4}
+_RECENT_S = 5.0
+_ROUNDS_WITHIN_BOUND = 4
+"""How often a model is renewed within the staleness bound by default, so that it can miss three rounds."""
+
+
+class Context:
+    def __init__(
+        self, top: Settings, settings: ExchangeSettings, client: Reader, room: Room, on_progress: Callable[[], None]
+    ) -> None:
+        self.top = top
+        self.settings = settings
+        self.client = client
+        self.exchange = client.exchange
+        self.room = room
+        self.on_progress = on_progress
+        """Long work calls it often. It takes in the answers to uploads, and saves the record now and then."""
+        self.record = Record.load(settings.state)
+        self.described: dict[str, Any] = client._credentials.description
+        """The exchange, as the coordinator last described it."""
+        self._outputs: Outputs | None = None
+
+    def close(self) -> None:
+        if self._outputs:
+            self._outputs.close()
+            self._outputs = None
+
+    def save(self) -> None:
+        self.record.save(self.settings.state)
+
+    def do(self, what: str) -> None:
+        """Says what the agent is at, for the log and for `status`."""
+        log.info("%s: %s", self.exchange.name, what)
+        self.record.doing = what
+        self.on_progress()
+
+    def warn(self, sentence: str) -> None:
+        if sentence not in self.record.warnings:
+            self.record.warnings.append(sentence)
+            self.on_progress()
+
+    def complain(self, sentence: str) -> None:
+        if sentence not in self.record.problems:
+            self.record.problems.append(sentence)
+            self.on_progress()
+
+    def contact(self) -> None:
+        """Learns the exchange's generation and settings. Offline, the last ones known stand."""
+        self.described, error = self.client._describe(OFFLINE_S)
+        self.record.offline = str(error or "")
+        if error is None:
+            self.record.contact_at = time.time()
+        self._choose_step()
+
+    @property
+    def online(self) -> bool:
+        return not self.record.offline
+
+    @property
+    def generation(self) -> int:
+        return int(self.described["generation"])
+
+    @property
+    def bound(self) -> int:
+        return int(self.described["staleness_bound"])
+
+    @property
+    def period_s(self) -> float:
+        """A generation lasts at least this long."""
+        return seconds(self.described["generation_period"])
+
+    @property
+    def every_s(self) -> float:
+        """It is a time and not a number of generations, because a generation ends only once sites have uploaded."""
+        return self.settings.every_s or self.period_s * max(1, self.bound // _ROUNDS_WITHIN_BOUND)
+
+    def is_due(self) -> bool:
+        return abs(time.time() - self.record.trained_at) >= self.every_s  # the box's clock may have been put back
+
+    def note_speed(self, size_bytes: float, took_s: float) -> None:
+        """A short transfer shows only the round trip."""
+        if size_bytes >= _ENOUGH_TO_TIME_BYTES:
+            self.record.slow_link = took_s > _ENOUGH_TO_TIME_S and size_bytes / took_s < _SLOW_BYTES_PER_S
+            self._choose_step()
+
+    def _choose_step(self) -> None:
+        seems_slow = self.record.slow_link or self.client._link.pace.round_trip_s() > _SLOW_ROUND_TRIP_S
+        is_slow = seems_slow if self.top.link == "auto" else self.top.link == "slow"
+        self.client.step = COARSE if is_slow else FINE
+        self.record.coarse = is_slow
+
+    def shard_bytes(self) -> float:
+        """About what one shard's predictions or labels take on the link."""
+        return self.exchange.items_per_shard * len(self.exchange.classes) * _BITS_A_VALUE[self.client.step] / 8
+
+    def refresh_labels(self, shards: Sequence[int]) -> int:
+        """Returns the generation that a model has if it learns from the cached labels."""
+        if self.online:
+            self.do("fetching the consensus")
+        # The generation is asked before the labels, so that they are no older. One from a moment ago will do.
+        if self.online and time.time() - self.record.contact_at > _RECENT_S:
+            self.contact()
+        if self.online:
+            began = time.monotonic()
+            try:
+                changed = self.client.refresh(shards)
+                self.note_speed(changed * self.shard_bytes(), time.monotonic() - began)
+                self.record.labels_generation = self.generation
+            except UnreachableError as error:
+                self.record.offline = str(error)
+        return min(self.record.labels_generation or self.generation, self.generation)
+
+    def warn_if_too_slow(self, generation: int, work_s: float, shards: int) -> None:
+        """Is called before work that is to end in the uploads of a model of this generation."""
+        if self.client.step == COARSE:
+            work_s += shards * self.shard_bytes() / _CLINIC_BYTES_PER_S
+        left_s = (generation + self.bound - self.generation) * self.period_s
+        if work_s > max(left_s, 1.0):
+            self.warn(
+                f"The work on {count(shards, 'shard')} will take about {duration(work_s)}, but the model may be "
+                f"too old to be accepted after {duration(left_s)}. What is not sent by then will be refused. "
+                f"Lower shards in {self.top.file}, use a faster model, or ask the operator for a longer bound."
+            )
+
+    def outputs(self) -> Outputs:
+        """Those of the model as its files are now."""
+        settings = self.settings
+        if self._outputs is None or self._outputs.network.files_digest != models.digest_files(settings.model):
+            network = models.load(settings.model, settings.preprocess, self.top.threads)
+            self.close()
+            self._outputs = Outputs(settings.state, network, self.room)
+        return self._outputs
+
+    def accept(self, subject: str, table: Table) -> Table:
+        """Notes the items that could not be read, and raises if they are too many for the rest to be of use."""
+        reasons = list(table.unreadable.values())
+        self.record.unreadable.pop(subject, None)
+        if too_many(len(reasons), len(table.rows)):
+            raise TooManyUnreadableError(
+                f"{len(reasons)} of the {count(len(table.rows), 'item')} of {subject} cannot be used: {reasons[0]}."
+            )
+        if reasons:
+            self.record.unreadable[subject] = reasons
+        return table

@@ -1,0 +1,99 @@
+"""The built-in learner: which head to upload, and which to keep for triage.
+
+A quarter of the site's cases are held out, and no head that is uploaded has seen them. If one had, the consensus would
+carry their labels back, and learning from it would look better than it is.
+"""
+
+from __future__ import annotations
+
+import io
+from dataclasses import dataclass
+from pathlib import Path
+from zipfile import BadZipFile
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .. import _disk as disk
+from .._exchange import Exchange
+from .._values import Doubles, Floats
+from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
+
+_DECAYS = (100.0, 10.0, 1.0, 0.1)
+_WORTHS = (3000.0, 300.0, 30.0)
+"""How many of the site's own cases the consensus may count as. Counting it as none is tried as well."""
+FEWEST_CASES = 3
+"""Both to learn from and to hold out."""
+
+
+@dataclass(frozen=True)
+class Lesson:
+    """What one round of learning gives."""
+
+    shared: Head
+    """The best of the heads that never saw the held-out cases. Its predictions are uploaded."""
+    triage: Head
+    """The same recipe, fitted to all the cases. It never leaves the site."""
+    alone: Head
+    """The best head without the consensus, for comparison with `shared`."""
+    worth: float
+    positives: Doubles
+
+
+@dataclass(frozen=True)
+class HeldOut:
+    """The cases on which heads are compared."""
+
+    features: Floats
+    labels: Doubles
+    single_label: bool
+
+    def loss(self, head: Head) -> float:
+        return mean_loss(head.logits(self.features), self.labels, single_label=self.single_label)
+
+    def auroc(self, head: Head) -> float | None:
+        return mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
+
+
+def learn(
+    features: Floats, labels: Doubles, held_out: NDArray[np.bool_], consensus: Consensus, exchange: Exchange
+) -> tuple[Lesson, HeldOut]:
+    single_label = exchange.single_label
+    positives = np.nansum(labels[~held_out], axis=0)
+    # Where the site has no positive case, its own cases can neither teach nor judge, so the consensus decides.
+    unseen = (np.nansum(labels, axis=0) == 0) & (not single_label)
+    judge = HeldOut(features[held_out], np.where(unseen, np.nan, labels[held_out]), single_label)
+
+    def worths(worth: float) -> Doubles:
+        return np.where(unseen, _WORTHS[0], worth)
+
+    fitter = Fitter(features[~held_out], labels[~held_out], consensus, single_label=single_label)
+    alone = {decay: fitter.fit(decay, np.zeros(len(unseen))) for decay in _DECAYS}
+    decay = min(alone, key=lambda tried: judge.loss(alone[tried]))
+    recipes = {(decay, 0.0): fitter.fit(decay, worths(0.0)) if unseen.any() else alone[decay]}
+    if consensus.known.any():
+        # The consensus steadies a head as decay does, so a head that has it needs little of that.
+        light = min(decay, 1.0)
+        recipes.update({(light, worth): fitter.fit(light, worths(worth)) for worth in _WORTHS})
+    best = min(recipes, key=lambda recipe: judge.loss(recipes[recipe]))
+    del fitter  # its matrices are most of the memory that learning takes
+    triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
+    return Lesson(recipes[best], triage, alone[decay], best[1], positives), judge
+
+
+def save_heads(file: Path, key: str, **heads: Head) -> None:
+    """`key` names the backbone that they fit."""
+    content = io.BytesIO()
+    np.savez(content, key=key, names=list(heads), weights=[head.weights for head in heads.values()])
+    disk.replace(file, content.getvalue())
+
+
+def load_heads(file: Path, key: str) -> dict[str, Head]:
+    """It is empty if the file is missing, is damaged, or is for another backbone. Heads can be learnt again."""
+    try:
+        with np.load(file) as saved:
+            if saved["key"] != key:
+                return {}
+            return {str(name): Head(weights) for name, weights in zip(saved["names"], saved["weights"], strict=True)}
+    except (OSError, ValueError, KeyError, EOFError, BadZipFile):
+        return {}

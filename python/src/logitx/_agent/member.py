@@ -1,0 +1,298 @@
+"""The agent's part in one exchange: a turn of work, and the answers to its uploads."""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from .._answers import Answer, Receipt, Refusal
+from .._errors import BadInputError, LogitxError, SetupError, UnreachableError
+from .._reader import OFFLINE_S, Reader
+from .._site import Model, Site
+from . import trainers
+from .context import Context
+from .models import fingerprint
+from .outputs import Outputs, Table
+from .problems import ProblemError, TooManyUnreadableError, count, duration, explain
+from .room import Room
+from .settings import ExchangeSettings, Settings
+from .supply import Supply, Validation
+from .trainers import Current
+
+log = logging.getLogger("logitx")
+
+_FETCHING_S = 300.0
+"""How long a turn fetches items before it goes on with those that it has."""
+_SAVE_EVERY_S = 2.0
+
+
+class Member:
+    def __init__(
+        self, top: Settings, settings: ExchangeSettings, room: Room, between_pieces: Callable[[], None]
+    ) -> None:
+        # A site that only receives opens no spool, so not even an upload from earlier days can leave.
+        client = (Site if settings.upload else Reader)(settings.credentials, progress=lambda _: None)
+        self._site = client if isinstance(client, Site) else None
+        self.context = Context(top, settings, client, room, self._on_progress)
+        self._supply = Supply(self.context, between_pieces)
+        self._model: Model | None = None
+        self._saved_at = 0.0
+        self._logged: set[str] = set()
+        self.is_refused = False
+        """Whether the uploads wait for something that only a person can mend, such as a revoked token."""
+        self.has_more = False
+        """Whether the last turn left work that the next can begin at once."""
+
+    def close(self) -> None:
+        self.context.record.doing = ""
+        self._save()
+        self._supply.close()
+        self.context.close()
+        self.context.client.close()
+
+    @property
+    def pending(self) -> int:
+        return self._site.pending if self._site else 0
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the last turn was cut short by the link."""
+        return self._supply.is_waiting
+
+    def is_done(self) -> bool:
+        record = self.context.record
+        if record.problems or self._supply.is_waiting or not record.assigned:
+            return False
+        return not record.pending and record.receipts == len(record.assigned) if self._site else self.context.online
+
+    def turn(self, *, once: bool) -> None:
+        """Does all that can be done now. What goes wrong is put in the record, and is tried again in the next turn."""
+        record = self.context.record
+        self._logged = {*record.problems, *record.all_warnings()} & self._logged
+        record.problems, record.warnings = [], []
+        self.has_more = self.is_refused = self._supply.is_waiting = False
+        self.context.room.recount()
+        with self._reporting():
+            self._work(once=once)
+        record.doing = ""
+        record.turn_at = time.time()
+        self.take_answers(0)
+        self._count_receipts()
+        self._save()
+
+    def take_answers(self, timeout_s: float) -> None:
+        """Waits for the answers to uploads, and notes them."""
+        if self._site is None:
+            return
+        with self._reporting():
+            try:
+                answers = self._site.flush(timeout_s)
+            finally:
+                self.context.record.pending = self._site.pending
+            if answers:
+                self._note(answers)
+        if time.monotonic() - self._saved_at > _SAVE_EVERY_S:
+            self._save()
+
+    @contextmanager
+    def _reporting(self) -> Iterator[None]:
+        context = self.context
+        try:
+            yield
+        except UnreachableError as error:
+            self._supply.is_waiting = True
+            context.warn(f"The agent is waiting for a connection, and will try again: {error}")
+        except Exception as error:
+            if not isinstance(error, LogitxError | OSError):
+                log.exception("an unexpected error")
+            self.is_refused = self.is_refused or isinstance(error, SetupError)
+            sentence = explain(error, context.settings.credentials)
+            if sentence not in context.record.problems:
+                context.record.problems.append(sentence)
+
+    def _work(self, *, once: bool) -> None:
+        context, settings, supply = self.context, self.context.settings, self._supply
+        trainers.check_classes(context.top, settings.model, context.exchange)
+        context.contact()
+        is_withdrawn = self._ask_standing()
+        if not settings.command:
+            context.outputs()  # a model that cannot be loaded is reported before hours go into fetching
+        supply.open()
+        validation = supply.validation() if self._site else None
+        self.has_more = supply.gather(context.record.kind, None if once else _FETCHING_S)
+        if settings.command:
+            trainers.run_command(context, supply.reference, supply.held, renew=once)
+        if settings.learner:
+            current = trainers.learnt_model(context, settings.learner, supply.held, self._shard_table, renew=once)
+        elif self._site:
+            current = trainers.given_model(context, renew=once)
+        if self._site and supply.held and not is_withdrawn:
+            self._check_age(current)
+            self._upload(self._site, current, validation)
+
+    def _ask_standing(self) -> bool:
+        """Passes on what the coordinator says of the site, and returns whether it is withdrawn."""
+        context = self.context
+        if self._site is None or not context.online:
+            return False
+        try:
+            standing = self._site.standing(timeout_s=OFFLINE_S)
+        except UnreachableError as error:
+            context.record.offline = str(error)
+            return False
+        context.record.kind = standing.kind
+        for warning in standing.warnings:
+            context.warn(f"The coordinator warns: {warning}")
+        if standing.withdrawn:
+            context.complain("The operator has withdrawn this site, so its uploads are refused. Ask the operator why.")
+        return standing.withdrawn
+
+    def _check_age(self, current: Current) -> None:
+        context, model = self.context, self.context.settings.model
+        age = context.generation - current.generation
+        context.record.model_age = (
+            f"The model is {count(age, 'generation')} old, and is accepted up to {context.bound}."
+        )
+        if model.fixed and context.described.get("forbid_fixed_models"):
+            raise ProblemError(
+                f"The operator does not accept fixed models such as {model.file}. Use the built-in learner or a model "
+                "that is trained on the consensus, or ask the operator to allow fixed models."
+            )
+        if model.fixed or current.head is not None:
+            remedy = "The agent renews it by itself once it can reach the coordinator."
+        elif context.settings.command:
+            remedy = "Check that the training command writes a new model each time, and that it ends soon enough."
+        else:
+            remedy = (
+                "Replace it with a newly trained one, or set up [learn]. If it is never retrained, as a vendor's "
+                f"model is not, add fixed = true under [model] in {context.top.file}."
+            )
+        if age > context.bound:
+            raise ProblemError(
+                f"The model {model.file} is stale: it is {count(age, 'generation')} old, and the coordinator accepts "
+                f"{context.bound}. Nothing more is uploaded. {remedy}"
+            )
+        if 2 * age > context.bound and not model.fixed and current.head is None:
+            left = duration((context.bound - age + 1) * context.period_s)
+            context.warn(f"The model {model.file} will be too old to be accepted in about {left}. {remedy}")
+
+    def _upload(self, site: Site, current: Current, validation: Validation | None) -> None:
+        context, supply, outputs = self.context, self._supply, current.outputs
+        key = fingerprint(current.key, validation and validation.part)
+        self._model = self._resume(site, key)
+        submitted = site.submitted(self._model) if self._model else set()
+        shards = [shard for shard in supply.held if shard not in submitted]
+        if not shards:
+            return
+        self._estimate(current, shards, validation)
+        context.do(f"predicting {count(len(shards), 'shard')}")
+        for shard in shards:
+            table = self._shard_table(outputs, shard)
+            if table is None:
+                continue
+            self._model = self._model or self._declare(site, current, validation, key)
+            site.submit(self._model, shard, unreadable=table.unreadable, **current.predict(table.rows))
+        context.record.seconds_per_item = outputs.seconds_per_item or 0.0
+
+    def _resume(self, site: Site, key: str) -> Model | None:
+        """The model in the spool whose pass this one goes on with, if there is one."""
+        record, model = self.context.record, site.last_model()
+        if model is None or record.pass_key != key or record.pass_model != [model._spool.identity, model._id]:
+            return None
+        # Whatever refused an upload may have been mended, and only a new revision is sure to be judged afresh.
+        has_refusals = not site.pending and site.submitted(model) - self._with_receipts(site, model)
+        return None if has_refusals else model
+
+    def _declare(self, site: Site, current: Current, validation: Validation | None, key: str) -> Model:
+        """A crash before the record is saved leaves a model with no uploads, which does no harm."""
+        context = self.context
+        scoring = {}
+        if validation:
+            try:
+                table = self._supply.table(current.outputs, "the validation set", validation.part, validation.items)
+                scoring = {f"validation_{name}": rows for name, rows in current.predict(table.rows).items()}
+                scoring.update(validation_set=validation.name, validation_unreadable=table.unreadable)
+            except TooManyUnreadableError as error:
+                context.warn(f"The model is not scored, and counts for little. {error}")
+        fixed = context.settings.model.fixed
+        try:
+            model = site.new_model(
+                current.generation, current.positives, classes=current.classes, fixed=fixed, **scoring
+            )
+        except BadInputError as error:
+            raise ProblemError(
+                f"The predictions of {context.settings.model.file} cannot be used: {error}. If the model gives "
+                'probabilities, add gives = "probabilities" under [model].'
+            ) from error
+        context.record.pass_key = key
+        context.record.pass_model = [model._spool.identity, model._id]
+        context.record.receipts = 0
+        context.save()
+        return model
+
+    def _estimate(self, current: Current, shards: list[int], validation: Validation | None) -> None:
+        """Times a few items, and warns if the whole pass would end too late."""
+        outputs, reference = current.outputs, self._supply.reference
+        lacking = sum(outputs.lacking(reference.items(shard)) for shard in shards)
+        lacking += outputs.lacking(validation.items) if validation else 0
+        if lacking:
+            outputs.sample(reference.items(shards[0]))
+        self.context.warn_if_too_slow(current.generation, lacking * (outputs.seconds_per_item or 0), len(shards))
+
+    def _shard_table(self, outputs: Outputs, shard: int) -> Table | None:
+        reference = self._supply.reference
+        try:
+            return self._supply.table(outputs, f"shard {shard}", reference.part(shard), reference.items(shard))
+        except TooManyUnreadableError as error:
+            self.context.complain(str(error))
+            return None
+
+    def _note(self, answers: list[Answer]) -> None:
+        context, record = self.context, self.context.record
+        receipts = [answer for answer in answers if isinstance(answer, Receipt)]
+        if receipts:
+            record.last_receipt = receipts[-1].id
+            log.info("%s: %s, the last %s", context.exchange.name, count(len(receipts), "receipt"), receipts[-1].id)
+        for refusal in (answer for answer in answers if isinstance(answer, Refusal)):
+            # What becomes of an earlier model's uploads needs nobody's attention.
+            if self._model and refusal.revision >= self._model.revision:
+                context.complain(f"Uploads were refused as {refusal.reason}: {refusal.detail}; {refusal.next}.")
+            else:
+                log.info("%s: an earlier model's shard %d: %s", context.exchange.name, refusal.shard, refusal.reason)
+        self._count_receipts()
+
+    def _count_receipts(self) -> None:
+        record = self.context.record
+        if self._site and self._model:
+            with self._reporting():
+                record.receipts = len(self._with_receipts(self._site, self._model).intersection(record.assigned))
+
+    @staticmethod
+    def _with_receipts(site: Site, model: Model) -> set[int]:
+        revision = model.revision
+        return {receipt.shard for receipt in site.receipts() if receipt.revision >= revision}
+
+    def _on_progress(self) -> None:
+        """The spool drains by itself. This only lets `status` see it, and whatever there is to tell."""
+        self._log_news()
+        if time.monotonic() - self._saved_at > _SAVE_EVERY_S:
+            self._saved_at = time.monotonic()
+            self.take_answers(0)
+            self._save()
+
+    def _save(self) -> None:
+        """A full disk must not stop the spool from draining."""
+        self._saved_at = time.monotonic()
+        with self._reporting():
+            self.context.save()
+        self._log_news()
+
+    def _log_news(self) -> None:
+        record = self.context.record
+        for level, sentences in ((logging.ERROR, record.problems), (logging.WARNING, record.all_warnings())):
+            for sentence in sentences:
+                if sentence not in self._logged:
+                    self._logged.add(sentence)
+                    log.log(level, "%s: %s", self.context.exchange.name, sentence)

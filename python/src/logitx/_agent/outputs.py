@@ -1,0 +1,140 @@
+"""A network's output for each item, kept on disk so that none is computed twice.
+
+That is how work resumes in the middle of a shard, and why a backbone runs only once on each reference item.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from .. import _notes as notes
+from .._database import Database
+from .._errors import ManifestError, SpoolError
+from .._reference import Item
+from .._values import Floats
+from .cases import Case
+from .models import Network, fingerprint
+from .problems import ProblemError, UnreadableError
+from .room import Room
+
+_SCHEMA = "CREATE TABLE IF NOT EXISTS outputs (item TEXT NOT NULL UNIQUE, output BLOB NOT NULL);"
+_BATCH = 16
+"""How many items are saved at a time, and so the most work that a crash can undo."""
+
+
+@dataclass(frozen=True)
+class Table:
+    """The outputs for some items, in their order."""
+
+    rows: Floats
+    """Those of unreadable items are 0."""
+    unreadable: dict[int, str]
+    """The reason, by row."""
+
+    @property
+    def readable(self) -> list[int]:
+        return [row for row in range(len(self.rows)) if row not in self.unreadable]
+
+
+class Outputs:
+    """It holds those of one network. After a power cut it may lack the latest, which are then computed again."""
+
+    def __init__(self, folder: Path, network: Network, room: Room) -> None:
+        self.network = network
+        self._room = room
+        path = folder / "outputs.sqlite"
+        try:
+            self._open(path)
+        except SpoolError as error:
+            if "malformed" not in str(error) and "not a database" not in str(error):
+                raise
+            discard(folder)
+            self._open(path)
+
+    def _open(self, path: Path) -> None:
+        self._database = Database(path, notes.SCHEMA + _SCHEMA, durable=False)
+        with self._database.write() as db:
+            if notes.get(db, "network") != self.network.key:
+                db.execute("DELETE FROM outputs")
+                notes.put(db, "network", self.network.key)
+                notes.put(db, "seconds_per_item", None)
+            self.seconds_per_item: float | None = notes.get(db, "seconds_per_item")
+
+    def close(self) -> None:
+        self._database.close()
+
+    def lacking(self, items: Sequence[Item | Case]) -> int:
+        with self._database.read() as db:
+            query = "SELECT 1 FROM outputs WHERE item = ?"
+            return sum(db.execute(query, (_key(item),)).fetchone() is None for item in items)
+
+    def sample(self, items: Sequence[Item]) -> None:
+        """Computes a few outputs, to learn `seconds_per_item`."""
+        self.table(items[:_BATCH])
+
+    def table(self, items: Sequence[Item | Case], on_batch: Callable[[], None] = lambda: None) -> Table:
+        """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
+        keys = [_key(item) for item in items]
+        with self._database.read() as db:
+            found = [db.execute("SELECT output FROM outputs WHERE item = ?", (key,)).fetchone() for key in keys]
+        rows = {i: np.frombuffer(row[0], np.float32) for i, row in enumerate(found) if row}
+        lacking = [i for i in range(len(items)) if i not in rows]
+        unreadable: dict[int, str] = {}
+        for start in range(0, len(lacking), _BATCH):
+            began = time.monotonic()
+            computed = self._compute({i: items[i] for i in lacking[start : start + _BATCH]}, unreadable)
+            if computed:
+                self._save({keys[i]: row for i, row in computed.items()}, time.monotonic() - began)
+            rows.update(computed)
+            on_batch()
+        widths = {len(row) for row in rows.values()}
+        if len(widths) > 1:
+            file = self.network.settings.file
+            raise ProblemError(
+                f"{file} gives more numbers for some items than for others. Set size under [preprocess]."
+            )
+        table = np.zeros((len(items), max(widths, default=0)), np.float32)
+        for i, row in rows.items():
+            table[i] = row
+        if rows:
+            self.network.check(next(iter(rows.values())))  # the settings may have changed since they were saved
+        return Table(table, unreadable)
+
+    def _compute(self, batch: dict[int, Item | Case], unreadable: dict[int, str]) -> dict[int, Floats]:
+        paths: dict[int, Path] = {}
+        for i, item in batch.items():
+            try:
+                if isinstance(item, Item):
+                    item.verify()
+                paths[i] = item.path
+            except ManifestError as error:
+                unreadable[i] = str(error)
+        computed = {}
+        for i, row in zip(paths, self.network.run(list(paths.values())) if paths else [], strict=True):
+            if isinstance(row, UnreadableError):
+                unreadable[i] = str(row)
+            else:
+                computed[i] = row
+        return computed
+
+    def _save(self, rows: dict[str, Floats], took_s: float) -> None:
+        self._room.take(sum(row.nbytes + len(key) for key, row in rows.items()), "the model's outputs")
+        measured = took_s / len(rows)
+        self.seconds_per_item = (measured + (self.seconds_per_item or measured)) / 2
+        with self._database.write() as db:
+            db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", [(k, v.tobytes()) for k, v in rows.items()])
+            notes.put(db, "seconds_per_item", self.seconds_per_item)
+
+
+def discard(folder: Path) -> None:
+    for path in folder.glob("outputs.sqlite*"):
+        path.unlink()
+
+
+def _key(item: Item | Case) -> str:
+    return fingerprint(item.files) if isinstance(item, Item) else fingerprint(item.path, item.stamp)

@@ -1,0 +1,70 @@
+"""What goes wrong, in words for someone who does not program: each names the file, and says what to do."""
+
+import errno
+import importlib
+from pathlib import Path
+from typing import Any
+
+from .._errors import CredentialsError, LogitxError, SpoolError
+
+
+class ProblemError(LogitxError):
+    """Something that a person has to put right."""
+
+
+class UnreadableError(ProblemError):
+    """One item cannot be read. The others are not affected."""
+
+
+class TooManyUnreadableError(ProblemError):
+    """So many items of one shard or table cannot be read that the rest are of no use."""
+
+
+def need(module: str, extra: str, purpose: str) -> Any:
+    """Imports one of the optional packages."""
+    try:
+        return importlib.import_module(module)
+    except ImportError as error:
+        raise ProblemError(
+            f"{purpose} needs the Python package {module.partition('.')[0]}, which is not installed ({error}). "
+            f"Install logitx again with [{extra}] after its name, as in: pip install 'logitx[{extra}]'"
+        ) from error
+
+
+def explain(error: Exception, credentials: Path) -> str:
+    if isinstance(error, CredentialsError) and str(credentials) in str(error):
+        return f"{error}. Check its name in the settings, or ask the operator for the file again."
+    if isinstance(error, CredentialsError):
+        return (
+            f"The coordinator does not accept the credentials in {credentials} ({error}). Ask the operator for a new "
+            "file, and put it in the place of that one. Uploads that are waiting are kept, and will then be sent."
+        )
+    cause = error.__cause__ if isinstance(error, SpoolError) else error
+    out_of_space = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+    if out_of_space or "disk is full" in str(cause):
+        return f"The disk is full ({error}). Free some space. Uploads that are waiting are kept, and will be sent."
+    if isinstance(error, SpoolError):
+        return f"{error}. Check that the disk is not full or failing, and that this user may write there."
+    if isinstance(error, OSError):
+        return f"{error}. Check that the file is there, and that this user may use it."
+    if isinstance(error, LogitxError):
+        return str(error)
+    return f"The agent has met an error that it did not expect ({error!r}). Please send its log to the operator."
+
+
+def count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}" + ("" if number == 1 else "s")
+
+
+def duration(seconds: float) -> str:
+    for unit, unit_s in (("day", 86400), ("hour", 3600), ("minute", 60)):
+        if seconds >= 2 * unit_s:
+            return count(round(seconds / unit_s), unit)
+    return count(round(seconds), "second")
+
+
+def size(size_bytes: float) -> str:
+    for unit, unit_bytes in (("GB", 1e9), ("MB", 1e6)):
+        if size_bytes >= unit_bytes:
+            return f"{size_bytes / unit_bytes:.1f} {unit}"
+    return f"{size_bytes / 1e3:.0f} kB"

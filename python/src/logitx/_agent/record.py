@@ -1,0 +1,85 @@
+"""What the agent remembers of one exchange between runs. `status` is told from this alone."""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import logging
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from .. import _disk as disk
+from .._answers import known_fields
+
+log = logging.getLogger("logitx")
+
+_NAME = "record.json"
+
+
+@dataclass
+class Record:
+    """Times are seconds since 1970. They only space the work out, and never decide a model's generation."""
+
+    dates: dict[str, int] = field(default_factory=dict)
+    """The generation of each of the latest model files, by their digest."""
+    training_from: int | None = None
+    """While the site's training command runs, the generation of the labels that it was given."""
+    trained_at: float = 0.0
+    training_s: float = 0.0
+    """When the model was last learnt, trained or dated anew, and how long that took."""
+    lesson: dict[str, Any] = field(default_factory=dict)
+    """About the built-in learner's latest head."""
+    pass_key: str | None = None
+    pass_model: list[int] | None = None
+    """What the present revision's predictions depend on, and which model of which spool it is."""
+    labels_generation: int | None = None
+    """The generation that the exchange had when the cached labels were last refreshed in full."""
+    predicted_in: int = 0
+    """The generation in which a fixed model last predicted."""
+    training_failure: str = ""
+    seconds_per_item: float = 0.0
+    slow_link: bool = False
+    """Whether the last transfer that was long enough to time was slow."""
+    kind: str = "clinic"
+
+    doing: str = ""
+    turn_at: float = 0.0
+    contact_at: float = 0.0
+    offline: str = ""
+    """Why the coordinator could not be reached, if it could not."""
+    coarse: bool = False
+    assigned: list[int] = field(default_factory=list)
+    held: int = 0
+    receipts: int = 0
+    """How many of the assigned shards have one for the present revision."""
+    pending: int = 0
+    last_receipt: str = ""
+    model_age: str = ""
+    problems: list[str] = field(default_factory=list)
+    """What a person has to put right."""
+    warnings: list[str] = field(default_factory=list)
+    """What does not stop the site."""
+    unreadable: dict[str, list[str]] = field(default_factory=dict)
+    """For each shard or table, why some of its items were left out when it was last read."""
+
+    def all_warnings(self) -> list[str]:
+        left_out = [reason for reasons in self.unreadable.values() for reason in reasons]
+        return self.warnings + [f"An item was left out, and the rest went on: {reason}." for reason in left_out]
+
+    @classmethod
+    def load(cls, folder: Path) -> Record:
+        try:
+            return cls(**known_fields(cls, json.loads((folder / _NAME).read_text(encoding="utf-8"))))
+        except FileNotFoundError:
+            return cls()
+        except (ValueError, TypeError) as error:
+            log.warning("%s is damaged, so the agent starts afresh: %s", folder / _NAME, error)
+            return cls()
+
+    def save(self, folder: Path) -> None:
+        """Writes nothing if nothing changed: a small box's flash wears out."""
+        content = json.dumps(dataclasses.asdict(self), indent=1).encode()
+        path = folder / _NAME
+        if not path.exists() or path.read_bytes() != content:
+            disk.replace(path, content)

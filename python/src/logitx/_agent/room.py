@@ -1,0 +1,63 @@
+"""Keeps the agent within the disk that it is given."""
+
+from __future__ import annotations
+
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from .problems import ProblemError, size
+from .settings import Settings
+
+_RESERVE_BYTES = 50_000_000
+_RESERVE_SHARE = 0.02
+"""The less of these is left free, so that the spool can always take in uploads and save their answers."""
+
+
+class NoRoomError(ProblemError):
+    pass
+
+
+class Room:
+    """The limit covers the items, the saved outputs and the spool of every exchange together."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._folders = {folder for x in settings.exchanges for folder in (x.reference, x.state, x.spool)}
+        self._used_bytes: int | None = None
+
+    def recount(self) -> None:
+        """Between two counts, what is taken is only added up."""
+        self._used_bytes = None
+
+    def take(self, size_bytes: int, purpose: str, *, leaving_bytes: int = 0) -> None:
+        """Raises `NoRoomError` unless there is room for this much more, and `leaving_bytes` beside it."""
+        needed = size_bytes + leaving_bytes
+        for folder in filter(Path.exists, self._folders):
+            total, _, free = shutil.disk_usage(folder)
+            if free < needed + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
+                raise NoRoomError(
+                    f"The disk of {folder} is full: {size(free)} is free, which is too little for {purpose}. "
+                    "Free some space. Uploads that are waiting are kept."
+                )
+        limit = self._settings.disk_bytes
+        if limit is None:
+            return
+        if self._used_bytes is None:
+            self._used_bytes = sum(map(bytes_in, self._folders))
+        if self._used_bytes + needed > limit:
+            raise NoRoomError(
+                f"The agent uses {size(self._used_bytes)} of the {size(limit)} that it may, which leaves no room for "
+                f"{purpose}. Raise disk or lower shards in {self._settings.file}."
+            )
+        self._used_bytes += size_bytes
+
+
+def bytes_in(folder: Path) -> int:
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(OSError):  # it has just been removed
+                total += Path(parent, name).stat().st_size
+    return total

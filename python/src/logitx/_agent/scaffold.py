@@ -1,0 +1,177 @@
+"""`logitx-site init`: writes the settings from what it finds in the folder, and a unit for systemd."""
+
+from __future__ import annotations
+
+import argparse
+import getpass
+import json
+import os
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from .._errors import CredentialsError
+from .._exchange import Credentials
+from .problems import ProblemError, need
+from .settings import Preprocess
+
+UNIT_NAME = "logitx-site.service"
+_EXPORT = "triage.onnx"
+
+_SETTINGS = """\
+# The settings of logitx-site. A line that begins with # does nothing. Names of files are relative to this file.
+
+credentials = {credentials}
+reference = "reference"        # the folder that the reference items are kept in
+{archives}
+{upload}
+threads = 2                    # the most processor cores to use
+# disk = "20GB"                # the most disk to use
+# shards = 100                 # how much of the reference set to work on
+# link = "slow"                # or "fast"; without this line, the agent measures the link
+
+[model]
+{model}
+
+[preprocess]
+# Images begin with 0 for black and 1 for white. Their size and number of colours are taken from the model.
+{preprocess}
+"""
+
+_UNIT = """\
+[Unit]
+Description=logitx site agent
+After=network.target
+RequiresMountsFor="{folder}"
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart="{program}" run "{file}"
+User={user}
+Restart=always
+RestartSec=30
+# The clinic's own work comes first.
+Nice=10
+IOSchedulingClass=idle
+NoNewPrivileges=yes
+ProtectSystem=full
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def unit(program: Path, file: Path, user: str) -> str:
+    paths = {"program": program, "file": file, "folder": file.parent}
+    return _UNIT.format(user=user, **{name: str(path).replace("%", "%%") for name, path in paths.items()})
+
+
+def init(arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
+    file = Path(arguments.file).absolute()
+    folder = file.parent
+    if file.exists():
+        raise ProblemError(f"{file} is already there. Change it in a text editor, or delete it to start again.")
+
+    def relative(path: Path) -> str:
+        return _toml(Path(os.path.relpath(path.absolute(), folder)).as_posix())
+
+    credentials_file = arguments.credentials or _only(
+        folder, "credentials file", "--credentials", "*.json", _is_credentials
+    )
+    credentials = Credentials.load(credentials_file)
+    receives_only = arguments.receive_only or credentials.role != "site"
+    model_file = arguments.model or _only(folder, "ONNX model", "--model", "*.onnx", lambda path: path.name != _EXPORT)
+    is_onnx = model_file.suffix == ".onnx"
+    notes = _notes_in(model_file) if is_onnx else {}
+    wants_learner = is_onnx and not (arguments.classes or arguments.fixed)
+    cases = arguments.cases
+    if cases is None and wants_learner and (receives_only or any(folder.glob("*.csv"))):
+        cases = _only(folder, "table of cases", "--cases", "*.csv", lambda _: True)
+    if cases:
+        model = f'backbone = {relative(model_file)}\n\n[learn]\ncases = {relative(cases)}\nexport = "{_EXPORT}"'
+        say(f"The agent will learn from {cases}, with {model_file} as the backbone, and write {_EXPORT}.")
+    else:
+        classes = arguments.classes.split(",") if arguments.classes else notes.get("classes")
+        if not classes:
+            raise ProblemError(
+                f"To learn from your own cases, put their table in {folder} as a .csv file. To use {model_file} as it "
+                f"is, name its outputs in their order, as in: --classes {','.join(credentials.exchange.classes)}"
+            )
+        model = (
+            f"{'onnx' if is_onnx else 'python'} = {relative(model_file)}\n"
+            f"classes = {_toml([name.strip() for name in classes])}\n"
+            '# gives = "probabilities"      # if its outputs are not logits\n'
+            f"{'' if arguments.fixed else '# '}fixed = true                 # if it is never retrained"
+        )
+        say(f"The agent will upload the predictions of {model_file}, as {', '.join(classes)}.")
+    archives = arguments.archives
+    if archives and "://" not in archives:
+        archives = Path(archives).absolute().as_posix()
+    file.write_text(
+        _SETTINGS.format(
+            credentials=relative(credentials_file),
+            archives=f"archives = {_toml(archives)}"
+            if archives
+            else '# archives = "/media/usb"      # if the items came on a drive',
+            upload=f"{'' if receives_only else '# '}upload = false               # learn, and send nothing",
+            model=model,
+            preprocess=_preprocess_lines(notes.get("preprocess", {})),
+        ),
+        encoding="utf-8",
+    )
+    program = Path(sys.executable).with_name("logitx-site")
+    (folder / UNIT_NAME).write_text(
+        unit(program if program.exists() else Path(sys.argv[0]).absolute(), file, getpass.getuser())
+    )
+    if receives_only:
+        say("It will only receive, and upload nothing.")
+    say(f"Wrote {file} and {UNIT_NAME}. Next, run: logitx-site check")
+
+
+def _only(folder: Path, what: str, flag: str, pattern: str, fits: Callable[[Path], bool]) -> Path:
+    found = sorted(filter(fits, folder.glob(pattern)))
+    if not found:
+        raise ProblemError(f"There is no {what} in {folder}. Put it there, or name it with {flag} FILE.")
+    if len(found) > 1:
+        raise ProblemError(
+            f"Which is the {what}: {' or '.join(path.name for path in found)}? Name it with {flag} FILE."
+        )
+    return found[0]
+
+
+def _is_credentials(path: Path) -> bool:
+    try:
+        Credentials.load(path)
+    except CredentialsError:
+        return False
+    return True
+
+
+def _notes_in(model: Path) -> dict[str, Any]:
+    """An ONNX file may state its `classes` and `preprocess` in its metadata, as JSON."""
+    onnx = need("onnx", "onnx", f"Reading {model}")
+    try:
+        properties = onnx.load(model, load_external_data=False).metadata_props
+    except Exception as error:
+        raise ProblemError(f"{model} is not an ONNX model that can be read ({error}). Copy it again.") from error
+    notes = {}
+    for entry in properties:
+        with suppress(ValueError):
+            notes[entry.key] = json.loads(entry.value)
+    return notes
+
+
+def _preprocess_lines(stated: dict[str, Any]) -> str:
+    defaults = json.loads(json.dumps(vars(Preprocess())))
+    lines = [f"{key} = {_toml(value)}" for key, value in stated.items() if value not in (None, defaults.get(key))]
+    return (
+        "\n".join(lines)
+        or "# If the model came with other lines for this place, add them here, such as:\n# mean = 0.5\n# std = 0.25"
+    )
+
+
+def _toml(value: object) -> str:
+    """Text, numbers, truth values and lists of them are written in TOML as in JSON."""
+    return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,294 @@
+"""The site's TOML file. Paths in it are relative to the file itself."""
+
+from __future__ import annotations
+
+import difflib
+import re
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .problems import ProblemError
+
+if sys.version_info >= (3, 11):
+    import tomllib
+else:
+    import tomli as tomllib
+
+_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
+_BYTES = {"kb": 10**3, "mb": 10**6, "gb": 10**9, "tb": 10**12}
+
+
+@dataclass(frozen=True)
+class Preprocess:
+    """How a file becomes a network's input, in the order of these fields. What is None is taken from the network."""
+
+    leads: tuple[str, ...] | None = None
+    rate_hz: float | None = None
+    size: tuple[int, ...] | None = None
+    fit: str = "stretch"
+    channels: int | None = None
+    standardise: bool = False
+    scale: float = 1.0
+    mean: tuple[float, ...] = (0.0,)
+    std: tuple[float, ...] = (1.0,)
+    channels_last: bool | None = None
+
+
+@dataclass(frozen=True)
+class ModelSettings:
+    file: Path
+    function: str | None
+    """The name of the function in a Python file. It is None for ONNX."""
+    output: str | None = None
+    """Which of an ONNX network's outputs to use, if not the first."""
+    further_files: tuple[Path, ...] = ()
+    classes: tuple[str, ...] = ()
+    """It is empty for a backbone."""
+    gives_probabilities: bool = False
+    positives: Mapping[str, float] | None = None
+    fixed: bool = False
+
+    def exists(self) -> bool:
+        return all(file.exists() for file in (self.file, *self.further_files))
+
+
+@dataclass(frozen=True)
+class LearnerSettings:
+    cases: Path
+    export: Path
+
+
+@dataclass(frozen=True)
+class ExchangeSettings:
+    credentials: Path
+    reference: Path
+    archives: str | Path | None
+    """A URL or a folder."""
+    shards: int | None
+    upload: bool
+    every_s: float | None
+    model: ModelSettings
+    preprocess: Preprocess
+    learner: LearnerSettings | None
+    command: tuple[str, ...] | None
+
+    @property
+    def state(self) -> Path:
+        """The agent's own files. They are apart from the spool because all of them but the record can be deleted."""
+        return self.credentials.with_name(self.credentials.name + ".agent")
+
+    @property
+    def spool(self) -> Path:
+        return self.credentials.with_name(self.credentials.name + ".spool")
+
+
+@dataclass(frozen=True)
+class Settings:
+    file: Path
+    threads: int | None
+    disk_bytes: int | None
+    link: str
+    exchanges: tuple[ExchangeSettings, ...]
+
+
+def load(file: Path) -> Settings:
+    file = file.absolute()
+    try:
+        top = _Table(tomllib.loads(file.read_text(encoding="utf-8-sig")), file, "")
+    except OSError as error:
+        raise ProblemError(f"Cannot read {file}: {error.strerror}. `logitx-site init` writes such a file.") from error
+    except ValueError as error:
+        hint = "Text and file names go between double quotes, and folders are separated by /."
+        raise ProblemError(f"{file} has a mistake: {error}. {hint}") from error
+    threads = top.positive("threads")
+    disk = top.amount("disk", _BYTES, "20GB")
+    link = top.choice("link", "auto", "slow", "fast")
+    listed = top.get("exchange", list, "written as [[exchange]], once for each")
+    tables = [_Table(entry, file, "exchange.") for entry in listed] if listed else [top]
+    exchanges = tuple(map(_exchange, tables))
+    top.check_keys()
+    if len({x.credentials for x in exchanges}) < len(exchanges):
+        raise ProblemError(f"{file} names one credentials file twice. Each exchange has its own, from the operator.")
+    return Settings(file, threads, None if disk is None else int(disk), link, exchanges)
+
+
+def seconds(text: str) -> float:
+    """Reads a duration as the coordinator writes it, such as 1h30m0s."""
+    return sum(float(number) * _SECONDS[unit] for number, unit in re.findall(r"([\d.]+)(ms|[smhd])", text))
+
+
+def _exchange(table: _Table) -> ExchangeSettings:
+    model, learn = table.table("model"), table.table("learn")
+    archives = table.text("archives")
+    command = learn.texts("command")
+    learner = None
+    if "backbone" in model.content:
+        learner = LearnerSettings(learn.needed_path("cases"), learn.path("export") or table.folder / "triage.onnx")
+    elif "cases" in learn.content:
+        raise learn.mistake("cases", 'is for the built-in learner, which also needs backbone = "FILE" under [model]')
+    settings = ExchangeSettings(
+        credentials=table.needed_path("credentials"),
+        reference=table.needed_path("reference"),
+        archives=archives if archives is None or re.match("https?://", archives) else table.folder / archives,
+        shards=table.positive("shards"),
+        upload=table.flag("upload") is not False,
+        every_s=table.amount("every", _SECONDS, "2h"),
+        model=_model(model),
+        preprocess=_preprocess(table.table("preprocess")),
+        learner=learner,
+        command=command,
+    )
+    if command and (learner or settings.model.fixed):
+        raise learn.mistake("command", "is for a model that it trains itself, and not for a backbone or a fixed model")
+    if learner and learner.export == settings.model.file:
+        raise learn.mistake("export", "must not be the backbone, which it would overwrite; give it another name")
+    if not (settings.upload or learner or command):
+        raise table.mistake("upload", "is false and there is no [learn], so the agent would have nothing to do")
+    table.check_keys()
+    return settings
+
+
+def _model(table: _Table) -> ModelSettings:
+    kinds = {kind: table.text(kind) for kind in ("onnx", "python", "backbone")}
+    given = [(kind, name) for kind, name in kinds.items() if name]
+    if len(given) != 1:
+        raise ProblemError(f"{table.file}: [{table.name[:-1]}] needs exactly one of onnx, python and backbone.")
+    [(kind, name)] = given
+    further = tuple(table.folder / name for name in table.texts("files") or ())
+    if kind == "backbone":
+        return ModelSettings(table.folder / name, None, table.text("output"), further)
+    function = None
+    if kind == "python":
+        name, _, function = name.rpartition(":")
+        if not name or not function.isidentifier():
+            raise table.mistake("python", 'must name a file and a function in it, as in "triage.py:predict"')
+    classes = table.texts("classes")
+    if not classes:
+        raise table.mistake("classes", 'must name the outputs of the model in order, as in ["nodule", "effusion"]')
+    return ModelSettings(
+        file=table.folder / name,
+        function=function,
+        output=table.text("output"),
+        further_files=further,
+        classes=classes,
+        gives_probabilities=table.choice("gives", "logits", "probabilities") == "probabilities",
+        positives=table.get("positives", dict, "a count for each class, as in { nodule = 40, effusion = 12 }"),
+        fixed=bool(table.flag("fixed")),
+    )
+
+
+def _preprocess(table: _Table) -> Preprocess:
+    size, std = table.numbers("size"), table.numbers("std") or (1.0,)
+    if size and (len(size) > 2 or any(n < 1 or n != int(n) for n in size)):
+        raise table.mistake("size", "must be [height, width] in pixels, or the number of samples of a signal")
+    if 0 in std:
+        raise table.mistake("std", "is what the values are divided by, so it cannot be 0")
+    rate_hz = table.get("rate_hz", int | float, "a number")
+    if rate_hz is not None and rate_hz <= 0:
+        raise table.mistake("rate_hz", "must be above 0")
+    return Preprocess(
+        leads=table.texts("leads"),
+        rate_hz=rate_hz,
+        size=tuple(map(int, size)) if size else None,
+        fit=table.choice("fit", "stretch", "crop", "pad"),
+        channels=table.positive("channels"),
+        standardise=bool(table.flag("standardise")),
+        scale=table.get("scale", int | float, "a number") or 1.0,
+        mean=table.numbers("mean") or (0.0,),
+        std=std,
+        channels_last=table.flag("channels_last"),
+    )
+
+
+class _Table:
+    """Remembers which keys were asked for, so that a misspelt one is reported and not ignored."""
+
+    def __init__(self, content: Any, file: Path, name: str) -> None:
+        if not isinstance(content, dict):
+            raise ProblemError(f"{file}: {name[:-1]} must be a heading in square brackets, with its settings below it.")
+        self.content: dict[str, Any] = content
+        self.file = file
+        self.folder = file.parent
+        self.name = name
+        self._asked: set[str] = set()
+        self._tables: list[_Table] = []
+
+    def mistake(self, key: str, what: str) -> ProblemError:
+        return ProblemError(f"{self.file}: {self.name}{key} {what}.")
+
+    def get(self, key: str, kind: Any, meaning: str) -> Any:
+        self._asked.add(key)
+        value = self.content.get(key)
+        if value is not None and (not isinstance(value, kind) or isinstance(value, bool) != (kind is bool)):
+            raise self.mistake(key, f"must be {meaning}, and not {value!r}")
+        return value
+
+    def table(self, key: str) -> _Table:
+        self._asked.add(key)
+        self._tables.append(_Table(self.content.get(key, {}), self.file, f"{self.name}{key}."))
+        return self._tables[-1]
+
+    def text(self, key: str) -> str | None:
+        return self.get(key, str, "text between double quotes") or None
+
+    def texts(self, key: str) -> tuple[str, ...] | None:
+        meaning = 'a list such as ["one", "two"]'
+        values = self.get(key, list, meaning)
+        if values and not all(isinstance(value, str) for value in values):
+            raise self.mistake(key, f"must be {meaning}, with each part between double quotes")
+        return tuple(values) if values else None
+
+    def numbers(self, key: str) -> tuple[float, ...] | None:
+        value = self.get(key, int | float | list, "a number, or a list of numbers")
+        values = value if isinstance(value, list) else [value]
+        if value is not None and not all(isinstance(number, int | float) for number in values):
+            raise self.mistake(key, "must be a number, or a list of numbers")
+        return None if value is None else tuple(values)
+
+    def flag(self, key: str) -> bool | None:
+        value: bool | None = self.get(key, bool, "true or false, without quotes")
+        return value
+
+    def positive(self, key: str) -> int | None:
+        value: int | None = self.get(key, int, "a whole number, without quotes")
+        if value is not None and value < 1:
+            raise self.mistake(key, "must be at least 1")
+        return value
+
+    def choice(self, key: str, default: str, *others: str) -> str:
+        value = self.text(key) or default
+        if value not in (default, *others):
+            raise self.mistake(key, f"must be one of {', '.join((default, *others))}, and not {value!r}")
+        return value
+
+    def amount(self, key: str, units: Mapping[str, float], example: str) -> float | None:
+        meaning = f'a number and its unit, such as "{example}"'
+        text = self.get(key, str, meaning)
+        if text is None:
+            return None
+        match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([a-z]+)", text.lower())
+        if not match or match[2] not in units:
+            raise self.mistake(key, f"must be {meaning}, and not {text!r}")
+        return float(match[1]) * units[match[2]]
+
+    def path(self, key: str) -> Path | None:
+        name = self.text(key)
+        return None if name is None else self.folder / name
+
+    def needed_path(self, key: str) -> Path:
+        path = self.path(key)
+        if path is None:
+            where = f"under [{self.name[:-1]}]" if self.name else "above the first heading"
+            raise self.mistake(key, f'is missing; add a line {key} = "..." {where}')
+        return path
+
+    def check_keys(self) -> None:
+        for key in sorted(self.content.keys() - self._asked):
+            close = difflib.get_close_matches(key, self._asked, n=1)
+            hint = f"did you mean {close[0]}?" if close else "it may belong under another heading, or above them all."
+            raise ProblemError(f"{self.file}: {self.name}{key} is not a setting that can be used here; {hint}")
+        for table in self._tables:
+            table.check_keys()

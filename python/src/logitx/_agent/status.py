@@ -1,0 +1,134 @@
+"""`logitx-site status`: what is done, waiting or wrong, in plain words. It needs no connection and changes nothing."""
+
+from __future__ import annotations
+
+import dataclasses
+import shutil
+import time
+from contextlib import closing
+from typing import Any
+
+from .._database import Turn
+from .._errors import LogitxError
+from .._exchange import Credentials
+from .problems import count, duration, explain
+from .record import Record
+from .settings import ExchangeSettings
+
+_MOST_TOLD = 8
+_FULL_BYTES = 100_000
+_FEW_HELD_OUT = 50
+
+
+def gather(settings: ExchangeSettings) -> dict[str, Any]:
+    """What `--json` prints."""
+    record = Record.load(settings.state)
+    names = {"site": settings.credentials.stem, "exchange": "its exchange"}
+    try:
+        credentials = Credentials.load(settings.credentials)
+        names = {"site": credentials.name, "exchange": credentials.exchange.name}
+    except LogitxError as error:
+        record.problems = [explain(error, settings.credentials)]
+    if settings.state.exists() and shutil.disk_usage(settings.state).free < _FULL_BYTES:
+        record.problems.append(f"The disk of {settings.state} is full, so this may be out of date. Free some space.")
+    return {**names, "running": _is_running(settings), **dataclasses.asdict(record), "warnings": record.all_warnings()}
+
+
+def describe(settings: ExchangeSettings, facts: dict[str, Any], *, just_ran: bool = False) -> str:
+    if facts["problems"]:
+        verdict = "something is wrong"
+    elif not facts["running"] and not just_ran:
+        verdict = "stopped" if facts["turn_at"] else "not started"
+    else:
+        verdict = "waiting" if _waiting(facts) else "all is well"
+    lines = [f"{facts['site']} in {facts['exchange']}: {verdict}."]
+    if facts["running"]:
+        lines.append(f"The agent is running, and is {facts['doing'] or 'resting until its next turn'}.")
+    elif not just_ran:
+        lines.append("The agent is not running. To start it: sudo systemctl start logitx-site, or logitx-site run")
+    sections = {
+        "Wrong": facts["problems"],
+        "Waiting": _waiting(facts),
+        "Done": _done(settings, facts),
+        "Worth knowing": facts["warnings"],
+    }
+    for heading, sentences in sections.items():
+        if sentences:
+            lines += ["", f"{heading}:", *(f"  - {sentence}" for sentence in sentences[:_MOST_TOLD])]
+        if len(sentences) > _MOST_TOLD:
+            lines.append(f"  - And {len(sentences) - _MOST_TOLD} more, which `logitx-site status --json` lists.")
+    return "\n".join(lines)
+
+
+def _is_running(settings: ExchangeSettings) -> bool:
+    lock = settings.state / "agent.lock"
+    if not lock.exists():
+        return False
+    with closing(Turn(lock)) as turn:
+        return not turn.take()
+
+
+def _ago(when: float) -> str:
+    return f"{duration(max(0, time.time() - when))} ago"
+
+
+def _waiting(facts: dict[str, Any]) -> list[str]:
+    sentences = []
+    if facts["offline"]:
+        last = f"last answered {_ago(facts['contact_at'])}" if facts["contact_at"] else "has never answered"
+        sentences.append(
+            f"The coordinator cannot be reached, and {last}. Nothing is lost meanwhile. If the internet works here and "
+            f"this goes on, tell the operator: {facts['offline']}"
+        )
+    lacking = len(facts["assigned"]) - facts["held"]
+    if lacking > 0:
+        sentences.append(f"The items of {count(lacking, 'shard')} are still to be fetched.")
+    if facts["pending"]:
+        sentences.append(f"Still to be sent, and safe on this disk: {count(facts['pending'], 'upload')}.")
+    return sentences
+
+
+def _done(settings: ExchangeSettings, facts: dict[str, Any]) -> list[str]:
+    sentences, shards = [], count(len(facts["assigned"]), "shard")
+    if facts["held"]:
+        sentences.append(f"The items of {facts['held']} of the site's {shards} are in {settings.reference}.")
+    if not settings.upload:
+        sentences.append("This site only receives. It uploads nothing.")
+    elif facts["last_receipt"]:
+        sentences.append(
+            f"The present model has a receipt for {facts['receipts']} of {shards}. "
+            f"The latest receipt is {facts['last_receipt']}."
+        )
+        sentences += filter(None, [facts["model_age"]])
+    if facts["coarse"]:
+        sentences.append("The link is slow, so the agent sends and fetches rounder numbers, which are a third smaller.")
+    if settings.learner and facts["lesson"]:
+        sentences += _learning(settings.learner.export, facts["lesson"], facts["trained_at"])
+    return sentences
+
+
+def _learning(export: object, lesson: dict[str, Any], trained_at: float) -> list[str]:
+    taught = f"{count(lesson['cases'], 'case')} of yours"
+    if lesson["reference_items"]:
+        taught += f" and the consensus on {count(lesson['reference_items'], 'item')}"
+    else:
+        taught += " (there was no consensus yet)"
+    outcome = "is" if lesson["is_kept"] else "was worse on your cases, so an earlier one stays"
+    sentences = [f"It last learnt {_ago(trained_at)}, from {taught}. That model {outcome} in {export}."]
+    alone, kept = lesson["alone"], lesson["kept"]
+    if kept["loss"] == alone["loss"]:
+        comparison = "is the same as one trained on your cases alone"
+    else:
+        comparison = f"is {'better' if kept['loss'] < alone['loss'] else 'worse'} than one trained on your cases alone"
+    figures = f"error (log loss) {kept['loss']:.3f} against {alone['loss']:.3f}"
+    if kept["auroc"] is not None:
+        figures += f", AUROC {kept['auroc']:.3f} against {alone['auroc']:.3f}"
+    doubt = " So few cases give only a rough idea." if lesson["held_out"] < _FEW_HELD_OUT else ""
+    sentences.append(
+        f"On {count(lesson['held_out'], 'case')} kept back for testing, it {comparison}: {figures}.{doubt}"
+    )
+    if lesson["unknown_classes"]:
+        sentences.append(
+            f"It knows nothing yet of {', '.join(lesson['unknown_classes'])}, and gives no number for that."
+        )
+    return sentences

@@ -1,0 +1,110 @@
+"""The items that the site holds, and how it gets those that it lacks."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from .._errors import ManifestError
+from .._exchange import Exchange
+from .._reference import INDEX, File, Reference
+from . import archives
+from .problems import ProblemError
+from .room import Room
+from .settings import ExchangeSettings
+
+MOST_UNREADABLE = 0.1
+"""The share of a shard's items that may be missing or unreadable. One always may."""
+
+
+def too_many(unreadable: int, items: int) -> bool:
+    return unreadable >= items or unreadable > max(1, MOST_UNREADABLE * items)
+
+
+class Stock:
+    """An archive is taken from the settings' folder if it is there, and otherwise from the web server."""
+
+    def __init__(
+        self,
+        settings: ExchangeSettings,
+        exchange_url: str | None,
+        room: Room,
+        between_pieces: Callable[[], None],
+        on_speed: Callable[[int, float], None],
+    ) -> None:
+        self._root = settings.reference
+        self._room = room
+        self._between_pieces = between_pieces
+        self._folder = settings.archives if isinstance(settings.archives, Path) else None
+        url = settings.archives if isinstance(settings.archives, str) else exchange_url
+        self._downloader = archives.Downloader(url, settings.state / "downloads", room, on_speed) if url else None
+
+    def close(self) -> None:
+        if self._downloader:
+            self._downloader.close()
+
+    @property
+    def can_download(self) -> bool:
+        return self._downloader is not None
+
+    def can_fetch(self, listing: File) -> bool:
+        return self.can_download or self.in_folder(listing) is not None
+
+    def open(self, exchange: Exchange, pinned: str) -> Reference:
+        index = File(INDEX, pinned)
+        if not self.has(index) and self.can_fetch(index):
+            self.fetch(index)
+        try:
+            return Reference(self._root, exchange, pinned)
+        except ManifestError as error:
+            raise ProblemError(
+                f"The reference items are not in {self._root}: {error}. If the operator gave you a drive with "
+                f'archives on it, plug it in, and name the folder that has index.zip: archives = "FOLDER".'
+            ) from error
+
+    def has(self, listing: File) -> bool:
+        try:
+            listing.read(self._root)
+        except ManifestError:
+            return False
+        return True
+
+    def holds(self, reference: Reference, shard: int) -> bool:
+        """A shard with a few files missing counts as held. They are dealt with like any other unreadable item."""
+        if not self.has(reference.part(shard)):
+            return False
+        items = reference.items(shard)
+        return not too_many(sum(not item.is_present() for item in items), len(items))
+
+    def fetch(self, listing: File) -> None:
+        """Gets the files of a listing. It also mends those that are damaged."""
+        local = self.in_folder(listing)
+        if local is not None:
+            try:
+                return archives.unpack(local, str(local), listing, self._root, self._room)
+            except archives.DamagedError:
+                if self._downloader is None:
+                    raise
+        if self._downloader is None:
+            raise ProblemError(f"There is no archive {archives.name_of(listing)} to get {listing.name} from.")
+        # A power cut may have damaged the part that was fetched before it, which is no fault of the server's.
+        if self._downloader.has_begun(archives.name_of(listing)):
+            with suppress(archives.DamagedError):
+                return self._download(self._downloader, listing)
+        return self._download(self._downloader, listing)
+
+    def _download(self, downloader: archives.Downloader, listing: File) -> None:
+        """The download is kept if there is no room to unpack it."""
+        name = archives.name_of(listing)
+        download = downloader.download(name, self._between_pieces)
+        try:
+            archives.unpack(download, downloader.url_of(name), listing, self._root, self._room)
+        except archives.DamagedError:
+            download.unlink()
+            raise
+        download.unlink()
+
+    def in_folder(self, listing: File) -> Path | None:
+        path = self._folder and self._folder / archives.name_of(listing)
+        return path if path and path.exists() else None

@@ -1,0 +1,199 @@
+"""The step of a turn that finds out which shards are the site's, and gets their items."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .._errors import ManifestError, RefusedError, UnreachableError
+from .._reference import File, Item, Reference, validation_part
+from .._site import Site
+from .archives import DamagedError
+from .context import Context
+from .models import fingerprint
+from .outputs import Outputs, Table
+from .problems import ProblemError, count
+from .room import NoRoomError, bytes_in
+from .stock import Stock
+
+CLINIC_SHARDS = 100
+_ROW_BYTES = 100
+"""What a saved output takes beside its numbers."""
+_NO_ROOM_S = 86400.0
+"""How long the site asks for no more shards after it has found no room for them."""
+
+
+@dataclass(frozen=True)
+class Validation:
+    name: str
+    part: File
+    items: list[Item]
+
+
+class Supply:
+    def __init__(self, context: Context, between_pieces: Callable[[], None]) -> None:
+        self._context = context
+        self._between_pieces = between_pieces
+        self._stock: Stock | None = None
+        self._url: str | None = None
+        self._damaged: dict[File, tuple[float, DamagedError]] = {}
+        """A damaged download is not repeated at every turn, since that could fill a slow link."""
+        self._no_room: tuple[float, str] | None = None
+        self.reference: Reference
+        self.held: list[int] = []
+        """The assigned shards whose items are here, neediest first."""
+        self.is_waiting = False
+        """Whether some could not be fetched for now."""
+
+    def close(self) -> None:
+        if self._stock:
+            self._stock.close()
+
+    @property
+    def stock(self) -> Stock:
+        context = self._context
+        url = context.described.get("archives")
+        if self._stock is None or url != self._url:
+            self.close()
+            self._url = url
+            self._stock = Stock(context.settings, url, context.room, self._between_pieces, context.note_speed)
+        return self._stock
+
+    def open(self) -> None:
+        context = self._context
+        pinned = context.described.get("manifest")
+        if pinned is None and not context.online:
+            raise UnreachableError(context.record.offline)
+        if pinned is None:
+            raise ProblemError(
+                f"The exchange {context.exchange.name} has no reference items yet. Ask the operator to run "
+                "`logitx manifest pin`."
+            )
+        self.reference = self.stock.open(context.exchange, pinned)
+
+    def validation(self) -> Validation | None:
+        """Gets the validation items, unless there are none or they cannot be had."""
+        described = self._context.described
+        if not described["validation_items"]:
+            return None
+        unscored = "so the model is not scored, and counts for little"
+        if "validation_manifest" not in described:
+            self._context.warn(f"The operator has not listed the validation items in the manifest, {unscored}.")
+            return None
+        name, digest = described["validation_set"], described["validation_manifest"]
+        part = validation_part(name, digest)
+        try:
+            if not self.stock.has(part):
+                self._context.do("fetching the validation items")
+                self._fetch(part)
+            return Validation(name, part, self.reference.validation_items(name, digest))
+        except (ProblemError, UnreachableError) as error:
+            self._context.warn(f"The validation items are not here, {unscored}: {error}")
+            return None
+
+    def gather(self, kind: str, longest_s: float | None) -> bool:
+        """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
+        context, reference = self._context, self.reference
+        here = {shard for shard in range(context.exchange.shards) if self.stock.holds(reference, shard)}
+        if self._no_room and time.monotonic() - self._no_room[0] > _NO_ROOM_S:
+            self._no_room = None
+        self._assign(kind, here)
+        lacking = [shard for shard in context.record.assigned if shard not in here]
+        began, is_time_up = time.monotonic(), False
+        for shard in lacking:
+            is_time_up = longest_s is not None and time.monotonic() - began > longest_s
+            if is_time_up or self._no_room:
+                break
+            context.record.held = len(here.intersection(context.record.assigned))
+            context.do(f"fetching the items of shard {shard}")
+            try:
+                self._check_room(here)
+                self._fetch(reference.part(shard))
+                here.add(shard)
+            except NoRoomError as error:
+                if not here:
+                    raise
+                self._no_room = time.monotonic(), str(error)
+                self._assign(kind, here)
+            except UnreachableError as error:
+                context.warn(f"The items of some shards are still to be fetched, and the agent will try again: {error}")
+                self.is_waiting = True
+                break
+            except ProblemError as error:
+                context.complain(str(error))
+        if self._no_room:
+            context.warn(f"The site works on only {count(len(here), 'shard')}. {self._no_room[1]}")
+        self.held = [shard for shard in context.record.assigned if shard in here]
+        context.record.held = len(self.held)
+        return is_time_up
+
+    def table(self, outputs: Outputs, subject: str, part: File, items: list[Item]) -> Table:
+        """Gives the outputs for the items of a part. Those that the disk has damaged or lost are fetched again."""
+        table = outputs.table(items, self._context.on_progress)
+        if self.stock.can_fetch(part) and any(not _is_intact(items[row]) for row in table.unreadable):
+            self._context.do(f"fetching damaged items of {subject} again")
+            try:
+                self._fetch(part)
+            except (ProblemError, UnreachableError) as error:
+                self._context.warn(f"Damaged items of {subject} could not be fetched again: {error}")
+            table = outputs.table(items, self._context.on_progress)
+        return self._context.accept(subject, table)
+
+    def _assign(self, kind: str, here: set[int]) -> None:
+        context, record = self._context, self._context.record
+        everything = range(context.exchange.shards)
+        can_download = self.stock.can_download and not self._no_room
+        at_hand = set(here)
+        if not self._no_room:
+            at_hand.update(shard for shard in everything if self.stock.in_folder(self.reference.part(shard)))
+        if not at_hand and not can_download:
+            raise ProblemError(
+                f"{context.settings.reference} has the items of no shard, and there are no archives to get them from. "
+                f'Ask the operator where they are, and add archives = "..." to {context.top.file}.'
+            )
+        capacity = context.settings.shards or (len(everything) if kind == "hospital" else CLINIC_SHARDS)
+        capacity = min(capacity, len(everything) if can_download else len(at_hand))
+        if isinstance(context.client, Site) and context.online:
+            # Saying something new makes the coordinator plan again, so shards that it assigned itself are no news.
+            is_news = not can_download or not record.assigned or not at_hand <= set(record.assigned)
+            try:
+                record.assigned = list(context.client.assignments(capacity, sorted(at_hand) if is_news else None))
+                return
+            except (UnreachableError, RefusedError) as error:
+                context.warn(f"The coordinator has not said which shards to work on: {error}")
+        if not isinstance(context.client, Site) or not record.assigned:
+            # Any shard counts. Each site prefers others, so that those which choose for themselves are spread out.
+            order = sorted(
+                everything, key=lambda s: (s not in here, s not in at_hand, fingerprint(context.client.name, s))
+            )
+            record.assigned = order[:capacity]
+
+    def _check_room(self, here: set[int]) -> None:
+        """A shard that left no room for its outputs and uploads would stop the work on all the others."""
+        context, x = self._context, self._context.exchange
+        width = len(context.settings.model.classes) or context.outputs().network.width
+        each_bytes = x.items_per_shard * (4 * width + _ROW_BYTES + 2 * len(x.classes))
+        needed = max(0, (len(here) + 1) * each_bytes - bytes_in(context.settings.state))
+        if here:
+            files = (item.root / file.name for item in self.reference.items(min(here)) for file in item.files)
+            needed += 2 * sum(path.stat().st_size for path in files if path.exists())  # packed, and unpacked
+        context.room.take(0, "another shard", leaving_bytes=needed)
+
+    def _fetch(self, part: File) -> None:
+        if part in self._damaged and time.monotonic() - self._damaged[part][0] < self._context.every_s:
+            raise self._damaged[part][1].with_traceback(None)
+        try:
+            self.stock.fetch(part)
+        except DamagedError as error:
+            if not self.stock.in_folder(part):
+                self._damaged[part] = time.monotonic(), error
+            raise
+
+
+def _is_intact(item: Item) -> bool:
+    try:
+        item.verify()
+    except ManifestError:
+        return False
+    return True

@@ -1,0 +1,233 @@
+"""Which model is current, and which generation it may claim. There is a function for each way of getting a model.
+
+A model's generation is never later than what it has learnt from. Only a fixed model is dated when it predicts.
+"""
+
+from __future__ import annotations
+
+import csv
+import os
+import subprocess
+import time
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .._errors import BadInputError
+from .._exchange import Exchange
+from .._reference import Reference
+from .._values import Floats, positives_codes
+from . import cases as case_table
+from . import export, learner
+from .context import Context
+from .head import Consensus, Head
+from .models import digest_files, fingerprint
+from .outputs import Outputs, Table
+from .problems import ProblemError, count
+from .settings import LearnerSettings, ModelSettings, Settings
+
+_DATES_KEPT = 100
+
+ShardTable = Callable[[Outputs, int], Table | None]
+"""Gives a network's outputs for a shard, or None after it has reported why it cannot."""
+
+
+@dataclass(frozen=True)
+class Current:
+    """The model whose predictions are to be uploaded."""
+
+    outputs: Outputs
+    head: Head | None
+    generation: int
+    classes: tuple[str, ...]
+    positives: Mapping[str, float] | None
+
+    def predict(self, features: Floats) -> dict[str, Any]:
+        """Gives the argument for `Site.submit`."""
+        if self.head is not None:
+            return {"logits": self.head.logits(features)}
+        return {"probabilities" if self.outputs.network.settings.gives_probabilities else "logits": features}
+
+    @property
+    def key(self) -> str:
+        """Models with one key make the same uploads."""
+        network = self.outputs.network
+        weights = self.head and self.head.weights.tobytes()
+        kind = network.settings.gives_probabilities, network.settings.fixed
+        return fingerprint(network.key, weights, self.generation, self.classes, self.positives, kind)
+
+
+def check_classes(top: Settings, model: ModelSettings, exchange: Exchange) -> None:
+    try:
+        if model.classes:
+            positives_codes(model.positives, exchange.classes, model.classes)
+    except BadInputError as error:
+        raise ProblemError(f"{top.file}: under [model], {error}. Correct the name.") from error
+
+
+def date_files(context: Context) -> int:
+    """A model's files have the generation in which the agent first saw them, or of the labels that trained them."""
+    record = context.record
+    digest = digest_files(context.settings.model)
+    if digest not in record.dates:
+        record.dates[digest] = record.training_from or context.generation
+        record.dates = dict(list(record.dates.items())[-_DATES_KEPT:])
+    record.training_from = None
+    context.save()
+    return min(record.dates[digest], context.generation)  # a restore can put the exchange's generation back
+
+
+def given_model(context: Context, *, renew: bool) -> Current:
+    model, record = context.settings.model, context.record
+    outputs = context.outputs()
+    generation = date_files(context)
+    if model.fixed:
+        is_stale = record.predicted_in < context.generation - context.bound
+        if record.predicted_in != context.generation and (renew or is_stale or context.is_due()):
+            record.predicted_in = context.generation
+            record.trained_at = time.time()
+        generation = min(max(generation, record.predicted_in), context.generation)
+    return Current(outputs, None, generation, model.classes, model.positives)
+
+
+def run_command(context: Context, reference: Reference, shards: Sequence[int], *, renew: bool) -> None:
+    """Runs the site's own training, if it is due. LOGITX_CONSENSUS names a CSV file with the consensus."""
+    settings, record = context.settings, context.record
+    is_trained = settings.model.exists()
+    if is_trained:
+        date_files(context)  # so that files which the command leaves as they are do not seem to be its work
+    if shards and (renew or context.is_due()):
+        generation = context.refresh_labels(shards)
+        if context.online or not is_trained:
+            _train(context, reference, shards, generation)
+    if record.training_failure:
+        context.complain(record.training_failure)
+
+
+def _train(context: Context, reference: Reference, shards: Sequence[int], generation: int) -> None:
+    settings, record = context.settings, context.record
+    consensus, log = settings.state / "consensus.csv", settings.state / "training.log"
+    with consensus.open("w", newline="", encoding="utf-8") as file:
+        table = csv.writer(file)
+        table.writerow(["file", *context.exchange.classes])
+        for shard in shards:
+            for item, labels in zip(reference.items(shard), context.client.labels([shard], refresh=False), strict=True):
+                if not np.isnan(labels).all():
+                    table.writerow([item.path, *("" if np.isnan(p) else f"{p:.4g}" for p in labels)])
+    if settings.upload:
+        predicting_s = record.seconds_per_item * context.exchange.items_per_shard * len(shards)
+        context.warn_if_too_slow(generation, record.training_s + predicting_s, len(shards))
+    record.training_from = generation
+    context.save()
+    command = settings.command or ()
+    context.do(f"training, with: {' '.join(command)}")
+    began = time.time()
+    environment = {**os.environ, "LOGITX_CONSENSUS": str(consensus), "LOGITX_GENERATION": str(generation)}
+    try:
+        with log.open("wb") as output:
+            process = subprocess.Popen(
+                command, cwd=context.top.file.parent, env=environment, stdout=output, stderr=output
+            )
+    except OSError as error:
+        raise ProblemError(
+            f"Cannot start {command[0]}: {error.strerror}. Check command in {context.top.file}."
+        ) from error
+    try:
+        while process.poll() is None:
+            context.on_progress()
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(1)
+    finally:
+        process.terminate()
+    record.trained_at = began
+    record.training_s = time.time() - began
+    failure = f"The training command ended with error {process.returncode}. Show {log} to its author."
+    record.training_failure = failure if process.returncode else ""
+
+
+def learnt_model(
+    context: Context, settings: LearnerSettings, shards: Sequence[int], shard_table: ShardTable, *, renew: bool
+) -> Current:
+    record, x = context.record, context.exchange
+    outputs = context.outputs()
+    cases = case_table.read(settings.cases, x)
+    key = fingerprint(outputs.network.key, x.classes)
+    heads = learner.load_heads(context.settings.state / "heads.npz", key)
+    inputs = fingerprint(key, cases)
+    has_changed = not heads or record.lesson.get("inputs") != inputs
+    is_stale = record.lesson.get("generation", 0) < context.generation - context.bound
+    if has_changed or (context.online and (renew or is_stale or context.is_due())):
+        heads = _learn(context, settings, cases, shards, shard_table, heads.get("kept"), heads.get("triage"))
+        learner.save_heads(context.settings.state / "heads.npz", key, **heads)
+        record.lesson["inputs"] = inputs
+        context.save()
+    if not settings.export.exists():
+        export.write(settings.export, outputs.network, heads["triage"], x)
+    positives = dict(zip(x.classes, record.lesson["positives"], strict=True))
+    return Current(outputs, heads["shared"], min(record.lesson["generation"], context.generation), x.classes, positives)
+
+
+def usable_cases(file: object, cases: Sequence[case_table.Case]) -> None:
+    held_out = sum(case.held_out for case in cases)
+    if min(held_out, len(cases) - held_out) < learner.FEWEST_CASES:
+        raise ProblemError(
+            f"{file} has only {count(len(cases), 'case')} that can be read, which is too few both to learn from and to "
+            "test on. Add more, of different patients: 40 is a start."
+        )
+
+
+def _learn(
+    context: Context,
+    settings: LearnerSettings,
+    cases: list[case_table.Case],
+    shards: Sequence[int],
+    shard_table: ShardTable,
+    kept: Head | None,
+    triage: Head | None,
+) -> dict[str, Head]:
+    """`triage` is the head that has been written out, and `kept` its twin that never saw the held-out cases."""
+    record, x = context.record, context.exchange
+    outputs = context.outputs()
+    usable_cases(settings.cases, cases)
+    context.do(f"reading the site's {count(len(cases), 'case')} and {count(len(shards), 'shard')}")
+    own = context.accept(str(settings.cases), outputs.table(cases, context.on_progress))
+    cases = [cases[row] for row in own.readable]
+    usable_cases(settings.cases, cases)
+    # The first reading can take an hour. The labels are fetched after it, so that the model starts out young.
+    shards = [shard for shard in shards if shard_table(outputs, shard) is not None]
+    generation = context.refresh_labels(shards)
+
+    context.do("learning")
+    began = time.time()
+    labels = context.client.labels(shards, refresh=False).reshape(len(shards), x.items_per_shard, len(x.classes))
+    labelled = ~np.isnan(labels[:, 0])
+    consensus = Consensus(labelled, own.rows.shape[1], single_label=x.single_label)
+    for i, shard in enumerate(shards):
+        table = shard_table(outputs, shard) if labelled[i].any() else None
+        if table is not None:
+            consensus.add(i, table.rows[table.readable], labels[i, table.readable])
+    held_out = np.array([case.held_out for case in cases])
+    lesson, judge = learner.learn(own.rows[own.readable], case_table.labels_of(cases), held_out, consensus, x)
+
+    is_kept = kept is None or triage is None or judge.loss(lesson.shared) <= judge.loss(kept)
+    if kept is None or triage is None or is_kept:
+        kept, triage = lesson.shared, lesson.triage
+        export.write(settings.export, outputs.network, triage, x)
+    record.trained_at = began
+    record.training_s = time.time() - began
+    record.lesson = {
+        "generation": generation,
+        "positives": lesson.positives.tolist(),
+        "cases": len(cases),
+        "held_out": int(held_out.sum()),
+        "reference_items": int(labelled.any(axis=1).sum()) * x.items_per_shard,
+        "consensus_worth": lesson.worth,
+        "is_kept": is_kept,
+        "alone": {"loss": judge.loss(lesson.alone), "auroc": judge.auroc(lesson.alone)},
+        "kept": {"loss": judge.loss(kept), "auroc": judge.auroc(kept)},
+        "unknown_classes": [name for name, bias in zip(x.classes, triage.weights[-1], strict=True) if np.isnan(bias)],
+    }
+    return {"shared": lesson.shared, "kept": kept, "triage": triage}

@@ -1,0 +1,76 @@
+"""Ctrl-C and forks at any moment. Each runs in a process of its own, since a failure is a hang."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+INTERRUPT_EVERYWHERE = """
+import itertools, sys
+import numpy as np, logitx
+
+def interrupt_at(step):
+    steps = itertools.count()
+    def trace(frame, event, _):
+        name = frame.f_code.co_filename
+        if not name.endswith(("threading.py", "contextlib.py", "_signal.py", "_database.py")):
+            return None
+        if next(steps) == step:
+            raise KeyboardInterrupt
+        return trace
+    sys.settrace(trace)
+
+logitx._sender._STOP_S = 0.05
+for step in itertools.count():
+    try:
+        with logitx.Site(sys.argv[1]) as site:
+            model = site.new_model(1)
+            interrupt_at(step)
+            site.submit(model, 0, logits=np.zeros((20, 3)))
+            sys.settrace(None)
+        break
+    except KeyboardInterrupt:
+        pass
+assert step > 50
+with logitx.Site(sys.argv[1]) as site:
+    site.flush()
+    assert not site.pending
+"""
+
+FORK_OFTEN = """
+import os, signal, sys, threading
+import numpy as np, logitx
+
+def keep_busy():
+    while not done:
+        site.submit(site.new_model(1), 0, logits=np.zeros((20, 3)))
+
+with logitx.Site(sys.argv[1]) as site:
+    done, thread = False, threading.Thread(target=keep_busy, daemon=True)
+    thread.start()
+    for _ in range(40):
+        child = os.fork()
+        if child == 0:
+            signal.alarm(60)
+            try:
+                site.pending
+                os._exit(2)
+            except logitx.SpoolError as error:
+                assert "forked" in str(error)
+            site.close()
+            with logitx.Site(sys.argv[1]) as own:
+                own.submit(own.new_model(1), 1, logits=np.zeros((20, 3)))
+            os._exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+    done = True
+    thread.join()
+    site.flush()
+    assert not site.pending and site.version(1).receipts
+"""
+
+
+def test_ctrl_c_at_every_step_of_submit_lets_the_site_close(file: Path) -> None:
+    subprocess.run([sys.executable, "-c", INTERRUPT_EVERYWHERE, file], check=True, timeout=150)
+
+
+def test_a_forked_child_opens_its_own_site_and_is_refused_its_parents(file: Path) -> None:
+    subprocess.run([sys.executable, "-c", FORK_OFTEN, file], check=True, timeout=150)
