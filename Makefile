@@ -6,10 +6,10 @@ STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := TestNoCallerCanStopTheOthers
-# Only the tests of two examples need PyTorch. It takes 5 GB, so all clones share one copy.
+# Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist clean bin/logitx
+.PHONY: build demo study test lint-go test-go test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -44,7 +44,7 @@ lint-python: .venv/installed-test
 test-python: bin/logitx .venv/installed-test chromium
 	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
 
-test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed
+test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus
 	cd examples && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
 	cd examples && TORCH_PYTHON=$(TORCH)/bin/python $(VENV)/pytest --numprocesses 2 --dist loadfile
 
@@ -74,6 +74,10 @@ dist:
 	GOOS=linux GOARCH=amd64 $(GO_BUILD) -o out/logitx-linux-amd64 ./cmd/logitx
 	GOOS=linux GOARCH=arm64 $(GO_BUILD) -o out/logitx-linux-arm64 ./cmd/logitx
 	cd out && sha256sum logitx-linux-* > SHA256SUMS
+
+# The Python package as one file, to hand to sites.
+wheel: .venv/installed
+	$(VENV)/pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir out ./python
 
 clean:
 	rm -rf bin out .venv
@@ -108,4 +112,8 @@ $(STATICCHECK):
 $(TORCH)/installed:
 	$(PYTHON) -m venv $(TORCH)
 	$(TORCH)/bin/pip install --quiet --disable-pip-version-check --no-compile --no-cache-dir 'torch>=2.2' numpy 'httpx<1'
+	touch $@
+
+$(TORCH)/installed-opacus: $(TORCH)/installed
+	$(TORCH)/bin/pip install --quiet --disable-pip-version-check --no-compile --no-cache-dir 'opacus>=1.5' pillow
 	touch $@

@@ -22,12 +22,15 @@ import numpy as np
 
 from .faults import FAULTS, SOUND, Fault, Sight
 from .models import Lesson, Model, new_model, own_lesson
-from .scenario import ITEMS_PER_SHARD, Member, Scenario
+from .scenario import ITEMS_PER_SHARD, TICKS_A_DAY, Member, Scenario
 from .task import Array, Cases, Task, macro_auroc
 from .tuned import Conspiracy
 from .uploads import live_uploads
 
 STUDENT, CONSENSUS = "student", "consensus"
+
+_NIGHT_TICKS = 4
+_LESSONS_A_NIGHT = 16
 
 # Tuned liars share a model that is better than the consensus, having been trained on ten hospitals' worth of cases.
 _LIARS_CASES, _LIARS_ROUNDS = 40_000, 200
@@ -64,14 +67,14 @@ class Lab:
     def tick(self) -> float:
         return (time.monotonic() - self.started_at.value) / self.scenario.tick_s
 
-    def ticks(self, offset: float) -> Iterator[float]:
-        """Yields at most once a tick until the end. A slow learner just gets fewer."""
+    def ticks(self, offset: float, every: int = 1) -> Iterator[float]:
+        """Yields at most once in `every` ticks until the end. A slow learner just gets fewer."""
         due = offset
         while due < self.scenario.ticks:
             while (early := due - self.tick) > 0:
                 time.sleep(min(early * self.scenario.tick_s, 0.2))
             yield self.tick
-            due = max(due + 1, self.tick)
+            due = max(due + every, self.tick)
 
 
 def work(lab: Lab, members: Sequence[Member], with_student: bool) -> None:
@@ -123,7 +126,10 @@ class _Worker:
             lab.reports.put(Report(member.name, pending=0))
             shards: list[logitx.Shard] = []
             sent_round, score_due = 0, 0.0
-            for count, tick in enumerate(lab.ticks(offset=member.number * 0.618 % 1)):
+            nightly = self._scenario.clinics_train_nightly and member.kind == "clinic"
+            offset = member.number * 0.618 % 1
+            ticks = lab.ticks(_NIGHT_TICKS * (1 + offset), TICKS_A_DAY) if nightly else lab.ticks(offset)
+            for count, tick in enumerate(ticks):
                 # Without rounds every tick is one's own. With them, a site that has had its turn trains on and waits.
                 open_round = lab.open_round.value
                 due = self._scenario.round_deadline is None or open_round > sent_round
@@ -138,7 +144,8 @@ class _Worker:
                 consensus = site.labels(shards, refresh=due and not first_round)
                 with self._processor:
                     features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
-                    model.learn(own, _lesson(features, consensus))
+                    for _ in range(_LESSONS_A_NIGHT if nightly else 1):
+                        model.learn(own, _lesson(features, consensus))
                     sending = self._liars_model if fault.aim and self._liars_model else model
                     sights = self._sights(sending.logits(features), shards) if due and shards else {}
                     validation = self._validation_logits(sending, fault) if sights else None

@@ -16,6 +16,8 @@ SHAPES = ("linear", "small", "large", "trees")
 REGIONS = ("north", "east", "south", "west")
 ITEMS_PER_SHARD = 200
 CLINIC_SHARDS = 8
+TICKS_A_DAY = 48
+"""With generations of half an hour."""
 RURAL_DISEASE = "nodule"
 """The class that some scenarios keep from the hospitals. It was chosen before any such run."""
 
@@ -68,6 +70,9 @@ class Scenario:
     tick_s: float = 2.0
     rural_disease_seen_by: Literal["all", "clinics", "satellite clinics"] = "all"
     """The other sites have no labels for `RURAL_DISEASE`. The validation set has."""
+
+    clinics_train_nightly: bool = False
+    """They then train and upload once in `TICKS_A_DAY`, all within two hours of each other."""
 
     validation: bool = True
     staleness_bound: int = 16

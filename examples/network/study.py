@@ -31,7 +31,7 @@ from .learners import CONSENSUS, STUDENT
 from .outcome import GROUPS, Record, clinics, is_clinic, outcome
 from .receipts import tally
 from .run import Run
-from .scenario import REGIONS, RURAL_DISEASE, SHAPES, Scenario
+from .scenario import REGIONS, RURAL_DISEASE, SHAPES, TICKS_A_DAY, Scenario
 from .task import PREVALENCES
 
 TICKS, DRIFT_AT = 60, 25
@@ -49,6 +49,16 @@ _DRIFT = replace(
 )
 _RURAL = replace(_EIGHT, name="rural", rural_disease_seen_by="clinics")
 _RURAL_WITHOUT_CLINICS = replace(_RURAL, name="rural-no-clinics", clinics=0)
+_NIGHTLY = Scenario(
+    "nightly",
+    ticks=5 * TICKS_A_DAY // 2,
+    tick_s=1.5,
+    clinics=16,
+    shards=12,
+    rural_disease_seen_by="clinics",
+    clinics_train_nightly=True,
+)
+_SMALL_DRIFT = replace(_DRIFT, name="small-drift", tick_s=1.5, clinics=16, shards=12)
 
 
 def _attack(name: str, fault: str, hospitals: int = 0, clinics: int = 0) -> Scenario:
@@ -70,6 +80,16 @@ PARTS = {
         "the same, with the validation set replaced at the drift": replace(
             _DRIFT, name="drift-replaced", validation=True, relabels=True
         ),
+    },
+    "nightly": {
+        "clinics train all day, bound 16": replace(_NIGHTLY, name="all-day", clinics_train_nightly=False),
+        **{
+            f"{label}, bound {bound}, half-life {half_life}": replace(
+                arm, name=f"{arm.name}-{bound}", staleness_bound=bound, half_life=half_life
+            )
+            for label, arm in (("nightly", _NIGHTLY), ("drift with an outage", _SMALL_DRIFT))
+            for bound, half_life in ((16, 4), (28, 4), (56, 7))
+        },
     },
     "broken": {
         "all sound": _CLEAN,
@@ -165,6 +185,8 @@ def main() -> None:
         _print_over_time("Rounds", PARTS["rounds"], runs, (10, 20, 40, TICKS))
     if "staleness" in options.parts:
         _print_over_time("Drift with an outage", PARTS["staleness"], runs, (DRIFT_AT - 1, DRIFT_AT + 10, TICKS))
+    if "nightly" in options.parts:
+        _print_nightly(runs)
     if "broken" in options.parts:
         _print_faults("Broken sites", PARTS["broken"], runs)
     if "clinics" in options.parts:
@@ -289,6 +311,24 @@ def _print_over_time(
         rows.append(["", STUDENT, *(_spread(run.auroc(STUDENT, t) for run in same) for t in ticks)])
         rows.append(["", "clinics", *(_spread(_clinics(run, t) for run in same) for t in ticks)])
     _table(title, ["", "", *(f"tick {t}" for t in ticks)], rows)
+
+
+def _print_nightly(runs: dict[str, list[Record]]) -> None:
+    """What a longer bound gains when clinics train once a day, and what it costs after a drift."""
+    disease = list(PREVALENCES[_NIGHTLY.task]).index(RURAL_DISEASE)
+    last_day = range(_NIGHTLY.ticks - TICKS_A_DAY, _NIGHTLY.ticks)
+    drifting = {label: arm for label, arm in PARTS["nightly"].items() if arm.outage}
+    rows = []
+    for label, arm in PARTS["nightly"].items():
+        if label not in drifting:
+            same = runs[arm.name]
+            consensus = _spread(fmean(run.auroc(CONSENSUS, tick) for tick in last_day) for run in same)
+            students = _spread(run.auroc(STUDENT) for run in same)
+            rural = _spread(run.curves[STUDENT][-1][1][disease] for run in same)
+            rows.append([label, consensus, students, rural, _spread(map(_clinics, same))])
+    head = ["case", "consensus, over the last day", STUDENT, f"student, {RURAL_DISEASE}", "clinics"]
+    _table("Clinics that train nightly", head, rows)
+    _print_over_time("The same bounds after a drift", drifting, runs, (DRIFT_AT + 10, DRIFT_AT + 20, TICKS))
 
 
 def _print_what_clinics_add(runs: dict[str, list[Record]]) -> None:
