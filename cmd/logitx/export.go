@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +32,7 @@ administrator's credentials.
 	uploads := cmd.Flags().Bool("uploads", false, "keep the sites' uploads too; for administrators only")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
-		source := export.Source{Client: c, Exchange: *name, Patience: patience}
+		source := export.Source{Client: c, Exchange: *name, Patience: patience, Progress: showProgress(cmd.ErrOrStderr())}
 		if own := c.Credentials().Exchange; own != nil {
 			source.Exchange = cmp.Or(*name, own.Name)
 		} else if *name == "" {
@@ -47,4 +49,19 @@ administrator's credentials.
 			len(m.Versions), m.Exchange.Name, m.Exchange.Generation.Generation, m.Receipts, args[0])
 		return nil
 	})
+}
+
+// showProgress writes a line every few seconds, and so nothing for an export that is quick.
+func showProgress(w io.Writer) func(done, total uint32) {
+	const every = 2 * time.Second
+	began := time.Now()
+	shown := began
+	return func(done, total uint32) {
+		if time.Since(shown) < every {
+			return
+		}
+		shown = time.Now()
+		left := time.Since(began).Seconds() * float64(total-done) / float64(done)
+		fmt.Fprintf(w, "exporting: %d of %d shards, about %.0f s left\n", done, total, left)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 // The vectors were made by a NumPy prototype of the rule, which was written before this package and by someone else.
 // They have split classes, dropped voices and voices that are set aside. The prototype has no decay and no groups of hospitals.
+// If they have to change, so must the constant rule.
 func TestVoteAgreesWithTheNumPyPrototype(t *testing.T) {
 	file, err := os.ReadFile("testdata/numpy.json")
 	if err != nil {

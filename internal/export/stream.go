@@ -20,6 +20,8 @@ type Source struct {
 	Exchange string
 	// Patience is how long the cluster may be silent or refuse.
 	Patience time.Duration
+	// Progress, if set, is told after each shard how many the export has passed. It begins again if the export has to.
+	Progress func(done, total uint32)
 }
 
 // Selection says what to take. The zero value is the newest version of every shard.
@@ -44,7 +46,8 @@ type calibrations map[wire.CalibrationID]*wire.Calibration
 // stream is one answer of the export route.
 type stream struct {
 	wire.Cut
-	parts *wire.PartReader
+	parts    *wire.PartReader
+	progress func(done, total uint32) // may be nil
 	// calibrations has those that have come so far.
 	calibrations calibrations
 }
@@ -59,7 +62,7 @@ func (s Source) fetch(ctx context.Context, what Selection, read func(*stream) er
 		path += fmt.Sprint("&version=", what.Version)
 	}
 	return s.Client.Download(ctx, path, s.Patience, func(body io.Reader) (err error) {
-		in := stream{calibrations: calibrations{}}
+		in := stream{calibrations: calibrations{}, progress: s.Progress}
 		if in.parts, err = wire.NewPartReader(body, wire.MediaExport, &in.Cut); err != nil {
 			return fmt.Errorf("reading the export: %w", err)
 		}
@@ -83,6 +86,9 @@ func (s *stream) each(use func(shard) error) error {
 			return err
 		}
 		next, receipts = sh.Shard+1, receipts+len(sh.List)
+		if s.progress != nil {
+			s.progress(next, s.Exchange.Shards)
+		}
 	}
 }
 

@@ -80,6 +80,10 @@ type sharedVersion struct {
 	inputs wire.Digest
 }
 
+func (v *sharedVersion) size() versionSize {
+	return versionSize{Number: v.number, Receipts: uint32(v.receipts)}
+}
+
 // find returns the shard under key, which becomes the most recently used.
 func (c *shardCache) find(key cacheKey) *cachedShard {
 	c.mu.Lock()

@@ -3,13 +3,18 @@ package node
 import (
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const uploadsAtOnce = 32
+const (
+	uploadsAtOnce = 32
+	// shardsAtOnce keeps a disk busy whose every read takes a millisecond.
+	shardsAtOnce = 4
+)
 
 // ExportQuery asks for the newest version of every shard or, with Shard, for one version.
 type ExportQuery struct {
@@ -32,31 +37,57 @@ func (n *Node) Export(c Caller, q ExportQuery, w io.Writer) error {
 	}
 	defer n.Copies.PinAtPeers(cut.elsewhere)()
 	out, err := wire.NewPartWriter(w, wire.MediaExport, cut.head)
-	var r reading
+	if err == nil {
+		err = n.writeCut(out, c, cut)
+	}
+	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
+	return nil
+}
+
+// A blendedVersion is one of a cut's, once done is closed.
+type blendedVersion struct {
+	done    chan struct{}
+	version *exchange.Version
+	exact   *wire.Version
+	err     error
+}
+
+// writeCut writes the versions in order, and meanwhile blends those that come next.
+func (n *Node) writeCut(out *wire.PartWriter, c Caller, cut *cut) error {
+	var blending sync.WaitGroup
+	defer blending.Wait() // their payloads are pinned only until the export ends
+	var ahead []*blendedVersion
 	var part []byte
 	sent := map[wire.CalibrationID]bool{wire.Identity: true}
-	for i := 0; i < len(cut.versions) && err == nil; i++ {
-		var v *exchange.Version
-		if v, err = n.rebuild(c, cut, i); err != nil {
-			break
+	for i := range cut.versions {
+		for next := i + len(ahead); next < min(i+shardsAtOnce, len(cut.versions)); next++ {
+			b := &blendedVersion{done: make(chan struct{})}
+			ahead = append(ahead, b)
+			blending.Go(func() {
+				defer close(b.done)
+				b.version, b.exact, b.err = n.exact(c, cut, next)
+			})
 		}
-		if err = n.findCalibrations(c, v); err != nil {
-			break
+		b := ahead[0]
+		ahead = slices.Delete(ahead, 0, 1)
+		<-b.done
+		if b.err != nil {
+			return b.err
 		}
-		var exact *wire.Version
-		if exact, err = n.exact(cut, v, &r); err != nil {
-			break
+		if err := writeCalibrations(out, cut.charter, b.version, sent); err != nil {
+			return err
 		}
-		if err = writeCalibrations(out, cut.charter, v, sent); err != nil {
-			break
+		part = wire.AppendVersion(part[:0], b.exact)
+		if err := out.Write(wire.PartVersion, part); err != nil {
+			return err
 		}
-		part = wire.AppendVersion(part[:0], exact)
-		if err = out.Write(wire.PartVersion, part); err == nil && q.Uploads {
-			err = n.writeUploads(out, v.Shard, v.Digests)
+		if cut.head.Uploads {
+			if err := n.writeUploads(out, b.version.Shard, b.version.Digests); err != nil {
+				return err
+			}
 		}
 		cut.unpins[i]()
 	}
-	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
 	return nil
 }
 
@@ -144,16 +175,25 @@ func (n *Node) rebuild(c Caller, cut *cut, i int) (v *exchange.Version, err erro
 	return v, err
 }
 
-// exact gives the very labels that readers were given if it can, so that an auditor checks those.
-func (n *Node) exact(cut *cut, v *exchange.Version, r *reading) (*wire.Version, error) {
+// exact gives a cut's version i. Its labels are the very ones that readers were given, if any were, so that an auditor checks those.
+func (n *Node) exact(c Caller, cut *cut, i int) (*exchange.Version, *wire.Version, error) {
+	v, err := n.rebuild(c, cut, i)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := n.findCalibrations(c, v); err != nil {
+		return nil, nil, err
+	}
+	r := readings.Get().(*reading)
+	defer readings.Put(r)
 	charter := cut.charter
 	key := cut.key
 	key.shard = v.Shard
 	labels, err := n.labelsOf(key, r.jobOf(charter, v), keepTurn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return &wire.Version{
+	return v, &wire.Version{
 		Shard: v.Shard, Number: v.Number, Generation: v.Generation, Shape: charter.Shape(), Receipts: len(v.List),
 		Present: labels.Present, Form: wire.ExactLabels, Labels: labels.Exact, HasList: true, List: v.List,
 	}, nil

@@ -94,15 +94,21 @@ func (n *Node) blendGiven(job *delegate.Job, lend func(wait func())) (*blend.Lab
 	return labels, nil
 }
 
-// blendList blends a whole list, with the help of the sums of the version that was read last, if there are any.
+// blendList blends a whole list, with the help of the sums of the version that was read last, or else of what has been saved.
 // It returns the sums that are worth keeping for the next read, if any are.
 func (n *Node) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Running, lend func(wait func())) (*blend.Labels, *blend.Running, error) {
-	fetch := n.fetcher(job.Shard, lend)
-	worthSums := len(job.Uploads) >= n.Lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle(last, job.Uploads)
-	if !worthSums {
-		if sums != nil {
-			sums.Release()
+	if sums == nil && n.worthSaving(len(job.Uploads)) {
+		saved := n.loadLabels(job)
+		if labels := saved.labelsFor(job); labels != nil {
+			return labels, nil, nil
 		}
+		sums = n.loadSums(job, saved)
+	}
+	// Sums are of no use where most uploads change between two reads.
+	changedLittle := last != nil && last.size().isNear(job.Uploads)
+	keepsSums := len(job.Uploads) >= n.Lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle
+	fetch := n.fetcher(job.Shard, lend)
+	if sums == nil && !keepsSums {
 		labels, err := blend.Blend(job.Shape(), job.HalfLife, job.Uploads, fetch)
 		return labels, nil, err
 	}
@@ -110,23 +116,11 @@ func (n *Node) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Run
 		sums = blend.NewRunning(job.Shape(), job.HalfLife)
 	}
 	labels, err := sums.Become(job.Uploads, fetch)
-	return labels, sums, err
-}
-
-// changedLittle says whether sums would have saved at least half of a read's work. They are of no use where most uploads
-// change between two reads. The answer affects only the cost, so it can trust the version numbers.
-func changedLittle(last *sharedVersion, uploads []blend.Upload) bool {
-	if last == nil {
-		return false
+	if err != nil || !keepsSums {
+		sums.Release()
+		return labels, nil, err
 	}
-	fresh := 0
-	for i := range uploads {
-		if uploads[i].Version > last.number {
-			fresh++
-		}
-	}
-	gone := last.receipts - (len(uploads) - fresh)
-	return 2*(fresh+gone) <= len(uploads)
+	return labels, sums, nil
 }
 
 // fetcher reads the payloads of one shard for the blend.

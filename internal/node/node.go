@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/delegate"
+	"github.com/lanternway/logitx/internal/diskcache"
 	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/health"
@@ -47,6 +48,8 @@ type Parts struct {
 	Network  *peer.Network
 	// Health is run by the node.
 	Health *health.Table
+	// Saved has the labels that outlast a restart. It may be nil.
+	Saved *diskcache.Cache
 	// MarkerPlace is where the ledger keeps its rollback marker: wire.MarkerInMemory or wire.MarkerOnDevice.
 	MarkerPlace string
 	// DiskHealth must not wait for the disk. If it is nil, the disks are taken to be well.
@@ -120,6 +123,8 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.shareActivity(ctx) })
 	wg.Go(func() { n.recordTurnedAway(ctx) })
 	wg.Go(func() { n.inspect(ctx) })
+	wg.Go(func() { n.keepSaving(ctx) })
+	wg.Go(func() { n.watchRoom(ctx) })
 	wg.Wait()
 }
 

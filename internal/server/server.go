@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/diskcache"
 	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/integrity"
@@ -34,6 +35,7 @@ const (
 	LedgerDir  = "ledger"
 	StateDir   = "state"
 	PayloadDir = "payloads"
+	LabelDir   = "labels"
 	lockFile   = "LOCK"
 )
 
@@ -122,10 +124,11 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	env = env.fitToDisk(cfg.DataDir)
 	stopKeeping := keepBallast(ctx, cfg, env) // unwatched, since nothing is lost if somebody deletes it
 	defer stopKeeping()
+	saved := &diskcache.Cache{FS: env.FS, DataDir: cfg.DataDir, Name: LabelDir} // likewise
 	disks, stopWatching := watchDisks(ctx, cfg, env)
 	defer stopWatching()
 	env.FS = disks
-	err = retryUnreadable(ctx, env, func() error { return runOnce(ctx, cfg, env, disks) })
+	err = retryUnreadable(ctx, env, func() error { return runOnce(ctx, cfg, env, disks, saved) })
 	if outvoted, ok := errors.AsType[*ledger.Outvoted](err); ok {
 		stopWatching() // it writes to the disk, and an operator is about to move the files
 		return runOutvoted(ctx, cfg, env, outvoted)
@@ -133,7 +136,7 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	return err
 }
 
-func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Watcher) error {
+func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Watcher, saved *diskcache.Cache) error {
 	fs, log := env.FS, env.Log
 	payloads, err := payload.Open(fs, fs.PathJoin(cfg.DataDir, PayloadDir), payload.Options{Log: log, SegmentBytes: env.SegmentBytes, ScrubEvery: env.ScrubEvery})
 	if err != nil {
@@ -180,6 +183,7 @@ func runOnce(ctx context.Context, cfg *config.Node, env Env, disks *diskwatch.Wa
 	n := node.New(node.Parts{
 		Self: member(cfg.Self()), Ledger: l, Machine: m, Payloads: payloads, Copies: c, Health: table, Network: network,
 		MarkerPlace: env.MarkerPlace, AdminTokenHash: cfg.AdminTokenHash, WallClock: env.WallClock, Log: log,
+		Saved:      saved,
 		Lists:      env.Lists,
 		DiskHealth: disks.Health,
 		Damage:     damage.status,
