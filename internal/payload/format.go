@@ -11,24 +11,26 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The files of format 1. All integers are little-endian, and checksums are CRC-32C.
+// The files of format 2. All integers are little-endian, and checksums are CRC-32C.
 //
-// MARK.seg1 is a segment: records, with padding after each group so that no synced page is written again.
+// MARK.seg2 is a segment: records, with padding after each group so that no synced page is written again.
 //
 //	mark u64 | checksum u32, of the rest | size u32 | group u32 | stamp u64 | digest [32] | data [size]
 //
-// MARK.idx1 is the index of a sealed segment. It can be rebuilt from the segment.
+// The data is the payload's stored form, which packed.go describes.
+//
+// MARK.idx2 is the index of a sealed segment. It can be rebuilt from the segment.
 //
 //	for each record: offset u32 | size u32 | group u32 | stamp u64 | digest [32]
 //	then:            mark u64 | checksum u32, of the whole file before it
 //
-// MARK.spare1 is a dead segment that waits to be written over.
+// MARK.spare2 is a dead segment that waits to be written over.
 //
 // The mark is random and never leaves the node. So the next record can be found after any damage, and neither
 // a payload's data nor what a file held in an earlier life can pass for a record. The format's number is in
 // the names, where no flipped bit in a file can change it.
 const (
-	format = "1"
+	format = "2"
 
 	segmentKind = "seg"
 	indexKind   = "idx"
@@ -83,22 +85,25 @@ func parseDescription(b []byte, offset uint32) record {
 	return record{offset: offset, size: le.Uint32(b), group: le.Uint32(b[4:]), stamp: le.Uint64(b[8:]), digest: wire.Digest(b[16:descriptionBytes])}
 }
 
-// appendRecord leaves the mark and the checksum to finishRecords.
-func appendRecord(dst []byte, item *Item, stamp uint64) []byte {
-	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
-	dst = append(dst, make([]byte, markBytes+checksumBytes)...)
-	return append(r.appendDescription(dst), item.Data...)
+// described is the record of an item that is yet to be written. It has no offset.
+type described struct {
+	record
+	checksum uint32
+	item     *Item
 }
 
-// finishRecords readies b for the given offset of a segment, and appends its records to records.
-func finishRecords(records []record, b []byte, mark uint64, offset uint32) []record {
-	for len(b) > 0 {
-		r := parseDescription(b[markBytes+checksumBytes:], offset)
-		le.PutUint64(b, mark)
-		le.PutUint32(b[markBytes:], crc32.Checksum(b[markBytes+checksumBytes:r.bytes()], castagnoli))
-		records, b, offset = append(records, r), b[r.bytes():], offset+uint32(r.bytes())
-	}
-	return records
+func describeItem(item *Item, stamp uint64) described {
+	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
+	var description [descriptionBytes]byte
+	checksum := crc32.Checksum(r.appendDescription(description[:0]), castagnoli)
+	return described{record: r, checksum: crc32.Update(checksum, castagnoli, item.Data), item: item}
+}
+
+// appendRecord leaves room for the mark, which is known only once the record has a segment.
+func (d *described) appendRecord(dst []byte) []byte {
+	dst = append(dst, make([]byte, markBytes)...)
+	dst = le.AppendUint32(dst, d.checksum)
+	return append(d.appendDescription(dst), d.item.Data...)
 }
 
 // parseRecord checks the record that b starts with, but for its mark.
