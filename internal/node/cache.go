@@ -16,6 +16,8 @@ const (
 	cachedLabelBytes = 256 << 20
 	// followedBytes has room for the lists and sums of about 45 shards of 20,000 sites.
 	followedBytes = 256 << 20
+	// overheadBytes is what a shard takes in the cache with no labels.
+	overheadBytes = 512
 )
 
 // shardCache keeps what has been worked out for the shards that were read most recently.
@@ -74,10 +76,16 @@ type sharedVersion struct {
 	number     uint64
 	generation uint32
 	receipts   int
-	labels     *blend.Labels    // nil for forListAlone
+	labels     *blend.Labels    // nil for forListAlone, and once the version has been superseded
 	list       *wire.SharedList // nil unless the shard is followed
 	// inputs is set only for forGivenLists, where the number proves nothing.
 	inputs wire.Digest
+}
+
+// isFollowable says whether a later version has so few changes that it should be made from those. A version adds
+// one receipt at most. More changes would take as long as the whole list, and as much memory, for which they reserve none.
+func (v *sharedVersion) isFollowable(later uint64) bool {
+	return later-v.number <= uint64(v.receipts/2+1)
 }
 
 func (v *sharedVersion) size() versionSize {
@@ -123,11 +131,7 @@ func (c *shardCache) take(s *cachedShard) (*sharedVersion, *blend.Running) {
 
 // store is for the holder of a shard's turn. It evicts what no longer fits.
 func (c *shardCache) store(s *cachedShard, v *sharedVersion, sums *blend.Running) {
-	const (
-		overheadBytes = 512
-		// An exact label has two bytes, and its compact form at most one more.
-		labelBytesPerExactByte = 1.5
-	)
+	const labelBytesPerExactByte = 1.5 // an exact label has two bytes, and its compact form at most one more
 	labelBytes := int64(overheadBytes)
 	if v.labels != nil {
 		labelBytes += int64(labelBytesPerExactByte * float64(len(v.labels.Exact)))
@@ -165,6 +169,30 @@ func (c *shardCache) store(s *cachedShard, v *sharedVersion, sums *blend.Running
 		delete(c.byKey, last.key)
 		c.labelBytes -= last.labelBytes
 		c.stopFollowing(last)
+	}
+}
+
+// dropSuperseded forgets the labels of versions that are no longer the newest, and the sums that are too far behind
+// to be of use. On a busy cluster that is nearly all of them. It is called under the terms of Machine.View.
+func (c *shardCache) dropSuperseded(state *exchange.State) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.byKey {
+		v := s.version.Load()
+		e := s.key.state.Value()
+		if v == nil || e == nil || int(e.ID) >= len(state.Exchanges) || state.Exchanges[e.ID] != e {
+			continue
+		}
+		newest := e.NewestNumber(s.key.shard)
+		if newest == v.number || s.inFollowed != nil && v.isFollowable(newest) {
+			continue
+		}
+		c.stopFollowing(s)
+		if v.labels != nil {
+			s.version.Store(&sharedVersion{number: v.number, receipts: v.receipts})
+			c.labelBytes -= s.labelBytes - overheadBytes
+			s.labelBytes = overheadBytes
+		}
 	}
 }
 

@@ -10,16 +10,21 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// censusAgePerVisit is how long a census is used for each receipt that it visited: 2.5 s if 634 sites are all on 4,000 shards.
-// A visit takes about a twentieth of that, which bounds the cost however many people watch.
-const censusAgePerVisit = time.Microsecond
+// These say how long a census is used for each receipt that it visited. A visit takes about 50 ns, so they bound the cost
+// however many people watch. If 634 sites are all on 4,000 shards, they come to 2.5 s and to 25 s.
+const (
+	coverageAgePerVisit = time.Microsecond
+	// The status and the metrics are polled all day, and only say whether there is a shortage, which changes slowly.
+	shortageAgePerVisit = 10 * time.Microsecond
+)
 
 // latestCensus is that of one exchange. Its lock is held during a count, so that callers share one,
 // and is never taken inside Machine.View.
 type latestCensus struct {
 	sync.Mutex
 	coverage wire.Coverage
-	expires  time.Time
+	taken    time.Time
+	visited  int
 }
 
 // Coverage says who is on each shard of the caller's exchange. The result is shared, and must not be modified.
@@ -28,7 +33,7 @@ func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 	if err := n.Read(c, func(e *exchange.Exchange) error { key = keyOf(e); return nil }); err != nil {
 		return wire.Coverage{}, err
 	}
-	coverage, ok := n.coverageOf(key)
+	coverage, ok := n.coverageOf(key, coverageAgePerVisit)
 	if !ok {
 		return coverage, wire.Refuse(wire.Unavailable, "node %s began a new history while it was counting", n.Self.Name)
 	}
@@ -45,7 +50,7 @@ func (n *Node) Shortages() map[string]wire.Shortage {
 	})
 	shortages := map[string]wire.Shortage{}
 	for name, key := range keys {
-		if coverage, ok := n.coverageOf(key); ok {
+		if coverage, ok := n.coverageOf(key, shortageAgePerVisit); ok {
 			shortages[name] = coverage.Shortage
 		}
 	}
@@ -53,12 +58,12 @@ func (n *Node) Shortages() map[string]wire.Shortage {
 }
 
 // coverageOf fails only if the exchange has gone, which an override can bring about.
-func (n *Node) coverageOf(key exchangeKey) (coverage wire.Coverage, ok bool) {
+func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage wire.Coverage, ok bool) {
 	entry, _ := n.censuses.LoadOrStore(key, new(latestCensus))
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	if time.Now().Before(latest.expires) {
+	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) {
 		return latest.coverage, true
 	}
 	var count *census.Census
@@ -78,7 +83,8 @@ func (n *Node) coverageOf(key exchangeKey) (coverage wire.Coverage, ok bool) {
 		}
 	}
 	latest.coverage = count.Result()
-	latest.expires = time.Now().Add(censusAgePerVisit * time.Duration(count.Visited))
+	latest.taken = time.Now()
+	latest.visited = count.Visited
 	return latest.coverage, true
 }
 

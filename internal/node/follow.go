@@ -83,8 +83,7 @@ func (n *Node) move(b Barrier, c Caller, q Query, s *cachedShard, r *reading) (*
 			return wire.Refuse(wire.Unavailable, "node %s has just replaced its state", n.Self.Name)
 		}
 		charter = &e.Charter
-		// A version adds one receipt at most. More changes than this would take as much memory as a whole list, and reserve none.
-		followed = followed && e.NewestNumber(q.Shard)-last.number <= uint64(last.receipts/2+1)
+		followed = followed && last.isFollowable(e.NewestNumber(q.Shard))
 		if followed {
 			e.ListedSince(q.Shard, last.number, &r.version)
 			r.ended = e.EndedSince(q.Shard, last.number, r.ended[:0])

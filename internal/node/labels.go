@@ -45,7 +45,7 @@ func (r *reading) jobOf(charter *exchange.Charter, v *exchange.Version) *delegat
 // labelsOf gives the labels of a list that has been copied whole, such as an earlier version's.
 // If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
 func (n *Node) labelsOf(key cacheKey, job *delegate.Job, lend func(wait func())) (*blend.Labels, error) {
-	if read := n.cache.peek(key); read != nil && read.number == job.Number {
+	if read := n.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil {
 		return read.labels, nil
 	}
 	if labels := n.askKeeper(n.Copies.Keeper(job.Shard), job, lend); labels != nil {

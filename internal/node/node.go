@@ -124,7 +124,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.recordTurnedAway(ctx) })
 	wg.Go(func() { n.inspect(ctx) })
 	wg.Go(func() { n.keepSaving(ctx) })
-	wg.Go(func() { n.watchRoom(ctx) })
+	wg.Go(func() { n.tidyCaches(ctx) })
 	wg.Wait()
 }
 

@@ -160,10 +160,12 @@ func (n *Node) keepSaving(ctx context.Context) {
 	}
 }
 
-// watchRoom deletes the files when the disk is running short. It is apart from the saver, which may be resting or waiting.
-func (n *Node) watchRoom(ctx context.Context) {
-	for n.Saved != nil && pace.Sleep(ctx, time.Second) {
-		if n.Saved.FreeReserves() < roomToKeep {
+// tidyCaches gives back the memory that is of no more use, and the space on the disk if that is running short.
+// It is apart from the saver, which may be resting or waiting.
+func (n *Node) tidyCaches(ctx context.Context) {
+	for pace.Sleep(ctx, time.Second) {
+		n.Machine.View(n.cache.dropSuperseded)
+		if n.Saved != nil && n.Saved.FreeReserves() < roomToKeep {
 			_ = n.Saved.Clear() // the next look tries again
 		}
 	}
