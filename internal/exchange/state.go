@@ -24,8 +24,6 @@ type State struct {
 	ended          []endedSlot
 	// encoded is the buffer of check.
 	encoded []byte
-	// warmed means nothing. It keeps the compiler from leaving out the reads of warm.
-	warmed uint32
 }
 
 // Meta is the part of the state that belongs to no exchange.

@@ -100,7 +100,6 @@ func (s *State) Submit(stampMs uint64, uploads []Upload) []Verdict {
 	}
 	s.copyEnded(512)
 	s.strikeOff(uploads)
-	s.warm(uploads)
 	verdicts := make([]Verdict, len(uploads))
 	s.changes.Uses = slices.Grow(s.changes.Uses, len(uploads))
 	for i := range uploads {
