@@ -16,49 +16,61 @@ type Lists struct {
 
 	mu sync.Mutex
 	// shards has the empty list for a shard whose last list came whole, or was too large to keep.
-	shards map[uint32]*wire.SharedList
-	bytes  int
-	// firstReads has a channel for each shard that is being read for the first time. It is closed when that read ends.
-	firstReads map[uint32]chan struct{}
+	shards     map[uint32]*wire.SharedList
+	bytes      int
+	firstReads map[uint32]*firstRead // by shard
 }
 
 // NewLists makes room for about so many bytes of lists.
 func NewLists(maxBytes int) *Lists {
-	return &Lists{maxBytes: maxBytes, shards: map[uint32]*wire.SharedList{}, firstReads: map[uint32]chan struct{}{}}
+	return &Lists{maxBytes: maxBytes, shards: map[uint32]*wire.SharedList{}, firstReads: map[uint32]*firstRead{}}
 }
 
 var emptyList = new(wire.SharedList)
 
-// firstReadWait bounds how long a read waits for the first one of its shard, which may have gone to a silent node.
+// firstReadWait is how long the first read of a shard has before another is begun beside it, since it may have gone to a silent node.
 const firstReadWait = 300 * time.Millisecond
 
+// A firstRead is the latest of the reads that fetch a shard's whole list.
+type firstRead struct {
+	overdueAt time.Time
+	ended     chan struct{}
+}
+
 // get gives the list that a read should start from, and a function to call when the read has ended.
-// A read that finds the shard's first one under way waits for it. Otherwise each would fetch the whole list,
-// and the slower that made them, the more of them there would be.
+// A read that finds the shard's first one under way waits for it, and only one goes ahead each time that the wait runs out.
+// Otherwise each would fetch the whole list, and the slower that made them, the more of them there would be.
 func (l *Lists) get(ctx context.Context, shard uint32) (held *wire.SharedList, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	firstRead := l.firstReads[shard]
-	if l.shards[shard] == nil && firstRead == nil {
-		firstRead = make(chan struct{})
-		l.firstReads[shard] = firstRead
-		return emptyList, func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			delete(l.firstReads, shard)
-			close(firstRead)
+	for l.shards[shard] == nil && ctx.Err() == nil {
+		first := l.firstReads[shard]
+		if first == nil || !time.Now().Before(first.overdueAt) {
+			return emptyList, l.beginFirstRead(shard)
 		}
-	}
-	if l.shards[shard] == nil {
 		l.mu.Unlock()
 		select {
-		case <-firstRead:
-		case <-time.After(firstReadWait):
+		case <-first.ended:
+		case <-time.After(time.Until(first.overdueAt)):
 		case <-ctx.Done():
 		}
 		l.mu.Lock()
 	}
 	return cmp.Or(l.shards[shard], emptyList), func() {}
+}
+
+// beginFirstRead needs the lock. It returns the function that ends the read.
+func (l *Lists) beginFirstRead(shard uint32) (end func()) {
+	first := &firstRead{overdueAt: time.Now().Add(firstReadWait), ended: make(chan struct{})}
+	l.firstReads[shard] = first
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.firstReads[shard] == first {
+			delete(l.firstReads, shard)
+		}
+		close(first.ended)
+	}
 }
 
 func (l *Lists) forget(shard uint32) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/pem"
 	"errors"
 	"net/http"
@@ -79,6 +80,25 @@ func TestReadsWaitBrieflyForTheFirstOfTheirShard(t *testing.T) {
 		})
 		if held, _ := lists.get(t.Context(), 0); held.Number() != 1 {
 			t.Error("a read did not get the list of the first")
+		}
+	})
+}
+
+func TestOnlyOneReadGoesAheadEachTimeThatTheFirstIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lists := NewLists(1 << 20)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var wentAhead atomic.Int32
+		for range 100 {
+			go func() {
+				lists.get(ctx, 0)
+				wentAhead.Add(1)
+			}()
+		}
+		time.Sleep(2*firstReadWait + firstReadWait/2)
+		if got := wentAhead.Load(); got != 3 {
+			t.Errorf("%d reads fetch the whole list, want the first and two more", got)
 		}
 	})
 }

@@ -79,6 +79,8 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 	}
 	defer resp.Body.Close()
 	buf.Reset()
+	const mostAnnouncedBytes = 16 << 20 // beyond this, memory is taken only as bytes arrive
+	buf.Grow(int(min(max(resp.ContentLength, 0), mostAnnouncedBytes)) + bytes.MinRead)
 	if _, err := buf.ReadFrom(resp.Body); err != nil {
 		return nil, err
 	}

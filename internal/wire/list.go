@@ -59,13 +59,28 @@ type blockEntry struct {
 	end     uint32 // of its line in lines, which begins where the line before it ends
 }
 
-func (b *ListBlock) change(i int) Change {
-	var start uint32
-	if i > 0 {
-		start = b.entries[i-1].end
+// start is where the line of entry i begins, or with the number of entries, where the lines end.
+func (b *ListBlock) start(i int) uint32 {
+	if i == 0 {
+		return 0
 	}
+	return b.entries[i-1].end
+}
+
+func (b *ListBlock) change(i int) Change {
 	e := b.entries[i]
-	return Change{Place: e.place, Version: e.version, Line: b.lines[start:e.end]}
+	return Change{Place: e.place, Version: e.version, Line: b.lines[b.start(i):e.end]}
+}
+
+// addUnchanged adds the entries of another block from first up to last, with one copy for all their lines.
+func (b *ListBlock) addUnchanged(from *ListBlock, first, last int) {
+	shift := uint32(len(b.lines)) - from.start(first) // it may wrap, and then wraps back
+	b.lines = append(b.lines, from.lines[from.start(first):from.start(last)]...)
+	for _, e := range from.entries[first:last] {
+		e.end += shift
+		b.entries = append(b.entries, e)
+		b.changedIn = max(b.changedIn, e.version)
+	}
 }
 
 func (b *ListBlock) add(c Change) {
@@ -166,9 +181,11 @@ func (l *SharedList) merge(old *ListBlock, changes []Change) *ListBlock {
 	}
 	kept := 0
 	for _, c := range changes {
-		for ; kept < len(old.entries) && old.entries[kept].place < c.Place; kept++ {
-			b.add(old.change(kept))
+		first := kept
+		for kept < len(old.entries) && old.entries[kept].place < c.Place {
+			kept++
 		}
+		b.addUnchanged(old, first, kept)
 		if kept < len(old.entries) && old.entries[kept].place == c.Place {
 			l.count(old.change(kept), -1)
 			kept++
@@ -176,9 +193,7 @@ func (l *SharedList) merge(old *ListBlock, changes []Change) *ListBlock {
 		b.add(c)
 		l.count(c, +1)
 	}
-	for ; kept < len(old.entries); kept++ {
-		b.add(old.change(kept))
-	}
+	b.addUnchanged(old, kept, len(old.entries))
 	return b
 }
 
