@@ -54,12 +54,14 @@ func (g *group) limited() bool { return g.Link != workload.Link{} }
 
 func (g *group) closedLoop() bool { return math.IsInf(g.Rate, 1) }
 
-// sockets is how many connections one of the sites keeps open.
+// repeats says whether the sites ever send an upload again.
+func (g *group) repeats() bool { return g.Resend > 0 || g.memory > 0 }
+
+// sockets is how many connections one of the sites keeps open, apart from that for its repeats.
 func (g *group) sockets() (n int) {
 	for _, needed := range []bool{
 		g.Rate > 0 || g.Backlog > 0,
 		g.stripes > 1,
-		g.Resend > 0 || g.memory > 0,
 		g.Reads > 0 || g.limited() || g.scoreBytes > 0 || g.Pick.Order == workload.Assigned,
 	} {
 		if needed {

@@ -61,6 +61,8 @@ type Load struct {
 	owed atomic.Int64
 	late atomic.Int64
 	fail context.CancelCauseFunc // ends the run with an error
+	// keepsRepeaters is false if there are too few sockets for sites to keep one for the uploads that they send again.
+	keepsRepeaters bool
 }
 
 // Recorder holds what the clients have seen so far.

@@ -92,6 +92,8 @@ const regions = 8
 func (l *Load) enrolSites(ctx context.Context) error {
 	var enrol []wire.Enrolment
 	sockets := socketBudget()
+	// Repeats are rare, so their connections are the first to be given up. A handshake costs as much as ten uploads.
+	l.keepsRepeaters = l.socketsWanted() <= sockets
 	add := func(g *group, kind string) error {
 		index := len(l.header.Sites)
 		site := history.Site{Name: fmt.Sprintf("site-%d", index+1), Hospital: kind == wire.Hospital, Region: fmt.Sprintf("region-%d", index%regions+1)}
@@ -101,10 +103,7 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		}
 		credentials := l.admin.NewCredentials(wire.RoleSite, site.Name, l.exchange)
 		enrol = append(enrol, wire.Enrolment{Name: site.Name, TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: site.Region})
-		sockets -= g.sockets()
-		if zones := l.layout.Zones; len(zones) > 0 && g.path.BytesPerS == 0 {
-			sockets -= len(zones[0].Addresses) - 1
-		}
+		sockets -= l.socketsOf(g)
 		s, err := l.newSite(g, index, credentials, sockets < 0)
 		l.sites, g.sites = append(l.sites, s), append(g.sites, s)
 		return err
@@ -135,6 +134,26 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// socketsOf is how many connections one of a group's sites keeps open, apart from that for its repeats.
+func (l *Load) socketsOf(g *group) int {
+	if zones := l.layout.Zones; len(zones) > 0 && g.path.BytesPerS == 0 {
+		return g.sockets() + len(zones[0].Addresses) - 1
+	}
+	return g.sockets()
+}
+
+// socketsWanted is how many connections this machine's sites would keep open if there were no limit.
+func (l *Load) socketsWanted() (sockets int) {
+	for _, spec := range l.w.Sites {
+		g := l.newGroup(spec)
+		sockets += spec.Count * l.socketsOf(g)
+		if g.repeats() {
+			sockets += spec.Count
+		}
+	}
+	return sockets / l.Parts
 }
 
 // socketBudget is how many connections sites may keep open, leaving room for readers and for moves between nodes.

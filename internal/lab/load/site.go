@@ -47,6 +47,9 @@ type site struct {
 	tally   tally
 }
 
+// frugalLinger is how long an idle stream stays open when sockets are short.
+const frugalLinger = 50 * time.Millisecond
+
 func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal bool) (*site, error) {
 	s := &site{index: uint32(index), group: g, frugal: frugal, random: l.random("uploads", index)}
 	s.scoring.arrived = make(chan struct{}, 1)
@@ -63,10 +66,13 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.home = index / l.Parts % c.Nodes()
 	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home}
 	if frugal {
-		o.Linger = 50 * time.Millisecond
+		o.Linger = frugalLinger
 	}
 	s.uploader = c.NewStripes(o, g.stripes)
 	o.Home += 1 + index/l.Parts/c.Nodes()
+	if !l.keepsRepeaters {
+		o.Linger = frugalLinger
+	}
 	s.repeater = c.NewUploader(o)
 
 	s.assigned.Store(new([]uint32))
