@@ -102,7 +102,7 @@ func New(p Parts) *Node {
 	n := &Node{Parts: p, Recent: activity.NewLog(p.Self.Name), fitting: newFitting()}
 	n.cache.maxFollowedBytes = p.Lists.FollowedBytes
 	n.cache.byKey = map[cacheKey]*cachedShard{}
-	n.longBlends = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
+	n.longBlends = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
 	n.queue.arrived = make(chan struct{}, 1)
 	n.lastLoss.Store(new(ledger.ErrFenced))
 	n.beginContact().end(ledger.ErrFenced)
