@@ -51,8 +51,8 @@ func (s *cachedShard) endTurn() { <-s.turn }
 // newest returns a version no earlier than number, which was the newest at some moment after the reader's barrier.
 // A later one is as good an answer: it was the newest at a later moment, before the read was over.
 //
-// If the result has no list and the reader wants one, r has it.
-func (n *Node) newest(b Barrier, c Caller, q Query, s *cachedShard, number uint64, r *reading) (*sharedVersion, error) {
+// If the result has no list and the reader wants one, the borrowed reading has it.
+func (n *Node) newest(b Barrier, c Caller, q Query, s *cachedShard, number uint64, memory *loan) (*sharedVersion, error) {
 	if v := s.answering(q, number); v != nil {
 		return v, nil
 	}
@@ -63,7 +63,7 @@ func (n *Node) newest(b Barrier, c Caller, q Query, s *cachedShard, number uint6
 	if v := s.answering(q, number); v != nil {
 		return v, nil
 	}
-	return n.move(b, c, q, s, r)
+	return n.move(b, c, q, s, memory.reading())
 }
 
 // move brings a shard, whose turn is held, to its newest version. It takes from the state only what has changed if

@@ -57,18 +57,35 @@ const fewestSentAsChanges = 256
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
+// A loan takes a reading only when one is needed. Thousands of reads may be waiting for their shards, and must not hold one each.
+type loan struct{ taken *reading }
+
+func (l *loan) reading() *reading {
+	if l.taken == nil {
+		l.taken = readings.Get().(*reading)
+	}
+	return l.taken
+}
+
+func (l *loan) giveBack() {
+	if l.taken != nil {
+		readings.Put(l.taken)
+	}
+}
+
 // Version passes the version asked for to use, which must not keep it. The request must have passed the barrier.
 func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) error {
 	q = q.withDefaults()
 	archive := n.Machine.Archive()
-	r := readings.Get().(*reading)
-	defer readings.Put(r)
+	var memory loan
+	defer memory.giveBack()
 	var charter *exchange.Charter
 	var newest, base uint64
-	// At most one of these is set. If none is, r has the newest version's list, and no labels are wanted.
+	// Exactly one of these four is set under the state's lock.
 	var had bool
 	var past *exchange.Past
 	var cached *cachedShard
+	var v *sharedVersion
 	var key cacheKey // set only for a read by number of the newest version
 	err := n.readAfter(b, c, func(e *exchange.Exchange) error {
 		refusal := e.CheckShard(q.Shard)
@@ -92,10 +109,18 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 			}
 		case newest != 0 && q.Labels != wire.NoLabels:
 			cached = n.cache.find(newestKey(e, q.Shard, forLabels))
+			// A read that lacks only its own copy of the list has nothing to share, and need not wait for the shard's turn.
+			if known := cached.version.Load(); q.List && n.lacksOnlyItsList(known, newest) {
+				cached = nil
+				v = known
+				return n.copyNewest(e, q, memory.reading())
+			}
 		case q.Number == 0 && e.MostReceipts(q.Shard, true) >= n.Lists.Followed:
 			cached = n.cache.find(newestKey(e, q.Shard, forListAlone))
 		default:
-			return n.copyNewest(e, q, r)
+			err := n.copyNewest(e, q, memory.reading())
+			v = memory.reading().described()
+			return err
 		}
 		return asError(refusal)
 	})
@@ -103,23 +128,25 @@ func (n *Node) Version(b Barrier, c Caller, q Query, use func(*wire.Version)) er
 		return n.refusal(err)
 	}
 
-	var v *sharedVersion
 	switch {
 	case had:
 		use(&wire.Version{Shard: q.Shard, Number: newest})
 		return nil
 	case past != nil:
-		v, err = n.byNumber(c, q, charter, past, archive, key, r)
+		v, err = n.byNumber(c, q, charter, past, archive, key, memory.reading())
 	case cached != nil:
-		v, err = n.newest(b, c, q, cached, newest, r)
-	default:
-		v = r.described()
+		v, err = n.newest(b, c, q, cached, newest, &memory)
 	}
 	if err != nil {
 		return n.refusal(err)
 	}
-	use(n.answer(q, charter.Shape(), base, v, r))
+	use(n.answer(q, charter.Shape(), base, v, memory.taken))
 	return nil
+}
+
+// lacksOnlyItsList is true of a cached version that is the newest, and whose list is too short to be kept without sums.
+func (n *Node) lacksOnlyItsList(v *sharedVersion, newest uint64) bool {
+	return v != nil && v.number == newest && v.list == nil && !n.worthAList(v.receipts, nil)
 }
 
 // described is the version whose whole list the reading has, without its labels.
