@@ -33,14 +33,28 @@ func (r *Replica) SetSlow(slow bool) {
 func (r *Replica) reluctant() bool { return r.slow || r.now < r.restUntil }
 
 // othersCanLead says whether the other voters could elect one of themselves that is not reluctant.
+// A leader on a bad link does not hear them all, so it takes a follower's word too.
 func (r *Replica) othersCanLead() bool {
-	voters := r.membership.Voters()
-	able, willing := 0, false
-	for _, name := range voters {
-		if name == r.Self.Name {
-			continue
+	for _, name := range r.membership.Voters() {
+		if report, ok := r.recent(name); ok && report.SparesLeader {
+			return true
 		}
-		if report, ok := r.recent(name); ok && report.Trust >= fence.Voting {
+	}
+	return false
+}
+
+// sparesLeader says whether the voters that this node hears could elect one that is not reluctant without their leader.
+func (r *Replica) sparesLeader() bool {
+	voters := r.membership.Voters()
+	able := 0
+	willing := false
+	for _, name := range voters {
+		report := Report{Trust: r.fence.Trust(), Leads: r.leads(), Reluctant: r.reluctant()}
+		heard := true
+		if name != r.Self.Name {
+			report, heard = r.recent(name)
+		}
+		if heard && !report.Leads && report.Trust >= fence.Voting {
 			able++
 			willing = willing || !report.Reluctant
 		}

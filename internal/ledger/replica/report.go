@@ -24,6 +24,8 @@ type Report struct {
 	Ready bool `json:",omitzero"`
 	// Reluctant says that the sender would rather not lead.
 	Reluctant bool `json:",omitzero"`
+	// SparesLeader says that the voters which the sender hears could elect a willing one without its leader.
+	SparesLeader bool `json:",omitzero"`
 	// StateDamaged says that the sender cannot give a snapshot.
 	StateDamaged bool `json:",omitzero"`
 	// Whole is an index up to which the sender missed no payload when it last looked. It rises only while none is missing.
@@ -120,6 +122,7 @@ func (r *Replica) report() Report {
 		Check:    r.latestCheck(),
 
 		Reluctant:    r.reluctant(),
+		SparesLeader: r.sparesLeader(),
 		StateDamaged: r.machine.damaged,
 	}
 }

@@ -48,3 +48,14 @@ func TestALeaderThatWaitsForItsFollowersDisksKeepsTheLead(t *testing.T) {
 		}
 	})
 }
+
+// A connection that has lost a large packet carries nothing more, so such a leader may lose touch with one follower altogether.
+func TestALeaderWhoseEntriesAreLostGivesWayToAFollowerThatItCannotHear(t *testing.T) {
+	eachSeed(t, 3, 20*ms, func(w *world, leader *node, others []*node) {
+		w.cut(others[:1], []*node{leader})
+		w.cut([]*node{leader}, others[:1])
+		w.runUntil(2*time.Second, func() bool { return false })
+		w.way(leader, others[1]).losesEntries = true
+		w.awaitAnswers(3*time.Second, others...)
+	})
+}
