@@ -27,9 +27,12 @@ const (
 	redialAfter = 100 * time.Millisecond
 
 	writeBufferBytes = 256 << 10
+	// streamsPerLink connections share a link's queue. One alone would halve its speed at each lost packet, and on
+	// a crowded link it would get no more than any one site.
+	streamsPerLink = 3
 )
 
-// link is this node's way to one peer: a stream of pushes that is kept connected, and connections for fetches.
+// link is this node's way to one peer: streams of pushes that are kept connected, and connections for fetches.
 type link struct {
 	network *peer.Network
 	to      address
@@ -42,11 +45,13 @@ type link struct {
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int
-	unanswered map[uint64]waiter // by number, on the present connection
 	// unsound is true if the peer's last answer was that it may not be counted. offeredAt is when a push was last queued.
 	unsound   bool
 	offeredAt time.Time
 }
+
+// unanswered has the waiters of the pushes that have gone out on one connection, by number. It is guarded by link.mu.
+type unanswered map[uint64]waiter
 
 type queued struct {
 	push   *push
@@ -54,7 +59,7 @@ type queued struct {
 }
 
 func newLink(ctx context.Context, network *peer.Network, to address, entry *health.Peer) *link {
-	l := &link{network: network, to: to, health: entry, wake: make(chan struct{}, 1), unanswered: map[uint64]waiter{}}
+	l := &link{network: network, to: to, health: entry, wake: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(ctx)
 	entry.Hear() // a new link has the benefit of the doubt
 	return l
@@ -105,7 +110,7 @@ func (l *link) drop(which func(*push) bool) {
 }
 
 // pop returns the next push, or nil. It goes out under the given number.
-func (l *link) pop(number uint64) *push {
+func (l *link) pop(sent unanswered, number uint64) *push {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) == 0 {
@@ -113,11 +118,23 @@ func (l *link) pop(number uint64) *push {
 	}
 	q := l.queue[0]
 	l.queue[0] = queued{}
-	l.queue, l.queueBytes, l.unanswered[number] = l.queue[1:], l.queueBytes-len(q.push.data), q.waiter
+	l.queue = l.queue[1:]
+	l.queueBytes -= len(q.push.data)
+	sent[number] = q.waiter
 	return q.push
 }
 
 func (l *link) run() {
+	var streams sync.WaitGroup
+	for range streamsPerLink {
+		streams.Go(l.keepStreaming)
+	}
+	streams.Wait()
+	l.drop(func(*push) bool { return true })
+	l.fetches.Close()
+}
+
+func (l *link) keepStreaming() {
 	for l.ctx.Err() == nil {
 		if conn := l.connect(); conn != nil {
 			l.stream(conn)
@@ -125,8 +142,6 @@ func (l *link) run() {
 		}
 		pace.Sleep(l.ctx, redialAfter)
 	}
-	l.drop(func(*push) bool { return true })
-	l.fetches.Close()
 }
 
 // connect returns nil once every dial that it began has failed.
@@ -171,30 +186,30 @@ func (l *link) dial(ctx context.Context, service string) (net.Conn, error) {
 func (l *link) stream(conn net.Conn) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	sent := unanswered{}
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		defer cancel()
-		l.send(ctx, conn)
+		l.send(ctx, conn, sent)
 	})
-	l.readAnswers(&impatient{Conn: conn, patience: silence})
+	l.readAnswers(&impatient{Conn: conn, patience: silence}, sent)
 	cancel()
 	sender.Wait()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, w := range l.unanswered {
+	for _, w := range sent {
 		w.tell(0, lost)
 	}
-	clear(l.unanswered)
 }
 
 // send may block for as long as the peer's disk does: the peer's heartbeats show that it is there.
-func (l *link) send(ctx context.Context, conn net.Conn) {
+func (l *link) send(ctx context.Context, conn net.Conn, sent unanswered) {
 	w := bufio.NewWriterSize(conn, writeBufferBytes)
 	beat := time.NewTimer(heartbeat)
 	defer beat.Stop()
 	for number := uint64(1); ; {
-		if p := l.pop(number); p != nil {
+		if p := l.pop(sent, number); p != nil {
 			number++
 			_, err := w.Write(p.data)
 			if p.release(); err != nil {
@@ -216,7 +231,7 @@ func (l *link) send(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (l *link) readAnswers(conn net.Conn) {
+func (l *link) readAnswers(conn net.Conn, sent unanswered) {
 	r, b := bufio.NewReader(conn), make([]byte, answerBytes)
 	for {
 		if _, err := io.ReadFull(r, b); err != nil {
@@ -228,8 +243,8 @@ func (l *link) readAnswers(conn net.Conn) {
 			continue
 		}
 		l.mu.Lock()
-		w, ok := l.unanswered[number]
-		delete(l.unanswered, number)
+		w, ok := sent[number]
+		delete(sent, number)
 		l.unsound = outcome(b[16]) == unsound
 		l.mu.Unlock()
 		if !ok {
