@@ -27,8 +27,9 @@ func (e *NoRoom) Error() string {
 func (e *NoRoom) Unwrap() error { return payload.ErrDiskFull }
 
 // noRoom is nil while there is something to wait for. The ledger does not notice a full disk, so without this
-// a Save beside one would wait out its time for a node that is down. A node that is only slow is waited for.
-func (s *saving) noRoom(m *ledger.Membership, synced []uint64) *NoRoom {
+// a Save beside one would wait out its time for a node that is down. A node that is only slow is waited for,
+// and so is one that seems silent unless trustSilence is set.
+func (s *saving) noRoom(m *ledger.Membership, synced []uint64, trustSilence bool) *NoRoom {
 	if !s.anyFull() {
 		return nil
 	}
@@ -36,7 +37,7 @@ func (s *saving) noRoom(m *ledger.Membership, synced []uint64) *NoRoom {
 	for _, h := range s.holders {
 		if h.full {
 			full = append(full, h.Replica)
-		} else if slices.Contains(synced, h.Replica) || !h.unsound && s.hears(h.Member) {
+		} else if slices.Contains(synced, h.Replica) || !h.unsound && (!trustSilence || s.hears(h.Member)) {
 			able = append(able, h.Replica)
 		}
 	}

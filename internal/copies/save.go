@@ -146,6 +146,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 	defer timer.Stop()
 	// It takes two looks in a row, since after a pause of this process the answers have yet to be read.
 	lookedStalled := false
+	lookedFull := false
 	for {
 		select {
 		case r := <-s.results:
@@ -185,6 +186,11 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 				stalled = nil
 			}
 			lookedStalled = looksStalled
+			full := s.noRoom(m, replicas, true)
+			if full != nil && lookedFull {
+				return nil, full
+			}
+			lookedFull = full != nil
 			for i := range s.holders {
 				if at := s.holders[i].retryAt; !at.IsZero() && !at.After(now) {
 					if err := s.try(i); err != nil {
@@ -202,7 +208,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 		case <-c.ctx.Done():
 			return nil, payload.ErrClosed
 		}
-		if err := s.noRoom(m, replicas); err != nil {
+		if err := s.noRoom(m, replicas, false); err != nil {
 			return nil, err
 		}
 	}
@@ -210,7 +216,8 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 
 // try sends the items to a holder without waiting for anything. Exactly one result follows.
 func (s *saving) try(i int) (err error) {
-	h, c := &s.holders[i], s.Copies
+	h := &s.holders[i]
+	c := s.Copies
 	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name)}
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
