@@ -155,9 +155,13 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		}
 		// Room always comes: every upload that holds some is answered within the node's patience.
 		p.admitted = admitted.Take(len(f.Content))
+		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
+		if waited {
+			s.api.node.Health.WaitedForRoom()
+		}
 		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
 		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
-		if p.admitted.Sub(p.arrived) > longWaitForRoom && guard.HasLeft(body.r.Context()) {
+		if waited && guard.HasLeft(body.r.Context()) {
 			refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
 			p.Answered(0, refusal)
 			break
@@ -224,7 +228,7 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	b = wire.ReceiptID{Exchange: s.caller.Of, Shard: p.shard, Version: p.version, Site: s.caller.Name}.Append(append(b, `,"receipt":{"id":"`...))
 	number(`","version":`, p.version)
 	b = hex.AppendEncode(append(b, `,"digest":"`...), p.digest[:])
-	if s.api.node.Health.Slow() {
+	if s.api.node.Health.AdvisesSite() {
 		return append(b, `"},"slow":true}`+"\n"...)
 	}
 	return append(b, "\"}}\n"...)

@@ -11,12 +11,15 @@ import (
 const (
 	// On a congested link, reads and repair get one byte for every payloadsPerSpare that payloads move, in or out.
 	payloadsPerSpare = 4
+	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
+	// width may be overrated, and mostSparePerPayload bounds the harm.
+	mostSparePerPayload = 8
 	// leastSpareBytesPerS keeps them going even when no payload moves at all.
 	leastSpareBytesPerS = 64 << 10
 )
 
 // budget makes reads and repair give way to receipts. TCP shares a link by connection, and the payloads and the log
-// have one each, against one for every read under way.
+// have a few, against one for every read under way.
 //
 // There is no limit until the link is congested. It then drops to a share of what payloads get, and afterwards
 // grows ever faster, until nothing waits for it. So it probes a link that stays narrow gently, and is gone 2 s after a fault.
@@ -61,7 +64,9 @@ func (t *Table) GiveWay(ctx context.Context, bytes int) error {
 	return nil
 }
 
-func (b *budget) adjust(congested bool, elapsed time.Duration) {
+func (b *budget) lift() { b.limit.Store(0) }
+
+func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
 	const meanRounds, mostCalmRounds = 16, 30
 	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
 	limit := b.limit.Load()
@@ -79,7 +84,8 @@ func (b *budget) adjust(congested bool, elapsed time.Duration) {
 		if limit == 0 {
 			b.debt.Store(0)
 		}
-		limit = max(int64(b.payloadBytesPerS)/payloadsPerSpare, leastSpareBytesPerS)
+		ofIdle := min(idleBytesPerS*3/4, mostSparePerPayload*b.payloadBytesPerS)
+		limit = int64(max(b.payloadBytesPerS/payloadsPerSpare, ofIdle, leastSpareBytesPerS))
 	case unused:
 		limit = 0
 	default:

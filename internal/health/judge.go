@@ -12,6 +12,8 @@ const (
 	// Below these, a delay and a disk's wait cost clients nothing that they would notice.
 	leastSlowDelay = 20 * time.Millisecond
 	leastSlowDisk  = 200 * time.Millisecond
+	// starvedAfter is a longer mean wait for a processor than that of a node which is only busy.
+	starvedAfter = 10 * time.Millisecond
 
 	// Evidence is time. It rises in each round in which a measurement is over its limit, and falls in the others.
 	// A slow link or processor holds up every receipt of a leader, so little of it is needed. A slow disk holds up none.
@@ -43,6 +45,10 @@ type Averages struct {
 	Delay time.Duration
 	// Disk is the age of its oldest unfinished write or sync.
 	Disk time.Duration
+	// Save is how long its payloads queue for the links and disks of a majority.
+	Save time.Duration
+	// Processor is how long it waits for one.
+	Processor time.Duration
 }
 
 // Sample is what a node has measured in one round.
@@ -50,6 +56,8 @@ type Sample struct {
 	// Elapsed is the time since the last round. What exceeds RoundEvery was spent waiting for a processor.
 	Elapsed time.Duration
 	Disk    time.Duration
+	// Store is the Wait of the node's own writes of payloads.
+	Store time.Duration
 	// Links has an entry for every other member.
 	Links []Link
 }
@@ -72,7 +80,7 @@ type Link struct {
 // would gain nothing by leaving, and would send their uploads twice.
 func (l Link) averages() Averages {
 	if l.theirs.OutOfSync {
-		return Averages{Delay: unknown, Disk: unknown}
+		return Averages{Delay: unknown, Disk: unknown, Save: unknown}
 	}
 	return l.Theirs
 }
@@ -100,10 +108,15 @@ func (j *Judge) Round(s Sample) Cause {
 	const delayRounds, diskRounds = 4, 8
 	j.averages.Delay += (min(delay, time.Second) - j.averages.Delay) / delayRounds
 	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
+	save := s.ofMajority(s.Store, func(l Link) time.Duration { return l.backlog })
+	j.averages.Save += (min(save, time.Second) - j.averages.Save) / diskRounds
+	j.averages.Processor += (min(s.processorDelay(), 2*RoundEvery) - j.averages.Processor) / diskRounds
 
 	usualDelay := s.ofMajority(j.averages.Delay, func(l Link) time.Duration { return l.averages().Delay })
 	usualDisk := s.ofMajority(j.averages.Disk, func(l Link) time.Duration { return l.averages().Disk })
-	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay)
+	// Near the peak the others have no capacity for this node's clients, and it takes more to be worth leaving.
+	usualSave := s.ofMajority(j.averages.Save, func(l Link) time.Duration { return l.averages().Save })
+	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay, usualSave)
 	diskLimit := max(leastSlowDisk, slowFactor*usualDisk)
 
 	// A node's delay falls once its clients have left, and would rise again when they came back. But its peers go on sending
@@ -178,6 +191,28 @@ func (j *Judge) linkIsSlow(l Link) bool {
 	// A large probe takes this long, there and back, at about 3 Mbit/s.
 	const narrow = 50 * time.Millisecond
 	return l.Answers && l.large > max(narrow, j.delayLimit)
+}
+
+// needsStarved says whether every receipt waits for a node that is short of processor time, this one or another.
+// Links then look narrow that are not.
+func (s Sample) needsStarved(own row) bool {
+	needed := s.ofMajority(own.Processor, func(l Link) time.Duration { return l.Theirs.Processor })
+	return needed != unknown && needed > starvedAfter
+}
+
+// idleBytesPerS is what this node's link can carry, if it is a starved peer that keeps the payloads few.
+// Otherwise it is 0: payloads would fill the link, or this node's reads take the processor from them.
+func (s Sample) idleBytesPerS(own row) float64 {
+	if !s.needsStarved(own) || own.Processor > starvedAfter {
+		return 0
+	}
+	bestTrip := unknown
+	for _, l := range s.Links {
+		if l.Answers {
+			bestTrip = min(bestTrip, l.large)
+		}
+	}
+	return 2 * largeBytes / max(bestTrip, time.Millisecond).Seconds()
 }
 
 // holdsUpReceipts says whether this node's payloads queue on links that a majority needs, and not at the disks behind them.

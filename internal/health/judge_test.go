@@ -41,20 +41,21 @@ func TestWhoIsSlow(t *testing.T) {
 		sample Sample
 		want   Cause
 	}{
-		"a well node":                 {beside(ms, ms), ""},
-		"its own link":                {beside(80*ms, 80*ms), SlowLink},
-		"beside a slow peer":          {beside(ms, 80*ms), ""},
-		"beside two slow of five":     {beside(ms, ms, 80*ms, 80*ms), ""},
-		"one of two slow among five":  {changed(beside(80*ms, 80*ms, 80*ms, 160*ms), func(s *Sample) { s.Links[3].Theirs.Delay = 80 * ms }), SlowLink},
-		"its processor":               {changed(beside(ms, ms), func(s *Sample) { s.Elapsed += 50 * ms }), SlowProcessor},
-		"its disk":                    {changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), SlowDisk},
-		"its large packets":           {forEachLink(beside(ms, ms), func(l *Link) { l.large = time.Second }), LargeLost},
-		"all are overloaded":          {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Delay = 40 * ms }), ""},
-		"all disks are busy":          {forEachLink(changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), func(l *Link) { l.Theirs.Disk = 200 * ms }), ""},
-		"it only lags with payloads":  {forEachLink(beside(ms, ms), func(l *Link) { l.theirs.Backlog = time.Second }), ""},
-		"needed beside a dead node":   {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].Answers = false }), ""},
-		"needed while one catches up": {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = true }), ""},
-		"cut off":                     {forEachLink(beside(time.Hour, time.Hour), func(l *Link) { l.Answers = false }), ""},
+		"a well node":                          {beside(ms, ms), ""},
+		"its own link":                         {beside(80*ms, 80*ms), SlowLink},
+		"beside a slow peer":                   {beside(ms, 80*ms), ""},
+		"beside two slow of five":              {beside(ms, ms, 80*ms, 80*ms), ""},
+		"one of two slow among five":           {changed(beside(80*ms, 80*ms, 80*ms, 160*ms), func(s *Sample) { s.Links[3].Theirs.Delay = 80 * ms }), SlowLink},
+		"its processor":                        {changed(beside(ms, ms), func(s *Sample) { s.Elapsed += 50 * ms }), SlowProcessor},
+		"its disk":                             {changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), SlowDisk},
+		"its large packets":                    {forEachLink(beside(ms, ms), func(l *Link) { l.large = time.Second }), LargeLost},
+		"all are overloaded":                   {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Delay = 40 * ms }), ""},
+		"the others have no capacity to spare": {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Save = 200 * ms }), ""},
+		"all disks are busy":                   {forEachLink(changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), func(l *Link) { l.Theirs.Disk = 200 * ms }), ""},
+		"it only lags with payloads":           {forEachLink(beside(ms, ms), func(l *Link) { l.theirs.Backlog = time.Second }), ""},
+		"needed beside a dead node":            {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].Answers = false }), ""},
+		"needed while one catches up":          {changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = true }), ""},
+		"cut off":                              {forEachLink(beside(time.Hour, time.Hour), func(l *Link) { l.Answers = false }), ""},
 	} {
 		if got := after(new(Judge), test.sample, 2*time.Second); got != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
@@ -104,6 +105,21 @@ func TestWhenALinkIsCongested(t *testing.T) {
 		if congested, atThisEnd := test.sample.congestion(test.own); congested != test.congested || atThisEnd != test.atThisEnd {
 			t.Errorf("%s: congested is %t, and at this end %t", name, congested, atThisEnd)
 		}
+	}
+}
+
+func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
+	starved := Averages{Processor: 50 * ms}
+	s := changed(beside(4*ms, 4*ms), func(s *Sample) { s.Links[0].Theirs = starved })
+	if s.idleBytesPerS(row{}) != 0 {
+		t.Error("the other peer makes a majority")
+	}
+	s.Links[1].Answers = false
+	if s.idleBytesPerS(row{}) == 0 {
+		t.Error("the other peer is dead")
+	}
+	if s.idleBytesPerS(row{Averages: starved}) != 0 {
+		t.Error("this node is starved too")
 	}
 }
 

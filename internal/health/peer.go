@@ -41,6 +41,9 @@ type Peer struct {
 	small, large series
 	// theirs is the peer's own row, as of the last answer to a small probe.
 	theirs row
+	// askedAt is when its last small probe of this node came, and askedAfter how long after the one before.
+	askedAt    time.Time
+	askedAfter time.Duration
 	// slowSince is zero unless the link was slow in the last round.
 	slowSince time.Time
 }
@@ -79,17 +82,29 @@ func (p *Peer) saysSlow() bool {
 	return p.theirs.Slow
 }
 
+func (p *Peer) noteQuestion(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.askedAfter = now.Sub(p.askedAt)
+	p.askedAt = now
+}
+
 // link is the peer's part of a Sample.
 func (p *Peer) link(now time.Time) Link {
-	pushWait := p.Pushes.Wait()
+	pushWait, unanswered := p.Pushes.Wait(), p.Pushes.stoppedFor()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// Distance is not slowness, and a long way has more jitter.
 	distance := 2 * p.small.least()
-	trip := max(p.small.last, p.small.openFor(now))
+	// The peer asks again RoundEvery after each answer, so the spacing of its questions times the same round trip on another
+	// connection. A lost packet holds up one connection for 200 ms or more, and a slow link holds up both.
+	theirTrip := max(p.askedAfter, now.Sub(p.askedAt)) - RoundEvery
+	trip := min(max(p.small.last, p.small.openFor(now)), max(theirTrip, 0))
 	// Large probes are far apart, so one that met a pause or a lost packet must not count until the next.
 	const resendTime = 250 * time.Millisecond
 	largeTrip := max(min(p.large.last, p.large.beforeLast), p.large.openFor(now)-resendTime-distance)
+	// Under load, payloads that have stopped altogether show the same thing sooner, unless the peer's disk explains it.
+	largeTrip = max(largeTrip, unanswered-lateAfter-p.theirs.Store-distance)
 	return Link{
 		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: p.theirs, stores: p.Stores(),
 		small: max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),

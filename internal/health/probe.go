@@ -38,6 +38,8 @@ type row struct {
 	// Backlog is the Wait of its pushes to the node that asks.
 	Backlog                       time.Duration
 	OutOfSync, Slow, ReceiptsLate bool
+	// CrowdedPercent is the share of the last second or so in which sites have waited for room there.
+	CrowdedPercent uint8
 	// HeldUp says that its receipts are late because its pushes queue on the way.
 	HeldUp bool
 }
@@ -166,6 +168,9 @@ func (t *Table) serveProbes(from string, conn net.Conn) {
 	for conn.SetDeadline(time.Now().Add(largeEvery+2*probeTimeout)) == nil {
 		if _, err := io.ReadFull(conn, size); err != nil {
 			return
+		}
+		if binary.LittleEndian.Uint16(size) == 0 {
+			asker.noteQuestion(time.Now())
 		}
 		own := t.verdict.Load().own
 		own.Backlog = asker.Pushes.Wait()

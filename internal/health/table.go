@@ -64,7 +64,8 @@ type Table struct {
 	// Receipts times this node's batches of uploads, from the save of their payloads to the commit of their record.
 	Receipts Work
 
-	budget budget
+	budget   budget
+	shedding shedding
 	// verdict is never nil.
 	verdict atomic.Pointer[verdict]
 
@@ -164,19 +165,21 @@ func (t *Table) others() (others []roster.Address) {
 
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
-	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait()}
+	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait()}
 	for _, to := range others {
 		sample.Links = append(sample.Links, t.Peer(to.Name).link(now))
 	}
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
 	v.own = row{
-		Averages: judge.Averages(), Store: t.Store.Wait(),
+		Averages: judge.Averages(), Store: sample.Store,
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: t.Receipts.Wait() > lateAfter,
 	}
 	v.own.HeldUp = v.own.ReceiptsLate && sample.holdsUpReceipts()
-	var atThisEnd bool
-	v.congested, atThisEnd = sample.congestion(v.own)
+	v.own.CrowdedPercent = t.shedding.round(now, sample.Links)
+	congested, atThisEnd := sample.congestion(v.own)
+	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
+	v.congested = congested && !sample.needsStarved(v.own)
 	for i, to := range others {
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)
@@ -194,5 +197,8 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		t.cfg.Advise(v.own.Slow)
 	}
 	// The probes stop queueing as soon as the limit works, so only its beginning depends on them.
-	t.budget.adjust(atThisEnd || v.congested && t.Limited(), elapsed)
+	t.budget.adjust(atThisEnd || congested && t.Limited(), sample.idleBytesPerS(v.own), elapsed)
+	if sample.linkDelay() > SilentAfter {
+		t.budget.lift() // no receipt is to be had from a node that is cut off, and its readers must not hang
+	}
 }

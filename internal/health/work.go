@@ -75,4 +75,14 @@ func (w *Work) Wait() time.Duration {
 	return max(w.took, now.Sub(w.owedSince))
 }
 
+// stoppedFor is for how long pieces have been open with none done.
+func (w *Work) stoppedFor() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open == 0 {
+		return 0
+	}
+	return time.Since(w.owedSince)
+}
+
 func (w *Work) idle(now time.Time) bool { return w.open == 0 && now.Sub(w.endedAt) > idleAfter }

@@ -2,10 +2,14 @@ package health
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 func TestTheWaitOfWork(t *testing.T) {
@@ -49,7 +53,7 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 			rounds.Go(func() {
 				for ctx.Err() == nil {
 					table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-					table.budget.adjust(congested, RoundEvery)
+					table.budget.adjust(congested, 0, RoundEvery)
 					time.Sleep(RoundEvery)
 				}
 			})
@@ -68,4 +72,57 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 			t.Error("reads are still limited")
 		}
 	})
+}
+
+func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := &Table{peers: map[string]*Peer{}, cfg: Config{
+			InSync: func() bool { return true }, DiskWait: func() time.Duration { return 0 },
+			Advise: func(bool) {}, Log: slog.New(slog.DiscardHandler),
+		}}
+		table.budget.line = make(chan struct{}, 1)
+		table.verdict.Store(new(verdict))
+		others := []roster.Address{{Name: "b"}, {Name: "c"}}
+		for _, to := range others {
+			probes := &table.Peer(to.Name).small
+			probes.answered(time.Now(), time.Millisecond)
+			probes.openSince = time.Now()
+		}
+		table.Receipts.Begin()
+		table.budget.adjust(true, 0, RoundEvery)
+		table.budget.debt.Store(100 << 20)
+		go func() {
+			var judge Judge
+			for pace.Sleep(t.Context(), RoundEvery) {
+				table.round(&judge, others, time.Now(), RoundEvery)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if table.GiveWay(ctx, 1) != nil {
+			t.Error("the read still waits for receipts that cannot come")
+		}
+	})
+}
+
+func TestACrowdedNodeShedsAFewSitesOnlyIfAPeerHasRoom(t *testing.T) {
+	for peersPercent, want := range map[uint8]int{0: 100, 90: 0} {
+		table := new(Table)
+		table.verdict.Store(new(verdict))
+		links := []Link{{Answers: true, theirs: row{CrowdedPercent: peersPercent}}, {Answers: false}}
+		now, advised := time.Now(), 0
+		for round := range 400 {
+			table.WaitedForRoom()
+			now = now.Add(RoundEvery)
+			table.shedding.round(now, links)
+			for range 1000 {
+				if table.AdvisesSite() && round >= 200 {
+					advised++
+				}
+			}
+		}
+		if advised != want {
+			t.Errorf("beside a peer that is crowded %d%% of the time, %d sites were advised to leave in 10 s, want %d", peersPercent, advised, want)
+		}
+	}
 }
