@@ -281,6 +281,9 @@ The replica no longer judges its own disk or its stalls; package `health` does. 
 | `TestRepairGivesWayOnlyOnABusyDiskThatReceiptsMayNeed` | It tells the pace whether the node is busy, where it gave a sync's time. The limit of 150 ms has moved to `health`. | The same three cases. |
 | Torture's random schedules | A third get a `blackhole` on top of their faults, from a stream of random numbers of its own. | No fault was taken out. A test keeps seed 940041 as it was. |
 | The planted bug "a single read takes no turn" | It gives each read an admission of its own, since a read is now handed its turn. | The same test must catch it. |
+| `TestMovesStayRareUntilTheBacklogIsGone` | Removed with the client's `moveIfCrowded`, whose moves it counted. | A client no longer moves of its own accord. `TestACrowdedNodeShedsAFewSitesOnlyIfAPeerHasRoom` bounds the moves that a node asks for. |
+| `TestABacklogLeavesASlowNodeWithoutSendingTwice` | Its slow node now says that it is slow, as a real one does, and the site knows that its link is fast. | The same assertions: the backlog moves, and nothing is sent twice. |
+
 These tests of the server changed with the rule and the warnings. None injects a fault into a cluster.
 
 | test | change | why |

@@ -54,22 +54,6 @@ func TestTheWindowWidensCautiouslyOnceAQueueForms(t *testing.T) {
 	}
 }
 
-func TestMovesStayRareUntilTheBacklogIsGone(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x"})
-	s := &stream{Uploader: u}
-	u.moves = 3
-	u.Submit(new(Upload))
-	s.moveIfCrowded()
-	if u.moves != 3 {
-		t.Error("a prompt answer amid a backlog made the site eager to move again")
-	}
-	u.take()
-	s.moveIfCrowded()
-	if u.moves != 0 {
-		t.Error("the site is still slow to move, with its backlog gone")
-	}
-}
-
 func TestABusySiteGoesHomeWithoutSendingTwice(t *testing.T) {
 	t.Parallel()
 	var back, home atomic.Bool

@@ -93,7 +93,9 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 					c.shunned[n].Store(c.shunEnd())
 				}
 			}
-			running[node], next, moveOn = true, turn+1, time.Now().Add(route.waitAfterTry(tried))
+			running[node] = true
+			next = turn + 1
+			moveOn = time.Now().Add(route.waitAfterTry(tried))
 			tried++
 			tries.Go(func() {
 				value, err := try(ctx, node)

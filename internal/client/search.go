@@ -29,6 +29,8 @@ type conn struct {
 	raw  net.Conn // closing this, unlike tls, never waits for the node
 	tls  *tls.Conn
 	in   *bufio.Reader
+	// late is how much longer connecting took than the path explains.
+	late time.Duration
 	// lookups holds the answers that showed the node to be well, until they are reported.
 	lookups []lookup
 }
@@ -191,9 +193,11 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 			return conns[node], ctx.Err()
 		}
 		if conns[node] == nil {
+			began := time.Now()
 			if conns[node], err = u.c.connect(ctx, node); err != nil {
 				return nil, err
 			}
+			conns[node].late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
 		}
 		if n = conns[node]; len(doubtful) > 0 {
 			err = u.lookUp(ctx, n, doubtful, body)

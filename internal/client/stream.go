@@ -29,12 +29,13 @@ type stream struct {
 	heard  time.Time // the last answer, or the end of the last idle spell
 	// flowing is true if heard is an answer.
 	flowing bool
-	// crowded is true if the last answer was halfway to slow while uploads waited behind it.
-	crowded bool
 	// leaving ends the stream once what is in flight has been answered.
 	leaving bool
 	// slow is the node's last word on its speed. advised is true once the site has found so too, and is leaving for that reason.
 	slow, advised bool
+	// stalled is true from a silence until an answer comes in time. A node that runs for a moment now and then
+	// would otherwise get a whole new wait for each answer that it lets out.
+	stalled bool
 	// interrupt, if not nil, is called when an answer comes.
 	interrupt func()
 }
@@ -240,6 +241,8 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	}
 	s.flight[0], s.flight, s.heard, s.flowing = flying{}, s.flight[1:], now, true
 	s.movedBlindly = false
+	s.conn.late = 0
+	s.stalled = s.stalled && now.Sub(f.sent) > silence
 	if answer.Receipt != nil {
 		s.hearAdvice(answer.Slow)
 	}
@@ -250,7 +253,6 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
 		s.pace(now.Sub(f.sent), len(s.flight)+1)
-		s.crowded = now.Sub(f.sent) > slowAnswer/2+2*s.Path.RTT && len(s.queue) > 0
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
 		s.warnOfQuota(answer.Refusal)

@@ -38,7 +38,6 @@ type Uploader struct {
 	node       int         // where the last stream went
 	notBefore  []time.Time // by node
 	impatience int         // how often in a row a silent node was left
-	moves      int         // how often in a row a crowded home was given up
 	ask        bool        // what was put back is to be looked up before it goes again
 	// advisedToLeave is the node whose advice ended the last stream, or NoNode.
 	advisedToLeave int

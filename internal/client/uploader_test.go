@@ -245,14 +245,14 @@ func TestABadTokenEndsTheRun(t *testing.T) {
 func TestABacklogLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
 	t.Parallel()
 	var moved atomic.Bool
-	c := &fakeCluster{onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+	c := &fakeCluster{saysSlow: func(node int) bool { return node == 0 }, onFrame: func(node int, _ wire.Frame) *wire.Refusal {
 		if moved.CompareAndSwap(false, node != 0); node == 0 {
 			time.Sleep(50 * time.Millisecond)
 		}
 		return nil
 	}}
 	const uploads = 5000 // four minutes' work for node 0
-	startSite(t, c, Path{}).upload(uploads)
+	startSite(t, c, Path{BytesPerS: 1e9}).upload(uploads)
 	if !moved.Load() || len(c.frames) != uploads || !slices.IsSorted(c.accepted) {
 		t.Errorf("moved: %v; %d frames for %d uploads; in order: %v", moved.Load(), len(c.frames), uploads, slices.IsSorted(c.accepted))
 	}

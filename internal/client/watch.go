@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/pace"
@@ -24,8 +25,14 @@ const (
 
 // watch returns once the stream has ended or should be left; then with the next connection, if it has found one.
 func (s *stream) watch(ctx context.Context) *conn {
-	homeAt := time.Now().Add(awayFromHome/2 + rand.N(awayFromHome))
-	away := awayFromHome
+	home := make(chan *conn)
+	if s.conn.node != s.Home {
+		var looking sync.WaitGroup
+		defer looking.Wait()
+		away, cancel := context.WithCancel(ctx)
+		defer cancel()
+		looking.Go(func() { s.awaitHome(away, home) })
+	}
 	timer := time.NewTimer(min(silence, s.Linger))
 	defer timer.Stop()
 	for {
@@ -33,6 +40,9 @@ func (s *stream) watch(ctx context.Context) *conn {
 		select {
 		case <-ctx.Done():
 			return nil
+		case next := <-home:
+			s.finish(ctx)
+			return next
 		case <-timer.C:
 		case <-s.warned:
 		case <-s.doubted:
@@ -46,16 +56,6 @@ func (s *stream) watch(ctx context.Context) *conn {
 			}
 		case flying == 0 && !waiting && quiet >= s.Linger:
 			return nil
-		case flying > 0 && s.Path.BytesPerS > 0:
-			// Going home now would waste what is on the link.
-		case s.moveIfCrowded():
-		case s.conn.node != s.Home && time.Now().After(homeAt):
-			if next := s.tryHome(ctx); next != nil {
-				s.finish(ctx)
-				return next
-			}
-			away = min(2*away, longestAway)
-			homeAt = time.Now().Add(away/2 + rand.N(away))
 		default:
 			s.impatience = max(0, s.impatience-1)
 		}
@@ -67,37 +67,37 @@ func (s *stream) watch(ctx context.Context) *conn {
 	}
 }
 
-// finish sends no more, and waits a while for the answers to what is in flight. A busy cluster would
+// awaitHome gives a connection to the home node once that is well. It runs beside watch, since a look at a frozen node takes seconds.
+func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
+	for away := awayFromHome; pace.Sleep(ctx, away/2+rand.N(away)); away = min(2*away, longestAway) {
+		// On a slow link, going home amid a backlog would leave the link idle.
+		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, silence); {
+			flying, _, _ = s.state()
+		}
+		if next := s.tryHome(ctx); next != nil {
+			select {
+			case home <- next:
+			case <-ctx.Done():
+				next.discard()
+			}
+			return
+		}
+	}
+}
+
+// finish sends no more, and waits for the answers to what is in flight for as long as they keep coming. A busy cluster would
 // otherwise store those uploads twice, just when a node has come back and has its catching up to do.
 func (s *stream) finish(ctx context.Context) {
 	s.mu.Lock()
 	s.leaving = true
-	flying := len(s.flight)
 	s.mu.Unlock()
-	if flying > 0 {
-		pace.Sleep(ctx, silence/2) // the last answer ends ctx
+	for began := time.Now(); ; {
+		flying, _, heard := s.state()
+		left := silence/2 - min(time.Since(heard), time.Since(began))
+		if flying == 0 || left <= 0 || !pace.Sleep(ctx, left) { // the last answer ends ctx
+			return
+		}
 	}
-}
-
-// moveIfCrowded now and then makes another node the home of a site whose backlog waits on a slow one, so that
-// load drains from the weakest machine. Each move makes the next rarer: when all are crowded, none helps.
-func (s *stream) moveIfCrowded() bool {
-	const maxMoves = 4
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// One prompt answer is not the end of an overload. If it counted as such, all sites would keep moving, each time with a handshake.
-	if len(s.queue) == 0 {
-		s.moves = 0
-	}
-	if !s.crowded || s.leaving || len(s.flight) == 0 || s.c.Nodes() == 1 || rand.N(4<<s.moves) != 0 {
-		return s.leaving
-	}
-	next := s.route(s.conn.node, 0).nodes[1]
-	if i := slices.Index(s.spares, next); i >= 0 {
-		s.spares[i] = s.Home
-	}
-	s.Home, s.node, s.leaving, s.moves = next, next, true, min(s.moves+1, maxMoves)
-	return true
 }
 
 // patience is how long the stream may be quiet with so many uploads in flight.
@@ -109,8 +109,10 @@ func (s *stream) patience(flying int) time.Duration {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
 		// The first upload after a pause is spared that wait, which would come on top of the time to connect.
 		usual += min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
+	} else if s.Path.isLong() {
+		usual -= min(s.conn.late, silence/2) // a node that was slow to connect has had part of its time
 	}
-	if s.slow {
+	if s.slow || s.stalled {
 		return min(usual, s.lateAfter(flying))
 	}
 	return usual
@@ -141,6 +143,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
 		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
 	slow := s.slow
+	s.stalled = s.stalled || !s.Path.isLong()
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
