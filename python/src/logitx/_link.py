@@ -11,7 +11,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -144,12 +144,13 @@ class Link:
 
         Buffers on the way hide how far a body has come, so a long silence says nothing about the node. Repeating the
         body elsewhere, as `ask` does, would only divide the link. Small requests show whether the node still answers.
+        If they also show that the link is idle, the body's connection has died unnoticed, and it goes on a new one.
         """
         node, headers = self.choice.node, {"Content-Type": MEDIA_UPLOADS}
         timeout_s = self._limit_s() + len(frame) / _SLOWEST_BYTES_PER_S
-        outcome: Future[httpx.Response] = Future()
+        sendings: list[Future[httpx.Response]] = []
 
-        def attempt() -> None:
+        def attempt(outcome: Future[httpx.Response]) -> None:
             try:
                 with self._failures(node):
                     url = node + self._prefix + path
@@ -159,16 +160,28 @@ class Link:
             except Exception as error:
                 outcome.set_exception(error)
 
-        threading.Thread(target=attempt, daemon=True).start()
-        heard_at = time.monotonic()
-        while not wait([outcome], timeout=_POLL_S).done:
+        def send() -> float:
+            """Returns when it may be sent once more. The wait doubles, so no link is too slow to make progress on."""
+            sendings.append(Future())
+            threading.Thread(target=attempt, args=(sendings[-1],), daemon=True).start()
+            link_s = len(frame) / _CLINIC_BYTES_PER_S if self.pace.round_trip_s() >= LONG_PATH_S else 0.0
+            return time.monotonic() + (self.pace.patience_s() + link_s) * (1 << len(sendings))
+
+        def unanswered() -> bool:
+            return not any(sending.done() for sending in sendings)
+
+        again_at, heard_at = send(), time.monotonic()
+        while not (ended := wait(sendings, timeout=_POLL_S, return_when=FIRST_COMPLETED).done):
             if self._closed.is_set():
                 raise UnreachableError("the client is closed")
-            if time.monotonic() - heard_at > self.pace.overdue_s(connected=True):
-                if self.replace(node, lambda: not outcome.done(), len(frame), "GET", "/generation"):
+            if (asked_at := time.monotonic()) - heard_at > self.pace.overdue_s(connected=True):
+                if self.replace(node, unanswered, len(frame), "GET", "/generation"):
                     raise SilenceError(f"{httpx.URL(node).netloc.decode()}: another node answers in its place")
                 heard_at = time.monotonic()
-        return outcome.result()
+                link_is_idle = heard_at - asked_at < self.pace.round_trip_s() + LATE_S
+                if link_is_idle and heard_at > again_at and unanswered():
+                    again_at = send()
+        return ended.pop().result()
 
     def upload(self, node: str, frames: bytes, quiet: Quiet) -> Iterator[dict[str, Any]]:
         """Sends frames to one node, and yields their answers as they come."""
