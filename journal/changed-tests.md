@@ -271,7 +271,7 @@ The likely reason is that its records nearly always leave room for a score and f
 
 ## The changes that came with the table of health
 
-The replica no longer judges its own disk or its stalls; package `health` does. The first three rows follow from that. These changes await an independent check.
+The replica no longer judges its own disk or its stalls; package `health` does. The first three rows follow from that.
 
 | test | change | what is checked now |
 | --- | --- | --- |
@@ -281,6 +281,25 @@ The replica no longer judges its own disk or its stalls; package `health` does. 
 | `TestRepairGivesWayOnlyOnABusyDiskThatReceiptsMayNeed` | It tells the pace whether the node is busy, where it gave a sync's time. The limit of 150 ms has moved to `health`. | The same three cases. |
 | Torture's random schedules | A third get a `blackhole` on top of their faults, from a stream of random numbers of its own. | No fault was taken out. A test keeps seed 940041 as it was. |
 | The planted bug "a single read takes no turn" | It gives each read an admission of its own, since a read is now handed its turn. | The same test must catch it. |
+
+### An independent check of these, and of four later changes
+
+It was made from the diffs by someone who wrote none of them.
+
+| change | is the new form as strict? |
+| --- | --- |
+| The simulation's nodes, `TestALeaderThatKeepsBeingStoppedHandsOver` and the nodes of package `ledger` | Yes. Their faults, times and assertions are the same, and they now go through the real judge. The simulation tells that judge that every running peer answers at once, so no random seed meets a verdict on a link. |
+| `TestRepairGivesWayOnlyOnABusyDiskThatReceiptsMayNeed` | **Not quite.** It no longer showed that a long sync makes a disk busy and a short one does not, and no test of `health` did. `TestADiskIsBusyOnlyWhileItsWritesTakeLong` now has the same two times, and passes. |
+| Torture's `blackhole`, and the planted bug "a single read takes no turn" | Yes. The fault is only added, and the bug still lets every read past the node's turns. |
+| `TestClinicsCannotFrameASiteBesideTwoHospitals` | Yes, in what remains. Part 5 of issue 22 asks that such clinics are no longer accused. The warnings are still compared exactly, so no honest site may be named, and the advice is now checked too. |
+| The removal of `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` | The property was given up on purpose. Part 4 of issue 22 accepts that some attacks cost more, and security.md gives 0.011 against 0.006 for random extremes. `TestAMinorityCannotMoveALabelFar` holds the weaker bound that remains. |
+| The set-up of `TestSitesThatHaveCalledBeforeAreNotCutForASlowHandshake` | Yes, and the first form was wrong. It still fails, because the flood's first second cuts all 30 connections of its set-up, so the node has seen no token from that address. The new form has twice the handshakes, and fails if `judge` does not spare a known address. |
+| The tests of `blend.Cache` against the naive twin, and of its fetches | Yes. They now run on `Running.Become` with the same histories, and no count of fetches has risen. |
+| Its tests of a failed fetch, and of pools that crowd out labels | Yes. `TestAReadThatLackedAPayloadLeavesNoTraceInLaterLabels` and `TestLabelsThatHaveNotChangedAreNotBlendedAgainHoweverManySitesAShardHas` show the same of the node's cache. |
+| `TestCacheStaysBoundedUnderConcurrentReaders`, and the exact count of the sums' bytes | **No.** Nothing had replaced them, and no test filled the budget for labels. `TestTheCacheStaysBoundedUnderConcurrentReaders` and `TestOneNumberHasOneAnswerWhileSumsAreEvicted` now do, and pass. The first fails if either eviction is taken out. |
+
+### The server's tests that changed with the vote
+
 These tests of the server changed with the rule and the warnings. None injects a fault into a cluster.
 
 | test | change | why |
@@ -288,6 +307,7 @@ These tests of the server changed with the rule and the warnings. None injects a
 | `TestClinicsCannotFrameASiteBesideTwoHospitals` | Twelve colluding clinics beside one honest one were each named. They now give `groups_disagree` and a line of advice. | Nothing tells them from clinics that are right. It still requires that no honest site is named or advised. |
 | `TestSavingAndLoadingChangeNoOutcomeAndNoHash` | It no longer requires that its commands lead to "one pool of clinics". | No such state is left. Its seeds and draws are the same. The transcript `yielding` covers the new state across restarts. |
 | the blend's twin, vectors and counts of fetches; the census's voices; the transcript `pools` | They expect the new rule. | The rule changed. |
+
 ### An independent check of the vote's tests
 
 | change | is the new form as strict? |
