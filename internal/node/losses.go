@@ -230,15 +230,10 @@ func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 
 // noteCopies takes the members that have one payload, and the slices that need it. A member keeps what it has handed
 // over only for a while, so the count may rely on such a copy only if the override has that member hold it again.
+// It does so even if an owner claims the payload too, since the owner may not have read its copy.
 func (s *survey) noteCopies(claimants []*ledger.Member, needed ledger.Slices) {
 	for _, member := range claimants {
-		needed = needed.Without(member.Held())
-	}
-	if needed.IsZero() {
-		return
-	}
-	for _, member := range claimants {
-		s.LastCopies[member.Name] = s.LastCopies[member.Name].Or(needed)
+		s.LastCopies[member.Name] = s.LastCopies[member.Name].Or(needed.Without(member.Held()))
 	}
 }
 
