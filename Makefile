@@ -42,7 +42,7 @@ lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
 
 test-python: bin/logitx .venv/installed-test chromium
-	cd python && $(VENV)/pytest --numprocesses 3 --dist worksteal
+	cd python && $(VENV)/pytest --numprocesses 4 --dist worksteal
 
 test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus
 	cd examples && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
