@@ -152,6 +152,9 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	hung := &op{Kind: record.Newest, Start: now, End: now + 5.1, Reason: record.Silent}
 	expect("P4 a cut-off node gives no receipt and no newest version", real.Ops, cut)
 	expect("P4 a cut-off node refuses within 5 s", []*op{hung}, cut)
+	slow := record.Fault{Begin: now, End: now + 10, Slow: []int{1}}
+	expect("API the status does not count on a slow node", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Survives: 1}}, slow)
+	expect("API a node that every receipt needs is not called slow", []*op{{Kind: record.Status, Start: now + 4, End: now + 5, Slow: []int{0}}}, slow)
 	// A hang-up counts in a cut's first second, also after a resend or just after a restart.
 	restart, begun := record.Fault{Begin: now - 1, End: now, Down: []int{0}}, record.Fault{Begin: now, End: now + 10, CutOff: []int{0}}
 	early := op{Kind: record.Send, Start: now + 0.2, End: now + 0.3, Reason: record.Silent}

@@ -43,6 +43,7 @@ func loadFlags(flags *flag.FlagSet) *load.Options {
 	flags.IntVar(&o.Items, "items", 250, "items in a shard")
 	flags.DurationVar(&o.Period, "generation", time.Second, "the generation's period")
 	flags.DurationVar(&o.Window, "window", 15*time.Second, "how long earlier versions keep their labels")
+	flags.BoolVar(&o.Compressible, "compressible", false, "send values that nodes can pack")
 	return o
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 type Cluster struct {
 	Admin    *api.Client
 	Err      error
+	keeping  sync.Mutex // guards Err while a fault is kept up in the background
 	binary   string
 	root     string // holds the disks and logs
 	dir      string // holds the files of the last init or restore
@@ -97,6 +99,8 @@ func (c *Cluster) Stop() {
 }
 
 func (c *Cluster) keep(err error) {
+	c.keeping.Lock()
+	defer c.keeping.Unlock()
 	if c.Err == nil {
 		c.Err = err
 	}

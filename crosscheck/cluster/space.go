@@ -20,6 +20,7 @@ var spaceScenes = map[string]func(*scene){
 	"brim-by-dead": func(s *scene) { s.fullBesideDead(0) },
 	"restart-full": func(s *scene) { s.restartFull(restart) },
 	"wipe-full":    func(s *scene) { s.restartFull(wipeReboot) },
+	"saturated":    func(s *scene) { s.slow(s.saturated) },
 	"claims-hung":  func(s *scene) { s.challenge(s.hung) },
 	"claims-full":  func(s *scene) { s.challenge(s.filled) },
 }
@@ -50,21 +51,10 @@ func (c *Cluster) fill(nodes []int, left int64) {
 // starve keeps disks full, also as the nodes free space, for as long as do takes.
 func (c *Cluster) starve(nodes []int, left int64, do func()) {
 	c.fill(nodes, left)
-	done, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-done:
-				return
-			case <-time.After(20 * time.Millisecond):
-				c.fill(nodes, left)
-			}
-		}
-	}()
-	do()
-	close(done)
-	<-stopped
+	repeatWhile(do, func() {
+		time.Sleep(20 * time.Millisecond)
+		c.fill(nodes, left)
+	})
 	for _, n := range nodes {
 		c.keep(os.Remove(c.path(n, "/filler")))
 	}

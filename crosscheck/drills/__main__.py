@@ -11,7 +11,16 @@ from rig import Rig
 
 DRILLS = {
     drill.__name__: drill
-    for drill in (disks.lost, disks.all_lost, disks.fork, lies.liar, greed.quota, greed.full, greed.flood)
+    for drill in (
+        disks.lost,
+        disks.all_lost,
+        disks.fork,
+        disks.override,
+        lies.liar,
+        greed.quota,
+        greed.full,
+        greed.flood,
+    )
 }
 
 parser = argparse.ArgumentParser(description=__doc__)

@@ -59,6 +59,7 @@ def lost(rig):
     rig.exchange("x", 3, 4, 500)
     credentials = rig.enrol("unlucky", "x")
     sent = {shard: noise(random) for shard in range(4)}
+    sent[2] = random.integers(-127, 128, size=SHAPE) / 8  # cannot be packed, so the drill can find it on the disks
     with logitx.Site(credentials) as site:
         receipts = {receipt.shard: receipt for receipt in rig.upload(site, sent)}
     rig.upload(rig.site("lucky", "x"), {shard: noise(random) for shard in range(4)})
@@ -190,3 +191,61 @@ def fork(rig):
         versions[0][0] == 200 and versions.count(versions[0]) == 3, "with an empty disk it rejoins, and all agree"
     )
     bystander.finish(majority_stood=True)
+
+
+def override(rig):
+    """Two nodes differ and the third is gone. The one that the override rejects has the last copies of some uploads."""
+    random = np.random.default_rng(4)
+    rig.exchange("x", 3, 8, 500)
+    site = rig.site("steady", "x")
+    shared = rig.upload(site, {shard: noise(random) for shard in range(4)})
+    before = [rig.ask(f"{X}/shards/{shard}")["labels"] for shard in range(4)]
+    first = rig.site("first", "x")
+    second = rig.site("second", "x")
+    time.sleep(2)
+    rig.await_health()
+    rig.stop([1])
+    forgotten = rig.upload(first, {shard: noise(random) for shard in (4, 5)})
+    rig.stop([0, 2])
+    rig.create(0)
+    rig.start([0, 1])
+    doomed = rig.upload(second, {shard: noise(random) for shard in (6, 7)})
+    rig.expect(len(forgotten) == len(doomed) == 2, "the drill made two forks")
+    rig.stop([0, 1])
+    shutil.rmtree(rig.data(1))
+    shutil.rmtree(rig.data(0) / "payloads")
+    rig.start([0, 2])
+
+    def fates(receipts):
+        return [rig.get(0, f"{X}/receipts/{receipt.id}")[1].get("fate") for receipt in receipts]
+
+    def state_of_rejected():
+        return [node["state"] for node in rig.get(0, "/v1/status")[1].get("nodes", []) if node["name"] == "node3"]
+
+    rig.expect_within(15, "the status says that no majority agrees", lambda: "no majority" in rig.summary())
+    answers = [rig.get(node, f"{X}/shards/0")[0] for node in (0, 2)]
+    rig.expect(answers == [503, 503], "neither side answers", answers)
+    time.sleep(5)  # a node that has only just started refuses an override
+    rig.command("node", "override", "node1", "--confirm")
+    time.sleep(DECLARED_S)
+    rig.expect(state_of_rejected() == ["diverged"], "the node that differs stops", state_of_rejected())
+    rig.expect(rig.get(2, f"{X}/shards/0")[0] == 0, "it closes its port for clients")
+
+    rig.stop([2], signal.SIGTERM)
+    aside = rig.data(2).with_name("diverged")
+    aside.mkdir()
+    for part in ("state", "ledger"):
+        shutil.move(rig.data(2) / part, aside)
+    rig.start([2])
+    rig.expect_within(30, "the chosen node answers once it has those copies", lambda: fates(shared) == ["live"] * 4)
+    rig.expect_within(DECLARED_S, "what no disk has is declared lost", lambda: fates(doomed) == ["lost"] * 2)
+    rig.start([1])
+    rig.await_health()
+    for node in NODES:
+        labels = [rig.get(node, f"{X}/shards/{shard}")[1].get("labels") for shard in range(4)]
+        rig.expect(labels == before, f"node{node + 1} has the labels from before the fork")
+    salvage = rig.command("node", "salvage", "--config", rig.config(2), "--data-dir", aside, "--json").stdout
+    rig.expect(all(receipt.id in salvage for receipt in forgotten), "salvage lists the receipts of the other fork")
+    answers = rig.upload(site, {0: noise(random)})
+    rig.expect([type(answer) for answer in answers] == [logitx.Receipt], "a site carries on", answers)
+    rig.expect(rig.command("verify", check=False).returncode == 0, "every shard's labels can be recomputed")

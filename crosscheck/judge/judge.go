@@ -77,6 +77,7 @@ func Judge(r *record.Record) *Verdict {
 		v.checkFault(fault, ops)
 		v.checkUnderWay(fault, ops)
 		v.checkFull(fault, ops)
+		v.checkSlow(fault, ops)
 	}
 	for _, s := range sequels {
 		s.report(v)

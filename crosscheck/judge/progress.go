@@ -159,3 +159,21 @@ func (v *Verdict) checkUnderWay(f record.Fault, ops []*record.Op) {
 		}
 	}
 }
+
+// noticeS is how long docs/operations.md gives the status to notice a slow node.
+const noticeS = 3.0
+
+// checkSlow looks at what the other nodes' status says while the largest minority is slow.
+func (v *Verdict) checkSlow(f record.Fault, ops []*record.Op) {
+	if len(f.Slow) == 0 {
+		return
+	}
+	for _, op := range ops {
+		if op.Kind != record.Status || op.Reason != "" || op.Start < f.Begin+noticeS || op.End > f.End || slices.Contains(f.Slow, op.Node) {
+			continue
+		}
+		v.expect(op.Survives == 0 && !op.Healthy, "API the status does not count on a slow node", op, "")
+		blamesAnother := slices.ContainsFunc(op.Slow, func(node int) bool { return !slices.Contains(f.Slow, node) })
+		v.expect(!blamesAnother, "API a node that every receipt needs is not called slow", op, "")
+	}
+}

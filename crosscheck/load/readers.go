@@ -33,11 +33,15 @@ func (l *Load) playStatus(ctx context.Context, node int) {
 				Address string
 				Full    bool `json:"disk_full"`
 				Lost    int  `json:"lost_payloads"`
+				Slow    string
 			}
 		}
 		err := l.admin.JSON(node, "GET", "/v1/status", nil, &status)
 		op.Serving, op.Healthy, op.Survives, op.Detail = status.Serving, status.Healthy, status.Survives, strings.Join(status.Summary, " ")
 		for _, n := range status.Nodes {
+			if n.Slow != "" {
+				op.Slow = append(op.Slow, slices.Index(l.admin.Addresses, n.Address))
+			}
 			if op.Lost += n.Lost; n.Full {
 				op.Full = append(op.Full, slices.Index(l.admin.Addresses, n.Address))
 			}

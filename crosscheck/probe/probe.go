@@ -38,6 +38,7 @@ var probes = map[string]func(*trial){
 	"two exports may be slow, and stay whole":               slowExports,
 	"every node names the same shards and holders":          advice,
 	"a revoked token ends a request that is open":           revokedWhileOpen,
+	"HTTP/2 is not offered":                                 onlyHTTP1,
 }
 
 // Run adds an operation to the record for each probe.

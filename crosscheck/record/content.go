@@ -27,6 +27,7 @@ type Exchange struct {
 	QuotaBytes                    int // of each site
 	Hospitals                     int // at most; they are the first sites with even numbers, and none of those is ever withdrawn
 	ValidationItems               int
+	Compressible                  bool `json:",omitempty"` // see reshape
 }
 
 // An Upload stands for its content, which Frame makes again whenever it is needed.
@@ -110,10 +111,40 @@ func (x Exchange) Frame(u Upload) api.Frame {
 	for len(values) < size {
 		values = binary.LittleEndian.AppendUint64(values, random.Uint64()&ownBits|shared.Uint64()&^ownBits)
 	}
+	if x.Compressible {
+		reshape(values, u)
+	}
 	if u.Variant == 1 {
 		values[size-1]++
 	}
 	return api.Frame{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Positives: x.positives(u), Values: values[:size]}
+}
+
+// reshape gives most uploads values that a node can pack, in ways that try the edges of any code. The shape depends on the shard and the site.
+func reshape(values []byte, u Upload) {
+	const usualLogit, shapes = -24, 8
+	for i, value := range values {
+		spread := int8(value)
+		switch (u.Shard + u.Site/3) % shapes {
+		case 0, 1: // like real predictions: most are near the usual, and a few are far above it
+			values[i] = byte(usualLogit + spread/16 + max(spread, 100) - 100)
+		case 2: // all the same, which may be any value
+			values[i] = byte(u.Revision/2 + u.Site*37)
+		case 3: // only the extremes
+			values[i] = 0x7f + value&1
+		case 4: // flat, but for rare values from the far end
+			values[i] = 0x80
+			if value == 0x55 {
+				values[i] = 0x7f
+			}
+		case 5: // every width, from one bit to eight
+			values[i] = byte(spread >> (u.Revision / 2 % 8))
+		case 6: // stretches that can be packed, between stretches that cannot
+			if i/97%2 == 0 {
+				values[i] = value & 3
+			}
+		}
+	}
 }
 
 // Most sites abstain from the last class, so that it is often missing.

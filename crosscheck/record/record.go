@@ -86,6 +86,7 @@ type Op struct {
 	Healthy     bool   `json:",omitempty"`
 	Survives    int    `json:",omitempty"`
 	Full        []int  `json:",omitempty"` // the nodes whose disks the status says are full
+	Slow        []int  `json:",omitempty"` // the nodes that the status calls slow
 	Lost        int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
@@ -101,6 +102,7 @@ type Fault struct {
 	Down       []int `json:",omitempty"` // nothing is asked of these
 	CutOff     []int `json:",omitempty"` // these run, and must refuse
 	Full       []int `json:",omitempty"` // these run, with no room for uploads
+	Slow       []int `json:",omitempty"` // these, the largest minority, are far slower than the others
 	NoMajority bool  `json:",omitempty"` // the cluster may wait
 }
 
