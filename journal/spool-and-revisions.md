@@ -82,7 +82,7 @@ They come in answers that the client fetches anyway, since a script that runs fo
 every address that the cluster names would lead a site around the tunnel that it was given, and the tests around their slow links. So a list is
 taken only from a node that is in it under the address that was asked.
 
-The Python client still ignores the placement. Following it saved a sixth of the nodes' CPU under the whole load ([zones.md](zones.md)), but a
+The Python client follows the placement for its reads, but not for its uploads. Following it saved a sixth of the nodes' CPU under the whole load ([zones.md](zones.md)), but a
 hospital sends 10 shards a second, and a clinic would pay a handshake with each holder.
 
 ## Which models are scored

@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -24,6 +24,7 @@ from ._errors import CredentialsError, LogitxError, ProxyError, RefusedError, Se
 from ._exchange import Credentials
 from ._frames import MEDIA_UPLOADS
 from ._pace import LATE_S, LONG_PATH_S, Pace, backoff_s
+from ._placement import FEWEST_NODES, LASTS_S, Placement
 
 _BUNDLE_VARIABLES = ("LOGITX_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE")
 _SMALL_BYTES = 4096
@@ -73,6 +74,8 @@ class Link:
         self._prefix = f"/v1/exchanges/{credentials.exchange.name}"
         self.choice = Choice(self._addresses)
         self._closed = threading.Event()
+        self._placement = Placement()
+        self._placement_until = 0.0
         self._http = httpx.Client(
             verify=_trust(credentials.ca, ca_bundle), limits=httpx.Limits(max_connections=None, keepalive_expiry=50)
         )
@@ -82,6 +85,17 @@ class Link:
     def close(self) -> None:
         self._closed.set()
         self._http.close()
+
+    def holders(self, shard: int) -> tuple[str, ...]:
+        """The nodes that do least work for a read of this shard, if it is worth having a connection to each."""
+        known = self._addresses.current
+        if len(known) < FEWEST_NODES or self.pace.round_trip_s() >= LONG_PATH_S:
+            return ()
+        if time.monotonic() >= self._placement_until:
+            self._placement_until = time.monotonic() + LASTS_S
+            with suppress(LogitxError):  # the read itself will say what is wrong
+                self._placement = Placement(self.ask("GET", "/placement", timeout_s=self.pace.patience_s()).json())
+        return self._placement.holders(shard, self.choice.node, known)
 
     def call(self, method: str, path: str, *, timeout_s: float | None, **request: Any) -> httpx.Response:
         """Repeats `ask` until a node answers or the time is up.
@@ -101,12 +115,18 @@ class Link:
                 if time.monotonic() + wait_s >= deadline or self._closed.wait(wait_s):
                     raise
 
-    def ask(self, method: str, path: str, *, timeout_s: float | None = None, **request: Any) -> httpx.Response:
-        """Gives up once every node has failed. A silent one may only be far away, so it stays in the race."""
+    def ask(
+        self, method: str, path: str, *, timeout_s: float | None = None, holders: Sequence[str] = (), **request: Any
+    ) -> httpx.Response:
+        """Gives up once every node has failed. A silent one may only be far away, so it stays in the race.
+
+        Any `holders` are asked first. The link does not move to one of them.
+        """
         limit_s = self._limit_s() if timeout_s is None else max(timeout_s, 0.001)
         outcomes = Outcomes()
         self._look_home()
-        idle = deque(self.choice.in_order(self.choice.node))
+        holders = [node for node in holders if not self.choice.is_slow(node)]
+        idle = deque(dict.fromkeys([*holders, *self.choice.in_order(self.choice.node)]))
         count, errors = len(idle), dict[str, LogitxError]()
         deadline, not_before = time.monotonic() + limit_s, 0.0
         started, latest = 0, None
@@ -119,6 +139,10 @@ class Link:
                 node, outcome = outcomes.get(timeout=min(deadline - now, _POLL_S))
             except queue.Empty:
                 continue
+            if isinstance(outcome, httpx.Response) and node in holders:
+                for passed in holders[: holders.index(node)]:
+                    self.choice.hear(passed, slow=True)  # so that the next reads do not wait for it too
+                return outcome
             if isinstance(outcome, httpx.Response):
                 self.choice.use(node)
                 if self.choice.is_slow(node):

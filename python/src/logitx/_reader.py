@@ -103,7 +103,7 @@ class Reader:
         wanted = self.exchange.shard(shard)
         if number is not None:
             path = f"/shards/{wanted}/versions/{number}?labels=exact&list=true"
-            return parse_version(self._fetch(path, timeout_s), self.exchange)
+            return parse_version(self._fetch(path, wanted, timeout_s), self.exchange)
         try:
             return self._newest(wanted, self._lists.get(wanted), timeout_s)
         except WrongBaseError as error:
@@ -111,7 +111,7 @@ class Reader:
             return self._newest(wanted, HeldList(), timeout_s)
 
     def _newest(self, shard: Shard, held: HeldList, timeout_s: float) -> Version:
-        data = self._fetch(f"/shards/{shard}?labels=exact&list=true&since={held.number}", timeout_s)
+        data = self._fetch(f"/shards/{shard}?labels=exact&list=true&since={held.number}", shard, timeout_s)
         version, rebuilt = rebuild_version(data, self.exchange, held)
         self._lists.put(shard, rebuilt)
         return version
@@ -207,20 +207,28 @@ class Reader:
         """Asks for more at a time while answers come quickly. A slow link keeps to one, and loses little in a cut."""
 
         def fetch(some: list[Shard]) -> list[bytes]:
-            return split_versions(self._fetch(f"/labels?labels=compact&shards={','.join(map(str, some))}", timeout_s))
+            path = f"/labels?labels=compact&shards={','.join(map(str, some))}"
+            return split_versions(self._fetch(path, some[0], timeout_s))
 
+        by_holder: dict[tuple[str, ...], list[Shard]] = {}
+        for shard in shards:
+            by_holder.setdefault(self._link.holders(shard), []).append(shard)
+        groups = list(by_holder.values())
         x, size = self.exchange, 1
-        while shards and 4 * size <= min(64, 2**20 // (x.items_per_shard * len(x.classes))):
+        while groups and 4 * size <= min(64, 2**20 // (x.items_per_shard * len(x.classes))):
             began = time.monotonic()
-            yield fetch(shards[:size])
-            shards = shards[size:]
+            yield fetch(groups[0][:size])
+            groups = [group for group in (groups[0][size:], *groups[1:]) if group]
             if time.monotonic() - began > QUICK_S:
                 break
             size *= 4
-        yield from side_by_side(fetch, [shards[i : i + size] for i in range(0, len(shards), size)])
+        yield from side_by_side(fetch, [group[i : i + size] for group in groups for i in range(0, len(group), size)])
 
-    def _fetch(self, path: str, timeout_s: float | None) -> bytes:
-        return self._link.call("GET", path, timeout_s=timeout_s, headers={"Accept": MEDIA_VERSION}).content
+    def _fetch(self, path: str, shard: Shard, timeout_s: float | None) -> bytes:
+        headers = {"Accept": MEDIA_VERSION}
+        return self._link.call(
+            "GET", path, timeout_s=timeout_s, holders=self._link.holders(shard), headers=headers
+        ).content
 
     def _shards(self, shards: Shards) -> list[Shard]:
         return [self.exchange.shard(s) for s in (range(self.exchange.shards) if shards is None else shards)]
