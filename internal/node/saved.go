@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -174,8 +175,10 @@ func (n *Node) tidyCaches(ctx context.Context) {
 // pass returns the last error of a shard that it had to leave as it was.
 func (s *saver) pass(ctx context.Context) (err error) {
 	var keys []cacheKey
+	var withdrawals []byte
 	s.n.Machine.View(func(state *exchange.State) {
 		for _, e := range state.Exchanges {
+			withdrawals = appendWithdrawals(withdrawals, e)
 			key := newestKey(e, 0, forLabels)
 			for key.shard = range e.Shards {
 				if s.n.worthSaving(e.MostReceipts(key.shard, true)) {
@@ -184,11 +187,19 @@ func (s *saver) pass(ctx context.Context) (err error) {
 			}
 		}
 	})
+	if err := s.forgetWithdrawn(withdrawals); err != nil {
+		return err
+	}
 	before := s.seen
 	s.seen = make(map[cacheKey]sighting, len(keys))
 	for _, key := range keys {
 		room := s.n.Saved.FreeReserves()
-		if s.n.Ledger.Ready() != nil || s.n.Health.Busy() || room < roomForLabels || s.n.Copies.Keeper(key.shard) != nil {
+		if room < roomForLabels {
+			clear(s.seen) // the files may be about to be deleted
+			break
+		}
+		if s.n.Ledger.Ready() != nil || s.n.Health.Busy() || s.n.Copies.Keeper(key.shard) != nil {
+			s.seen[key] = before[key]
 			continue
 		}
 		began := time.Now()
@@ -201,6 +212,30 @@ func (s *saver) pass(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// appendWithdrawals appends bytes that change whenever a site of the exchange is withdrawn.
+func appendWithdrawals(dst []byte, e *exchange.Exchange) []byte {
+	for id, site := range e.Sites {
+		if site.ReleasedBeforeS != 0 {
+			dst = fmt.Appendf(dst, "%d %d %d\n", e.ID, id, site.ReleasedBeforeS)
+		}
+	}
+	return dst
+}
+
+// forgetWithdrawn deletes every file if a site has been withdrawn since they were begun, also while the node was away.
+// Sums hold a hospital's very values, which a withdrawal promises to let go of.
+func (s *saver) forgetWithdrawn(withdrawals []byte) error {
+	const name = "withdrawals1"
+	if bytes.Equal(s.n.Saved.Get(name, nil), withdrawals) {
+		return nil
+	}
+	s.seen = nil
+	if err := s.n.Saved.Clear(); err != nil {
+		return err
+	}
+	return s.n.Saved.Put(name, withdrawals)
 }
 
 // visit saves a shard whose files are well behind, and the labels of one that has stopped changing.

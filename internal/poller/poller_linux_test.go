@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/net/nettest"
 )
 
 func require(t *testing.T, err error) {
@@ -33,6 +35,17 @@ func connect(t *testing.T) (polled *conn, caller *net.TCPConn) {
 		require(t, c.SetDeadline(time.Now().Add(time.Minute)))
 	}
 	return accepted.(*conn), dialled.(*net.TCPConn)
+}
+
+func TestItKeepsTheContractOfAConnection(t *testing.T) {
+	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
+		polled, caller := connect(t)
+		stop := func() {
+			polled.Close()
+			caller.Close()
+		}
+		return polled, caller, stop, polled.SetDeadline(time.Time{})
+	})
 }
 
 // So many callers keep the poller resting. Each waits for its echo, so one lost wake-up would stop it.
