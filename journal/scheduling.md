@@ -96,7 +96,7 @@ Each cell gives the old advice, and then the new.
 `internal/census` counts voices with the blend's own code, so abstentions and sitting out count as they do in the vote. Keeping the counts up to date
 in the ledger would have added work to every upload, so they are taken when somebody asks. With all 634 sites on all 4,000 shards and 14 classes,
 a count takes 114 ms (`go test ./internal/census -bench Census`, on a shared 32-core machine). That is far too long to hold up the ledger, so it is taken
-in stretches of 0.2 ms, and its result is shared for 2.5 s. A request for the status that finds no recent count waits for one.
+in stretches of 0.2 ms, and its result is shared for 2.5 s, or for 25 s by the status and the metrics. A request for the status that finds no recent count waits for one.
 
 ## Cost
 
