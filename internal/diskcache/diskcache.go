@@ -9,6 +9,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +21,8 @@ const (
 	checksumBytes = 4
 	// maxFileBytes keeps a damaged length from taking all the memory.
 	maxFileBytes = 256 << 20
+	// readTimeout is long enough for a slow disk that has many other reads to do.
+	readTimeout = 2 * time.Second
 	// partialName is where a file is written. Readers of the one that it replaces must not see half of each.
 	partialName = "partial"
 )
@@ -30,12 +34,36 @@ type Cache struct {
 	FS vfs.FS
 	// DataDir exists already, and Name is that of the cache's own directory in it.
 	DataDir, Name string
+
+	// overdue counts the reads that Get has given up on, and that have not ended.
+	overdue atomic.Int32
+	clears  atomic.Uint64
 }
 
 func (c *Cache) path(name string) string { return c.FS.PathJoin(c.DataDir, c.Name, name) }
 
-// Get returns what was put under a name, in the memory of buffer if that has room. It is nil if it cannot be had, for whatever reason.
+// Get returns what was put under a name, in the memory of buffer if that has room. It is nil if that cannot be had soon,
+// for whatever reason, and the buffer must then not be used again. While one read hangs, no other is begun.
 func (c *Cache) Get(name string, buffer []byte) []byte {
+	if c.overdue.Load() > 0 {
+		return nil
+	}
+	result := make(chan []byte, 1)
+	go func() { result <- c.read(name, buffer) }()
+	select {
+	case data := <-result:
+		return data
+	case <-time.After(readTimeout):
+	}
+	c.overdue.Add(1)
+	go func() {
+		<-result
+		c.overdue.Add(-1)
+	}()
+	return nil
+}
+
+func (c *Cache) read(name string, buffer []byte) []byte {
 	file, err := c.FS.Open(c.path(name))
 	if err != nil {
 		return nil
@@ -58,6 +86,9 @@ func (c *Cache) Get(name string, buffer []byte) []byte {
 
 // Put may overwrite data.
 func (c *Cache) Put(name string, data []byte) error {
+	if len(data)+checksumBytes > maxFileBytes {
+		return errors.New("the file would be too large to be read again")
+	}
 	if err := c.FS.MkdirAll(c.path(""), 0o700); err != nil {
 		return err
 	}
@@ -73,7 +104,13 @@ func (c *Cache) Put(name string, data []byte) error {
 }
 
 // Clear gives all the cache's space back.
-func (c *Cache) Clear() error { return c.FS.RemoveAll(c.path("")) }
+func (c *Cache) Clear() error {
+	defer c.clears.Add(1)
+	return c.FS.RemoveAll(c.path(""))
+}
+
+// Clears counts the calls of Clear that have ended.
+func (c *Cache) Clears() uint64 { return c.clears.Load() }
 
 // FreeReserves is the disk's free space, as a multiple of the reserve at which uploads are refused.
 func (c *Cache) FreeReserves() float64 {

@@ -52,6 +52,8 @@ type testNode struct {
 	// saving holds up the saving of labels, before each shard. diskIsTight leaves them no room.
 	saving      gate
 	diskIsTight atomic.Bool
+	// openingSaved holds up the reading of saved labels and sums, and nothing else on the disk.
+	openingSaved gate
 	// applyingScores holds the log up only once it comes to a score.
 	applyingScores gate
 	// noRoomForLog makes the file system refuse every write to the log, as a quota does while the disk has space.
@@ -255,6 +257,7 @@ func startNode(t *testing.T, self ledger.Member, founders []ledger.Member, netwo
 		n.syncs.open()
 		n.reads.open()
 		n.exporting.open()
+		n.openingSaved.open()
 		n.applying.open()
 		n.applyingScores.open()
 		stop()

@@ -87,6 +87,8 @@ type Node struct {
 	censuses   sync.Map // a *latestCensus for each exchangeKey
 
 	backingUp atomic.Bool
+	// refusedRoomAt is when the disk was last seen to refuse the log or the payloads.
+	refusedRoomAt atomic.Pointer[time.Time]
 }
 
 // contact is a spell of being in touch with a majority; its context ends with the reason why it is over.

@@ -148,8 +148,9 @@ type saver struct {
 
 type sighting struct {
 	version versionSize
-	// saved is true if that version's labels are on the disk.
-	saved bool
+	// saved is true if that version's labels were on the disk when the cache had been cleared so many times.
+	saved  bool
+	clears uint64
 }
 
 func (n *Node) keepSaving(ctx context.Context) {
@@ -166,10 +167,22 @@ func (n *Node) keepSaving(ctx context.Context) {
 func (n *Node) tidyCaches(ctx context.Context) {
 	for pace.Sleep(ctx, time.Second) {
 		n.Machine.View(n.cache.dropSuperseded)
-		if n.Saved != nil && n.Saved.FreeReserves() < roomToKeep {
+		// Under a quota, or with no inodes left, the disk shows free space and refuses writes all the same.
+		refused := n.Ledger.Status().LogRefused != nil || n.Payloads.Stats().LatelyFull
+		if refused {
+			n.refusedRoomAt.Store(new(time.Now()))
+		}
+		if n.Saved != nil && (refused || n.Saved.FreeReserves() < roomToKeep) {
 			_ = n.Saved.Clear() // the next look tries again
 		}
 	}
+}
+
+// refusedLately keeps the saver from filling the room that deleting its files has just made.
+func (n *Node) refusedLately() bool {
+	const pause = time.Hour
+	at := n.refusedRoomAt.Load()
+	return at != nil && time.Since(*at) < pause
 }
 
 // pass returns the last error of a shard that it had to leave as it was.
@@ -194,11 +207,7 @@ func (s *saver) pass(ctx context.Context) (err error) {
 	s.seen = make(map[cacheKey]sighting, len(keys))
 	for _, key := range keys {
 		room := s.n.Saved.FreeReserves()
-		if room < roomForLabels {
-			clear(s.seen) // the files may be about to be deleted
-			break
-		}
-		if s.n.Ledger.Ready() != nil || s.n.Health.Busy() || s.n.Copies.Keeper(key.shard) != nil {
+		if room < roomForLabels || s.n.refusedLately() || s.n.Ledger.Ready() != nil || s.n.Health.Busy() || s.n.Copies.Keeper(key.shard) != nil {
 			s.seen[key] = before[key]
 			continue
 		}
@@ -231,7 +240,6 @@ func (s *saver) forgetWithdrawn(withdrawals []byte) error {
 	if bytes.Equal(s.n.Saved.Get(name, nil), withdrawals) {
 		return nil
 	}
-	s.seen = nil
 	if err := s.n.Saved.Clear(); err != nil {
 		return err
 	}
@@ -241,11 +249,13 @@ func (s *saver) forgetWithdrawn(withdrawals []byte) error {
 // visit saves a shard whose files are well behind, and the labels of one that has stopped changing.
 // It leaves alone a shard that changes so fast that its files would be of no use by the next pass.
 func (s *saver) visit(key cacheKey, last sighting, withSums bool) (writtenBytes int, err error) {
+	clears := s.n.Saved.Clears()
+	last.saved = last.saved && last.clears == clears
 	job := s.jobFor(key, last)
 	if job == nil {
 		return 0, nil
 	}
-	now := sighting{version: sizeOf(job)}
+	now := sighting{version: sizeOf(job), clears: clears}
 	defer func() { s.seen[key] = now }()
 	if !last.version.isNear(job.Uploads) {
 		return 0, nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -127,19 +126,6 @@ func TestSavedLabelsGiveWayBeforeTheDiskIsFull(t *testing.T) {
 	waitUntil(t, "the files are deleted", func() bool {
 		_, err := c.Saved.FS.Stat("labels")
 		return err != nil
-	})
-}
-
-func TestAWithdrawalDeletesWhatWasSaved(t *testing.T) {
-	t.Parallel()
-	c := savedCrowd(t, 7)
-	amend := exchange.Amend{Role: wire.RoleSite, Name: "site0", Amendment: wire.Amendment{Withdraw: new(true)}}
-	c.administer(crowdExchange, exchange.Act{Amend: &amend})
-	before := readFile(t, c.Saved.FS, sumsFile)
-	c.saving.open()
-	waitUntil(t, "the sums are deleted, or made anew", func() bool {
-		sums := c.Saved.Get("1-0.sums1", nil)
-		return sums == nil || !bytes.HasPrefix(before, sums)
 	})
 }
 

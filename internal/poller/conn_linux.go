@@ -15,12 +15,17 @@ import (
 
 // conn is a TCP socket that Go's poller does not know of. It keeps the contract of net.Conn.
 type conn struct {
-	local, remote    net.Addr
-	readers, writers *poller
-	in, out          side
+	local, remote             net.Addr
+	readers, streams, writers *poller
+	in, out                   side
 
-	// drained is set if the socket had nothing more at the last read. It is guarded by in.turn.
+	// These are guarded by in.turn. drained is set if the socket had nothing more at the last read.
 	drained bool
+	// receivedBytes counts from receivedSince. isStream is set while the socket is polled without rests as well.
+	receivedBytes int
+	receivedSince time.Time
+	isStream      bool
+
 	// outIsPolled is set once a write has had to wait, which on most connections none ever does. It is guarded by out.turn.
 	outIsPolled bool
 
@@ -37,6 +42,9 @@ func takeOver(tcp *net.TCPConn) (*conn, error) {
 	c.out.wake = make(chan struct{}, 1)
 	var err error
 	if c.readers, err = readers(); err != nil {
+		return nil, err
+	}
+	if c.streams, err = streams(); err != nil {
 		return nil, err
 	}
 	if c.writers, err = writers(); err != nil {
@@ -69,9 +77,9 @@ func (c *conn) Read(b []byte) (int, error) {
 			return 0, c.failure("read", err)
 		}
 		// Whatever arrives after a read that drained the socket is announced, so asking again would be a wasted call.
-		// The stream's end is the exception: it may have been announced together with the last bytes.
+		// But the stream's end may have been announced together with the last bytes, and a read stops short at an urgent byte.
 		announced := c.in.announced.Swap(false)
-		if c.drained && !announced && !c.in.hungUp.Load() {
+		if c.drained && !announced && !c.in.unusual.Load() {
 			<-c.in.wake
 			continue
 		}
@@ -86,10 +94,35 @@ func (c *conn) Read(b []byte) (int, error) {
 		case n == 0:
 			return 0, io.EOF
 		default:
+			c.noteReceived(n)
 			return n, nil
 		}
 	}
 	return 0, nil
+}
+
+// noteReceived finds out whether the caller sends so fast that a rest could hold it up.
+func (c *conn) noteReceived(bytes int) {
+	// The kernel's first window is of about this size, and so lets through as much in every rest.
+	const windowBytes = 64 << 10
+	c.receivedBytes += bytes
+	if c.receivedBytes < windowBytes {
+		return
+	}
+	isStream := time.Since(c.receivedSince) < 4*restFor
+	c.receivedBytes = 0
+	c.receivedSince = time.Now()
+	if isStream == c.isStream {
+		return
+	}
+	_, err := c.call(func(fd int, _ []byte) (int, error) {
+		if isStream {
+			return 0, c.streams.add(fd, &c.in)
+		}
+		c.streams.remove(fd)
+		return 0, nil
+	}, nil)
+	c.isStream = isStream && err == nil // a failure only costs speed
 }
 
 func (c *conn) Write(b []byte) (written int, err error) {
@@ -150,6 +183,7 @@ func (c *conn) Close() error {
 	}
 	c.closed = true
 	c.readers.remove(c.fd)
+	c.streams.remove(c.fd)
 	c.writers.remove(c.fd)
 	c.in.close()
 	c.out.close()
@@ -193,8 +227,8 @@ type side struct {
 	turn sync.Mutex
 	// wake has a token whenever something may have changed since the waiting call last looked.
 	wake chan struct{}
-	// announced is set by the poller, and so is hungUp if the other end has closed or failed.
-	announced, hungUp atomic.Bool
+	// announced is set by the poller, and so is unusual if the other end has closed, failed or sent an urgent byte.
+	announced, unusual atomic.Bool
 
 	mu       sync.Mutex
 	deadline time.Time
@@ -202,9 +236,9 @@ type side struct {
 	closed   bool
 }
 
-func (s *side) announce(hungUp bool) {
-	if hungUp {
-		s.hungUp.Store(true)
+func (s *side) announce(unusual bool) {
+	if unusual {
+		s.unusual.Store(true)
 	}
 	s.announced.Store(true)
 	s.wakeCaller()

@@ -15,16 +15,19 @@ import (
 const (
 	// restFor is how long a busy node leaves its sockets alone. It is the time between two batches of uploads.
 	restFor = 8 * time.Millisecond
-	// manyEvents within restFor make a node busy. Fewer would not pay for the wait.
-	manyEvents = 16
+	// manySockets that are active within restFor make a node busy. Fewer would not pay for the wait.
+	manySockets = 16
 	// maxEvents is how many sockets one system call can report.
 	maxEvents = 1024
 )
 
-// The two pollers last as long as the process, as Go's own does. Room to write is never waited for longer than need be,
-// since the kernel holds little of an answer, and a rest would limit the speed of a backup.
+const arrivals = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLPRI
+
+// The pollers last as long as the process, as Go's own does. Only the first ever rests. The kernel holds little for
+// a socket, so a rest would limit the speed of a fast stream of uploads, and of a large answer such as a backup.
 var (
-	readers = sync.OnceValues(func() (*poller, error) { return startPoller(unix.EPOLLIN|unix.EPOLLRDHUP, restFor) })
+	readers = sync.OnceValues(func() (*poller, error) { return startPoller(arrivals, restFor) })
+	streams = sync.OnceValues(func() (*poller, error) { return startPoller(arrivals, 0) })
 	writers = sync.OnceValues(func() (*poller, error) { return startPoller(unix.EPOLLOUT, 0) })
 )
 
@@ -107,20 +110,22 @@ func (p *poller) remove(fd int) {
 
 func (p *poller) run(rest time.Duration) {
 	events := make([]unix.EpollEvent, maxEvents)
-	// recent counts the events since began.
-	var recent int
+	// active has the sockets that have had an event since began, or enough of them.
+	active := map[int32]bool{}
 	var began time.Time
 	for {
 		count := poll(p.sockets, events)
 		p.announce(events[:count])
 		if time.Since(began) > rest {
-			recent = 0
+			clear(active)
 			began = time.Now()
 		}
-		recent += count
+		for _, e := range events[:min(count, manySockets)] {
+			active[e.Fd] = true
+		}
 		switch {
 		case count == len(events):
-		case rest != 0 && recent >= manyEvents:
+		case rest != 0 && len(active) >= manySockets:
 			time.Sleep(rest)
 		default:
 			p.awaitEvent(events)
@@ -134,7 +139,7 @@ func (p *poller) announce(events []unix.EpollEvent) {
 	defer p.mu.Unlock()
 	for _, e := range events {
 		if s := p.sides[e.Fd]; s != nil {
-			s.announce(e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
+			s.announce(e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR|unix.EPOLLPRI) != 0)
 		}
 	}
 }
