@@ -33,6 +33,8 @@ type stream struct {
 	leaving bool
 	// slow is the node's last word on its speed. advised is true once the site has found so too, and is leaving for that reason.
 	slow, advised bool
+	// allSlowAt is when the site last found that every other node had said so too.
+	allSlowAt time.Time
 	// stalled is true from a silence until an answer comes in time. A node that runs for a moment now and then
 	// would otherwise get a whole new wait for each answer that it lets out.
 	stalled bool
@@ -219,12 +221,25 @@ func (s *stream) hearAdvice(slow bool) {
 // A site that is served in time stays, so a slow node keeps as many sites as it can serve. The caller holds s.mu.
 func (s *stream) takeAdvice() {
 	s.c.noteSlow(s.conn.node)
+	if s.anotherIsWell() {
+		s.leaving = true
+		s.advised = true
+	}
+}
+
+// anotherIsWell says whether any other node has not said that it is slow. Once all have, it takes that to hold for
+// longestAway, since only a move could renew their word. The caller holds s.mu.
+func (s *stream) anotherIsWell() bool {
+	if time.Since(s.allSlowAt) < longestAway {
+		return false
+	}
 	for node := range s.c.Nodes() {
-		if !s.c.saidSlow(node) {
-			s.leaving = true
-			s.advised = true
+		if node != s.conn.node && !s.c.saidSlow(node) {
+			return true
 		}
 	}
+	s.allSlowAt = time.Now()
+	return false
 }
 
 // land gives an answer to the oldest upload in flight. An error ends the stream.

@@ -112,7 +112,7 @@ func (s *stream) patience(flying int) time.Duration {
 	} else if s.Path.isLong() {
 		usual -= min(s.conn.late, silence/2) // a node that was slow to connect has had part of its time
 	}
-	if s.slow || s.stalled {
+	if s.slow && s.anotherIsWell() || s.stalled {
 		return min(usual, s.lateAfter(flying))
 	}
 	return usual
@@ -142,7 +142,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 	const fewUploads = 4
 	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
 		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
-	slow := s.slow
+	slow := s.slow && s.anotherIsWell()
 	s.stalled = s.stalled || !s.Path.isLong()
 	s.mu.Unlock()
 	defer func() {
