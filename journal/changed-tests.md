@@ -283,6 +283,7 @@ The replica no longer judges its own disk or its stalls; package `health` does. 
 | The planted bug "a single read takes no turn" | It gives each read an admission of its own, since a read is now handed its turn. | The same test must catch it. |
 | `TestMovesStayRareUntilTheBacklogIsGone` | Removed with the client's `moveIfCrowded`, whose moves it counted. | A client no longer moves of its own accord. `TestACrowdedNodeShedsAFewSitesOnlyIfAPeerHasRoom` bounds the moves that a node asks for. |
 | `TestABacklogLeavesASlowNodeWithoutSendingTwice` | Its slow node now says that it is slow, as a real one does, and the site knows that its link is fast. | The same assertions: the backlog moves, and nothing is sent twice. |
+| The two tests in `health/budget_test.go` | They name who waits, and the peer's fetch calls `GiveWayBriefly`, as the node does. | The same loads and limits. |
 
 ### An independent check of these, and of four later changes
 

@@ -35,7 +35,7 @@ func giveWay(w http.ResponseWriter, bytes int) error {
 	if !routed || r.read == nil || bytes < smallBytes {
 		return nil
 	}
-	return r.api.node.Health.GiveWay(r.read, bytes)
+	return r.api.node.Health.GiveWay(r.read, holderOf(r.caller), bytes)
 }
 
 // Unwrap is for http.ResponseController.

@@ -121,8 +121,11 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 				return
 			}
 			// The peer takes a long silence for a broken connection, so what is in the buffer does not wait.
-			if c.health.Limited() && (w.Flush() != nil || c.health.GiveWay(c.ctx, sent) != nil) {
-				return
+			if c.health.Limited() {
+				if w.Flush() != nil {
+					return
+				}
+				c.health.GiveWayBriefly(c.ctx, sent)
 			}
 		}
 	}

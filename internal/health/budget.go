@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,17 @@ type budget struct {
 	payloadBytesPerS float64
 	// calmRounds have passed since the link was last congested. It belongs to adjust.
 	calmRounds int64
+
+	mu sync.Mutex
+	// readers has only those that are waiting.
+	readers map[any]*reads
+}
+
+// reads are those of one reader that are waiting.
+type reads struct {
+	count int // guarded by budget.mu
+	// line is held by the one that is in the budget's line.
+	line chan struct{}
 }
 
 // Carried notes payloads that have crossed this node's link, either way, on the way to a receipt.
@@ -43,25 +55,63 @@ func (t *Table) Carried(bytes int) { t.budget.carried.Add(int64(bytes)) }
 // Limited says whether GiveWay may wait at present.
 func (t *Table) Limited() bool { return t.budget.limit.Load() != 0 }
 
-// GiveWay waits, first come first served, until so many bytes that no receipt needs may be sent. It fails only if ctx ends.
-func (t *Table) GiveWay(ctx context.Context, bytes int) error {
-	b := &t.budget
+// GiveWay waits until so many bytes that no receipt needs may be sent to a reader. It fails only if ctx ends.
+// Readers take turns, however many reads each has open. reader is any comparable value.
+func (t *Table) GiveWay(ctx context.Context, reader any, bytes int) error {
 	if !t.Limited() {
 		return nil
 	}
-	select {
-	case b.line <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func() { <-b.line }()
-	for t.Limited() && b.debt.Load() > 0 {
-		if !pace.Sleep(ctx, RoundEvery/5) {
+	b := &t.budget
+	own := b.join(reader)
+	defer b.leave(reader, own)
+	for _, line := range []chan struct{}{own.line, b.line} {
+		select {
+		case line <- struct{}{}:
+			defer func() { <-line }()
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	b.debt.Add(int64(bytes))
-	return nil
+	b.awaitCredit(ctx)
+	if ctx.Err() == nil {
+		b.debt.Add(int64(bytes))
+	}
+	return ctx.Err()
+}
+
+// GiveWayBriefly is GiveWay for a peer's fetch, which takes a long silence for a broken connection.
+func (t *Table) GiveWayBriefly(ctx context.Context, bytes int) {
+	ctx, cancel := context.WithTimeout(ctx, SilentAfter/3)
+	defer cancel()
+	t.budget.awaitCredit(ctx)
+	t.budget.debt.Add(int64(bytes))
+}
+
+func (b *budget) awaitCredit(ctx context.Context) {
+	for b.limit.Load() != 0 && b.debt.Load() > 0 && pace.Sleep(ctx, RoundEvery/5) {
+	}
+}
+
+func (b *budget) join(reader any) *reads {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.readers == nil {
+		b.readers = map[any]*reads{}
+	}
+	if b.readers[reader] == nil {
+		b.readers[reader] = &reads{line: make(chan struct{}, 1)}
+	}
+	b.readers[reader].count++
+	return b.readers[reader]
+}
+
+func (b *budget) leave(reader any, own *reads) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	own.count--
+	if own.count == 0 {
+		delete(b.readers, reader)
+	}
 }
 
 func (b *budget) lift() { b.limit.Store(0) }

@@ -11,7 +11,7 @@ import (
 )
 
 // waitBeside is how long one answer waits on a congested link, beside so many reads that follow each other without a pause.
-func waitBeside(t *testing.T, reads int) (waited time.Duration) {
+func waitBeside(t *testing.T, reads int, isFetch bool) (waited time.Duration) {
 	const (
 		answerBytes      = 14_000 // the exact labels of a shard of the usual shape
 		payloadBytesPerS = 100_000
@@ -19,7 +19,7 @@ func waitBeside(t *testing.T, reads int) (waited time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		table := new(Table)
 		table.budget.line = make(chan struct{}, 1)
-		table.budget.adjust(true, RoundEvery)
+		table.budget.adjust(true, 0, RoundEvery)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -27,18 +27,20 @@ func waitBeside(t *testing.T, reads int) (waited time.Duration) {
 		running.Go(func() {
 			for pace.Sleep(ctx, RoundEvery) {
 				table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-				table.budget.adjust(true, RoundEvery)
+				table.budget.adjust(true, 0, RoundEvery)
 			}
 		})
 		for range reads {
 			running.Go(func() {
-				for ctx.Err() == nil && table.GiveWay(ctx, answerBytes) == nil {
+				for ctx.Err() == nil && table.GiveWay(ctx, "student", answerBytes) == nil {
 				}
 			})
 		}
 		time.Sleep(5 * time.Second)
 		began := time.Now()
-		if err := table.GiveWay(ctx, answerBytes); err != nil {
+		if isFetch {
+			table.GiveWayBriefly(ctx, answerBytes)
+		} else if err := table.GiveWay(ctx, "another", answerBytes); err != nil {
 			t.Fatal(err)
 		}
 		waited = time.Since(began)
@@ -48,14 +50,14 @@ func waitBeside(t *testing.T, reads int) (waited time.Duration) {
 
 // A node gives way between any two payloads of a fetch, and sends nothing meanwhile. A student in Python has eight reads open.
 func TestOneStudentDoesNotMakeAPeerGiveUpItsFetch(t *testing.T) {
-	if waited := waitBeside(t, 8); waited >= SilentAfter {
+	if waited := waitBeside(t, 8, true); waited >= SilentAfter {
 		t.Errorf("the fetch was silent for %v, and the peer gives it up after %v", waited, SilentAfter)
 	}
 }
 
 // A token's share of the memory for answers holds many more than these.
 func TestOneTokensManyReadsDoNotStopAnothersOnACongestedLink(t *testing.T) {
-	if waited := waitBeside(t, 200); waited > 5*time.Second {
+	if waited := waitBeside(t, 200, false); waited > 5*time.Second {
 		t.Errorf("another token's only read waited for %v", waited)
 	}
 }

@@ -68,6 +68,8 @@ type Link struct {
 	Answers bool
 	Theirs  Averages
 
+	// aside is true of a peer that is no part of a majority. A majority is one of zones, and each other zone's voter stands for it.
+	aside  bool
 	theirs row
 	stores bool
 	// small and large are how much longer such probes take than the distance explains.
@@ -91,7 +93,9 @@ type Judge struct {
 	// delayLimit is that of the last round.
 	delayLimit                  time.Duration
 	delayEvidence, diskEvidence time.Duration
-	why                         Cause
+	// usualBacklog is the moving mean of the peers' backlog to this node, over the rounds with nothing against it.
+	usualBacklog time.Duration
+	why          Cause
 }
 
 // Averages are those of the samples so far.
@@ -105,7 +109,7 @@ func (j *Judge) Round(s Sample) Cause {
 		*j = Judge{}
 		return ""
 	}
-	const delayRounds, diskRounds = 4, 8
+	const delayRounds, diskRounds, backlogRounds = 4, 8, 64
 	j.averages.Delay += (min(delay, time.Second) - j.averages.Delay) / delayRounds
 	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
 	save := s.ofMajority(s.Store, func(l Link) time.Duration { return l.backlog })
@@ -122,12 +126,13 @@ func (j *Judge) Round(s Sample) Cause {
 	// A node's delay falls once its clients have left, and would rise again when they came back. But its peers go on sending
 	// it every payload, and that is the test which it must pass first.
 	backlog := s.ofMajority(0, func(l Link) time.Duration { return l.theirs.Backlog })
-	stillBehind := j.why != "" && backlog > lateAfter
+	stillBehind := j.why != "" && backlog > lateAfter+max(j.usualBacklog, usualSave)
 	j.delayEvidence = weigh(j.delayEvidence, delay > j.delayLimit || stillBehind, s.Elapsed)
 	j.diskEvidence = weigh(j.diskEvidence, j.averages.Disk > diskLimit, s.Elapsed)
 	switch {
 	case j.delayEvidence == 0 && j.diskEvidence == 0:
 		j.why = ""
+		j.usualBacklog += (min(backlog, time.Second) - j.usualBacklog) / backlogRounds
 	case j.why != "":
 	case j.delayEvidence >= enoughForDelay:
 		j.why = cause
@@ -172,13 +177,15 @@ func (s Sample) largeDelay() time.Duration {
 	return s.ofMajority(0, func(l Link) time.Duration { return l.large })
 }
 
-// ofMajority is the least value that a majority of the members achieve, given this node's own.
+// ofMajority is the least value that a majority of the nodes, or of the zones, achieve, given this node's own.
 func (s Sample) ofMajority(own time.Duration, of func(Link) time.Duration) time.Duration {
 	values := []time.Duration{own}
 	for _, l := range s.Links {
-		if l.Answers {
+		switch {
+		case l.aside:
+		case l.Answers:
 			values = append(values, of(l))
-		} else {
+		default:
 			values = append(values, unknown)
 		}
 	}
@@ -217,8 +224,12 @@ func (s Sample) idleBytesPerS(own row) float64 {
 
 // holdsUpReceipts says whether this node's payloads queue on links that a majority needs, and not at the disks behind them.
 func (s Sample) holdsUpReceipts() bool {
-	good, narrow := 1, 0
+	seats, good, narrow := 1, 1, 0
 	for _, l := range s.Links {
+		if l.aside {
+			continue
+		}
+		seats++
 		switch {
 		case !l.Answers:
 		case l.backlog > max(lateAfter/2, slowFactor*l.theirs.Store):
@@ -227,7 +238,7 @@ func (s Sample) holdsUpReceipts() bool {
 			good++
 		}
 	}
-	return narrow > 0 && 2*good <= len(s.Links)+1
+	return narrow > 0 && 2*good <= seats
 }
 
 // congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part

@@ -105,8 +105,10 @@ func (p *Peer) link(now time.Time) Link {
 	largeTrip := max(min(p.large.last, p.large.beforeLast), p.large.openFor(now)-resendTime-distance)
 	// Under load, payloads that have stopped altogether show the same thing sooner, unless the peer's disk explains it.
 	largeTrip = max(largeTrip, unanswered-lateAfter-p.theirs.Store-distance)
+	theirs := p.theirs
+	theirs.Backlog = max(theirs.Backlog-distance, 0)
 	return Link{
-		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: p.theirs, stores: p.Stores(),
+		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: theirs, stores: p.Stores(),
 		small: max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),
 	}
 }

@@ -163,11 +163,23 @@ func (t *Table) others() (others []roster.Address) {
 	return others
 }
 
+func (t *Table) isAside(name string) bool {
+	m := t.cfg.Members()
+	if m == nil || !m.Zoned() {
+		return false
+	}
+	self, _ := m.Named(t.cfg.Self)
+	other, _ := m.Named(name)
+	return !other.Voter || other.Zone == self.Zone
+}
+
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
 	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait()}
 	for _, to := range others {
-		sample.Links = append(sample.Links, t.Peer(to.Name).link(now))
+		link := t.Peer(to.Name).link(now)
+		link.aside = t.isAside(to.Name)
+		sample.Links = append(sample.Links, link)
 	}
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}

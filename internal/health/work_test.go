@@ -57,7 +57,7 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 					time.Sleep(RoundEvery)
 				}
 			})
-			for ctx.Err() == nil && table.GiveWay(ctx, readBytes) == nil {
+			for ctx.Err() == nil && table.GiveWay(ctx, "student", readBytes) == nil {
 				bytesPerS += readBytes / length.Seconds()
 				time.Sleep(time.Second * readBytes / (100 * payloadBytesPerS))
 			}
@@ -78,7 +78,7 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := &Table{peers: map[string]*Peer{}, cfg: Config{
 			InSync: func() bool { return true }, DiskWait: func() time.Duration { return 0 },
-			Advise: func(bool) {}, Log: slog.New(slog.DiscardHandler),
+			Members: func() *roster.Membership { return nil }, Advise: func(bool) {}, Log: slog.New(slog.DiscardHandler),
 		}}
 		table.budget.line = make(chan struct{}, 1)
 		table.verdict.Store(new(verdict))
@@ -99,7 +99,7 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if table.GiveWay(ctx, 1) != nil {
+		if table.GiveWay(ctx, "student", 1) != nil {
 			t.Error("the read still waits for receipts that cannot come")
 		}
 	})

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -32,34 +34,38 @@ func (r *Replica) SetSlow(slow bool) {
 // reluctant is true of a node that would rather not lead. It still does if no other can.
 func (r *Replica) reluctant() bool { return r.slow || r.now < r.restUntil }
 
-// othersCanLead says whether the other voters could elect one of themselves that is not reluctant.
+// othersCanLead says whether the other voters could elect one of themselves.
 // A leader on a bad link does not hear them all, so it takes a follower's word too.
 func (r *Replica) othersCanLead() bool {
-	for _, name := range r.membership.Voters() {
-		if report, ok := r.recent(name); ok && report.SparesLeader {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.membership.Voters(), func(name string) bool {
+		report, ok := r.recent(name)
+		return ok && report.SparesLeader
+	})
 }
 
-// sparesLeader says whether the voters that this node hears could elect one that is not reluctant without their leader.
+// othersWouldLead also requires one of them that is not reluctant.
+func (r *Replica) othersWouldLead() bool {
+	return r.othersCanLead() && slices.ContainsFunc(r.membership.Voters(), func(name string) bool {
+		report, ok := r.recent(name)
+		return ok && name != r.Self.Name && report.Trust >= fence.Voting && !report.Reluctant
+	})
+}
+
+// sparesLeader says whether the voters that this node hears could elect one of themselves without their leader.
 func (r *Replica) sparesLeader() bool {
 	voters := r.membership.Voters()
 	able := 0
-	willing := false
 	for _, name := range voters {
-		report := Report{Trust: r.fence.Trust(), Leads: r.leads(), Reluctant: r.reluctant()}
+		report := Report{Trust: r.fence.Trust(), Leads: r.leads()}
 		heard := true
 		if name != r.Self.Name {
 			report, heard = r.recent(name)
 		}
 		if heard && !report.Leads && report.Trust >= fence.Voting {
 			able++
-			willing = willing || !report.Reluctant
 		}
 	}
-	return willing && 2*able > len(voters)
+	return 2*able > len(voters)
 }
 
 // whyStepDown is empty unless this leader is of no use to the cluster, although a majority answers its heartbeats.
@@ -68,7 +74,7 @@ func (r *Replica) whyStepDown() string {
 	switch {
 	case r.now-l.progressAt >= undeliveredTicks && !r.deliversToMajority() && r.othersCanLead():
 		return "its entries do not reach a majority"
-	case r.slow && l.offeredAt != 0 && r.now-l.offeredAt >= handoverTicks && r.othersCanLead():
+	case r.slow && l.offeredAt != 0 && r.now-l.offeredAt >= handoverTicks && r.othersWouldLead():
 		return "this node is slow, and could not hand over"
 	}
 	return ""
@@ -100,7 +106,7 @@ func (r *Replica) deliversToMajority() bool {
 // offerLeadIfSlow starts a handover, and tries again after a rest if this node leads even then.
 func (r *Replica) offerLeadIfSlow() {
 	l := &r.leading
-	if !r.slow || l.offeredAt != 0 && r.now-l.offeredAt < restTicks || !r.othersCanLead() {
+	if !r.slow || l.offeredAt != 0 && r.now-l.offeredAt < restTicks || !r.othersWouldLead() {
 		return
 	}
 	l.offeredAt = r.now

@@ -24,7 +24,7 @@ type Report struct {
 	Ready bool `json:",omitzero"`
 	// Reluctant says that the sender would rather not lead.
 	Reluctant bool `json:",omitzero"`
-	// SparesLeader says that the voters which the sender hears could elect a willing one without its leader.
+	// SparesLeader says that the voters which the sender hears could elect one of themselves without its leader.
 	SparesLeader bool `json:",omitzero"`
 	// StateDamaged says that the sender cannot give a snapshot.
 	StateDamaged bool `json:",omitzero"`
