@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -147,8 +148,9 @@ type saver struct {
 
 type sighting struct {
 	version versionSize
-	// saved is true if that version's labels are on the disk.
-	saved bool
+	// saved is true if that version's labels were on the disk when the cache had been cleared so many times.
+	saved  bool
+	clears uint64
 }
 
 func (n *Node) keepSaving(ctx context.Context) {
@@ -165,17 +167,31 @@ func (n *Node) keepSaving(ctx context.Context) {
 func (n *Node) tidyCaches(ctx context.Context) {
 	for pace.Sleep(ctx, time.Second) {
 		n.Machine.View(n.cache.dropSuperseded)
-		if n.Saved != nil && n.Saved.FreeReserves() < roomToKeep {
+		// Under a quota, or with no inodes left, the disk shows free space and refuses writes all the same.
+		refused := n.Ledger.Status().LogRefused != nil || n.Payloads.Stats().LatelyFull
+		if refused {
+			n.refusedRoomAt.Store(new(time.Now()))
+		}
+		if n.Saved != nil && (refused || n.Saved.FreeReserves() < roomToKeep) {
 			_ = n.Saved.Clear() // the next look tries again
 		}
 	}
 }
 
+// refusedLately keeps the saver from filling the room that deleting its files has just made.
+func (n *Node) refusedLately() bool {
+	const pause = time.Hour
+	at := n.refusedRoomAt.Load()
+	return at != nil && time.Since(*at) < pause
+}
+
 // pass returns the last error of a shard that it had to leave as it was.
 func (s *saver) pass(ctx context.Context) (err error) {
 	var keys []cacheKey
+	var withdrawals []byte
 	s.n.Machine.View(func(state *exchange.State) {
 		for _, e := range state.Exchanges {
+			withdrawals = appendWithdrawals(withdrawals, e)
 			key := newestKey(e, 0, forLabels)
 			for key.shard = range e.Shards {
 				if s.n.worthSaving(e.MostReceipts(key.shard, true)) {
@@ -184,11 +200,15 @@ func (s *saver) pass(ctx context.Context) (err error) {
 			}
 		}
 	})
+	if err := s.forgetWithdrawn(withdrawals); err != nil {
+		return err
+	}
 	before := s.seen
 	s.seen = make(map[cacheKey]sighting, len(keys))
 	for _, key := range keys {
 		room := s.n.Saved.FreeReserves()
-		if s.n.Ledger.Ready() != nil || s.n.Health.Busy() || room < roomForLabels || s.n.Copies.Keeper(key.shard) != nil {
+		if room < roomForLabels || s.n.refusedLately() || s.n.Ledger.Ready() != nil || s.n.Health.Busy() || s.n.Copies.Keeper(key.shard) != nil {
+			s.seen[key] = before[key]
 			continue
 		}
 		began := time.Now()
@@ -203,14 +223,39 @@ func (s *saver) pass(ctx context.Context) (err error) {
 	return err
 }
 
+// appendWithdrawals appends bytes that change whenever a site of the exchange is withdrawn.
+func appendWithdrawals(dst []byte, e *exchange.Exchange) []byte {
+	for id, site := range e.Sites {
+		if site.ReleasedBeforeS != 0 {
+			dst = fmt.Appendf(dst, "%d %d %d\n", e.ID, id, site.ReleasedBeforeS)
+		}
+	}
+	return dst
+}
+
+// forgetWithdrawn deletes every file if a site has been withdrawn since they were begun, also while the node was away.
+// Sums hold a hospital's very values, which a withdrawal promises to let go of.
+func (s *saver) forgetWithdrawn(withdrawals []byte) error {
+	const name = "withdrawals1"
+	if bytes.Equal(s.n.Saved.Get(name, nil), withdrawals) {
+		return nil
+	}
+	if err := s.n.Saved.Clear(); err != nil {
+		return err
+	}
+	return s.n.Saved.Put(name, withdrawals)
+}
+
 // visit saves a shard whose files are well behind, and the labels of one that has stopped changing.
 // It leaves alone a shard that changes so fast that its files would be of no use by the next pass.
 func (s *saver) visit(key cacheKey, last sighting, withSums bool) (writtenBytes int, err error) {
+	clears := s.n.Saved.Clears()
+	last.saved = last.saved && last.clears == clears
 	job := s.jobFor(key, last)
 	if job == nil {
 		return 0, nil
 	}
-	now := sighting{version: sizeOf(job)}
+	now := sighting{version: sizeOf(job), clears: clears}
 	defer func() { s.seen[key] = now }()
 	if !last.version.isNear(job.Uploads) {
 		return 0, nil
