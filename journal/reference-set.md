@@ -22,5 +22,7 @@ because both can then be in the format of `sha256sum`, so hospital IT can check 
 order, and `logitx manifest pin` says to back it up. The check is also the client's own: it stops mistakes, not a site
 that means to lie.
 
+How the items travel, and how the manifest names validation items and items of several files, is in [site-agent.md](site-agent.md#the-items).
+
 **Wrong guess.** The first list of routes had `GET X/manifest/{shard}`, on the assumption that a clinic would have the
 images but not their hashes.
