@@ -301,10 +301,17 @@ def test_a_forged_archive_is_refused_and_the_other_shards_count(clinic: Clinic) 
     with zipfile.ZipFile(archives / "0000001.zip", "w") as forged:
         for name, content in {**members, "045.png": members["044.png"], "../escaped": b""}.items():
             forged.writestr(name, content)
+    with zipfile.ZipFile(archives / "0000002.zip") as genuine:
+        members = {name: genuine.read(name) for name in genuine.namelist()}
+    with zipfile.ZipFile(archives / "0000002.zip", "w", zipfile.ZIP_BZIP2) as unbounded:  # it cannot be read in blocks
+        for name, content in members.items():
+            unbounded.writestr(name, content)
     with closing(WebServer(archives, ranges=False)) as server:
         clinic.set(f'archives = "{server.url}"')
-        assert "0000001.zip is damaged" in clinic.once(ok=False)
-    assert clinic.listed()["receipts"] == 2
+        printed = clinic.once(ok=False)
+    assert "0000001.zip is damaged" in printed
+    assert "0000002.zip is damaged" in printed
+    assert clinic.listed()["receipts"] == 1
     assert not (clinic.folder / "reference/045.png").exists()
     assert not (clinic.folder / "escaped").exists()
 
@@ -418,3 +425,67 @@ def test_uploads_go_before_downloads_on_a_slow_link(clinic: Clinic, server: WebS
         server.on_request = lambda: counted_by_then.append(clinic.listed()["receipts"])
         clinic.once()
     assert counted_by_then[0] == 2
+
+
+def test_a_change_to_a_helper_or_to_the_weights_is_a_new_model(clinic: Clinic) -> None:
+    (clinic.folder / "net.py").write_text("SIGN = +1")
+    np.save(clinic.folder / "w.npy", 2.0)
+    clinic.edit("triage.py", "from pathlib", "import net, numpy\nfrom pathlib")
+    clinic.edit("triage.py", "-1.0", "net.SIGN * numpy.load('w.npy')")
+
+    def wait_for_logit(logit: float) -> None:
+        wanted = pytest.approx(1 / (1 + np.exp(-logit)), abs=0.01)
+        wait_for(
+            f"a logit of {logit}",
+            lambda: clinic.listed()["receipts"] and clinic.version(2).probabilities[0, 0] == wanted,
+        )
+
+    clinic.once()
+    np.save(clinic.folder / "w.npy", 1.0)
+    process = agents.start(clinic.folder)
+    try:
+        wait_for_logit(1)
+        (clinic.folder / "net.py").write_text("SIGN = -1")
+        wait_for_logit(-1)
+    finally:
+        process.terminate()
+        process.wait()
+
+
+def test_a_vendors_probabilities_are_not_uploaded_as_logits(clinic: Clinic) -> None:
+    layers = ("Flatten", [], {}), ("MatMul", [np.linspace(-1, 0.5, 32).reshape(16, 2)], {}), ("Sigmoid", [], {})  # type: ignore[var-annotated]
+    files.write_network(clinic.folder / "vendor.onnx", (1, 4, 4), *layers)
+    (clinic.folder / "site.toml").unlink()
+    agents.command(clinic.folder, "init", "--fixed", "--classes", "c0,c1")
+    clinic.edit("site.toml", "\ngives", "\n# gives")
+    assert "seems to give probabilities" in agents.command(clinic.folder, "check", ok=False)
+    assert "seems to give probabilities" in clinic.once(ok=False)
+    clinic.edit("site.toml", "# gives", "gives")
+    clinic.once()
+    assert np.nanmax(clinic.version(0).probabilities) < 0.5
+
+
+def test_a_damaged_record_does_not_make_a_stale_model_new(ageing: Clinic) -> None:
+    ageing.once()
+    ageing.pass_generations(5)
+    (ageing.folder / "clinic.json.agent/record.json").write_text("")
+    assert "is stale" in ageing.once(ok=False)
+
+
+def test_a_worse_backbone_does_not_replace_the_triage_model(clinic: Clinic) -> None:
+    rng, folder = np.random.default_rng(3), clinic.folder
+    labels = rng.integers(2, size=(60, 1))
+    paths = [files.write_png(folder / f"own/{n}.png", (rng.random((8, 8)) + labels[n]) / 2) for n in range(60)]
+    files.write_cases(folder / "cases.csv", paths, ["c0"], labels)
+    files.write_backbone(folder / "backbone.onnx", "dense")
+    (folder / "site.toml").unlink()
+    agents.command(folder, "init", "--receive-only")
+    clinic.once()
+    good = (folder / "triage.onnx").read_bytes()
+    files.write_network(folder / "backbone.onnx", (1, 8, 8), ("Flatten", [], {}), ("MatMul", [np.zeros((64, 4))], {}))
+    for _ in range(2):
+        assert "an earlier one stays" in clinic.once()
+        assert (folder / "triage.onnx").read_bytes() == good
+    (folder / "triage.onnx").unlink()
+    clinic.once()
+    assert (folder / "triage.onnx").read_bytes() != good

@@ -14,6 +14,7 @@ from .._disk import make_folder
 from .._errors import LogitxError
 from . import settings as settings_file
 from .member import Member
+from .models import files_of
 from .problems import ProblemError, explain
 from .record import Record
 from .room import Room
@@ -148,7 +149,7 @@ def _rest_s(member: Member) -> float:
 def _inputs(member: Member) -> object:
     """A change to the model or the cases ends the rest. The training command's own work does not count."""
     settings = member.context.settings
-    files = [] if settings.command else [settings.model.file, *settings.model.further_files]
+    files = [] if settings.command else files_of(settings.model)
     return _stamps([*files, *([settings.learner.cases] if settings.learner else [])])
 
 

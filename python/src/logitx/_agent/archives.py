@@ -6,15 +6,15 @@ import hashlib
 import time
 import zipfile
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PurePosixPath
 
 import httpx
 
 from .._errors import ManifestError, UnreachableError
 from .._reference import INDEX, File, parse_part
-from .problems import ProblemError
-from .room import Room
+from .problems import ProblemError, size
+from .room import NoRoomError, Room
 
 _PIECE_BYTES = 256 * 1024
 """What one request asks for at first: 8 s of a slow link. Uploads get their turn between two requests."""
@@ -61,6 +61,9 @@ class Downloader:
                 between_pieces()
                 if self._fetch_piece(self.url_of(name), path):
                     return path
+        except NoRoomError:
+            path.unlink()  # it would take the room that the shards which are here need
+            raise
         except (httpx.HTTPError, httpx.InvalidURL) as error:
             self._piece_bytes = _PIECE_BYTES
             raise UnreachableError(f"cannot fetch {self.url_of(name)}: {error or type(error).__name__}") from error
@@ -79,11 +82,13 @@ class Downloader:
             in_pieces = status == httpx.codes.PARTIAL_CONTENT
             if not in_pieces:
                 start = 0  # this server sends only whole files
+            total = response.headers.get("Content-Range" if in_pieces else "Content-Length", "").rpartition("/")[2]
+            if total.isdigit():
+                self._room.take(0, f"the {size(int(total))} of {url}", leaving_bytes=int(total) - start)
             with path.open("ab" if in_pieces else "wb", buffering=0) as file:
                 for block in response.iter_bytes():
                     self._room.take(len(block), url)
                     file.write(block)
-            total = response.headers.get("Content-Range", "").rpartition("/")[2]
         received, took_s = path.stat().st_size - start, time.monotonic() - began
         self._on_speed(received, took_s)
         if took_s < _PIECE_S / 2 and received >= self._piece_bytes:
@@ -99,25 +104,31 @@ def unpack(archive: Path, shown_as: str, listing: File, root: Path, room: Room) 
     """
     try:
         with zipfile.ZipFile(archive) as zipped:
-            if zipped.getinfo(listing.name).file_size > _LARGEST_LISTING_BYTES:
-                raise ValueError(f"{listing.name} is too large")
-            content = _checked(zipped.read(listing.name), listing)
+            content = b"".join(_blocks(zipped, listing, _LARGEST_LISTING_BYTES))
             items = [] if listing.name == INDEX else parse_part(root, listing.name, content)
             lacking = [file for item in items for file in item.files if not _is_intact(file, root)]
             room.take(sum(zipped.getinfo(file.name).file_size for file in lacking), f"the items of {shown_as}")
             for file in lacking:
-                _write(root / file.name, _checked(zipped.read(file.name), file))
+                _write(root / file.name, _blocks(zipped, file, zipped.getinfo(file.name).file_size))
     except (zipfile.BadZipFile, zlib.error, KeyError, ValueError, EOFError, NotImplementedError, RuntimeError) as error:
         raise DamagedError(
             f"The archive {shown_as} is damaged, or is not of this exchange ({error}). Ask the operator for a new copy."
         ) from error
-    _write(root / listing.name, content)
+    _write(root / listing.name, [content])
 
 
-def _checked(content: bytes, file: File) -> bytes:
-    if hashlib.sha256(content).hexdigest() != file.digest:
+def _blocks(zipped: zipfile.ZipFile, file: File, most_bytes: int) -> Iterator[bytes]:
+    """Gives a file's content a block at a time, however far it would inflate. It raises at the end if that is wrong."""
+    entry = zipped.getinfo(file.name)
+    if entry.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED) or entry.file_size > most_bytes:
+        raise ValueError(f"{file.name} is too large, or is not packed as it should be")
+    digest = hashlib.sha256()
+    with zipped.open(entry) as member:
+        while block := member.read(_PIECE_BYTES):
+            digest.update(block)
+            yield block
+    if digest.hexdigest() != file.digest:
         raise ValueError(f"{file.name} is not the file that the exchange is pinned to")
-    return content
 
 
 def _is_intact(file: File, root: Path) -> bool:
@@ -128,9 +139,15 @@ def _is_intact(file: File, root: Path) -> bool:
     return True
 
 
-def _write(path: Path, content: bytes) -> None:
+def _write(path: Path, blocks: Iterable[bytes]) -> None:
+    """The file gets its name only once all its blocks have come, and so have been checked."""
     path.parent.mkdir(parents=True, exist_ok=True)
+    unchecked = path.with_name(f".{path.name}.new")
     try:
-        path.write_bytes(content)
+        with unchecked.open("wb") as file:
+            file.writelines(blocks)
+        unchecked.replace(path)
     except OSError as error:
         raise OSError(error.errno, error.strerror, str(path)) from error  # a failed write does not name its file
+    finally:
+        unchecked.unlink(missing_ok=True)

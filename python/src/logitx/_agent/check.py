@@ -11,7 +11,6 @@ import numpy as np
 
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import Reader
-from .._values import looks_like_probabilities
 from . import cases as case_table
 from . import models, trainers
 from .context import Context
@@ -21,7 +20,7 @@ from .settings import ExchangeSettings, Settings
 from .stock import too_many
 from .supply import CLINIC_SHARDS, Supply
 
-_TRIED = 8
+_TRIED = 24
 
 
 def check(top: Settings, settings: ExchangeSettings, say: Callable[[str], None]) -> bool:
@@ -108,6 +107,14 @@ class _Trial:
     def items(self) -> str | None:
         """If no shard is here yet, it fetches one."""
         context = self._context
+        archives = self._settings.archives
+        if isinstance(archives, Path) and not (archives / "index.zip").exists():
+            sentence = (
+                f"There is no index.zip in {archives}. Plug in the drive, or correct archives in {context.top.file}."
+            )
+            if not self._settings.reference.exists():
+                raise ProblemError(sentence)
+            context.warn(sentence)
         with closing(Supply(context, lambda: None)) as supply:
             try:
                 supply.open()
@@ -139,14 +146,13 @@ class _Trial:
         began = time.monotonic()
         rows = network.run(self._paths)
         each_s = (time.monotonic() - began) / len(rows)
-        for row in rows:
-            if isinstance(row, UnreadableError):
-                raise ProblemError(f"{row}.")
-        if not settings.learner and not settings.model.gives_probabilities and looks_like_probabilities(np.array(rows)):
-            context.warn(
-                f"All that {settings.model.file} gives is within 0..1. If those are probabilities, add "
-                'gives = "probabilities" under [model].'
-            )
+        unreadable = [row for row in rows if isinstance(row, UnreadableError)]
+        if 2 * len(unreadable) >= len(rows):
+            raise ProblemError(f"{unreadable[0]}. Check that the model is meant for such files.")
+        for error in unreadable:
+            context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
+        rows = [row for row in rows if not isinstance(row, UnreadableError)]
+        trainers.check_outputs(context, np.array(rows))
         shards = min(settings.shards or CLINIC_SHARDS, context.exchange.shards)
         pass_s = each_s * shards * context.exchange.items_per_shard
         if not settings.learner:

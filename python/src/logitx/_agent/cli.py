@@ -8,6 +8,7 @@ import logging
 import os
 import signal
 import sys
+import warnings
 from pathlib import Path
 
 from .._errors import LogitxError
@@ -78,6 +79,7 @@ def _limit_threads(settings: Settings) -> None:
 
 
 def _start_log() -> None:
+    warnings.filterwarnings("ignore", "logits are all in 0..1")  # the agent says that in its own words
     handler = logging.StreamHandler()
     handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(message)s", "%Y-%m-%d %H:%M:%S"))
     log = logging.getLogger("logitx")

@@ -9,6 +9,7 @@ from __future__ import annotations
 import io
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 from zipfile import BadZipFile
 
 import numpy as np
@@ -51,8 +52,9 @@ class HeldOut:
     def loss(self, head: Head) -> float:
         return mean_loss(head.logits(self.features), self.labels, single_label=self.single_label)
 
-    def auroc(self, head: Head) -> float | None:
-        return mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
+    def marks(self, head: Head) -> dict[str, Any]:
+        auroc = mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
+        return {"loss": self.loss(head), "auroc": auroc}
 
 
 def learn(

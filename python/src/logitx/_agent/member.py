@@ -192,6 +192,8 @@ class Member:
             table = self._shard_table(outputs, shard)
             if table is None:
                 continue
+            if self._model is None:
+                trainers.check_outputs(context, table.rows[table.readable])
             self._model = self._model or self._declare(site, current, validation, key)
             site.submit(self._model, shard, unreadable=table.unreadable, **current.predict(table.rows))
         context.record.seconds_per_item = outputs.seconds_per_item or 0.0

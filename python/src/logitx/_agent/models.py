@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import dataclasses
 import hashlib
+import importlib.util
 import math
+import re
 import sys
 import types
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +27,7 @@ Rows = list[Floats | UnreadableError]
 _INPUT_TYPES = {"tensor(float)": np.float32, "tensor(double)": np.float64, "tensor(float16)": np.float16}
 _MOST_CHANNELS = 16
 """An axis that is longer is taken for pixels or samples."""
+_WEIGHTS = re.compile(r"""["']([\w./-]+\.(?:npy|npz|pt|pth|ckpt|safetensors|onnx|pkl|joblib|h5|keras))["']""")
 _LIKELY_WIDTH = 2048
 _MOST_FEATURES = 4096
 """Learning needs several square matrices of this size."""
@@ -33,10 +37,23 @@ def fingerprint(*parts: object) -> str:
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
 
 
+def files_of(settings: ModelSettings) -> list[Path]:
+    """The files that the settings name, and those beside the model that are plainly part of it."""
+    file = settings.file
+    beside = [file.with_name(file.name + ending) for ending in (".data", "_data")]  # an ONNX model's external weights
+    if settings.function:
+        with suppress(OSError):  # reading it for its digest reports that
+            source = file.read_text(errors="replace")
+            imported = re.findall(r"^\s*(?:from|import)\s+(\w+)", source, re.MULTILINE)
+            beside += [file.with_name(f"{name}.py") for name in imported]
+            beside += [file.parent / name for name in _WEIGHTS.findall(source)]
+    return list(dict.fromkeys([file, *settings.further_files, *filter(Path.is_file, beside)]))
+
+
 def digest_files(settings: ModelSettings) -> str:
     """It changes only with the content of the model's files, so touching or copying them does not make a model new."""
     digest = hashlib.sha256()
-    for path in (settings.file, *settings.further_files):
+    for path in files_of(settings):
         try:
             with path.open("rb") as file:
                 while block := file.read(1 << 20):
@@ -95,6 +112,7 @@ class _Function(Network):
         file = settings.file
         if str(file.parent) not in sys.path:
             sys.path.insert(0, str(file.parent))
+        _forget_modules(files_of(settings))
         # It is compiled here because Python's cache of bytecode misses a change that is made within a second.
         module = types.ModuleType(f"logitx_model_{self.key}")
         module.__file__ = str(file)
@@ -131,6 +149,20 @@ class _Function(Network):
                 "a row for each item, and a column for each name in classes under [model]. Correct one of the two."
             )
         return list(table)
+
+
+def _forget_modules(files: list[Path]) -> None:
+    """Python would go on using a helper as it was when it was first imported, under the digest of the new one."""
+    sources = {file.resolve() for file in files if file.suffix == ".py"}
+    names = {source.name for source in sources}
+    for name, module in list(sys.modules.items()):
+        origin = Path(getattr(module, "__dict__", {}).get("__file__") or "")
+        if origin.name in names and origin.resolve() in sources:
+            del sys.modules[name]
+    for source in sources:
+        with suppress(OSError):
+            Path(importlib.util.cache_from_source(str(source))).unlink()
+    importlib.invalidate_caches()
 
 
 class _Onnx(Network):

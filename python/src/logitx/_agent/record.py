@@ -30,6 +30,10 @@ class Record:
     """When the model was last learnt, trained or dated anew, and how long that took."""
     lesson: dict[str, Any] = field(default_factory=dict)
     """About the built-in learner's latest head."""
+    kept_saw: list[str] = field(default_factory=list)
+    """Hashes of the names of the cases that the kept head was fitted to."""
+    was_damaged: bool = False
+    """True from when a damaged record was replaced until the model has been dated again."""
     pass_key: str | None = None
     pass_model: list[int] | None = None
     """What the present revision's predictions depend on, and which model of which spool it is."""
@@ -75,7 +79,7 @@ class Record:
             return cls()
         except (ValueError, TypeError) as error:
             log.warning("%s is damaged, so the agent starts afresh: %s", folder / _NAME, error)
-            return cls()
+            return cls(was_damaged=True)
 
     def save(self, folder: Path) -> None:
         """Writes nothing if nothing changed: a small box's flash wears out."""

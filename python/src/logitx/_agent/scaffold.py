@@ -72,7 +72,7 @@ def init(arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
     file = Path(arguments.file).absolute()
     folder = file.parent
     if file.exists():
-        raise ProblemError(f"{file} is already there. Change it in a text editor, or delete it to start again.")
+        raise ProblemError(f"{file} is already there. Change it in a text editor, or delete it and run this again.")
 
     def relative(path: Path) -> str:
         return _toml(Path(os.path.relpath(path.absolute(), folder)).as_posix())
@@ -89,6 +89,10 @@ def init(arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
     cases = arguments.cases
     if cases is None and wants_learner and (receives_only or any(folder.glob("*.csv"))):
         cases = _only(folder, "table of cases", "--cases", "*.csv", lambda _: True)
+    if cases is None and wants_learner and (sheets := [*folder.glob("*.xls*"), *folder.glob("*.ods")]):
+        raise ProblemError(
+            f"Open {sheets[0]} in the spreadsheet, and use Save As to save it as CSV, in the same folder."
+        )
     if cases:
         model = f'backbone = {relative(model_file)}\n\n[learn]\ncases = {relative(cases)}\nexport = "{_EXPORT}"'
         say(f"The agent will learn from {cases}, with {model_file} as the backbone, and write {_EXPORT}.")
@@ -102,7 +106,8 @@ def init(arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
         model = (
             f"{'onnx' if is_onnx else 'python'} = {relative(model_file)}\n"
             f"classes = {_toml([name.strip() for name in classes])}\n"
-            '# gives = "probabilities"      # if its outputs are not logits\n'
+            f"{'' if notes.get('ends_in_probabilities') else '# '}"
+            'gives = "probabilities"      # if its outputs are not logits\n'
             f"{'' if arguments.fixed else '# '}fixed = true                 # if it is never retrained"
         )
         say(f"The agent will upload the predictions of {model_file}, as {', '.join(classes)}.")
@@ -153,11 +158,12 @@ def _notes_in(model: Path) -> dict[str, Any]:
     """An ONNX file may state its `classes` and `preprocess` in its metadata, as JSON."""
     onnx = need("onnx", "onnx", f"Reading {model}")
     try:
-        properties = onnx.load(model, load_external_data=False).metadata_props
+        loaded = onnx.load(model, load_external_data=False)
+        last = [node.op_type for node in loaded.graph.node if loaded.graph.output[0].name in node.output]
     except Exception as error:
         raise ProblemError(f"{model} is not an ONNX model that can be read ({error}). Copy it again.") from error
-    notes = {}
-    for entry in properties:
+    notes = {"ends_in_probabilities": last in (["Sigmoid"], ["Softmax"])}
+    for entry in loaded.metadata_props:
         with suppress(ValueError):
             notes[entry.key] = json.loads(entry.value)
     return notes

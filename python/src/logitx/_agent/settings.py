@@ -47,7 +47,8 @@ class ModelSettings:
     further_files: tuple[Path, ...] = ()
     classes: tuple[str, ...] = ()
     """It is empty for a backbone."""
-    gives_probabilities: bool = False
+    gives_probabilities: bool | None = None
+    """It is None if the settings do not say, and the outputs are then taken for logits."""
     positives: Mapping[str, float] | None = None
     fixed: bool = False
 
@@ -168,13 +169,14 @@ def _model(table: _Table) -> ModelSettings:
     classes = table.texts("classes")
     if not classes:
         raise table.mistake("classes", 'must name the outputs of the model in order, as in ["nodule", "effusion"]')
+    gives = table.choice("gives", "logits", "probabilities")
     return ModelSettings(
         file=table.folder / name,
         function=function,
         output=table.text("output"),
         further_files=further,
         classes=classes,
-        gives_probabilities=table.choice("gives", "logits", "probabilities") == "probabilities",
+        gives_probabilities=gives == "probabilities" if "gives" in table.content else None,
         positives=table.get("positives", dict, "a count for each class, as in { nodule = 40, effusion = 12 }"),
         fixed=bool(table.flag("fixed")),
     )

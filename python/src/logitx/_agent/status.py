@@ -31,6 +31,7 @@ def gather(settings: ExchangeSettings) -> dict[str, Any]:
         record.problems = [explain(error, settings.credentials)]
     if settings.state.exists() and shutil.disk_usage(settings.state).free < _FULL_BYTES:
         record.problems.append(f"The disk of {settings.state} is full, so this may be out of date. Free some space.")
+    record.kept_saw = []  # it is long, and tells a reader nothing
     return {**names, "running": _is_running(settings), **dataclasses.asdict(record), "warnings": record.all_warnings()}
 
 
@@ -45,7 +46,7 @@ def describe(settings: ExchangeSettings, facts: dict[str, Any], *, just_ran: boo
     if facts["running"]:
         lines.append(f"The agent is running, and is {facts['doing'] or 'resting until its next turn'}.")
     elif not just_ran:
-        lines.append("The agent is not running. To start it: sudo systemctl start logitx-site, or logitx-site run")
+        lines.append("The agent is not running. Start it with `logitx-site run`, or as the guide says in step 6.")
     sections = {
         "Wrong": facts["problems"],
         "Waiting": _waiting(facts),
@@ -95,8 +96,9 @@ def _done(settings: ExchangeSettings, facts: dict[str, Any]) -> list[str]:
     if not settings.upload:
         sentences.append("This site only receives. It uploads nothing.")
     elif facts["last_receipt"]:
+        which = "last uploaded" if facts["problems"] else "present"
         sentences.append(
-            f"The present model has a receipt for {facts['receipts']} of {shards}. "
+            f"The {which} model has a receipt for {facts['receipts']} of {shards}. "
             f"The latest receipt is {facts['last_receipt']}."
         )
         sentences += filter(None, [facts["model_age"]])

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -19,7 +20,8 @@ import numpy as np
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._reference import Reference
-from .._values import Floats, positives_codes
+from .._site import Site
+from .._values import Floats, looks_like_probabilities, positives_codes
 from . import cases as case_table
 from . import export, learner
 from .context import Context
@@ -30,6 +32,7 @@ from .problems import ProblemError, count
 from .settings import LearnerSettings, ModelSettings, Settings
 
 _DATES_KEPT = 100
+_NAME_DIGITS = 12
 
 ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
@@ -56,7 +59,7 @@ class Current:
         """Models with one key make the same uploads."""
         network = self.outputs.network
         weights = self.head and self.head.weights.tobytes()
-        kind = network.settings.gives_probabilities, network.settings.fixed
+        kind = bool(network.settings.gives_probabilities), network.settings.fixed
         return fingerprint(network.key, weights, self.generation, self.classes, self.positives, kind)
 
 
@@ -68,10 +71,27 @@ def check_classes(top: Settings, model: ModelSettings, exchange: Exchange) -> No
         raise ProblemError(f"{top.file}: under [model], {error}. Correct the name.") from error
 
 
+def check_outputs(context: Context, rows: Floats) -> None:
+    """Probabilities that were uploaded as logits would say "about 60%" of every item."""
+    model = context.settings.model
+    if not model.classes or model.gives_probabilities is not None or not looks_like_probabilities(rows.astype(float)):
+        return
+    sentence = (
+        f"All that {model.file} gives is within 0..1, so it seems to give probabilities. If so, add the line "
+        f'gives = "probabilities" under [model] in {context.top.file}. If not, add gives = "logits".'
+    )
+    if not model.function:
+        raise ProblemError(sentence)
+    context.warn(sentence)  # a function is defined to return logits
+
+
 def date_files(context: Context) -> int:
     """A model's files have the generation in which the agent first saw them, or of the labels that trained them."""
     record = context.record
     digest = digest_files(context.settings.model)
+    if record.was_damaged and isinstance(context.client, Site) and (last := context.client.last_model()):
+        record.dates[digest] = last.generation  # these files may be the ones that it was made with
+    record.was_damaged = False
     if digest not in record.dates:
         record.dates[digest] = record.training_from or context.generation
         record.dates = dict(list(record.dates.items())[-_DATES_KEPT:])
@@ -159,6 +179,7 @@ def learnt_model(
     inputs = fingerprint(key, cases)
     has_changed = not heads or record.lesson.get("inputs") != inputs
     is_stale = record.lesson.get("generation", 0) < context.generation - context.bound
+    has_changed = has_changed or ("triage" not in heads and not settings.export.exists())
     if has_changed or (context.online and (renew or is_stale or context.is_due())):
         heads = _learn(context, settings, cases, shards, shard_table, heads.get("kept"), heads.get("triage"))
         learner.save_heads(context.settings.state / "heads.npz", key, **heads)
@@ -212,10 +233,18 @@ def _learn(
     held_out = np.array([case.held_out for case in cases])
     lesson, judge = learner.learn(own.rows[own.readable], case_table.labels_of(cases), held_out, consensus, x)
 
-    is_kept = kept is None or triage is None or judge.loss(lesson.shared) <= judge.loss(kept)
-    if kept is None or triage is None or is_kept:
+    # The kept head can be judged again only if it fits this backbone, and never saw a case that is now held out.
+    names = [fingerprint(case.path.name)[:_NAME_DIGITS] for case in cases]
+    is_comparable = kept is not None and set(record.kept_saw).isdisjoint(compress(names, held_out))
+    marks = record.lesson.get("kept") if settings.export.exists() else None
+    if kept is not None and is_comparable:
+        marks = judge.marks(kept)
+    is_kept = marks is None or judge.loss(lesson.shared) <= marks["loss"]
+    if is_kept:
         kept, triage = lesson.shared, lesson.triage
         export.write(settings.export, outputs.network, triage, x)
+        marks = judge.marks(kept)
+        record.kept_saw = list(compress(names, ~held_out))
     record.trained_at = began
     record.training_s = time.time() - began
     record.lesson = {
@@ -226,8 +255,8 @@ def _learn(
         "reference_items": int(labelled.any(axis=1).sum()) * x.items_per_shard,
         "consensus_worth": lesson.worth,
         "is_kept": is_kept,
-        "alone": {"loss": judge.loss(lesson.alone), "auroc": judge.auroc(lesson.alone)},
-        "kept": {"loss": judge.loss(kept), "auroc": judge.auroc(kept)},
-        "unknown_classes": [name for name, bias in zip(x.classes, triage.weights[-1], strict=True) if np.isnan(bias)],
+        "alone": judge.marks(lesson.alone),
+        "kept": marks,
+        "unknown_classes": list(compress(x.classes, np.isnan((triage or lesson.triage).weights[-1]))),
     }
-    return {"shared": lesson.shared, "kept": kept, "triage": triage}
+    return {"shared": lesson.shared, **({"kept": kept, "triage": triage} if kept and triage else {})}
