@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -42,8 +43,9 @@ type Copies struct {
 	clock   func() uint64
 	log     *slog.Logger
 
-	turn atomic.Uint32 // spreads fetches over the peers
-	lag  lag
+	turn     atomic.Uint32 // spreads fetches over the peers
+	lag      lag
+	deferral deferral
 
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching   *semaphore.Weighted
@@ -61,12 +63,14 @@ type Copies struct {
 type address struct{ name, peer string }
 
 // New serves peers and starts the repair. clock is the ledger's, in milliseconds, as applied here.
-// log may be nil.
-func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, table *health.Table, clock func() uint64, log *slog.Logger) *Copies {
+// deferralLimit may be 0 for the default, and log may be nil.
+func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, table *health.Table, clock func() uint64,
+	deferralLimit time.Duration, log *slog.Logger,
+) *Copies {
 	c := &Copies{
 		self: self, store: store, network: network, cluster: cluster, health: table, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
-		repairPace: newRepairPace(),
+		repairPace: newRepairPace(), deferral: deferral{limit: cmp.Or(deferralLimit, defaultDeferralLimit)},
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	store.SetWitness(cluster.Witness)
@@ -76,6 +80,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	network.Handle(inquiryService, c.serveInquiry)
 	c.background.Go(c.watch)
 	c.background.Go(c.repair)
+	c.background.Go(func() { pace.Every(c.ctx, health.RoundEvery, c.reviewDeferral) })
 	return c
 }
 

@@ -36,6 +36,7 @@ const (
 func (c *Copies) repair() {
 	var warned, suspected time.Time
 	for pause := repairEvery; pace.Sleep(c.ctx, pause); {
+		c.repairDeferred()
 		age := repairEvery
 		if _, sound := c.cluster.Replica(); sound {
 			age = inFlightFor
@@ -50,7 +51,7 @@ func (c *Copies) repair() {
 			continue
 		}
 		missing := c.store.Missing(age)
-		fetched, err := c.repairAll(missing)
+		fetched, err := c.repairAll(missing, c.health.Busy)
 		if err != nil {
 			c.suspect(missing)
 		}
@@ -86,7 +87,8 @@ func (c *Copies) suspect(tried []payload.Item) {
 }
 
 // repairAll works through items in order, and returns the first reason for which any was not repaired.
-func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
+// It slows down while busy is true.
+func (c *Copies) repairAll(items []payload.Item, busy func() bool) (fetched int64, err error) {
 	var count atomic.Int64
 	var workers errgroup.Group
 	for batch := range slices.Chunk(items, repairBatchItems) {
@@ -96,7 +98,7 @@ func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
 		c.repairPace.begin()
 		workers.Go(func() error {
 			defer c.repairPace.end()
-			return c.repairBatch(batch, &count)
+			return c.repairBatch(batch, busy, &count)
 		})
 	}
 	err = workers.Wait()
@@ -104,7 +106,7 @@ func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
 }
 
 // repairBatch waits for its writes, which leaves most of the store's backlog to new uploads.
-func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error {
+func (c *Copies) repairBatch(items []payload.Item, busy func() bool, fetched *atomic.Int64) error {
 	var wanted []int
 	for i := range items {
 		if c.store.IsMissing(items[i].Digest) { // still
@@ -142,7 +144,7 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 		writes.Wait()
 		piece.Done()
 		_, counted := c.cluster.Replica()
-		c.repairPace.note(c.health.Busy(), counted)
+		c.repairPace.note(busy(), counted)
 	}
 	if len(rest) > 0 {
 		return err

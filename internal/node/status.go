@@ -47,7 +47,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		FreeBytes:       p.FreeBytes,
 		ShortBytes:      p.ShortBytes,
 		DiskFull:        p.LatelyFull,
-		MissingPayloads: p.Missing,
+		MissingPayloads: p.Missing + p.Deferred,
 		OverduePayloads: n.overduePayloads(p.Missing),
 		LostPayloads:    n.lostReceipts(),
 		RepairLagS:      lag.Seconds(),
@@ -66,6 +66,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		own.MarkerTrouble = l.MarkerMissing.Error()
 	}
 	n.describeDamage(&own, p)
+	n.describeDeferred(&own)
 	return own
 }
 
@@ -88,6 +89,18 @@ func (n *Node) overduePayloads(missing int) int {
 	}
 	// What was missing before the node began to answer was not sent to it, or has gone from its disk.
 	return n.Payloads.CountOverdue(min(inFlightFor, time.Since(c.began)))
+}
+
+// describeDeferred calls a payload deferred only if this process was answering well before it went missing. Then it is known
+// to be on a majority of other disks. An earlier process may have been counted for it, and the copy have gone since.
+func (n *Node) describeDeferred(own *wire.NodeStatus) {
+	count, longest := n.Payloads.Deferred()
+	c := n.contact.Load()
+	if c.ctx.Err() != nil || longest+inFlightFor > time.Since(c.began) {
+		own.OverduePayloads += count
+	} else {
+		own.DeferredPayloads = count
+	}
 }
 
 // Status asks every node how it is. It needs no majority, so its exchanges may be out of date.

@@ -43,6 +43,7 @@ type launch struct {
 	MarkerPlace                       string
 	ScrubEvery                        time.Duration
 	Lists                             ListThresholds
+	Deferral                          server.Deferral
 	DiskBytesPerS                     float64
 }
 
@@ -91,6 +92,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	env.MarkerPlace = l.MarkerPlace
 	env.ScrubEvery = l.ScrubEvery
 	env.Lists = l.Lists
+	env.Deferral = l.Deferral
 	if l.Record {
 		data := disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
 		if l.MarkerPlace == wire.MarkerOnDevice {
