@@ -31,15 +31,20 @@ func (l *Ledger) DiskCounters() *integrity.Counters { return &l.store.Counters }
 // scrubLog checks the log's files now and then, and has the log written again if one of them is bad.
 func (l *Ledger) scrubLog() {
 	every := l.cfg.ScrubEvery
-	for pause := integrity.FirstScrubAfter(every); pace.Sleep(l.ctx, pause); {
-		result := l.store.Scrub(l.ctx, integrity.LastingAfter(every))
-		if result.Rewrite {
-			l.step((*replica.Replica).RewriteLog)
-		}
-		pause = every
-		if result.Rewrite || result.Failed {
-			pause = integrity.LastingAfter(every)
-		}
+	// The log is short and is mended as a whole, so it counts as one file. The start has just read it.
+	scrub := integrity.Scrub[string]{
+		Every: every, RetryAfter: integrity.LastingAfter(every),
+		Files: func() []string { return []string{l.cfg.Dir} },
+		Check: func(string, time.Time) bool {
+			result := l.store.Scrub(l.ctx, integrity.LastingAfter(every))
+			if result.Rewrite {
+				l.step((*replica.Replica).RewriteLog)
+			}
+			return !result.Rewrite && !result.Failed
+		},
+	}
+	if pace.Sleep(l.ctx, integrity.FirstScrubAfter(every)) {
+		scrub.Run(l.ctx)
 	}
 }
 

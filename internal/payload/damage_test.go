@@ -118,15 +118,6 @@ func TestTheScrubFindsWhatNobodyReads(t *testing.T) {
 	requireHas(t, openStill(t, disk), true, items...)
 }
 
-func TestTheScrubSavesAFileRemovedUnderIt(t *testing.T) {
-	items := newItems(3, 100)
-	disk, segment, _ := sealedDisk(t, items)
-	s := openStill(t, disk)
-	must(t, disk.Remove(segment))
-	s.scrub()
-	requireHas(t, openStill(t, crash(disk, 0, 0)), true, items...)
-}
-
 func FuzzScanRecords(f *testing.F) {
 	item := newItem(5)
 	recordOf := func(item Item, stamp uint64) []byte {

@@ -58,7 +58,9 @@ func (s *Store) newSegment() (*segment, error) {
 		return nil, fmt.Errorf("creating %s: %w", path, err)
 	}
 	g := s.segments.add(mark, reader, old.bytes)
-	g.writer, g.inheritedBytes, g.scrubAt = writer, old.bytes, time.Now().Add(integrity.FirstScrubAfter(s.options.ScrubEvery))
+	g.writer = writer
+	g.inheritedBytes = old.bytes
+	g.createdAt = time.Now()
 	return g, nil
 }
 

@@ -42,7 +42,7 @@ func (s *Store) reclaim() {
 	spent := func(g *segment) bool {
 		mostlyDead := g.oldest < cutoff && (2*g.heldBytes.Load() <= g.recordBytes || full && g.hasUnheld() || g.hasDiscards())
 		// The scrub checks only sealed segments.
-		scrubOverdue := time.Since(g.scrubAt) > s.options.ScrubEvery
+		scrubOverdue := time.Since(g.createdAt) > s.options.ScrubEvery
 		return mostlyDead || scrubOverdue || g.damaged.Load() || g.readFailed.Load()
 	}
 	for _, g := range s.segments.takeIdle(spent) {

@@ -12,22 +12,17 @@ import (
 
 // The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound. It starts with
 // what was on the disk at Open. It reads the disk itself: the page cache would hide damage for as long as it lasts.
-const (
-	scrubInterval = time.Second
-	// retryScrubAfter is the wait for a segment that could not be checked.
-	retryScrubAfter = time.Minute
-)
 
-// scrub checks the segments that are due.
-func (s *Store) scrub() {
-	for _, g := range s.segments.all() {
-		if !g.sealed.Load() || s.ctx.Err() != nil || time.Now().Before(g.scrubAt) {
-			continue
-		}
-		g.scrubAt = time.Now().Add(s.options.ScrubEvery)
-		if !s.scrubSegment(g) {
-			g.scrubAt = time.Now().Add(min(retryScrubAfter, s.options.ScrubEvery))
-		}
+// retryScrubAfter is the wait for a segment that could not be checked.
+const retryScrubAfter = time.Minute
+
+func (s *Store) newScrub() *integrity.Scrub[*segment] {
+	return &integrity.Scrub[*segment]{
+		Every: s.options.ScrubEvery, RetryAfter: retryScrubAfter,
+		Files: func() []*segment {
+			return slices.DeleteFunc(s.segments.all(), func(g *segment) bool { return !g.sealed.Load() })
+		},
+		Check: func(g *segment, _ time.Time) bool { return s.scrubSegment(g) },
 	}
 }
 
@@ -36,7 +31,7 @@ func (s *Store) scrub() {
 func (s *Store) scrubSegment(g *segment) bool {
 	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind), &s.Counters)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s.saveRemoved(g, err)
+		return true // it has been reclaimed, or else package diskwatch is about to stop the node
 	}
 	if err != nil {
 		s.options.Log.Warn("a file of payloads cannot be checked just now", "error", err)
@@ -100,16 +95,4 @@ func (s *Store) scrubIndex(g *segment) []record {
 	}
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
 	return records
-}
-
-// saveRemoved copies the payloads of a segment whose file has been removed, and says whether all are safe.
-// They can still be read until the process ends.
-func (s *Store) saveRemoved(g *segment, why error) bool {
-	s.reclaiming.Lock()
-	defer s.reclaiming.Unlock()
-	if s.segments.get(g.id) == nil {
-		return true // it was reclaimed
-	}
-	s.options.Log.Warn("a file of payloads has been removed; writing them again", "error", why)
-	return s.compact(g)
 }

@@ -47,8 +47,8 @@ type segment struct {
 	uncached    bool
 	sweptAt     time.Time
 	sweptCutoff uint64
-	sparseSince uint64 // the cutoff at which it became worth compacting, or 0
-	scrubAt     time.Time
+	sparseSince uint64    // the cutoff at which it became worth compacting, or 0
+	createdAt   time.Time // zero if it was on the disk at Open
 }
 
 // count adds an entry to the segment's totals, or takes it away.

@@ -111,7 +111,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s.background.Go(func() { pace.Every(s.ctx, spaceInterval, s.measureSpace) })
 	s.background.Go(func() { pace.Every(s.ctx, reclaimInterval, s.reclaim) })
-	s.background.Go(func() { pace.Every(s.ctx, scrubInterval, s.scrub) })
+	s.background.Go(func() { s.newScrub().Run(s.ctx) })
 	s.background.Go(func() { pace.Every(s.ctx, retryInterval, s.retryFaulty) })
 	return s, nil
 }

@@ -44,6 +44,9 @@ func (s *Store) settle() {
 	}
 }
 
+// scrub checks every sealed segment once.
+func (s *Store) scrub() { s.newScrub().CheckDue(s.ctx) }
+
 // quiesce waits for the sealing that follows a commit's answer.
 func (s *Store) quiesce() {
 	for range maxCommits {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	iofs "io/fs"
@@ -13,14 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/lanternway/logitx/internal/integrity"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 // The scrub finds damage in rows that nobody reads, which is most of the archive. Without it, the damage would be
 // found only when another node has lost its disk and needs a snapshot.
 
-// maxScrubPause is how long the scrub waits when no file is due, and between two tries at a file that it cannot read.
-const maxScrubPause = time.Second
+// retryScrubAfter is the wait between two tries at a file that cannot be read.
+const retryScrubAfter = time.Second
 
 // StartScrub has the files of the current database, and of each that replaces it, checked on the disk at this
 // interval. What it finds is reported by Damage.
@@ -41,68 +41,30 @@ type scrub struct {
 	store *Store
 	db    *database
 	every time.Duration
-	// files has those that the database consists of, by path.
-	files map[string]*scrubbedFile
-}
-
-type scrubbedFile struct {
-	dueAt time.Time
-	// failingSince is when the present run of failed checks began. It is zero if the last check could read the file.
-	failingSince time.Time
 }
 
 func (sc *scrub) run() {
 	defer sc.store.Counters.Failing.Store(false) // from then on, Damage says what is wrong
-	for sc.db.damaged() == nil && sc.db.closing.Err() == nil {
-		path := sc.next()
-		sc.store.Counters.Failing.Store(sc.anyFailing())
-		if path == "" {
-			pace.Sleep(sc.db.closing, min(sc.every, maxScrubPause))
-			continue
-		}
-		sc.judge(path, sc.check(path))
+	ctx, stop := context.WithCancel(sc.db.closing)
+	defer stop()
+	scheduler := integrity.Scrub[string]{
+		Every: sc.every, RetryAfter: retryScrubAfter, Failing: &sc.store.Counters.Failing,
+		Files: func() []string {
+			if sc.db.damaged() != nil {
+				stop()
+				return nil
+			}
+			return sc.files()
+		},
+		Suspects: func() []string { return slices.Collect(maps.Keys(sc.db.reads.takeFailed())) },
+		Check:    func(path string, failingSince time.Time) bool { return sc.judge(path, sc.check(path), failingSince) },
 	}
+	scheduler.Run(ctx)
 }
 
-func (sc *scrub) anyFailing() bool {
-	for _, f := range sc.files {
-		if !f.failingSince.IsZero() {
-			return true
-		}
-	}
-	return false
-}
-
-// next returns the file that is most overdue, or none. A file in which a read has failed goes first.
-func (sc *scrub) next() string {
-	sc.listFiles()
-	for path := range sc.db.reads.takeFailed() {
-		if f := sc.files[path]; f != nil && f.failingSince.IsZero() {
-			f.dueAt = time.Time{}
-		}
-	}
-	due := slices.Collect(maps.Keys(sc.files))
-	due = slices.DeleteFunc(due, func(path string) bool { return time.Now().Before(sc.files[path].dueAt) })
-	if len(due) == 0 {
-		return ""
-	}
-	for _, path := range due {
-		if !sc.files[path].failingSince.IsZero() {
-			return path
-		}
-	}
-	return slices.MinFunc(due, func(a, b string) int { return sc.files[a].dueAt.Compare(sc.files[b].dueAt) })
-}
-
-// listFiles brings files up to date. Those that the scrub begins with are due at once. Later ones wait a while, since
-// most tables are soon compacted away.
-func (sc *scrub) listFiles() {
-	dueAt := time.Now()
-	if sc.files != nil {
-		dueAt = dueAt.Add(integrity.FirstScrubAfter(sc.every))
-	}
+// files gives the paths of those that the database consists of.
+func (sc *scrub) files() (paths []string) {
 	fs := sc.store.fs
-	var paths []string
 	levels, _ := sc.db.SSTables() // it can fail only when asked for properties
 	for _, table := range slices.Concat(levels...) {
 		paths = append(paths, fs.PathJoin(sc.db.dir, table.BackingSSTNum.String()+tableSuffix))
@@ -111,14 +73,7 @@ func (sc *scrub) listFiles() {
 	if manifest, err := manifestPath(fs, sc.db.dir); err == nil {
 		paths = append(paths, manifest)
 	}
-	files := make(map[string]*scrubbedFile, len(paths))
-	for _, path := range paths {
-		files[path] = sc.files[path]
-		if files[path] == nil {
-			files[path] = &scrubbedFile{dueAt: dueAt}
-		}
-	}
-	sc.files = files
+	return paths
 }
 
 // check reads a whole file from the disk, and verifies its checksums.
@@ -151,35 +106,29 @@ type keptOpen struct{ *integrity.DiskReader }
 
 func (keptOpen) Close() error { return nil }
 
-// judge acts on the outcome of a check.
-func (sc *scrub) judge(path string, err error) {
-	sc.listFiles()
-	f := sc.files[path]
-	if f == nil || sc.db.closing.Err() != nil {
-		return // the database no longer needs the file
-	}
+// judge acts on the outcome of a check. It is false if the file is to be tried again.
+func (sc *scrub) judge(path string, err error, failingSince time.Time) (done bool) {
 	gone := errors.Is(err, iofs.ErrNotExist)
 	switch {
-	case err == nil:
-		*f = scrubbedFile{dueAt: time.Now().Add(sc.every)}
+	case err == nil, sc.db.closing.Err() != nil, !slices.Contains(sc.files(), path):
 	case errors.Is(err, ErrDamaged):
 		sc.store.condemn(sc.db, err)
 	case gone, !errors.Is(err, integrity.ErrUnreadable) && pebble.IsCorruptionError(err):
 		sc.store.condemn(sc.db, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err))
 	default:
-		sc.noteFailure(path, f, err)
+		sc.noteFailure(path, err, failingSince)
+		return false
 	}
+	return true
 }
 
-// noteFailure has a file that could not be read tried again. If it never reads, the database needs replacing as much
-// as a damaged one: it cannot give a snapshot.
-func (sc *scrub) noteFailure(path string, f *scrubbedFile, err error) {
+// noteFailure is for a file that could not be read. If it never reads, the database needs replacing as much as a damaged
+// one: it cannot give a snapshot.
+func (sc *scrub) noteFailure(path string, err error, failingSince time.Time) {
 	sc.store.Counters.ReadErrors.Add(1)
-	f.dueAt = time.Now().Add(min(sc.every, maxScrubPause))
-	if f.failingSince.IsZero() {
-		f.failingSince = time.Now()
+	if failingSince.IsZero() {
 		sc.store.log.Warn("a file of the saved state cannot be read; it will be tried again", "file", path, "error", err)
-	} else if integrity.BlamesDisk(err) && time.Since(f.failingSince) >= integrity.LastingAfter(sc.every) {
+	} else if integrity.BlamesDisk(err) && time.Since(failingSince) >= integrity.LastingAfter(sc.every) {
 		sc.store.condemn(sc.db, fmt.Errorf("%s keeps failing: %w", path, err))
 	}
 }
