@@ -137,7 +137,7 @@ func (c *Copies) reviewDeferral() {
 		return
 	}
 	_, longest := c.store.Deferred()
-	c.health.AllowDeferring(longest < d.limit)
+	c.health.AllowDeferring(c.store.MayDefer() && longest < d.limit)
 	if c.health.Defers() {
 		d.askedAt = time.Now()
 	}

@@ -120,6 +120,7 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.shareActivity(ctx) })
 	wg.Go(func() { n.recordTurnedAway(ctx) })
 	wg.Go(func() { n.inspect(ctx) })
+	wg.Go(func() { n.allowDeferring(ctx) })
 	wg.Wait()
 }
 

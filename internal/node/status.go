@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -41,17 +42,18 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		RollbackMarker: n.MarkerPlace,
 		RebootNeeds:    l.RebootNeeds,
 
-		PayloadBytes:    p.Bytes,
-		StateBytes:      stateSize.Bytes,
-		ArchiveBytes:    stateSize.ArchiveBytes,
-		FreeBytes:       p.FreeBytes,
-		ShortBytes:      p.ShortBytes,
-		DiskFull:        p.LatelyFull,
-		MissingPayloads: p.Missing + p.Deferred,
-		OverduePayloads: n.overduePayloads(p.Missing),
-		LostPayloads:    n.lostReceipts(),
-		RepairLagS:      lag.Seconds(),
-		MaxRepairLagS:   maxLag.Seconds(),
+		PayloadBytes:     p.Bytes,
+		StateBytes:       stateSize.Bytes,
+		ArchiveBytes:     stateSize.ArchiveBytes,
+		FreeBytes:        p.FreeBytes,
+		ShortBytes:       p.ShortBytes,
+		DiskFull:         p.LatelyFull,
+		MissingPayloads:  p.Missing + p.Deferred,
+		OverduePayloads:  n.overduePayloads(p.Missing),
+		DeferredPayloads: p.Deferred,
+		LostPayloads:     n.lostReceipts(),
+		RepairLagS:       lag.Seconds(),
+		MaxRepairLagS:    maxLag.Seconds(),
 	}
 	slow, slowLinks := n.Health.Troubles()
 	own.Slow = string(slow)
@@ -66,7 +68,6 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		own.MarkerTrouble = l.MarkerMissing.Error()
 	}
 	n.describeDamage(&own, p)
-	n.describeDeferred(&own)
 	return own
 }
 
@@ -91,15 +92,16 @@ func (n *Node) overduePayloads(missing int) int {
 	return n.Payloads.CountOverdue(min(inFlightFor, time.Since(c.began)))
 }
 
-// describeDeferred calls a payload deferred only if this process was answering well before it went missing. Then it is known
-// to be on a majority of other disks. An earlier process may have been counted for it, and the copy have gone since.
-func (n *Node) describeDeferred(own *wire.NodeStatus) {
-	count, longest := n.Payloads.Deferred()
-	c := n.contact.Load()
-	if c.ctx.Err() != nil || longest+inFlightFor > time.Since(c.began) {
-		own.OverduePayloads += count
-	} else {
-		own.DeferredPayloads = count
+// allowDeferring finds the entry from which on a payload that is absent here was never counted on this node's disk, so that
+// status may take a deferred one to be on a majority of the others. It first gives the records that were on their way when
+// the process began the time to arrive.
+func (n *Node) allowDeferring(ctx context.Context) {
+	const recordsArriveWithin = time.Second
+	for pace.Sleep(ctx, recordsArriveWithin) {
+		if _, err := n.Barrier(); err == nil {
+			n.Payloads.AllowDeferringFrom(n.Ledger.Status().Applied + 1)
+			return
+		}
 	}
 }
 

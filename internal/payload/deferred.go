@@ -18,6 +18,8 @@ import (
 type deferrals struct {
 	// which is nil while nothing new is deferred.
 	which atomic.Pointer[func(group uint32) bool]
+	// from is the first entry whose payloads may be deferred, or 0 if none may be yet.
+	from  atomic.Uint64
 	count atomic.Int64
 
 	// mu is taken before the lock of a part.
@@ -30,6 +32,13 @@ type deferral struct {
 	gap
 }
 
+// AllowDeferringFrom is given the first ledger entry that no earlier process on this disk can have been counted for.
+// If a payload of an entry before it is absent, this node's copy may have gone, and fewer than a majority be left.
+func (s *Store) AllowDeferringFrom(index uint64) { s.deferred.from.Store(index) }
+
+// MayDefer says whether AllowDeferringFrom has been called.
+func (s *Store) MayDefer() bool { return s.deferred.from.Load() != 0 }
+
 // Defer has the payloads of some groups deferred from now on, if they are absent when a ledger entry comes to need them.
 // With nil, no more are.
 func (s *Store) Defer(which func(group uint32) bool) {
@@ -40,10 +49,11 @@ func (s *Store) Defer(which func(group uint32) bool) {
 	}
 }
 
-// defers is false of index 0, which stands for an unknown entry: this node may once have been counted for that payload.
+// defers is false of index 0, which stands for an unknown entry.
 func (d *deferrals) defers(group uint32, index uint64) bool {
 	which := d.which.Load()
-	return which != nil && index != 0 && (*which)(group)
+	from := d.from.Load()
+	return which != nil && from != 0 && index >= from && (*which)(group)
 }
 
 // end needs the lock of the entry's part.

@@ -17,6 +17,7 @@ func TestADeferredPayloadKeepsTheStoreFromBeingWhole(t *testing.T) {
 	s := openStill(t, vfs.NewMem())
 	recount(s, 0)
 	items := newItems(3, 10)
+	s.AllowDeferringFrom(10)
 	s.Defer(everyGroup)
 	for i, item := range items {
 		s.Hold(item.Digest, item.Group, uint64(10+i))
@@ -43,13 +44,19 @@ func TestADeferredPayloadKeepsTheStoreFromBeingWhole(t *testing.T) {
 }
 
 // The node may have been counted for such a payload before its copy went.
-func TestWhatARecountFindsMissingIsNeverDeferred(t *testing.T) {
+func TestWhatAnEarlierProcessMayHaveStoredIsNeverDeferred(t *testing.T) {
 	s := openStill(t, vfs.NewMem())
 	s.Defer(everyGroup)
-	item := newItem(10)
-	s.Recount(0, func(hold func(wire.Digest, uint32, uint64)) { hold(item.Digest, item.Group, 0) })
-	if stats := s.Stats(); stats.Deferred != 0 || stats.Missing != 1 {
+	s.Hold(numbered(1), 0, 20)
+	s.AllowDeferringFrom(10)
+	s.Hold(numbered(2), 0, 9)
+	if stats := s.Stats(); stats.Deferred != 0 || stats.Missing != 2 {
 		t.Fatalf("%+v", stats)
+	}
+	s.Hold(numbered(3), 0, 10)
+	s.Recount(0, func(hold func(wire.Digest, uint32, uint64)) { hold(numbered(3), 0, 0) })
+	if stats := s.Stats(); stats.Deferred != 0 || stats.Missing != 1 {
+		t.Fatalf("after a recount: %+v", stats)
 	}
 }
 
@@ -62,6 +69,7 @@ func TestDeferringNeverMakesAStoreWholeSooner(t *testing.T) {
 		do(deferring)
 	}
 	both(func(f *Fileless) { recount(f.Store, 0) })
+	deferring.AllowDeferringFrom(1)
 	var held []int
 	for index := uint64(1); index < 20_000; index++ {
 		// A payload is seldom used again much later.
