@@ -50,7 +50,7 @@ type Sample struct {
 	// Elapsed is the time since the last round. What exceeds RoundEvery was spent waiting for a processor.
 	Elapsed time.Duration
 	Disk    time.Duration
-	// UnsyncedBytes is the size of the payloads that wait for the disk.
+	// UnsyncedBytes is the size of the new uploads that wait for the disk.
 	UnsyncedBytes int64
 	// Links has an entry for every other member.
 	Links []Link

@@ -7,11 +7,16 @@ import (
 )
 
 const (
-	// defaultSaturatedAfter is longer than a disk with capacity to spare takes to store a batch, and shorter than the
+	// defaultSaturatedAfter is longer than a disk with capacity to spare takes to store a batch on average, and shorter than the
 	// queue that admission keeps at one without.
-	defaultSaturatedAfter = 80 * time.Millisecond
-	// enoughForSaturation is the evidence that tells a queue from one slow sync.
+	defaultSaturatedAfter = 50 * time.Millisecond
+	// meanRounds is about how many rounds the means cover. A saturated disk answers in bursts, so single rounds say little.
+	meanRounds = 6
+	// enoughForSaturation is how long the means must be over their limits, which tells a queue from one slow sync.
 	enoughForSaturation = 150 * time.Millisecond
+	// saturationLasts is how long the verdict outlasts its cause. Each lapse under a lasting load costs receipts some waiting,
+	// but after a passing one the copies must still be written within five seconds.
+	saturationLasts = 2 * time.Second
 	// leastSaturatedBytesPerS tells a disk that has too much to do from one that is slow to answer however little it is
 	// given. Unless so much is waiting that it would take the whole wait at this rate, writing less would not help.
 	leastSaturatedBytesPerS = 25e6
@@ -24,9 +29,12 @@ type saturation struct {
 	allowed atomic.Bool
 	// wantsCopiesUntil is nil until WantCopies.
 	wantsCopiesUntil atomic.Pointer[time.Time]
-	// evidence and saturated belong to the rounds.
-	evidence  time.Duration
-	saturated bool
+
+	// The rest belongs to the rounds. The means are of this node's wait, of the least that a majority achieves, and of what waits here.
+	meanWait, meanOfMajority time.Duration
+	meanBytes                int64
+	// overFor is for how long the means have been over their limits, and verdictLeft how much longer the node is saturated.
+	overFor, verdictLeft time.Duration
 }
 
 // AllowDeferring says whether this node may defer copies if it is saturated.
@@ -74,7 +82,7 @@ func (t *Table) Prospect(name string) (_ Standing, defers bool) {
 
 // judgeSaturation completes a round's verdict.
 //
-// Deferring ends the queue that was its reason, so the verdict lapses after mostEvidence. The node is then sent every
+// Deferring ends the queue that was its reason, so the verdict lapses after saturationLasts. The node is then sent every
 // copy again, and a queue that returns renews the verdict. So it defers only for as long as the load is beyond its disk.
 func (t *Table) judgeSaturation(v *verdict, sample Sample, now time.Time) {
 	s := &t.saturation
@@ -86,17 +94,24 @@ func (t *Table) judgeSaturation(v *verdict, sample Sample, now time.Time) {
 		v.copiesWanted = v.copiesWanted || l.Answers && l.theirs.WantsCopies
 	}
 
+	ofMajority := sample.ofMajority(v.own.Store, func(l Link) time.Duration { return l.theirs.Store })
+	s.meanWait += (min(v.own.Store, lateAfter) - s.meanWait) / meanRounds
+	s.meanOfMajority += (min(ofMajority, lateAfter) - s.meanOfMajority) / meanRounds
+	s.meanBytes += (sample.UnsyncedBytes - s.meanBytes) / meanRounds
+
 	after := t.saturatedAfter()
-	queues := v.own.Store > after && sample.UnsyncedBytes >= int64(after.Seconds()*leastSaturatedBytesPerS)
+	queues := v.own.Store > 0 && s.meanWait > after && s.meanBytes >= int64(after.Seconds()*leastSaturatedBytesPerS)
 	// No receipt waits for one busy disk while a majority has quick ones, unless some of those are being left out.
-	receiptsWait := v.anyDefers || sample.ofMajority(v.own.Store, func(l Link) time.Duration { return l.theirs.Store }) > after
-	s.evidence = weigh(s.evidence, queues && receiptsWait, sample.Elapsed)
-	if s.evidence == 0 {
-		s.saturated = false
-	} else if !s.saturated && s.evidence >= enoughForSaturation {
-		s.saturated = true
-		s.evidence = mostEvidence
+	receiptsWait := v.anyDefers || s.meanOfMajority > after
+	s.verdictLeft = max(s.verdictLeft-sample.Elapsed, 0)
+	if queues && receiptsWait {
+		s.overFor += min(sample.Elapsed, RoundEvery)
+	} else {
+		s.overFor = 0
 	}
-	v.own.Defers = s.saturated && s.allowed.Load() && !v.copiesWanted
+	if s.overFor >= enoughForSaturation {
+		s.verdictLeft = saturationLasts
+	}
+	v.own.Defers = s.verdictLeft > 0 && s.allowed.Load() && !v.copiesWanted
 	v.anyDefers = v.anyDefers || v.own.Defers
 }

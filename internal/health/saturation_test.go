@@ -61,12 +61,12 @@ func TestOnlyANodeWhoseQueueHoldsUpReceiptsDefers(t *testing.T) {
 	}
 }
 
-func TestDeferringOutlastsTheQueueByASecondUnlessItIsForbidden(t *testing.T) {
+func TestDeferringOutlastsTheQueueByTwoSecondsUnlessItIsForbidden(t *testing.T) {
 	table := allowedTable()
 	saturated, relieved := disks{allQueued, much, row{}}, disks{}
 	saturated.defersAfter(table, 10)
-	if !relieved.defersAfter(table, 15) || relieved.defersAfter(table, 5) {
-		t.Error("the verdict does not last for a second")
+	if !relieved.defersAfter(table, 35) || relieved.defersAfter(table, 5) {
+		t.Error("the verdict does not last for two seconds")
 	}
 	table.AllowDeferring(false)
 	if saturated.defersAfter(table, 10) {

@@ -51,7 +51,7 @@ type Config struct {
 	InSync func() bool
 	// DiskWait is for how long the oldest unfinished write or sync has been outstanding. It must not wait for the disk.
 	DiskWait func() time.Duration
-	// UnsyncedBytes is the size of the payloads that wait for the disk. If it is nil, the node is never saturated.
+	// UnsyncedBytes is the size of the new uploads that wait for the disk. If it is nil, the node is never saturated.
 	UnsyncedBytes func() int64
 	// SaturatedAfter, unless it is 0, is how long a write of payloads must take for the disk to be saturated.
 	SaturatedAfter time.Duration

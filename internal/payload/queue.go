@@ -23,8 +23,10 @@ const (
 type call struct {
 	done      func(error)
 	roomBytes int64 // of queue.room
-	chunks    atomic.Int32
-	failure   atomic.Pointer[error]
+	// uploadBytes is its share of queue.uploadBytes.
+	uploadBytes int64
+	chunks      atomic.Int32
+	failure     atomic.Pointer[error]
 }
 
 // chunk is records of one lane, laid out for one write.
@@ -41,8 +43,9 @@ var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chu
 
 // queue holds the writes that no commit has taken yet.
 type queue struct {
-	room *semaphore.Weighted
-	wake chan struct{} // there is more in it
+	room        *semaphore.Weighted
+	wake        chan struct{} // there is more in it
+	uploadBytes atomic.Int64
 
 	mu     sync.Mutex
 	chunks []*chunk
@@ -57,6 +60,9 @@ func (q *queue) init(segmentBytes int64) {
 	q.unsynced = map[wire.Digest]unsynced{}
 	q.room, q.wake = semaphore.NewWeighted(backlogBytes), make(chan struct{}, 1)
 }
+
+// UnsyncedBytes is the size of the new uploads that wait for the disk. Repair and compaction are left out, since they can wait.
+func (s *Store) UnsyncedBytes() int64 { return s.queue.uploadBytes.Load() }
 
 // Put returns once the items are synced. They stay at least until a cutoff passes stamp.
 func (s *Store) Put(items []Item, stamp uint64) error {
@@ -160,6 +166,10 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 		return ErrDiskFull
 	}
 	s.space.promisedBytes.Add(int64(size))
+	if why == forUpload || why == forPushedUpload {
+		this.uploadBytes = int64(size)
+		q.uploadBytes.Add(this.uploadBytes)
+	}
 	q.lanes.review(time.Now())
 	for i := range records {
 		r := &records[i]
@@ -247,6 +257,7 @@ func (s *Store) finish(taken []*chunk, err error) {
 				continue
 			}
 			s.queue.room.Release(call.roomBytes)
+			s.queue.uploadBytes.Add(-call.uploadBytes)
 			if failure := call.failure.Load(); failure != nil {
 				call.done(*failure)
 			} else {

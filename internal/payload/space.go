@@ -47,9 +47,6 @@ func (sp *space) admits(bytes int64, why purpose) bool {
 // full allows for writes having a size: the last of the space is never used.
 func (sp *space) full() bool { return !sp.admits(chunkBytes, forUpload) }
 
-// UnsyncedBytes is the size of the writes that have been accepted and are not yet durable.
-func (s *Store) UnsyncedBytes() int64 { return s.space.promisedBytes.Load() }
-
 // HasRoomForRepair says whether AppendRepair is likely to succeed. It may be when the disk is too full for uploads.
 func (s *Store) HasRoomForRepair() bool { return s.space.admits(chunkBytes, forRepair) }
 
