@@ -44,6 +44,7 @@ type launch struct {
 	ScrubEvery                        time.Duration
 	Lists                             ListThresholds
 	Deferral                          server.Deferral
+	DiskBytes                         int64
 	DiskBytesPerS                     float64
 }
 
@@ -100,8 +101,11 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 		}
 		env.FS = data
 	}
-	if l.Trouble || l.DiskBytesPerS > 0 {
-		troubled := disk.Troubled{FS: env.FS, Root: cfg.DataDir, Trouble: &s.trouble[self]}
+	if l.Trouble || l.DiskBytesPerS > 0 || l.DiskBytes > 0 {
+		troubled := disk.Troubled{FS: env.FS, Root: cfg.DataDir, Trouble: &s.trouble[self], TotalBytes: l.DiskBytes}
+		if l.DiskBytes > 0 && troubled.Trouble.Filled.CompareAndSwap(0, 1) { // the node's first start
+			troubled.Trouble.FreeBytes.Store(l.DiskBytes)
+		}
 		if l.DiskBytesPerS > 0 {
 			troubled.Speed = &disk.Speed{BytesPerS: l.DiskBytesPerS}
 		}

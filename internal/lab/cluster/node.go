@@ -88,7 +88,7 @@ func (n *node) start() error {
 		Lists:        c.options.Lists,
 		Deferral:     c.options.Deferral,
 		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
-		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS,
+		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS, DiskBytes: c.options.DiskBytes,
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -41,6 +42,8 @@ type Troubled struct {
 	SkipSyncsIn string
 	// Speed is nil for no limit.
 	Speed *Speed
+	// TotalBytes, if not 0, is the size that the disk has while it is Filled.
+	TotalBytes int64
 }
 
 func (t Troubled) Unwrap() vfs.FS { return t.FS }
@@ -86,6 +89,7 @@ func (t Troubled) Remove(name string) error {
 func (t Troubled) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := t.FS.GetDiskUsage(path)
 	if t.covers(path) && t.Trouble.Filled.Load() > 0 {
+		usage.TotalBytes = cmp.Or(uint64(t.TotalBytes), usage.TotalBytes)
 		usage.AvailBytes = min(usage.AvailBytes, uint64(max(0, t.Trouble.FreeBytes.Load())))
 		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	}

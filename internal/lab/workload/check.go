@@ -26,6 +26,7 @@ func (w *Workload) Check() error {
 	p.need(w.Cluster.Nodes >= 1, "cluster: nodes must be at least 1")
 	p.need(slices.Contains([]int{0, 3, 5}, w.Cluster.Zones) && w.Cluster.Zones <= w.Cluster.Nodes, "cluster: zones must be 3 or 5, and at most nodes")
 	p.link("cluster", w.Cluster.Link)
+	p.need(w.Cluster.DiskMB >= 0, "cluster: disk_mb must not be negative")
 	p.need(w.Cluster.DiskMBPerS >= 0, "cluster: disk_mb_s must not be negative")
 	p.need(x.Shards >= 1 && x.ItemsPerShard >= 1 && x.Classes >= 1, "exchange: shards, items_per_shard and classes must be at least 1")
 	p.need(x.Generation >= 0 && x.Horizon >= 0 && x.StalenessBound >= 0 && x.Prefill >= 0,

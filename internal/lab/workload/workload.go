@@ -36,6 +36,8 @@ type Cluster struct {
 	Link  Link `toml:"link"`
 	// DiskMBPerS, if not 0, is how fast each node's disk writes, in 1,000,000 bytes a second.
 	DiskMBPerS float64 `toml:"disk_mb_s"`
+	// DiskMB, if not 0, is the size of each node's disk, in 1,000,000 bytes.
+	DiskMB float64 `toml:"disk_mb"`
 }
 
 // Link is a network path. The zero value has no limit, delay or loss.
