@@ -1457,6 +1457,7 @@ components:
         disk_full: {type: boolean, description: "It has no room for uploads, or has refused one in the last 5 s."}
         short_bytes: {allOf: [$ref: "#/components/schemas/Count"], description: How much must be freed before it stores uploads again.}
         unreadable_files: {type: array, items: {type: string}, description: The first few of the files that hold its unreadable payloads.}
+        braking: {type: boolean, description: "It slows uploads down, so that they take no more space than compaction frees."}
         missing_payloads: {$ref: "#/components/schemas/Count"}
         deferred_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: "Those of the missing payloads that a majority has synced, and that the node put off while its disk was saturated."}
         overdue_payloads: {allOf: [$ref: "#/components/schemas/Count"], description: Those of the missing that are not merely on their way to it.}

@@ -113,8 +113,9 @@ func New(n *node.Node, log *slog.Logger) *API {
 	const roomBytesPerCore = 4 << 20
 	maxRoomBytes := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * roomBytesPerCore
 	a.gate = admit.New(admit.Limits{
-		MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes, Congested: n.Health.Congested,
-		Streams: 40_000, SiteStreams: 16, Waiting: 8192,
+		MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes,
+		Congested: func() bool { return n.Health.Congested() || n.Payloads.BrakesHard() },
+		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
 	})
 	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
 	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})

@@ -129,7 +129,8 @@ func (c *Copies) reviewDeferral() {
 	_, isMember := m.Named(c.self)
 	// A change of the members waits for nodes to be whole, and a node that is not in sync waits for that itself.
 	mustBeWhole := !inSync || !isMember || !isSettled(m) || c.health.CopiesWanted()
-	if mustBeWhole || !c.store.HasRoomForRepair() {
+	// On a disk that is short of space, what is deferred might never find room.
+	if mustBeWhole || c.store.IsTight() {
 		c.health.AllowDeferring(false)
 		d.active.Store(false)
 		c.store.Defer(nil)

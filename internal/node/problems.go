@@ -51,6 +51,9 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.DiskFull {
 		add(gradeAnswers, "%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20)
 	}
+	if n.Braking && !n.DiskFull {
+		add(gradeComplete, "%s is short of space (%d MB free), and slows uploads down while it compacts its files. Enlarge its disk.", n.Name, n.FreeBytes>>20)
+	}
 	if n.ShortBytes > n.PayloadBytes {
 		add(gradeAnswers, "Waiting will not help %s, which would lack room even without any uploads. Enlarge its disk, or free %d MB of what else is on it.",
 			n.Name, n.ShortBytes>>20+1)

@@ -48,6 +48,7 @@ func (n *Node) OwnStatus() wire.NodeStatus {
 		FreeBytes:        p.FreeBytes,
 		ShortBytes:       p.ShortBytes,
 		DiskFull:         p.LatelyFull,
+		Braking:          n.Payloads.BrakesHard(),
 		MissingPayloads:  p.Missing + p.Deferred,
 		OverduePayloads:  n.overduePayloads(p.Missing),
 		DeferredPayloads: p.Deferred,

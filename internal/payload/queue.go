@@ -258,11 +258,7 @@ func (s *Store) finish(taken []*chunk, err error) {
 			}
 			s.queue.room.Release(call.roomBytes)
 			s.queue.uploadBytes.Add(-call.uploadBytes)
-			if failure := call.failure.Load(); failure != nil {
-				call.done(*failure)
-			} else {
-				call.done(nil)
-			}
+			s.answer(call)
 		}
 		if cap(c.data) == chunkBytes {
 			clear(c.calls)

@@ -18,7 +18,7 @@ const (
 	patienceMs = 30_000
 	// A spare that has not been needed for spareLife is removed.
 	spareLife = 5 * time.Second
-	// While uploads are being refused, a segment is compacted for as little as this share of it. Withdrawing one of
+	// While uploads are being refused or braked, a segment is compacted for as little as this share of it. Withdrawing one of
 	// a dozen sites then makes room, at the price of copying 15 bytes for each that it frees.
 	leastGainWhenFull = 1.0 / 16
 	// On a disk with room, a segment is compacted at once if this share of it has been discarded.
@@ -32,7 +32,8 @@ func (s *Store) reclaim() {
 	s.reclaiming.Lock()
 	defer s.reclaiming.Unlock()
 	tight := s.space.tight()
-	full := tight && s.space.latelyFull()
+	refusing := tight && s.space.latelyFull()
+	full := refusing || s.BrakesHard()
 	keepSpares := s.fillsSegments() && !tight
 	for _, sp := range s.segments.takeUnwantedSpares(tight) {
 		s.remove(sp.mark, spareKind)
@@ -55,6 +56,7 @@ func (s *Store) reclaim() {
 	for _, g := range all {
 		totalBytes += g.fileBytes.Load()
 	}
+	s.noteDeadSpace(all)
 	s.uncache(all, cutoff)
 	crowded := totalBytes > s.space.freeBytes.Load()
 	for _, g := range all {
@@ -62,7 +64,7 @@ func (s *Store) reclaim() {
 			continue
 		}
 		// While a recount keeps everything, a sweep would only put off the next.
-		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight, full) {
+		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight, full, refusing) {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {
@@ -130,14 +132,15 @@ func (g *segment) hasDiscards() bool {
 	return float64(g.discardedBytes.Load()) >= leastGainOfDiscards*float64(g.recordBytes)
 }
 
-func (g *segment) worthSweeping(cutoff uint64, tight, full bool) bool {
+func (g *segment) worthSweeping(cutoff uint64, tight, full, refusing bool) bool {
 	placed := g.placedBytes.Load()
 	unheld := placed - g.heldBytes.Load()
 	if cutoff <= g.oldest || unheld <= 0 || time.Since(g.sweptAt) < sweepGap {
 		return false
 	}
 	if 8*unheld < placed {
-		return full && g.hasUnheld()
+		// Under a brake every segment keeps losing payloads, and sweeping them all each second would leave no time to compact.
+		return full && g.hasUnheld() && (refusing || float64(unheld) >= leastDeadToBrake*float64(placed))
 	}
 	return tight || g.lane == briefLane || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
 }
@@ -202,7 +205,11 @@ func (s *Store) compact(g *segment) bool {
 	s.sweep(g)
 	var items []Item
 	var stamps []uint64
-	buffer := make([]byte, 0, chunkBytes)
+	flushBytes := chunkBytes
+	if s.space.tight() { // uploads would otherwise take the disk from the work that they are about to wait for
+		flushBytes = 4 * chunkBytes
+	}
+	buffer := make([]byte, 0, flushBytes)
 	flush := func() error {
 		if len(items) == 0 {
 			return nil
@@ -217,7 +224,7 @@ func (s *Store) compact(g *segment) bool {
 		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
 			continue
 		}
-		if len(buffer)+r.bytes() > chunkBytes && flush() != nil {
+		if len(buffer)+r.bytes() > flushBytes && flush() != nil {
 			return false
 		}
 		buffer = slices.Grow(buffer, r.bytes())

@@ -25,6 +25,7 @@ type space struct {
 	floors        [purposes]atomic.Int64
 	promisedBytes atomic.Int64 // admitted and not yet written
 	refused       atomic.Bool  // by the file system, since the last measurement
+	canFree       atomic.Bool  // enough of the files is dead for a brake to help
 	lastRefusal   atomic.Pointer[time.Time]
 	wasFull       bool
 }
@@ -46,6 +47,9 @@ func (sp *space) admits(bytes int64, why purpose) bool {
 
 // full allows for writes having a size: the last of the space is never used.
 func (sp *space) full() bool { return !sp.admits(chunkBytes, forUpload) }
+
+// IsTight says whether uploads are being refused or braked for lack of space, or soon may be.
+func (s *Store) IsTight() bool { return s.space.tight() }
 
 // HasRoomForRepair says whether AppendRepair is likely to succeed. It may be when the disk is too full for uploads.
 func (s *Store) HasRoomForRepair() bool { return s.space.admits(chunkBytes, forRepair) }

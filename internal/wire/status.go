@@ -100,6 +100,8 @@ type NodeStatus struct {
 	// DiskFull is true while the node refuses to store uploads, and for 5 s after it has refused one.
 	DiskFull        bool `json:"disk_full"`
 	MissingPayloads int  `json:"missing_payloads"`
+	// Braking is true while the node slows uploads down, so that they take no more space than compaction frees.
+	Braking bool `json:"braking,omitempty"`
 	// OverduePayloads are those of the missing payloads that are not merely on their way to the node.
 	OverduePayloads int `json:"overdue_payloads"`
 	// DeferredPayloads are those of the missing payloads that a majority has synced, and that the node put off while its disk was saturated.
