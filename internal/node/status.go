@@ -93,14 +93,11 @@ func (n *Node) overduePayloads(missing int) int {
 	return n.Payloads.CountOverdue(min(inFlightFor, time.Since(c.began)))
 }
 
-// allowDeferring finds the entry from which on a payload that is absent here was never counted on this node's disk, so that
-// status may take a deferred one to be on a majority of the others. It first gives the records that were on their way when
-// the process began the time to arrive.
+// allowDeferring tells the store a clock that is no earlier than the stamp of any save from before this process began.
 func (n *Node) allowDeferring(ctx context.Context) {
-	const recordsArriveWithin = time.Second
-	for pace.Sleep(ctx, recordsArriveWithin) {
+	for pace.Sleep(ctx, watchEvery) {
 		if _, err := n.Barrier(); err == nil {
-			n.Payloads.AllowDeferringFrom(n.Ledger.Status().Applied + 1)
+			n.Payloads.AllowDeferringAfter(n.Machine.Clock().Ms)
 			return
 		}
 	}

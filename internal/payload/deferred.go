@@ -18,9 +18,10 @@ import (
 type deferrals struct {
 	// which is nil while nothing new is deferred.
 	which atomic.Pointer[func(group uint32) bool]
-	// from is the first entry whose payloads may be deferred, or 0 if none may be yet.
-	from  atomic.Uint64
-	count atomic.Int64
+	// startMs is nil until AllowDeferringAfter. stampMs is that of the last NoteStamp.
+	startMs atomic.Pointer[uint64]
+	stampMs atomic.Uint64
+	count   atomic.Int64
 
 	// mu is taken before the lock of a part.
 	mu   sync.Mutex
@@ -32,12 +33,16 @@ type deferral struct {
 	gap
 }
 
-// AllowDeferringFrom is given the first ledger entry that no earlier process on this disk can have been counted for.
-// If a payload of an entry before it is absent, this node's copy may have gone, and fewer than a majority be left.
-func (s *Store) AllowDeferringFrom(index uint64) { s.deferred.from.Store(index) }
+// AllowDeferringAfter is given the ledger's clock at some moment of this process. A save with a later stamp began after that
+// moment, so no earlier process on this disk was counted for it. If its payload is absent here, a majority of other disks
+// has synced it. Of any other payload this node's copy may have gone, leaving fewer, so that is never deferred.
+func (s *Store) AllowDeferringAfter(clockMs uint64) { s.deferred.startMs.Store(&clockMs) }
 
-// MayDefer says whether AllowDeferringFrom has been called.
-func (s *Store) MayDefer() bool { return s.deferred.from.Load() != 0 }
+// MayDefer says whether AllowDeferringAfter has been called.
+func (s *Store) MayDefer() bool { return s.deferred.startMs.Load() != nil }
+
+// NoteStamp gives the earliest stamp of the records for which Hold is about to be called.
+func (s *Store) NoteStamp(stampMs uint64) { s.deferred.stampMs.Store(stampMs) }
 
 // Defer has the payloads of some groups deferred from now on, if they are absent when a ledger entry comes to need them.
 // With nil, no more are.
@@ -52,8 +57,8 @@ func (s *Store) Defer(which func(group uint32) bool) {
 // defers is false of index 0, which stands for an unknown entry.
 func (d *deferrals) defers(group uint32, index uint64) bool {
 	which := d.which.Load()
-	from := d.from.Load()
-	return which != nil && from != 0 && index >= from && (*which)(group)
+	startMs := d.startMs.Load()
+	return which != nil && startMs != nil && d.stampMs.Load() > *startMs && index != 0 && (*which)(group)
 }
 
 // end needs the lock of the entry's part.

@@ -17,7 +17,8 @@ func TestADeferredPayloadKeepsTheStoreFromBeingWhole(t *testing.T) {
 	s := openStill(t, vfs.NewMem())
 	recount(s, 0)
 	items := newItems(3, 10)
-	s.AllowDeferringFrom(10)
+	s.AllowDeferringAfter(0)
+	s.NoteStamp(1)
 	s.Defer(everyGroup)
 	for i, item := range items {
 		s.Hold(item.Digest, item.Group, uint64(10+i))
@@ -47,13 +48,18 @@ func TestADeferredPayloadKeepsTheStoreFromBeingWhole(t *testing.T) {
 func TestWhatAnEarlierProcessMayHaveStoredIsNeverDeferred(t *testing.T) {
 	s := openStill(t, vfs.NewMem())
 	s.Defer(everyGroup)
-	s.Hold(numbered(1), 0, 20)
-	s.AllowDeferringFrom(10)
+	s.NoteStamp(500)
+	s.Hold(numbered(1), 0, 8)
+	s.AllowDeferringAfter(500)
 	s.Hold(numbered(2), 0, 9)
 	if stats := s.Stats(); stats.Deferred != 0 || stats.Missing != 2 {
 		t.Fatalf("%+v", stats)
 	}
+	s.NoteStamp(501)
 	s.Hold(numbered(3), 0, 10)
+	if s.CountDeferred() != 1 {
+		t.Fatal("a payload that was saved after the start is not deferred")
+	}
 	s.Recount(0, func(hold func(wire.Digest, uint32, uint64)) { hold(numbered(3), 0, 0) })
 	if stats := s.Stats(); stats.Deferred != 0 || stats.Missing != 1 {
 		t.Fatalf("after a recount: %+v", stats)
@@ -69,7 +75,8 @@ func TestDeferringNeverMakesAStoreWholeSooner(t *testing.T) {
 		do(deferring)
 	}
 	both(func(f *Fileless) { recount(f.Store, 0) })
-	deferring.AllowDeferringFrom(1)
+	deferring.AllowDeferringAfter(0)
+	deferring.NoteStamp(1)
 	var held []int
 	for index := uint64(1); index < 20_000; index++ {
 		// A payload is seldom used again much later.
