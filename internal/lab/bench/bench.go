@@ -99,6 +99,8 @@ type run struct {
 	usage        cluster.Usage
 	generatorCPU time.Duration
 	repairLagS   float64
+	// prefillLagS is the longest lag that each node had before the timed part, by name.
+	prefillLagS map[string]float64
 	violations   []check.Violation
 	notes        []string
 }
@@ -120,18 +122,35 @@ func (r *run) prepare(ctx context.Context) error {
 	for deadline := time.Now().Add(settleTime); r.lookAtRepairs(ctx) > 0 && time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
 	}
+	r.forgetPrefillLag(ctx)
 	slog.Info("ready", "uploads_prefilled", r.w.Exchange.Prefill*r.w.Exchange.Shards, "took", time.Since(began).Round(time.Millisecond))
 	return r.load.Meet(ctx, "ready")
 }
 
-// lookAtRepairs keeps the longest repair lag that any node reports, and returns how many payloads they miss now.
-func (r *run) lookAtRepairs(ctx context.Context) (missing int) {
+// forgetPrefillLag leaves out the copies that nodes deferred during the prefill, which goes as fast as the disks allow.
+func (r *run) forgetPrefillLag(ctx context.Context) {
+	r.repairLagS = 0
+	r.prefillLagS = map[string]float64{}
+	for _, node := range r.nodeStatuses(ctx) {
+		r.prefillLagS[node.Name] = node.MaxRepairLagS
+	}
+}
+
+func (r *run) nodeStatuses(ctx context.Context) []wire.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	status, _ := r.admin.Status(ctx) // a node keeps its longest lag, so a later look will do
-	for _, node := range status.Nodes {
+	return status.Nodes
+}
+
+// lookAtRepairs keeps the longest repair lag that any node reports, and returns how many payloads they miss now.
+func (r *run) lookAtRepairs(ctx context.Context) (missing int) {
+	for _, node := range r.nodeStatuses(ctx) {
 		missing += node.MissingPayloads
-		r.repairLagS = max(r.repairLagS, node.MaxRepairLagS, node.RepairLagS)
+		r.repairLagS = max(r.repairLagS, node.RepairLagS)
+		if node.MaxRepairLagS != r.prefillLagS[node.Name] {
+			r.repairLagS = max(r.repairLagS, node.MaxRepairLagS)
+		}
 	}
 	return missing
 }
