@@ -80,6 +80,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	network.Handle(inquiryService, c.serveInquiry)
 	c.background.Go(c.watch)
 	c.background.Go(c.repair)
+	c.background.Go(func() { pace.Every(c.ctx, repairEvery, c.repairDeferred) })
 	c.background.Go(func() { pace.Every(c.ctx, health.RoundEvery, c.reviewDeferral) })
 	return c
 }

@@ -25,7 +25,7 @@ const (
 	// leftOutFor is how long a save waits for the holders that it chose before it also tries the others.
 	// It is longer than a saturated disk takes, since trying sooner would add load just when there is too much.
 	leftOutFor = 500 * time.Millisecond
-	// deferredPerPass keeps the payloads that are urgently missing from waiting long behind the deferred ones.
+	// deferredPerPass is a fraction of a second of fetching, so that the fetching stops soon when the node is saturated again.
 	deferredPerPass = 2 * repairWorkers * repairBatchItems
 )
 
@@ -129,8 +129,7 @@ func (c *Copies) reviewDeferral() {
 	_, isMember := m.Named(c.self)
 	// A change of the members waits for nodes to be whole, and a node that is not in sync waits for that itself.
 	mustBeWhole := !inSync || !isMember || !isSettled(m) || c.health.CopiesWanted()
-	// On a disk that is short of space, what is deferred might never find room.
-	if mustBeWhole || c.store.IsTight() {
+	if mustBeWhole || !c.store.HasRoomForRepair() {
 		c.health.AllowDeferring(false)
 		d.active.Store(false)
 		c.store.Defer(nil)
@@ -138,7 +137,7 @@ func (c *Copies) reviewDeferral() {
 		return
 	}
 	_, longest := c.store.Deferred()
-	c.health.AllowDeferring(c.store.MayDefer() && longest < d.limit)
+	c.health.AllowDeferring(c.store.MayDefer() && !c.store.IsTight() && longest < d.limit)
 	if c.health.Defers() {
 		d.askedAt = time.Now()
 	}

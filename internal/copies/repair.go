@@ -36,7 +36,6 @@ const (
 func (c *Copies) repair() {
 	var warned, suspected time.Time
 	for pause := repairEvery; pace.Sleep(c.ctx, pause); {
-		c.repairDeferred()
 		age := repairEvery
 		if _, sound := c.cluster.Replica(); sound {
 			age = inFlightFor

@@ -21,7 +21,7 @@ const (
 func (s *Store) Brake() time.Duration {
 	sp := &s.space
 	floor := sp.floors[forUpload].Load()
-	headroom := sp.freeBytes.Load() - sp.promisedBytes.Load() - floor
+	headroom := sp.headroom(forUpload)
 	if !sp.canFree.Load() || headroom >= floor || floor == 0 {
 		return 0
 	}

@@ -18,10 +18,16 @@ import (
 type deferrals struct {
 	// which is nil while nothing new is deferred.
 	which atomic.Pointer[func(group uint32) bool]
-	// startMs is nil until AllowDeferringAfter. stampMs is that of the last NoteStamp.
-	startMs atomic.Pointer[uint64]
+	// allowed is set by AllowDeferringAfter. A save with a stamp up to doubtMs may have counted a copy here that has since gone.
+	allowed atomic.Bool
+	doubtMs atomic.Uint64
+	// stampMs is that of the last NoteStamp.
 	stampMs atomic.Uint64
-	count   atomic.Int64
+	// count is of the deferred payloads, and resumed of those that once were and are still missing.
+	count, resumed atomic.Int64
+	// meanBytes is the size of the records of recent uploads, which stands in for that of the deferred ones.
+	meanBytes                atomic.Int64
+	recentCount, recentBytes int64
 
 	// mu is taken before the lock of a part.
 	mu   sync.Mutex
@@ -36,10 +42,16 @@ type deferral struct {
 // AllowDeferringAfter is given the ledger's clock at some moment of this process. A save with a later stamp began after that
 // moment, so no earlier process on this disk was counted for it. If its payload is absent here, a majority of other disks
 // has synced it. Of any other payload this node's copy may have gone, leaving fewer, so that is never deferred.
-func (s *Store) AllowDeferringAfter(clockMs uint64) { s.deferred.startMs.Store(&clockMs) }
+func (s *Store) AllowDeferringAfter(clockMs uint64) {
+	raise(&s.deferred.doubtMs, clockMs)
+	s.deferred.allowed.Store(true)
+}
 
-// MayDefer says whether AllowDeferringAfter has been called.
-func (s *Store) MayDefer() bool { return s.deferred.startMs.Load() != nil }
+// MayDefer says whether AllowDeferringAfter has been called, and every payload that was resumed has been seen to.
+func (s *Store) MayDefer() bool {
+	d := &s.deferred
+	return d.allowed.Load() && d.resumed.Load() == 0
+}
 
 // NoteStamp gives the earliest stamp of the records for which Hold is about to be called.
 func (s *Store) NoteStamp(stampMs uint64) { s.deferred.stampMs.Store(stampMs) }
@@ -57,15 +69,49 @@ func (s *Store) Defer(which func(group uint32) bool) {
 // defers is false of index 0, which stands for an unknown entry.
 func (d *deferrals) defers(group uint32, index uint64) bool {
 	which := d.which.Load()
-	startMs := d.startMs.Load()
-	return which != nil && startMs != nil && d.stampMs.Load() > *startMs && index != 0 && (*which)(group)
+	return which != nil && d.allowed.Load() && index != 0 && (*which)(group)
 }
 
-// end needs the lock of the entry's part.
+// inDoubt needs the lock of the payload's part, under which a copy is found damaged.
+func (d *deferrals) inDoubt() bool { return d.stampMs.Load() <= d.doubtMs.Load() }
+
+// noteUploads takes the size of some new uploads into the mean. It needs the queue's lock.
+func (d *deferrals) noteUploads(count, bytes int64) {
+	const halveAt = 1 << 16
+	if d.recentCount >= halveAt {
+		d.recentCount /= 2
+		d.recentBytes /= 2
+	}
+	d.recentCount += count
+	d.recentBytes += bytes
+	d.meanBytes.Store(d.recentBytes / d.recentCount)
+}
+
+// owedBytes is about the space that must be left for what has been deferred. If uploads could take it on every node, a
+// power cut would leave no node able to become whole.
+func (d *deferrals) owedBytes() int64 {
+	return (d.count.Load() + d.resumed.Load()) * d.meanBytes.Load()
+}
+
+// resume is for a payload that becomes an ordinary missing one. It needs the lock of the entry's part.
+func (d *deferrals) resume(e *entry) {
+	if e.deferred {
+		e.deferred = false
+		e.resumed = true
+		d.resumed.Add(1)
+		d.count.Add(-1)
+	}
+}
+
+// end is for a payload that has arrived or is no longer needed. It needs the same lock.
 func (d *deferrals) end(e *entry) {
 	if e.deferred {
 		e.deferred = false
 		d.count.Add(-1)
+	}
+	if e.resumed {
+		e.resumed = false
+		d.resumed.Add(-1)
 	}
 }
 
@@ -131,7 +177,7 @@ func (s *Store) resumeFirst() (more bool) {
 	p := s.table.lock(&first.digest)
 	defer p.mu.Unlock()
 	if e := p.entries.find(&first.digest); e != nil && e.deferred {
-		d.end(e)
+		d.resume(e)
 		p.missing[first.digest] = first.gap
 	}
 	return true

@@ -166,9 +166,10 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 		return ErrDiskFull
 	}
 	s.space.promisedBytes.Add(int64(size))
-	if why == forUpload || why == forPushedUpload {
+	if why.isUpload() {
 		this.uploadBytes = int64(size)
 		q.uploadBytes.Add(this.uploadBytes)
+		s.deferred.noteUploads(int64(len(records)), this.uploadBytes)
 	}
 	q.lanes.review(time.Now())
 	for i := range records {

@@ -21,14 +21,14 @@ func (s *Store) Hold(d wire.Digest, group uint32, index uint64) {
 	defer p.mu.Unlock()
 	e, known := p.entries.obtain(&d)
 	switch {
-	case mayDefer && !known:
+	case mayDefer && !known && !s.deferred.inDoubt():
 		e.deferred = true
 		e.group = group
 		s.deferred.count.Add(1)
 		s.deferred.line = append(s.deferred.line, deferral{d, gap{index: index, since: time.Since(s.table.began), group: group}})
 	case e.deferred && index != 0: // its place in the line has an earlier index
 	case e.segment == 0 || p.faulty[d]:
-		s.deferred.end(e)
+		s.deferred.resume(e)
 		old, known := p.missing[d]
 		if !known {
 			old = gap{index: index, since: time.Since(s.table.began), group: group}
@@ -92,6 +92,7 @@ func (s *Store) Recount(keepUntil uint64, each func(hold func(d wire.Digest, gro
 	s.table.each(func(p *part) {
 		for d, e := range p.entries.all() {
 			if e.segment == 0 {
+				s.deferred.end(e)
 				p.entries.remove(&d)
 				continue
 			}

@@ -60,9 +60,11 @@ func (g *segment) count(e *entry, sign int64) {
 	g.raiseKeep(e.keep)
 }
 
-func (g *segment) raiseKeep(keep uint64) {
-	for old := g.keep.Load(); keep > old && !g.keep.CompareAndSwap(old, keep); {
-		old = g.keep.Load()
+func (g *segment) raiseKeep(keep uint64) { raise(&g.keep, keep) }
+
+func raise(value *atomic.Uint64, least uint64) {
+	for old := value.Load(); least > old && !value.CompareAndSwap(old, least); {
+		old = value.Load()
 	}
 }
 

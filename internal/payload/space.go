@@ -22,7 +22,9 @@ const (
 type space struct {
 	freeBytes atomic.Int64
 	// floors is what each purpose must leave free.
-	floors        [purposes]atomic.Int64
+	floors [purposes]atomic.Int64
+	// owedBytes gives what uploads must also leave free, for the payloads that have been deferred.
+	owedBytes     func() int64
 	promisedBytes atomic.Int64 // admitted and not yet written
 	refused       atomic.Bool  // by the file system, since the last measurement
 	canFree       atomic.Bool  // enough of the files is dead for a brake to help
@@ -42,8 +44,19 @@ const (
 )
 
 func (sp *space) admits(bytes int64, why purpose) bool {
-	return !sp.refused.Load() && sp.freeBytes.Load()-sp.promisedBytes.Load()-bytes >= sp.floors[why].Load()
+	return !sp.refused.Load() && sp.headroom(why) >= bytes
 }
+
+// headroom is how much more may be written for a purpose.
+func (sp *space) headroom(why purpose) int64 {
+	headroom := sp.freeBytes.Load() - sp.promisedBytes.Load() - sp.floors[why].Load()
+	if why.isUpload() {
+		headroom -= sp.owedBytes()
+	}
+	return headroom
+}
+
+func (why purpose) isUpload() bool { return why == forUpload || why == forPushedUpload }
 
 // full allows for writes having a size: the last of the space is never used.
 func (sp *space) full() bool { return !sp.admits(chunkBytes, forUpload) }

@@ -126,6 +126,7 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{fs: fs, dir: dir, options: options, commits: make(chan struct{}, maxCommits)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.space.owedBytes = s.deferred.owedBytes
 	s.table.init()
 	s.segments.init()
 	s.queue.init(options.SegmentBytes)

@@ -18,8 +18,8 @@ type entry struct {
 	references   uint32
 	// matchesDigest is set once this process has hashed the copy at segment and offset.
 	matchesDigest bool
-	// deferred is explained in deferred.go.
-	deferred bool
+	// deferred and resumed are explained in deferred.go.
+	deferred, resumed bool
 }
 
 func (e *entry) isAt(g *segment, offset uint32) bool { return e.segment == g.id && e.offset == offset }
@@ -139,6 +139,7 @@ func (s *Store) lose(d wire.Digest, g *segment, offset uint32) bool {
 	g.count(e, -1)
 	s.Counters.Damaged.Add(1)
 	if e.references == 0 {
+		raise(&s.deferred.doubtMs, e.stamp) // a record may yet come that counts this copy
 		p.entries.remove(&d)
 		return true
 	}
