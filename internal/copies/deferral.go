@@ -137,7 +137,7 @@ func (c *Copies) reviewDeferral() {
 		return
 	}
 	_, longest := c.store.Deferred()
-	c.health.AllowDeferring(c.store.MayDefer() && !c.store.IsTight() && longest < d.limit)
+	c.health.AllowDeferring(c.store.MayDefer() && !c.store.IsTight() && c.othersSuffice(m) && longest < d.limit)
 	if c.health.Defers() {
 		d.askedAt = time.Now()
 	}
@@ -148,6 +148,18 @@ func (c *Copies) reviewDeferral() {
 	} else {
 		c.store.Defer(nil)
 	}
+}
+
+// othersSuffice says whether the members that this node hears are a majority without it. If they are not, it has no extra
+// copies, and what it has deferred may be on a single running node.
+func (c *Copies) othersSuffice(m *ledger.Membership) bool {
+	var others []uint64
+	for i := range m.Members {
+		if member := &m.Members[i]; member.Name != c.self && c.hears(member) {
+			others = append(others, member.Replica)
+		}
+	}
+	return m.Covers(others, m.HeldBy(c.self))
 }
 
 // isSettled says whether no member is joining or leaving, and no slice is moving.

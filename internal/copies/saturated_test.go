@@ -107,6 +107,9 @@ func TestTheLossOfAMinorityOfSaturatedNodesStopsNothing(t *testing.T) {
 			}
 			l.uploadSome(1, 20)
 			l.readAll(1)
+			if test.zones == 0 { // what it has deferred may be on one other running node, so it does not leave that for later
+				l.awaitCopies(1)
+			}
 		})
 	}
 }
