@@ -22,9 +22,6 @@ import (
 const (
 	// defaultDeferralLimit bounds what a node defers: it adds nothing while it lacks a payload that it deferred so long ago.
 	defaultDeferralLimit = time.Minute
-	// leftOutFor is how long a save waits for the holders that it chose before it also tries the others.
-	// It is longer than a saturated disk takes, since trying sooner would add load just when there is too much.
-	leftOutFor = 500 * time.Millisecond
 	// deferredPerPass is a fraction of a second of fetching, so that the fetching stops soon when the node is saturated again.
 	deferredPerPass = 2 * repairWorkers * repairBatchItems
 )

@@ -142,7 +142,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 	s.leaveOut(m)
 	for i := range s.holders {
 		if s.holders[i].leftOut {
-			s.holders[i].retryAt = s.began.Add(leftOutFor)
+			s.holders[i].retryAt = s.began.Add(health.LeftOutFor)
 		} else if err := s.try(i); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// LeftOutFor is how long a save waits for the holders that it chose before it also tries those that defer.
+	// It is longer than a saturated disk takes, since trying sooner would add load just when there is too much.
+	LeftOutFor = 750 * time.Millisecond
 	// defaultSaturatedAfter is longer than a disk with capacity to spare takes to store a batch on average, and shorter than the
 	// queue that admission keeps at one without.
 	defaultSaturatedAfter = 50 * time.Millisecond
@@ -65,13 +68,16 @@ func (t *Table) saturatedAfter() time.Duration {
 func (t *Table) Prospect(name string) (_ Standing, defers bool) {
 	if name == t.cfg.Self {
 		own := t.verdict.Load().own
-		if own.Slow || own.Store > lateAfter {
+		if own.Slow || own.Store > LeftOutFor {
 			return Lagging, own.Defers
 		}
 		return Prompt, own.Defers
 	}
 	p := t.Peer(name)
 	standing := p.Standing()
+	if standing == Lagging && !p.saysSlow() && p.Pushes.Wait() <= LeftOutFor {
+		standing = Prompt // a saturated disk is often that late, and sending more copies would make it later
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.small.answers || p.theirs.OutOfSync {
