@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,12 +12,15 @@ import (
 const (
 	// On a congested link, reads and repair get one byte for every payloadsPerSpare that payloads move, in or out.
 	payloadsPerSpare = 4
+	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
+	// width may be overrated, and mostSparePerPayload bounds the harm.
+	mostSparePerPayload = 8
 	// leastSpareBytesPerS keeps them going even when no payload moves at all.
 	leastSpareBytesPerS = 64 << 10
 )
 
 // budget makes reads and repair give way to receipts. TCP shares a link by connection, and the payloads and the log
-// have one each, against one for every read under way.
+// have a few, against one for every read under way.
 //
 // There is no limit until the link is congested. It then drops to a share of what payloads get, and afterwards
 // grows ever faster, until nothing waits for it. So it probes a link that stays narrow gently, and is gone 2 s after a fault.
@@ -32,6 +36,17 @@ type budget struct {
 	payloadBytesPerS float64
 	// calmRounds have passed since the link was last congested. It belongs to adjust.
 	calmRounds int64
+
+	mu sync.Mutex
+	// readers has only those that are waiting.
+	readers map[any]*reads
+}
+
+// reads are those of one reader that are waiting.
+type reads struct {
+	count int // guarded by budget.mu
+	// line is held by the one that is in the budget's line.
+	line chan struct{}
 }
 
 // Carried notes payloads that have crossed this node's link, either way, on the way to a receipt.
@@ -40,28 +55,68 @@ func (t *Table) Carried(bytes int) { t.budget.carried.Add(int64(bytes)) }
 // Limited says whether GiveWay may wait at present.
 func (t *Table) Limited() bool { return t.budget.limit.Load() != 0 }
 
-// GiveWay waits, first come first served, until so many bytes that no receipt needs may be sent. It fails only if ctx ends.
-func (t *Table) GiveWay(ctx context.Context, bytes int) error {
-	b := &t.budget
+// GiveWay waits until so many bytes that no receipt needs may be sent to a reader. It fails only if ctx ends.
+// Readers take turns, however many reads each has open. reader is any comparable value.
+func (t *Table) GiveWay(ctx context.Context, reader any, bytes int) error {
 	if !t.Limited() {
 		return nil
 	}
-	select {
-	case b.line <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func() { <-b.line }()
-	for t.Limited() && b.debt.Load() > 0 {
-		if !pace.Sleep(ctx, RoundEvery/5) {
+	b := &t.budget
+	own := b.join(reader)
+	defer b.leave(reader, own)
+	for _, line := range []chan struct{}{own.line, b.line} {
+		select {
+		case line <- struct{}{}:
+			defer func() { <-line }()
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	b.debt.Add(int64(bytes))
-	return nil
+	b.awaitCredit(ctx)
+	if ctx.Err() == nil {
+		b.debt.Add(int64(bytes))
+	}
+	return ctx.Err()
 }
 
-func (b *budget) adjust(congested bool, elapsed time.Duration) {
+// GiveWayBriefly is GiveWay for a peer's fetch, which takes a long silence for a broken connection.
+func (t *Table) GiveWayBriefly(ctx context.Context, bytes int) {
+	ctx, cancel := context.WithTimeout(ctx, SilentAfter/3)
+	defer cancel()
+	t.budget.awaitCredit(ctx)
+	t.budget.debt.Add(int64(bytes))
+}
+
+func (b *budget) awaitCredit(ctx context.Context) {
+	for b.limit.Load() != 0 && b.debt.Load() > 0 && pace.Sleep(ctx, RoundEvery/5) {
+	}
+}
+
+func (b *budget) join(reader any) *reads {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.readers == nil {
+		b.readers = map[any]*reads{}
+	}
+	if b.readers[reader] == nil {
+		b.readers[reader] = &reads{line: make(chan struct{}, 1)}
+	}
+	b.readers[reader].count++
+	return b.readers[reader]
+}
+
+func (b *budget) leave(reader any, own *reads) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	own.count--
+	if own.count == 0 {
+		delete(b.readers, reader)
+	}
+}
+
+func (b *budget) lift() { b.limit.Store(0) }
+
+func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
 	const meanRounds, mostCalmRounds = 16, 30
 	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
 	limit := b.limit.Load()
@@ -79,7 +134,8 @@ func (b *budget) adjust(congested bool, elapsed time.Duration) {
 		if limit == 0 {
 			b.debt.Store(0)
 		}
-		limit = max(int64(b.payloadBytesPerS)/payloadsPerSpare, leastSpareBytesPerS)
+		ofIdle := min(idleBytesPerS*3/4, mostSparePerPayload*b.payloadBytesPerS)
+		limit = int64(max(b.payloadBytesPerS/payloadsPerSpare, ofIdle, leastSpareBytesPerS))
 	case unused:
 		limit = 0
 	default:
