@@ -126,11 +126,12 @@ func byFirstChoice(uploads []*Upload, choiceOf func(shard uint32) int) map[int][
 	return parts
 }
 
-// batchSize is how many of the first uploads make one batch.
+// batchSize is how many of the first uploads make one batch. It counts their content, so that those which pack into
+// almost nothing do not make a record of any length.
 func batchSize(uploads []*Upload) int {
 	count := 0
 	for bytes := 0; count < len(uploads) && bytes < maxBatchBytes; count++ {
-		bytes += len(uploads[count].stored)
+		bytes += uploads[count].contentBytes
 	}
 	return count
 }
