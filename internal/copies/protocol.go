@@ -21,7 +21,7 @@ import (
 //
 // On pushService the caller streams pushes, and is answered in any order:
 //
-//	push:   size u32, of its items | stamp u64 | for each item: size u32 | group u32 | cohort u32 | digest [32] | data
+//	push:   size u32, of its items | stamp u64 | for each item: size u32 | group u32 | digest [32] | data
 //	answer: number u64, of the push, from 1 | replica u64 | outcome u8
 //
 // A push with no items and an answer numbered 0 are heartbeats, which are neither numbered nor answered.
@@ -39,7 +39,7 @@ import (
 //	second: askAgain u8
 //	reply:  0 u8 | for each digest: lacksIt u8, or 0
 const (
-	pushService    = "payloads/push/3"
+	pushService    = "payloads/push/4"
 	fetchService   = "payloads/fetch/3"
 	pinService     = "payloads/pin/1"
 	inquiryService = "payloads/inquiry/1"
@@ -48,7 +48,7 @@ const (
 	lacksIt  = 1
 
 	pushHeaderBytes = 4 + 8
-	itemHeaderBytes = 4 + 4 + 4 + 32
+	itemHeaderBytes = 4 + 4 + 32
 	answerBytes     = 8 + 8 + 1
 	maxPushBytes    = 128 << 20
 	maxFetchDigests = 1024
@@ -105,7 +105,6 @@ func newPush(items []payload.Item, stamp uint64) (*push, error) {
 	for i := range items {
 		item := &items[i]
 		b = le.AppendUint32(le.AppendUint32(b, uint32(len(item.Data))), item.Group)
-		b = le.AppendUint32(b, uint32(item.Cohort))
 		b = append(append(b, item.Digest[:]...), item.Data...)
 	}
 	p.data, p.born = b, time.Now()
@@ -151,7 +150,7 @@ func (pr *pushReader) next() (items []payload.Item, stamp uint64, err error) {
 		}
 		end := itemHeaderBytes + int(le.Uint32(b))
 		pr.items = append(pr.items, payload.Item{
-			Group: le.Uint32(b[4:]), Cohort: payload.Cohort(le.Uint32(b[8:])), Digest: wire.Digest(b[12:itemHeaderBytes]), Data: b[itemHeaderBytes:end],
+			Group: le.Uint32(b[4:]), Digest: wire.Digest(b[8:itemHeaderBytes]), Data: b[itemHeaderBytes:end],
 		})
 		b = b[end:]
 	}

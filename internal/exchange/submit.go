@@ -62,14 +62,6 @@ func (s *State) Judge(u *Upload) Verdict {
 	return v
 }
 
-// FollowsClosely says whether an upload that Judge would accept replaces one of this second or the last.
-// It is then likely to be replaced soon in its turn.
-func (s *State) FollowsClosely(u *Upload) bool {
-	sh := &s.Exchanges[u.Exchange].shards[u.Shard]
-	i, ok := sh.find(u.Site)
-	return ok && sh.receipt(i).AcceptedAtS+1 >= s.clockS()
-}
-
 func retried(u *Upload, r *Receipt) Verdict {
 	if r.Digest != u.Digest {
 		return Verdict{Refusal: wire.Refuse(wire.Conflict, "revision %d of shard %d was accepted with other content", u.Revision, u.Shard).

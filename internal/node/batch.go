@@ -82,7 +82,6 @@ func (b *batch) try(ctx context.Context, uploads []*Upload) (open []*Upload, err
 			case beyond.Has(u.record.Shard):
 				unreachable = append(unreachable, u)
 			default:
-				u.cohort = cohortOf(s, &u.record)
 				fresh = append(fresh, u)
 			}
 		}
@@ -175,21 +174,13 @@ func aheadOfUs(v exchange.Verdict) bool {
 	return r != nil && r.Reason == wire.FutureGeneration && r.Numbers["generation"] == r.Numbers["current"]+1
 }
 
-// cohortOf guesses when an upload will end. Unless it is replaced first, that is at the tick which expires its model's generation.
-func cohortOf(s *exchange.State, u *exchange.Upload) payload.Cohort {
-	if s.FollowsClosely(u) {
-		return payload.Brief
-	}
-	return payload.Cohort(u.Generation)
-}
-
 var errVoid = errors.New("the nodes changed, or too long passed, between saving the payloads and recording them")
 
 // record syncs the payloads on a majority, and only then has the ledger judge the uploads.
 func (b *batch) record(ctx context.Context, uploads []*Upload) error {
 	items, records := make([]payload.Item, len(uploads)), make([]exchange.Upload, len(uploads))
 	for i, u := range uploads {
-		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Cohort: u.cohort, Data: u.stored}, u.record
+		items[i], records[i] = payload.Item{Digest: u.record.Digest, Group: u.record.Shard, Data: u.stored}, u.record
 	}
 	defer b.n.Health.Receipts.Begin().Done()
 	members, stampMs := b.n.Ledger.Membership(), b.n.Machine.Clock().Ms

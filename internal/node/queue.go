@@ -25,7 +25,6 @@ type Upload struct {
 	// stored is the form of the content that disks and peers get. Limits count contentBytes, so they do not depend on how well it packs.
 	stored       []byte
 	contentBytes int
-	cohort       payload.Cohort
 	account      *account // of its site, once it is in flight
 	sink         Sink
 	verdict      exchange.Verdict

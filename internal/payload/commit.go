@@ -12,29 +12,27 @@ const (
 	// error is reported to the sync that it belongs to.
 	maxCommits     = 8
 	maxCommitBytes = 16 << 20
-	// commitGap is the least time between two rounds of commits, and twice that with several lanes, unless a whole chunk is waiting.
+	// commitGap is the least time between two commits, unless a whole chunk is waiting.
 	// A sync costs processor time and half a page of padding, however little it carries.
 	commitGap = 4 * time.Millisecond
 )
 
-// dispatch starts rounds of commits, one for each lane, until the store closes.
+// dispatch starts commits until the store closes.
 func (s *Store) dispatch() {
 	q := &s.queue
 	defer func() { s.finish(q.close(), ErrClosed) }()
 	gap := time.NewTimer(0)
 	defer gap.Stop()
 	for rested := false; s.ctx.Err() == nil; {
-		if waiting, full := q.waiting(); full || len(waiting) > 0 && rested {
-			for _, l := range waiting {
-				s.commits <- struct{}{}
-				taken := q.take(l)
-				s.background.Go(func() {
-					s.commit(l, taken)
-					<-s.commits
-				})
-			}
+		if waiting := q.waiting(); waiting > 1 || waiting > 0 && rested {
+			s.commits <- struct{}{}
+			taken := q.take()
+			s.background.Go(func() {
+				s.commit(taken)
+				<-s.commits
+			})
 			rested = false
-			gap.Reset(commitGap * time.Duration(min(len(waiting), 2)))
+			gap.Reset(commitGap)
 			continue
 		}
 		select {
@@ -47,13 +45,12 @@ func (s *Store) dispatch() {
 }
 
 // commit makes chunks durable, then readable, and then says so.
-func (s *Store) commit(l lane, taken []*chunk) {
-	g, err := s.segments.popIdle(l), s.failed()
+func (s *Store) commit(taken []*chunk) {
+	g, err := s.segments.popIdle(), s.failed()
 	if g == nil && err == nil {
 		g, err = s.newSegment()
 	}
 	if err == nil {
-		g.lane = l
 		err = s.write(g, taken)
 	}
 	// After a failed write, where the file ends is unknown.

@@ -26,7 +26,6 @@ type model struct {
 	store         *Store
 	payloads      []*modelled
 	clock, cutoff uint64
-	lanes         []lane
 }
 
 func (m *model) step() {
@@ -73,7 +72,6 @@ func (m *model) put() {
 		p.promised, p.stamp, p.keep = true, max(p.stamp, stamp), max(p.keep, stamp)
 		items = append(items, p.Item)
 	}
-	m.store.fixLanes(m.lanes...)
 	must(m, m.store.Put(items, stamp))
 }
 
@@ -132,12 +130,6 @@ func TestPromisesHoldThroughRandomHistories(t *testing.T) {
 			m := &model{T: t, rand: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), clock: 100_000}
 			for range 60 {
 				m.payloads = append(m.payloads, &modelled{Item: newItem(16 + m.rand.IntN(3000))})
-			}
-			if seed >= 12 {
-				m.lanes = []lane{1, 2, briefLane}
-				for i, p := range m.payloads {
-					p.Cohort = []Cohort{0, 1, 2, 3, Brief}[i%5]
-				}
 			}
 			m.store = openStill(t, m.fs)
 			m.recount()

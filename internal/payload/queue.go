@@ -29,9 +29,8 @@ type call struct {
 	failure     atomic.Pointer[error]
 }
 
-// chunk is records of one lane, laid out for one write.
+// chunk is records that are laid out for one write.
 type chunk struct {
-	lane  lane
 	data  []byte
 	calls []*call
 	// records are those in data, with their offsets there.
@@ -49,14 +48,12 @@ type queue struct {
 
 	mu     sync.Mutex
 	chunks []*chunk
-	lanes  lanes
 	closed bool
 	// unsynced points into the chunks that are waiting or being committed.
 	unsynced map[wire.Digest]unsynced
 }
 
-func (q *queue) init(segmentBytes int64) {
-	q.lanes = lanes{segmentBytes: segmentBytes, arrived: map[lane]int64{}}
+func (q *queue) init() {
 	q.unsynced = map[wire.Digest]unsynced{}
 	q.room, q.wake = semaphore.NewWeighted(backlogBytes), make(chan struct{}, 1)
 }
@@ -171,10 +168,9 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 		q.uploadBytes.Add(this.uploadBytes)
 		s.deferred.noteUploads(int64(len(records)), this.uploadBytes)
 	}
-	q.lanes.review(time.Now())
 	for i := range records {
 		r := &records[i]
-		c := q.tail(q.lanes.of(r.item), r.bytes())
+		c := q.tail(r.bytes())
 		r.offset = uint32(len(c.data))
 		c.data = r.appendRecord(c.data)
 		c.records = append(c.records, r.record)
@@ -191,15 +187,10 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 	return nil
 }
 
-// tail returns a lane's last chunk, with space for size bytes more.
-func (q *queue) tail(l lane, size int) *chunk {
-	for _, c := range slices.Backward(q.chunks) {
-		if c.lane != l {
-			continue
-		} else if len(c.data)+size <= chunkBytes {
-			return c
-		}
-		break
+// tail returns the last chunk, with space for size bytes more.
+func (q *queue) tail(size int) *chunk {
+	if n := len(q.chunks); n > 0 && len(q.chunks[n-1].data)+size <= chunkBytes {
+		return q.chunks[n-1]
 	}
 	var c *chunk
 	if size <= chunkBytes {
@@ -207,29 +198,24 @@ func (q *queue) tail(l lane, size int) *chunk {
 	} else {
 		c = &chunk{data: make([]byte, 0, size+pageBytes)}
 	}
-	c.lane, q.chunks = l, append(q.chunks, c)
+	q.chunks = append(q.chunks, c)
 	return c
 }
 
-// waiting returns the lanes that have chunks, the one that has waited longest first, and whether any has filled one.
-func (q *queue) waiting() (waiting []lane, full bool) {
+// waiting counts the chunks. All but the last are full.
+func (q *queue) waiting() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, c := range q.chunks {
-		if !slices.Contains(waiting, c.lane) {
-			waiting = append(waiting, c.lane)
-		}
-	}
-	return waiting, len(q.chunks) > len(waiting)
+	return len(q.chunks)
 }
 
-// take returns a lane's first chunks, until they have at least maxCommitBytes.
-func (q *queue) take(l lane) []*chunk {
+// take returns the first chunks, until they have at least maxCommitBytes.
+func (q *queue) take() []*chunk {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	size := 0
 	return extract(&q.chunks, func(c *chunk) bool {
-		if c.lane != l || size >= maxCommitBytes {
+		if size >= maxCommitBytes {
 			return false
 		}
 		size += len(c.data)

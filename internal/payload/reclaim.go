@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -57,7 +56,6 @@ func (s *Store) reclaim() {
 		totalBytes += g.fileBytes.Load()
 	}
 	s.noteDeadSpace(all)
-	s.uncache(all, cutoff)
 	crowded := totalBytes > s.space.freeBytes.Load()
 	for _, g := range all {
 		if !g.sealed.Load() || s.ctx.Err() != nil || s.failed() != nil {
@@ -93,23 +91,6 @@ func (s *Store) fillsSegments() bool {
 	return time.Since(s.filledAt) < spareLife
 }
 
-// uncache gives up the cached pages of segments that nobody will blend again, at the pace of new writes.
-// Those writes then get memory that was in use a moment ago. On a VM, memory that has been free for
-// seconds must first be had back from the host, which makes a write several times dearer.
-func (s *Store) uncache(all []*segment, cutoff uint64) {
-	written := s.writtenBytes.Load()
-	s.uncachedBytes = max(s.uncachedBytes, written-4*s.options.SegmentBytes)
-	cold := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool {
-		return !g.sealed.Load() || g.uncached || g.newest >= cutoff || 16*g.heldBytes.Load() > g.recordBytes
-	})
-	slices.SortFunc(cold, func(a, b *segment) int { return cmp.Compare(a.newest, b.newest) })
-	for ; len(cold) > 0 && s.uncachedBytes < written; cold = cold[1:] {
-		integrity.DropCache(cold[0].reader)
-		cold[0].uncached = true
-		s.uncachedBytes += cold[0].recordBytes
-	}
-}
-
 // safeCutoff is 0 while the references are incomplete.
 func (s *Store) safeCutoff() uint64 {
 	if !s.counted.Load() {
@@ -142,7 +123,7 @@ func (g *segment) worthSweeping(cutoff uint64, tight, full, refusing bool) bool 
 		// Under a brake every segment keeps losing payloads, and sweeping them all each second would leave no time to compact.
 		return full && g.hasUnheld() && (refusing || float64(unheld) >= leastDeadToBrake*float64(placed))
 	}
-	return tight || g.lane == briefLane || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
+	return tight || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
 }
 
 func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool {
@@ -153,7 +134,7 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool
 	switch {
 	case g.faulty.Load() > 0: // it could not be emptied, and would keep the others from their turn
 		return false
-	case share <= 1.0/16, share <= 1.0/8 && g.lane == briefLane: // what has outlived its cohort is here to stay
+	case share <= 1.0/16:
 		return true
 	case g.damaged.Load(), g.outdated.Load(): // else the next start could take the bad copy for the good one
 		return true

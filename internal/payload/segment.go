@@ -36,7 +36,6 @@ type segment struct {
 	reader  vfs.File // nil once closed
 
 	writer         vfs.File
-	lane           lane     // of the last write
 	end            int64    // where the next write goes
 	recordBytes    int64    // of all its records, dead ones too
 	inheritedBytes int64    // the file's size when it was taken over from a dead segment
@@ -44,7 +43,6 @@ type segment struct {
 	records        []record // until the index is on disk
 	unindexed      bool
 
-	uncached    bool
 	sweptAt     time.Time
 	sweptCutoff uint64
 	sparseSince uint64    // the cutoff at which it became worth compacting, or 0
@@ -130,24 +128,14 @@ func (ss *segments) remove(g *segment) {
 	ss.byID.Store(&next)
 }
 
-// maxIdle bounds the open segments, which a start after a crash must read whole.
-const maxIdle = 12
-
-// popIdle returns the open segment that a lane used last, so that a light load fills one file and not several.
-// A lane with none gets nil, or if many are open, the one that has lain longest.
-func (ss *segments) popIdle(l lane) (g *segment) {
+// popIdle returns the open segment that was used last, so that a light load fills one file and not several; or nil.
+// So no more are ever open than there are commits in flight.
+func (ss *segments) popIdle() (g *segment) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	at := len(ss.idle) - 1
-	for at >= 0 && ss.idle[at].lane != l {
-		at--
+	if n := len(ss.idle); n > 0 {
+		g, ss.idle = ss.idle[n-1], ss.idle[:n-1]
 	}
-	if at < 0 && len(ss.idle) < maxIdle {
-		return nil
-	}
-	at = max(at, 0)
-	g = ss.idle[at]
-	ss.idle = slices.Delete(ss.idle, at, at+1)
 	return g
 }
 

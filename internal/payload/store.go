@@ -50,8 +50,7 @@ type Item struct {
 	// Digest is the SHA-256 of the content. The store checks that before the copy is first used.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
-	Group  uint32
-	Cohort Cohort
+	Group uint32
 	// Data is the content, or what Pack has made of it.
 	Data []byte
 }
@@ -94,13 +93,12 @@ type Store struct {
 
 	writtenBytes, compactedBytes atomic.Int64
 
-	reclaiming    sync.Mutex // held while sealed segments are examined, changed or dropped
-	uncachedBytes int64      // trails writtenBytes; under reclaiming
-	filledBytes   int64      // of new payloads, as of filledAt; under reclaiming
-	filledAt      time.Time
-	ctx           context.Context // ends at Close
-	stop          context.CancelFunc
-	background    sync.WaitGroup
+	reclaiming  sync.Mutex // held while sealed segments are examined, changed or dropped
+	filledBytes int64      // of new payloads, as of filledAt; under reclaiming
+	filledAt    time.Time
+	ctx         context.Context // ends at Close
+	stop        context.CancelFunc
+	background  sync.WaitGroup
 }
 
 // Open opens the store in dir, which it creates if need be.
@@ -129,7 +127,7 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.space.owedBytes = s.deferred.owedBytes
 	s.table.init()
 	s.segments.init()
-	s.queue.init(options.SegmentBytes)
+	s.queue.init()
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the payloads in %s: %w", dir, err), s.Close())
 	}
