@@ -122,7 +122,7 @@ func (g *gathering) rest() []int {
 }
 
 // gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
-// A peer that has sent nothing for patience goes on beside the next.
+// A peer goes on beside the next if it has sent nothing for patience, or has turned out to be in a worse standing.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, patience time.Duration, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
 	if why = payload.ErrMissing; !all {
@@ -136,11 +136,14 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	defer ticker.Stop()
 
 	rest = wanted
+	var latest *link
 	for running, another := 0, true; len(rest) > 0 && ctx.Err() == nil; {
 		if another && len(links) > 0 {
 			l, asked := links[0], rest
 			fetches.Go(func() { results <- l.fetch(fetchCtx, items, asked, g.deliver) })
-			links, running = links[1:], running+1
+			latest = l
+			links = links[1:]
+			running++
 		}
 		if running == 0 {
 			break
@@ -154,7 +157,8 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 			rest, running, another = g.rest(), running-1, true
 		case <-ticker.C:
 			rest = g.rest()
-			another = len(rest) == before
+			nextIsBetter := len(links) > 0 && links[0].health.Standing() < latest.health.Standing()
+			another = len(rest) == before || nextIsBetter
 		}
 	}
 	cancel()
