@@ -369,6 +369,18 @@ These too are listed by their author.
 
 The findings' tests that are named here also pass in their first form, except that the readmitted node's, which is unchanged, was not run again.
 
+## The changes that came with packed payloads and deferred copies
+
+| change | why |
+| --- | --- |
+| `TestTheScrubSavesAFileRemovedUnderIt` is gone. | So is the code that it tested. A node whose file is deleted stops, which `TestANodeWhoseFilesAreDeletedStopsAndRecovers` shows. |
+| The four tests of lanes are gone, and six of the store's 18 random histories no longer deal payloads into lanes. | There are no lanes. That a write needs each of its syncs is now `TestAPutAcrossCommitsNeedsEveryOneSynced`. |
+| Tests look for `*.seg2`, and the unknown format is 3. | The store's format is now 2. |
+| `crowd.upload` gives each upload its own copy of the content. | A node packs an upload in the memory that it was given. |
+| Half of torture's schedules defer copies. | They draw that from a stream of their own, so every seed keeps its faults. |
+| Two of the independent reading's four tests call `AllowDeferringAfter` and `NoteStamp`. | The method that they were written for had been replaced. They assert the same. |
+| `repair_lag_s` leaves out the prefill. | The prefill saturates the disks and is not timed. A lag in the timed part that is below the prefill's is now sampled once a second. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
