@@ -112,6 +112,14 @@ func (c *Cache) Clear() error {
 // Clears counts the calls of Clear that have ended.
 func (c *Cache) Clears() uint64 { return c.clears.Load() }
 
+// ClearIfTight deletes the files well before an upload could be refused for their sake.
+func (c *Cache) ClearIfTight() {
+	const roomToKeep = 1.5 // reserves
+	if c.FreeReserves() < roomToKeep {
+		_ = c.Clear() // the next call tries again
+	}
+}
+
 // FreeReserves is the disk's free space, as a multiple of the reserve at which uploads are refused.
 func (c *Cache) FreeReserves() float64 {
 	usage, err := c.FS.GetDiskUsage(c.DataDir)

@@ -50,6 +50,8 @@ type blendedVersion struct {
 	version *exchange.Version
 	exact   *wire.Version
 	err     error
+	// panicked is raised again by the request's own goroutine, where it ends only the request.
+	panicked any
 }
 
 // writeCut writes the versions in order, and meanwhile blends those that come next.
@@ -65,12 +67,16 @@ func (n *Node) writeCut(out *wire.PartWriter, c Caller, cut *cut) error {
 			ahead = append(ahead, b)
 			blending.Go(func() {
 				defer close(b.done)
+				defer func() { b.panicked = recover() }()
 				b.version, b.exact, b.err = n.exact(c, cut, next)
 			})
 		}
 		b := ahead[0]
 		ahead = slices.Delete(ahead, 0, 1)
 		<-b.done
+		if b.panicked != nil {
+			panic(b.panicked)
+		}
 		if b.err != nil {
 			return b.err
 		}

@@ -39,10 +39,9 @@ const (
 	payloadsPerSums = 8
 	// One time in blendAnewEvery, saved sums are made from nothing, so that a bit which flipped in memory is not carried on for ever.
 	blendAnewEvery = 16
-	// These are amounts of free space, in reserves. The files are deleted well before an upload could be refused for their sake.
+	// These are amounts of free space, in reserves. With less, none are saved.
 	roomForSums   = 3
 	roomForLabels = 2
-	roomToKeep    = 1.5
 )
 
 // savedLabels is the first of a shard's two files. Its binary form has these fields in order, little-endian.
@@ -167,12 +166,13 @@ func (n *Node) keepSaving(ctx context.Context) {
 func (n *Node) tidyCaches(ctx context.Context) {
 	for pace.Sleep(ctx, time.Second) {
 		n.Machine.View(n.cache.dropSuperseded)
-		// Under a quota, or with no inodes left, the disk shows free space and refuses writes all the same.
-		refused := n.Ledger.Status().LogRefused != nil || n.Payloads.Stats().LatelyFull
-		if refused {
-			n.refusedRoomAt.Store(new(time.Now()))
+		if n.Saved == nil {
+			continue
 		}
-		if n.Saved != nil && (refused || n.Saved.FreeReserves() < roomToKeep) {
+		n.Saved.ClearIfTight()
+		// Under a quota, or with no inodes left, the disk shows free space and refuses writes all the same.
+		if n.Ledger.Status().LogRefused != nil || n.Payloads.Stats().LatelyFull {
+			n.refusedRoomAt.Store(new(time.Now()))
 			_ = n.Saved.Clear() // the next look tries again
 		}
 	}

@@ -138,6 +138,7 @@ func Run(ctx context.Context, cfg *config.Node, env Env) error {
 	stopKeeping := keepBallast(ctx, cfg, env) // unwatched, since nothing is lost if somebody deletes it
 	defer stopKeeping()
 	saved := &diskcache.Cache{FS: env.FS, DataDir: cfg.DataDir, Name: LabelDir} // likewise
+	saved.ClearIfTight()                                                        // the stores may need the room in order to open
 	disks, stopWatching := watchDisks(ctx, cfg, env)
 	defer stopWatching()
 	env.FS = disks

@@ -101,8 +101,8 @@ type run struct {
 	repairLagS   float64
 	// prefillLagS is the longest lag that each node had before the timed part, by name.
 	prefillLagS map[string]float64
-	violations   []check.Violation
-	notes        []string
+	violations  []check.Violation
+	notes       []string
 }
 
 func (r *run) note(text string) {
