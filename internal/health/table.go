@@ -200,6 +200,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	switch {
 	case before.why == "" && v.why != "":
 		v.slowSince = now
+		if v.why == SlowDisk {
+			v.slowSince = now.Add(-enoughForDisk) // which has lasted that long already
+		}
 		t.cfg.Log.Warn("this node is slow; it advises its clients to use another", "why", v.why, "delay", v.own.Delay, "disk", v.own.Disk)
 	case before.why != "" && v.why == "":
 		t.cfg.Log.Info("this node is no longer slow")
