@@ -45,7 +45,7 @@ func (r *Replica) awaitLeader(ticks int64) {
 			turn++
 		}
 	}
-	if r.reluctant() && r.othersCanLead() {
+	if r.reluctant() && r.othersWouldLead() {
 		turn += int64(len(r.membership.Voters())) // after all of them
 	}
 	r.election.campaignAt = r.now + ticks + turn*staggerTicks + r.Rand.Int64N(2)
@@ -76,6 +76,21 @@ func (r *Replica) forgetLeader() {
 	r.drain()
 	r.awaitLeader(1)
 }
+
+// isStraggler is true of a heartbeat or of entries from a leader that was in prompt touch with this node and has ceased to be.
+// On a narrow link they arrive for seconds after it has stepped down, and each would put off the election.
+// They are ignored only for as long as an election takes, in case that leader is still the best to be had.
+func (r *Replica) isStraggler(from string, m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp && m.GetType() != pb.MsgHeartbeat || m.GetTerm() != r.term() {
+		return false
+	}
+	p := r.peer(from)
+	wasPrompt := p.promptAt != 0 && r.now-p.promptAt < quorumTicks+patienceTicks
+	return wasPrompt && r.echoAge(p.Echo) >= quorumTicks
+}
+
+// echoAge is how many ticks ago this node sent the beat that a peer has echoed.
+func (r *Replica) echoAge(echo uint64) uint64 { return r.process + uint64(r.now) - echo }
 
 // Disconnected reports that a peer's connection was closed from the other end. If that
 // was the leader, its process has most likely died, and there is no need to wait it out.

@@ -103,6 +103,9 @@ func (r *Replica) Receive(from roster.Address, m Message) {
 		r.fenceAgain(from.Name)
 		return
 	}
+	if r.isStraggler(from.Name, m.Raft) {
+		return
+	}
 	switch m.Raft.GetType() {
 	case pb.MsgProp:
 		if r.leads() {

@@ -73,6 +73,8 @@ type peer struct {
 	ackedAt int64
 	// grewAt is when it last reported a new end of its log.
 	grewAt int64
+	// promptAt is when a report last showed a short round trip.
+	promptAt int64
 	// hungUp is set from the closing of its connection until its next report.
 	hungUp bool
 	// askedAt is when its request was first heard.
@@ -196,6 +198,9 @@ func (r *Replica) hear(from roster.Address, lineage uint64, report *Report) {
 	}
 	if report.Last != p.Last {
 		p.grewAt = r.now
+	}
+	if r.echoAge(report.Echo) < quorumTicks/2 {
+		p.promptAt = r.now
 	}
 	p.Report, p.heardAt, p.hungUp = *report, r.now, false
 	r.hearDeposit(from.Name, report)

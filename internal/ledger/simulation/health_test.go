@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +59,21 @@ func TestALeaderWhoseEntriesAreLostGivesWayToAFollowerThatItCannotHear(t *testin
 		w.way(leader, others[1]).losesEntries = true
 		w.awaitAnswers(3*time.Second, others...)
 	})
+}
+
+// What a leader has sent goes on arriving for seconds after it has stepped down.
+func TestOldHeartbeatsOnANarrowLinkDoNotHoldUpTheElection(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		eachSeed(t, size, 20*ms, func(w *world, leader *node, others []*node) {
+			for _, other := range others {
+				w.way(leader, other).trickle = 300 * ms
+			}
+			replaced := func() bool {
+				return slices.ContainsFunc(others, func(n *node) bool { return n.process.replica.Leads() })
+			}
+			if !w.runUntil(2500*ms, replaced) {
+				w.fail("narrow", "the followers still wait for a leader that has stepped down")
+			}
+		})
+	}
 }

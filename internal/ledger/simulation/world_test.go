@@ -56,6 +56,8 @@ type way struct {
 	cuts int
 	// losesEntries drops the messages that carry entries, as a path does that loses large packets.
 	losesEntries bool
+	// trickle, if set, is the least time between two ordered messages, as on a narrow link whose buffers never drop any.
+	trickle time.Duration
 	// resets counts the times that everything under way was dropped, as when both ends of a connection die.
 	resets int
 	// clear is when the last ordered message arrives. Nothing arrives before clogged.
@@ -187,7 +189,7 @@ func (w *world) send(from, to *node, ordered bool, take func(*process)) {
 	}
 	at := max(w.now, way.clogged) + w.delay + w.upTo(w.jitter)
 	if ordered {
-		at = max(at, way.clear)
+		at = max(at, way.clear+way.trickle)
 		way.clear = at
 	}
 	resets := way.resets
