@@ -58,11 +58,11 @@ func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bo
 }
 
 // Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
-// does not hold the group, that is if possible the one in its zone. If it does but has fallen behind, fetching
+// does not hold the group, that is if possible the one in its zone. If it does but has fallen behind or deferred it, fetching
 // what it lacks for each reader would take the bandwidth that it needs to catch up.
 func (c *Copies) Keeper(group uint32) *ledger.Member {
 	m := c.cluster.Membership()
-	if m == nil || m.HeldBy(c.self).Has(group) && !c.lag.behind.Load() {
+	if m == nil || m.HeldBy(c.self).Has(group) && !c.lag.behind.Load() && !c.lacksDeferred(m, c.self, group) {
 		return nil
 	}
 	self, _ := m.Named(c.self)
@@ -74,6 +74,9 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 			continue
 		}
 		standing := c.linkTo(member).health.Standing()
+		if c.lacksDeferred(m, member.Name, group) {
+			standing = max(standing, health.Lagging)
+		}
 		switch {
 		case standing == health.Prompt && m.Zoned() && member.Zone == self.Zone:
 			return member
@@ -122,7 +125,7 @@ func (g *gathering) rest() []int {
 }
 
 // gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
-// A peer that has sent nothing for patience goes on beside the next.
+// A peer goes on beside the next if it has sent nothing for patience, or has turned out to be in a worse standing.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, patience time.Duration, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
 	if why = payload.ErrMissing; !all {
@@ -136,11 +139,14 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	defer ticker.Stop()
 
 	rest = wanted
+	var latest *link
 	for running, another := 0, true; len(rest) > 0 && ctx.Err() == nil; {
 		if another && len(links) > 0 {
 			l, asked := links[0], rest
 			fetches.Go(func() { results <- l.fetch(fetchCtx, items, asked, g.deliver) })
-			links, running = links[1:], running+1
+			latest = l
+			links = links[1:]
+			running++
 		}
 		if running == 0 {
 			break
@@ -154,7 +160,8 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 			rest, running, another = g.rest(), running-1, true
 		case <-ticker.C:
 			rest = g.rest()
-			another = len(rest) == before
+			nextIsBetter := len(links) > 0 && links[0].health.Standing() < latest.health.Standing()
+			another = len(rest) == before || nextIsBetter
 		}
 	}
 	cancel()
@@ -187,7 +194,7 @@ func (c *Copies) sources(group uint32) (links []*link, all bool) {
 			others = append(others, l)
 		case standing == health.Quiet || !members[i].Kept().Has(group):
 			late = append(late, l)
-		case standing == health.Lagging:
+		case standing == health.Lagging || c.lacksDeferred(m, members[i].Name, group):
 			lagging = append(lagging, l)
 		default:
 			prompt = append(prompt, l)

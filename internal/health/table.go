@@ -4,12 +4,13 @@
 // each batch of uploads until its commit. Probes, small and large, test every link even while there is no work, and
 // bring back the peer's own row of the table.
 //
-// Three verdicts follow from them:
+// Four verdicts follow from them:
 //
 //   - This node is slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
 //   - A peer has a Standing, by which it is asked first, last or not at all for payloads and labels.
 //   - This node's link is congested, and receipts are waiting for it. Reads and repair then give way.
+//   - This node's disk is saturated. It is then sent only the copies that receipts need, and fetches the others later.
 //
 // A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
 // an answer nor the cluster's availability. Elections keep their own timer for the same reason.
@@ -50,6 +51,10 @@ type Config struct {
 	InSync func() bool
 	// DiskWait is for how long the oldest unfinished write or sync has been outstanding. It must not wait for the disk.
 	DiskWait func() time.Duration
+	// UnsyncedBytes is the size of the new uploads that wait for the disk. If it is nil, the node is never saturated.
+	UnsyncedBytes func() int64
+	// SaturatedAfter, unless it is 0, is how long a write of payloads must take for the disk to be saturated.
+	SaturatedAfter time.Duration
 	// Advise is told whenever this node turns slow, or well again. It is called at once, since a node that is short of
 	// processor time would wait long for any other goroutine to look.
 	Advise func(slow bool)
@@ -64,8 +69,9 @@ type Table struct {
 	// Receipts times this node's batches of uploads, from the save of their payloads to the commit of their record.
 	Receipts Work
 
-	budget   budget
-	shedding shedding
+	budget     budget
+	shedding   shedding
+	saturation saturation
 	// verdict is never nil.
 	verdict atomic.Pointer[verdict]
 
@@ -77,10 +83,11 @@ type Table struct {
 type verdict struct {
 	own row
 	// why is empty unless the node is slow, as it has been from slowSince.
-	why       Cause
-	slowSince time.Time
-	congested bool
-	slowLinks []string
+	why                     Cause
+	slowSince               time.Time
+	congested               bool
+	slowLinks               []string
+	anyDefers, copiesWanted bool
 }
 
 // New answers the peers' probes from now on.
@@ -176,6 +183,9 @@ func (t *Table) isAside(name string) bool {
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
 	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait()}
+	if t.cfg.UnsyncedBytes != nil {
+		sample.UnsyncedBytes = t.cfg.UnsyncedBytes()
+	}
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
 		link.aside = t.isAside(to.Name)
@@ -188,6 +198,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: t.Receipts.Wait() > lateAfter,
 	}
 	v.own.HeldUp = v.own.ReceiptsLate && sample.holdsUpReceipts()
+	t.judgeSaturation(v, sample, now)
 	v.own.CrowdedPercent = t.shedding.round(now, sample.Links)
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
@@ -200,6 +211,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	switch {
 	case before.why == "" && v.why != "":
 		v.slowSince = now
+		if v.why == SlowDisk {
+			v.slowSince = now.Add(-enoughForDisk) // which has lasted that long already
+		}
 		t.cfg.Log.Warn("this node is slow; it advises its clients to use another", "why", v.why, "delay", v.own.Delay, "disk", v.own.Disk)
 	case before.why != "" && v.why == "":
 		t.cfg.Log.Info("this node is no longer slow")

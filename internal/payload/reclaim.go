@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -18,7 +17,7 @@ const (
 	patienceMs = 30_000
 	// A spare that has not been needed for spareLife is removed.
 	spareLife = 5 * time.Second
-	// While uploads are being refused, a segment is compacted for as little as this share of it. Withdrawing one of
+	// While uploads are being refused or braked, a segment is compacted for as little as this share of it. Withdrawing one of
 	// a dozen sites then makes room, at the price of copying 15 bytes for each that it frees.
 	leastGainWhenFull = 1.0 / 16
 	// On a disk with room, a segment is compacted at once if this share of it has been discarded.
@@ -32,7 +31,8 @@ func (s *Store) reclaim() {
 	s.reclaiming.Lock()
 	defer s.reclaiming.Unlock()
 	tight := s.space.tight()
-	full := tight && s.space.latelyFull()
+	refusing := tight && s.space.latelyFull()
+	full := refusing || s.BrakesHard()
 	keepSpares := s.fillsSegments() && !tight
 	for _, sp := range s.segments.takeUnwantedSpares(tight) {
 		s.remove(sp.mark, spareKind)
@@ -42,7 +42,7 @@ func (s *Store) reclaim() {
 	spent := func(g *segment) bool {
 		mostlyDead := g.oldest < cutoff && (2*g.heldBytes.Load() <= g.recordBytes || full && g.hasUnheld() || g.hasDiscards())
 		// The scrub checks only sealed segments.
-		scrubOverdue := time.Since(g.scrubAt) > s.options.ScrubEvery
+		scrubOverdue := time.Since(g.createdAt) > s.options.ScrubEvery
 		return mostlyDead || scrubOverdue || g.damaged.Load() || g.readFailed.Load()
 	}
 	for _, g := range s.segments.takeIdle(spent) {
@@ -55,14 +55,14 @@ func (s *Store) reclaim() {
 	for _, g := range all {
 		totalBytes += g.fileBytes.Load()
 	}
-	s.uncache(all, cutoff)
+	s.noteDeadSpace(all)
 	crowded := totalBytes > s.space.freeBytes.Load()
 	for _, g := range all {
 		if !g.sealed.Load() || s.ctx.Err() != nil || s.failed() != nil {
 			continue
 		}
 		// While a recount keeps everything, a sweep would only put off the next.
-		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight, full) {
+		if (tight || cutoff > s.keptUntil.Load()) && g.worthSweeping(cutoff, tight, full, refusing) {
 			s.sweep(g)
 		}
 		if g.placedBytes.Load() == 0 {
@@ -91,23 +91,6 @@ func (s *Store) fillsSegments() bool {
 	return time.Since(s.filledAt) < spareLife
 }
 
-// uncache gives up the cached pages of segments that nobody will blend again, at the pace of new writes.
-// Those writes then get memory that was in use a moment ago. On a VM, memory that has been free for
-// seconds must first be had back from the host, which makes a write several times dearer.
-func (s *Store) uncache(all []*segment, cutoff uint64) {
-	written := s.writtenBytes.Load()
-	s.uncachedBytes = max(s.uncachedBytes, written-4*s.options.SegmentBytes)
-	cold := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool {
-		return !g.sealed.Load() || g.uncached || g.newest >= cutoff || 16*g.heldBytes.Load() > g.recordBytes
-	})
-	slices.SortFunc(cold, func(a, b *segment) int { return cmp.Compare(a.newest, b.newest) })
-	for ; len(cold) > 0 && s.uncachedBytes < written; cold = cold[1:] {
-		integrity.DropCache(cold[0].reader)
-		cold[0].uncached = true
-		s.uncachedBytes += cold[0].recordBytes
-	}
-}
-
 // safeCutoff is 0 while the references are incomplete.
 func (s *Store) safeCutoff() uint64 {
 	if !s.counted.Load() {
@@ -130,16 +113,17 @@ func (g *segment) hasDiscards() bool {
 	return float64(g.discardedBytes.Load()) >= leastGainOfDiscards*float64(g.recordBytes)
 }
 
-func (g *segment) worthSweeping(cutoff uint64, tight, full bool) bool {
+func (g *segment) worthSweeping(cutoff uint64, tight, full, refusing bool) bool {
 	placed := g.placedBytes.Load()
 	unheld := placed - g.heldBytes.Load()
 	if cutoff <= g.oldest || unheld <= 0 || time.Since(g.sweptAt) < sweepGap {
 		return false
 	}
 	if 8*unheld < placed {
-		return full && g.hasUnheld()
+		// Under a brake every segment keeps losing payloads, and sweeping them all each second would leave no time to compact.
+		return full && g.hasUnheld() && (refusing || float64(unheld) >= leastDeadToBrake*float64(placed))
 	}
-	return tight || g.lane == briefLane || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
+	return tight || g.keep.Load() < cutoff || cutoff >= max(g.sweptCutoff, g.newest)+patienceMs
 }
 
 func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool {
@@ -150,7 +134,7 @@ func (g *segment) worthCompacting(cutoff uint64, crowded, tight, full bool) bool
 	switch {
 	case g.faulty.Load() > 0: // it could not be emptied, and would keep the others from their turn
 		return false
-	case share <= 1.0/16, share <= 1.0/8 && g.lane == briefLane: // what has outlived its cohort is here to stay
+	case share <= 1.0/16:
 		return true
 	case g.damaged.Load(), g.outdated.Load(): // else the next start could take the bad copy for the good one
 		return true
@@ -202,7 +186,11 @@ func (s *Store) compact(g *segment) bool {
 	s.sweep(g)
 	var items []Item
 	var stamps []uint64
-	buffer := make([]byte, 0, chunkBytes)
+	flushBytes := chunkBytes
+	if s.space.tight() { // uploads would otherwise take the disk from the work that they are about to wait for
+		flushBytes = 4 * chunkBytes
+	}
+	buffer := make([]byte, 0, flushBytes)
 	flush := func() error {
 		if len(items) == 0 {
 			return nil
@@ -217,7 +205,7 @@ func (s *Store) compact(g *segment) bool {
 		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
 			continue
 		}
-		if len(buffer)+r.bytes() > chunkBytes && flush() != nil {
+		if len(buffer)+r.bytes() > flushBytes && flush() != nil {
 			return false
 		}
 		buffer = slices.Grow(buffer, r.bytes())

@@ -50,8 +50,7 @@ type Item struct {
 	// Digest is the SHA-256 of the content. The store checks that before the copy is first used.
 	Digest wire.Digest
 	// Group is the shard, which decides what nodes hold the payload.
-	Group  uint32
-	Cohort Cohort
+	Group uint32
 	// Data is the content, or what Pack has made of it.
 	Data []byte
 }
@@ -88,18 +87,18 @@ type Store struct {
 	cutoff    atomic.Uint64 // of the last Collect
 	keptUntil atomic.Uint64 // of the last Recount
 	postponed postponements
+	deferred  deferrals
 	witness   witness
 	failure   atomic.Pointer[error]
 
 	writtenBytes, compactedBytes atomic.Int64
 
-	reclaiming    sync.Mutex // held while sealed segments are examined, changed or dropped
-	uncachedBytes int64      // trails writtenBytes; under reclaiming
-	filledBytes   int64      // of new payloads, as of filledAt; under reclaiming
-	filledAt      time.Time
-	ctx           context.Context // ends at Close
-	stop          context.CancelFunc
-	background    sync.WaitGroup
+	reclaiming  sync.Mutex // held while sealed segments are examined, changed or dropped
+	filledBytes int64      // of new payloads, as of filledAt; under reclaiming
+	filledAt    time.Time
+	ctx         context.Context // ends at Close
+	stop        context.CancelFunc
+	background  sync.WaitGroup
 }
 
 // Open opens the store in dir, which it creates if need be.
@@ -110,7 +109,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s.background.Go(func() { pace.Every(s.ctx, spaceInterval, s.measureSpace) })
 	s.background.Go(func() { pace.Every(s.ctx, reclaimInterval, s.reclaim) })
-	s.background.Go(func() { pace.Every(s.ctx, scrubInterval, s.scrub) })
+	s.background.Go(func() { s.newScrub().Run(s.ctx) })
 	s.background.Go(func() { pace.Every(s.ctx, retryInterval, s.retryFaulty) })
 	return s, nil
 }
@@ -125,9 +124,10 @@ func open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{fs: fs, dir: dir, options: options, commits: make(chan struct{}, maxCommits)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.space.owedBytes = s.deferred.owedBytes
 	s.table.init()
 	s.segments.init()
-	s.queue.init(options.SegmentBytes)
+	s.queue.init()
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the payloads in %s: %w", dir, err), s.Close())
 	}
@@ -175,8 +175,8 @@ type Stats struct {
 	ShortBytes int64
 	// Full is true while writes are refused, and LatelyFull also for some seconds after one has been.
 	Full, LatelyFull bool
-	// Payloads counts those here, referenced or not. Missing counts those referenced and not here.
-	Payloads, Missing, Segments int
+	// Payloads counts those here, referenced or not. Missing and Deferred count those referenced and not here.
+	Payloads, Missing, Deferred, Segments int
 	// Unreadable counts the copies that could not be read and have not been replaced yet. Those that are referenced
 	// count as missing too.
 	Unreadable int
@@ -204,5 +204,7 @@ func (s *Store) Stats() Stats {
 		stats.Missing += len(p.missing)
 		stats.Unreadable += len(p.faulty)
 	})
+	stats.Deferred = s.CountDeferred()
+	stats.Payloads -= stats.Deferred
 	return stats
 }
