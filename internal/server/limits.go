@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/metrics"
 	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/poller"
 )
 
 // A limit is looked at every checkLimitEvery, and after a line in the log it is left alone for logLimitEvery.
@@ -27,7 +26,7 @@ func listen(address string, limits guard.Limits, log *slog.Logger, wrap func(net
 	if err := guard.LimitUnsent(listener.(*net.TCPListener), unsentBytes); err != nil {
 		log.Info("the kernel will buffer more for callers that do not read", "address", address, "error", err)
 	}
-	return guard.Limit(wrap(poller.Listener(listener)), limits), nil
+	return guard.Limit(wrap(listener), limits), nil
 }
 
 // watchLimit reports the hits of a limit in the metrics and, until ctx ends, in the log.
