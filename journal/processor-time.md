@@ -80,3 +80,54 @@ These shares are from the same kind of profile, before the changes.
 - **A request that only inherits a score** still has its predictions unpacked and hashed, because damaged predictions must be refused and a retry must be told from a conflict.
   Seven in ten requests were of that kind. The fits of the others are 5 to 6% at this scale.
 - **Memory** is unchanged. The blend's cache of voices was a third of the heap under `lanternway.toml`.
+
+## Waking once for many callers: built, and removed
+
+We kept the callers' sockets out of Go's poller, and while sixteen or more were active looked at them only every 8 ms. That saved 8 to 14% of the processor time under `headline.toml`,
+but a cluster with 20,000 sites collapsed with it and not without, so `e671d58` removed it.
+
+The aim was 75% of the processor time of `4ee6a8a`, in no more memory. **It is missed. Without the poller the nodes take about 128% by the medians below, and a quarter more memory.**
+
+These are CPU-seconds for 100,000 uploads on a 32-core machine, with the data in memory, in runs of 22 s made in turn. Its host was busy during the first two rounds.
+
+| build | CPU-seconds | p50, ms | p99, ms | largest node, MB |
+| --- | --- | --- | --- | --- |
+| `4ee6a8a` | 38.7, 25.6, 26.9 | 35, 25, 26 | 293, 39, 40 | 631, 564, 589 |
+| `64ec5d2`, with the poller | 31.9, 31.4, 29.8 | 40, 42, 38 | 284, 702, 58 | 731, 748, 732 |
+| the same without the poller | 36.1, 34.2, 34.5 | 28, 28, 26 | 77, 70, 59 | 716, 726, 735 |
+
+`4ee6a8a` has two speeds there. In earlier sittings it took 36.6, 37.7 and 28.0, beside 29.5, 30.5 and 31.0 for builds with the poller, so its first run alone had made us think that we were at 81%.
+On three 8-core VMs, all that the machines did, less what their hosts took, came to 47, 45 and 44 for `4ee6a8a` and to 49, 49 and 49 for `6915255`, which has the poller.
+
+### Why it lost
+
+- **`crowd-20k.toml` collapsed,** with a gap of 17 s and 160,000 new connections at each node. The same build without it, on the same VMs two minutes later, had a gap of 0.8 s ([the runs](reading-changes.md#later-one-cache-for-shards-of-every-size)).
+  That is one run of each, but all four runs of 20,000 sites with the poller collapsed. Our guess is that its one goroutine waits behind thousands of others when the node is short of time, and then no caller is heard.
+- **A backup from a busy node** ran at 44 and 45 MB/s with it, and at 73 and 53 without, on a badly overloaded machine.
+- It added 12 ms to the median wait, and the two long p99s above may be its own.
+- An independent reading found three faults in its 450 lines. In the worst, forty callers who trickled could hold another's stream to 12 MB/s, since the kernel's window never grew.
+
+*Our mistake* was to judge it by the one workload that it was made for.
+
+### What else we tried
+
+Each is one run of 20 s in one sitting, in which `4ee6a8a` took 36.6.
+
+| change | CPU-seconds | p50, ms | kept? |
+| --- | --- | --- | --- |
+| none | 35.4 | 27 | |
+| rests of 4 ms | 29.5 | 32 | for a while, and lengthened to 8 ms |
+| and batches every 20 ms, not 8 | 29.0 | 39 | no: 2% for 7 ms |
+| those two, and `GOMAXPROCS=4` for 8 | 27.1 | 42 | no: it would halve the peak. Following the load with it is the most promising thing that we did not build |
+| those two, and huge pages for the heap | 27.8 | 39 | no: a program can ask for them only by reading its own memory map |
+| rests of 8 ms, batches of 24, three threads and huge pages | 24.4 | 54 | no |
+| the first two, and `GOGC=100` in place of `server/memory.go` | 28.4 | 39 | `memory.go` stays: for 2% of the time, the largest node takes 701 MB and not 915 |
+
+- **`exchange/warm.go` is gone.** Applying commands was 2.5% of one profile with its prefetching and 3.3% of another without. No whole run can show so small a gain.
+- **The census** is now used ten times as long by the status. It fell from 1.8% to 1.1% of a profile.
+- **Labels of versions that have been superseded are dropped** every second, and sums are kept only for lists of 128 or more. At half the headline's size, labels fell from 29 MB of the heap to 7.
+
+### The bottleneck now
+
+This is from a profile with the poller, at half the headline's size on a busy machine. It is flat, and much of it waits for memory. Reading payloads back and adding them up is 18%, since a shard changes almost wholly between two reads at one node, and so sums do not help.
+Copies to peers are 17%, writing answers 7%, reading uploads 7%, writing payloads 7%, and the scheduler 6%. Since `4ee6a8a` the nodes have begun to hash every copy (4%), to vote (3%) and to inspect uploads (2%), and we would not give those up.

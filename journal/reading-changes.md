@@ -87,6 +87,34 @@ That turns keep receipts going under too many reads is **not shown**: the only t
 - **Whole lists are no more compact,** and the first list that a reader gets with `since=0` is 5 bytes a receipt longer. Variable-length integers would take about 20 of a line's 70 bytes.
   The weights are another 28, and differ from site to site. A reader now pays this once for each shard.
 - **An earlier version's list still costs the whole shard,** and its slots are copied under the state's lock. In a small run with 9,000 sites, that was over half of the time for which a node held the lock for reading.
-- **A node that does not hold a shard's payloads** sends the whole list to one that does, for each read. The Go client avoids such nodes. The Python client does not follow the placement yet.
+- **A node that does not hold a shard's payloads** sends the whole list to one that does, for each read. The Go client avoids such nodes. Since then the Python client has come to do so too, for its reads.
 - **Sending is not rationed,** only building an answer. A reader that insists on whole lists is bounded by its share of the memory for answers.
 - The Python client keeps its lists in memory, so a new process starts with a whole one.
+
+## Later: one cache for shards of every size
+
+There were two caches, and from 1,024 sites on a shard's labels lived only in the second, beside sums and a list that are hundreds of times their size. A student who went through more shards than fitted had each one blended again.
+That work reserved no memory and outlasted its turn, so receipts waited. Now one cache keeps every shard's labels, and evicts sums and lists first. `blend.Running` is the only code that updates sums;
+for a caller that has only a whole list, it finds the changes itself. Blends of 1,024 payloads or more share half of the processors.
+
+*Our mistake:* each read borrowed the memory for a whole list before it waited for its shard. A flood of 6,400 readers then took a node to 439 MB, against a limit of 400. It now borrows only when it has work to do, and the flood peaks at 250 MB.
+
+Two things made the load generator dearer than it had to be. When the wait for a shard's first read ran out, every waiting read fetched the whole list; now one does.
+And with too few descriptors, a sixth of the sites made a handshake for every upload while the others kept a connection for their rare repeats; now those are given up first.
+
+Every run is here. The runs on VMs shared their hosts with much other work, and their records were not joined and checked.
+
+| workload | where | build | p50 | p99 | longest gap |
+| --- | --- | --- | --- | --- | --- |
+CROWD_ROW
+| `crowd.toml`, 30 s | a quiet 32-core machine, data in memory | `7dfb006`, with [the poller](processor-time.md#waking-once-for-many-callers-built-and-removed) | 37 ms | **1.05 s** | 2.3 s |
+| `crowd-20k.toml`, 60 s | three 8-core VMs, and three for the load | `6915255`, with the poller | **40 s** | **never** | **49 s** |
+| `crowd-20k-links.toml`, with and without its pause | the same | the same | no result: neither run had drained in time | | |
+| `crowd-20k.toml`, 40 s | three 8-core VMs, and nine for the load | `64ec5d2`, with the poller | **never** | **never** | **17 s** |
+| the same | the same | the same without the poller | 63 ms | **1.1 s,** and 1.3 s for reads | 0.8 s |
+
+The figures are those of the worst load machine. In the last run all 12,000 uploads a second were counted, and the longest gap came in the first two seconds, while every cache was cold.
+**So `crowd-20k.toml` is close to the limit but has not been sustained,** and the variant with links has not been run without the poller.
+
+With the poller, half of `crowd.toml` on 10 cores also collapsed. A reader's changes are those since the last answer that it has *received*, so the longer reads take, the more each one carries and rebuilds, and the longer they take.
+Sites that hear nothing then dial other nodes, and handshakes become a quarter of the generator's time and an eighth of the nodes'. Neither loop has been broken.
