@@ -52,6 +52,21 @@ So an old model counts for one staleness bound, and never again. A fixed model i
 - **Fork.** The child could inherit a lock of SQLite's from a thread that it does not have, and its record of the parent's file locks. A fork now waits until no thread is inside SQLite, and the child closes the connections that it inherits.
   A lock of OpenSSL's or of the resolver's could still be inherited; we have not seen that.
 
+## What it costs
+
+`python -m lab.agent_cost` in `python/`: 100 shards of 500 JPEGs of 224 pixels and 7 kB, 14 classes, 2,000 validation items and 250 cases. The backbone has MobileNet's layers and 1,024 features, with random weights.
+The agent had two cores of an AMD EPYC server and used the coarse step. This is one run. Other work overloaded the machine during the first turn, so that wall time is an upper bound for these cores.
+
+| turn | wall time | processor | up | down |
+| --- | --- | --- | --- | --- |
+| the first | 584 s | 703 s | 0.39 MB | 358 MB |
+| a later one that learns, twice | 11 s, 10 s | 17 s | 0.38 MB | 0.39 MB |
+| one with nothing to do, with the program's start and a new connection | 2 s | 2 s | 2 kB | 6 kB |
+
+Learning itself took 4.3 s. Memory peaked at 212 MB, in the first turn. The method cannot see below 200 MB, which a child inherits from the measuring process. The items took 360 MB of disk, and the saved features 244 MB.
+
+The guide's other figures are arithmetic: bytes at 32 kB a second, and a day of 12 rounds and about 370 idle turns. No ARM box was measured, and no whole day was run.
+
 ## What an independent check found
 
 Following the guide led to a receipt. But three faults gave wrong results while `status` said that all was well, and each now has a test:
@@ -62,3 +77,6 @@ Following the guide led to a receipt. But three faults gave wrong results while 
 
 An archive could also inflate to gigabytes in memory, and a damaged record made a stale model new. Both are mended.
 The agent still misses a change to weights that the model's file does not name and `files` does not list. Deleting the record still makes a model new.
+
+The check also read the network test. It shows that no upload counts twice, and that each shard ends with the site's newest. It would not notice a pending upload that vanished from the spool and was then overtaken by a later model's:
+only the spool's own tests cover that. Nor does it require that a kill meets a pending upload. "No worse" for a hospital allows 0.01.
