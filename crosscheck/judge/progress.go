@@ -22,10 +22,10 @@ func (v *Verdict) calm(op *record.Op) bool {
 	return !slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
 }
 
-// wasDown says whether a node was down between a time and the beginning of a fault.
+// wasDown says whether a node was down between a time and the beginning of a fault. One that was only slow was not.
 func (v *Verdict) wasDown(node int, since float64, f record.Fault) bool {
 	return slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
-		return slices.Contains(before.Down, node) && before.Begin < f.Begin && since < before.End
+		return slices.Contains(before.Down, node) && !slices.Contains(before.Slow, node) && before.Begin < f.Begin && since < before.End
 	})
 }
 
