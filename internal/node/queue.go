@@ -25,7 +25,6 @@ type Upload struct {
 	// stored is the form of the content that disks and peers get. Limits count contentBytes, so they do not depend on how well it packs.
 	stored       []byte
 	contentBytes int
-	cohort       payload.Cohort
 	account      *account // of its site, once it is in flight
 	sink         Sink
 	verdict      exchange.Verdict
@@ -98,23 +97,40 @@ func (n *Node) gather(ctx context.Context) {
 		uploads := q.uploads
 		q.uploads, q.closed = make([]*Upload, 0, len(uploads)), closed
 		q.mu.Unlock()
-		for group, own := range groups.split(n.Ledger.Membership(), uploads) {
-			for len(own) > 0 {
-				count := batchSize(own)
-				b := newBatch(n, group, own[:count], &batches)
-				own = own[count:]
-				batches.Go(b.run)
+		members := n.Ledger.Membership()
+		for group, own := range groups.split(members, uploads) {
+			for _, alike := range byFirstChoice(own, n.Copies.FirstChoices(members)) {
+				for len(alike) > 0 {
+					count := batchSize(alike)
+					b := newBatch(n, group, alike[:count], &batches)
+					alike = alike[count:]
+					batches.Go(b.run)
+				}
 			}
 		}
 		pace.Sleep(ctx, batchEvery)
 	}
 }
 
-// batchSize is how many of the first uploads make one batch.
+// byFirstChoice parts uploads so that a batch can leave out the holders that defer it. Those of one shard keep their order.
+func byFirstChoice(uploads []*Upload, choiceOf func(shard uint32) int) map[int][]*Upload {
+	if choiceOf == nil {
+		return map[int][]*Upload{0: uploads}
+	}
+	parts := map[int][]*Upload{}
+	for _, u := range uploads {
+		choice := choiceOf(u.record.Shard)
+		parts[choice] = append(parts[choice], u)
+	}
+	return parts
+}
+
+// batchSize is how many of the first uploads make one batch. It counts their content, so that those which pack into
+// almost nothing do not make a record of any length.
 func batchSize(uploads []*Upload) int {
 	count := 0
 	for bytes := 0; count < len(uploads) && bytes < maxBatchBytes; count++ {
-		bytes += len(uploads[count].stored)
+		bytes += uploads[count].contentBytes
 	}
 	return count
 }

@@ -23,13 +23,14 @@ const (
 type call struct {
 	done      func(error)
 	roomBytes int64 // of queue.room
-	chunks    atomic.Int32
-	failure   atomic.Pointer[error]
+	// uploadBytes is its share of queue.uploadBytes.
+	uploadBytes int64
+	chunks      atomic.Int32
+	failure     atomic.Pointer[error]
 }
 
-// chunk is records of one lane, laid out for one write.
+// chunk is records that are laid out for one write.
 type chunk struct {
-	lane  lane
 	data  []byte
 	calls []*call
 	// records are those in data, with their offsets there.
@@ -41,22 +42,24 @@ var chunks = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chu
 
 // queue holds the writes that no commit has taken yet.
 type queue struct {
-	room *semaphore.Weighted
-	wake chan struct{} // there is more in it
+	room        *semaphore.Weighted
+	wake        chan struct{} // there is more in it
+	uploadBytes atomic.Int64
 
 	mu     sync.Mutex
 	chunks []*chunk
-	lanes  lanes
 	closed bool
 	// unsynced points into the chunks that are waiting or being committed.
 	unsynced map[wire.Digest]unsynced
 }
 
-func (q *queue) init(segmentBytes int64) {
-	q.lanes = lanes{segmentBytes: segmentBytes, arrived: map[lane]int64{}}
+func (q *queue) init() {
 	q.unsynced = map[wire.Digest]unsynced{}
 	q.room, q.wake = semaphore.NewWeighted(backlogBytes), make(chan struct{}, 1)
 }
+
+// UnsyncedBytes is the size of the new uploads that wait for the disk. Repair and compaction are left out, since they can wait.
+func (s *Store) UnsyncedBytes() int64 { return s.queue.uploadBytes.Load() }
 
 // Put returns once the items are synced. They stay at least until a cutoff passes stamp.
 func (s *Store) Put(items []Item, stamp uint64) error {
@@ -160,10 +163,14 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 		return ErrDiskFull
 	}
 	s.space.promisedBytes.Add(int64(size))
-	q.lanes.review(time.Now())
+	if why.isUpload() {
+		this.uploadBytes = int64(size)
+		q.uploadBytes.Add(this.uploadBytes)
+		s.deferred.noteUploads(int64(len(records)), this.uploadBytes)
+	}
 	for i := range records {
 		r := &records[i]
-		c := q.tail(q.lanes.of(r.item), r.bytes())
+		c := q.tail(r.bytes())
 		r.offset = uint32(len(c.data))
 		c.data = r.appendRecord(c.data)
 		c.records = append(c.records, r.record)
@@ -180,15 +187,10 @@ func (s *Store) enqueueRecords(records []described, this *call, why purpose, tak
 	return nil
 }
 
-// tail returns a lane's last chunk, with space for size bytes more.
-func (q *queue) tail(l lane, size int) *chunk {
-	for _, c := range slices.Backward(q.chunks) {
-		if c.lane != l {
-			continue
-		} else if len(c.data)+size <= chunkBytes {
-			return c
-		}
-		break
+// tail returns the last chunk, with space for size bytes more.
+func (q *queue) tail(size int) *chunk {
+	if n := len(q.chunks); n > 0 && len(q.chunks[n-1].data)+size <= chunkBytes {
+		return q.chunks[n-1]
 	}
 	var c *chunk
 	if size <= chunkBytes {
@@ -196,29 +198,24 @@ func (q *queue) tail(l lane, size int) *chunk {
 	} else {
 		c = &chunk{data: make([]byte, 0, size+pageBytes)}
 	}
-	c.lane, q.chunks = l, append(q.chunks, c)
+	q.chunks = append(q.chunks, c)
 	return c
 }
 
-// waiting returns the lanes that have chunks, the one that has waited longest first, and whether any has filled one.
-func (q *queue) waiting() (waiting []lane, full bool) {
+// waiting counts the chunks. All but the last are full.
+func (q *queue) waiting() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, c := range q.chunks {
-		if !slices.Contains(waiting, c.lane) {
-			waiting = append(waiting, c.lane)
-		}
-	}
-	return waiting, len(q.chunks) > len(waiting)
+	return len(q.chunks)
 }
 
-// take returns a lane's first chunks, until they have at least maxCommitBytes.
-func (q *queue) take(l lane) []*chunk {
+// take returns the first chunks, until they have at least maxCommitBytes.
+func (q *queue) take() []*chunk {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	size := 0
 	return extract(&q.chunks, func(c *chunk) bool {
-		if c.lane != l || size >= maxCommitBytes {
+		if size >= maxCommitBytes {
 			return false
 		}
 		size += len(c.data)
@@ -247,11 +244,8 @@ func (s *Store) finish(taken []*chunk, err error) {
 				continue
 			}
 			s.queue.room.Release(call.roomBytes)
-			if failure := call.failure.Load(); failure != nil {
-				call.done(*failure)
-			} else {
-				call.done(nil)
-			}
+			s.queue.uploadBytes.Add(-call.uploadBytes)
+			s.answer(call)
 		}
 		if cap(c.data) == chunkBytes {
 			clear(c.calls)
