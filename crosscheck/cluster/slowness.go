@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -203,17 +204,38 @@ func allowedCores() string {
 	return strings.Fields(rest)[0]
 }
 
-// saturated lets the nodes' file systems take writes only twice a second, which is too often for them to be taken for hung.
-func (s *scene) saturated(nodes []int, do func()) {
-	each := func(flag string) {
-		for _, n := range nodes {
-			s.keep(run("fsfreeze", flag, s.path(n, "")))
+// saturated lets the nodes' file systems take writes only now and then.
+func (s *scene) saturated(wait time.Duration) slowness {
+	return func(nodes []int, do func()) {
+		each := func(flag string) {
+			var work sync.WaitGroup
+			for _, n := range nodes {
+				work.Go(func() { s.keep(run("fsfreeze", flag, s.path(n, ""))) })
+			}
+			work.Wait()
 		}
+		repeatWhile(do, func() {
+			each("--freeze")
+			time.Sleep(wait)
+			each("--unfreeze")
+		})
 	}
-	repeatWhile(do, func() {
-		each("--freeze")
-		time.Sleep(500 * time.Millisecond)
-		each("--unfreeze")
+}
+
+// saturatedRelay loses disks while all are saturated, so that some copies may have been deferred. It loses each as soon as the status allows.
+func (s *scene) saturatedRelay() {
+	s.saturated(120*time.Millisecond)(s.all(), func() {
+		for _, zone := range s.zones {
+			s.hold(record.Fault{Name: ": all are saturated"}, long)
+			s.awaitHealth()
+			s.kill(zone)
+			s.hold(record.Fault{Name: fmt.Sprintf(": %v wiped", zone), Down: zone}, long)
+			s.during(record.Fault{Name: ": and back", Down: zone}, func() {
+				s.inflict(zone, wipeReboot)
+				s.start(zone)
+				s.awaitHealth()
+			})
+		}
 	})
 }
 

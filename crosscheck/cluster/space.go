@@ -12,17 +12,18 @@ import (
 
 // spaceScenes need each node to have a file system of its own.
 var spaceScenes = map[string]func(*scene){
-	"full":         func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 2*long) },
-	"long-full":    func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 100*time.Second) }, // for slow exports and backups at each of three nodes
-	"brim":         func(s *scene) { s.full(s.victims, 0, record.Fault{}, 2*long) },
-	"all-full":     func(s *scene) { s.full(s.all(), nearly, record.Fault{NoMajority: true}, 2*long) },
-	"full-by-dead": func(s *scene) { s.fullBesideDead(nearly) },
-	"brim-by-dead": func(s *scene) { s.fullBesideDead(0) },
-	"restart-full": func(s *scene) { s.restartFull(restart) },
-	"wipe-full":    func(s *scene) { s.restartFull(wipeReboot) },
-	"saturated":    func(s *scene) { s.slow(s.saturated) },
-	"claims-hung":  func(s *scene) { s.challenge(s.hung) },
-	"claims-full":  func(s *scene) { s.challenge(s.filled) },
+	"full":          func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 2*long) },
+	"long-full":     func(s *scene) { s.full(s.victims, nearly, record.Fault{}, 100*time.Second) }, // for slow exports and backups at each of three nodes
+	"brim":          func(s *scene) { s.full(s.victims, 0, record.Fault{}, 2*long) },
+	"all-full":      func(s *scene) { s.full(s.all(), nearly, record.Fault{NoMajority: true}, 2*long) },
+	"full-by-dead":  func(s *scene) { s.fullBesideDead(nearly) },
+	"brim-by-dead":  func(s *scene) { s.fullBesideDead(0) },
+	"restart-full":  func(s *scene) { s.restartFull(restart) },
+	"wipe-full":     func(s *scene) { s.restartFull(wipeReboot) },
+	"saturated":     func(s *scene) { s.slow(s.saturated(500 * time.Millisecond)) }, // too short a wait for a hung disk
+	"all-saturated": (*scene).saturatedRelay,
+	"claims-hung":   func(s *scene) { s.challenge(s.hung) },
+	"claims-full":   func(s *scene) { s.challenge(s.filled) },
 }
 
 // nearly is the free space of a disk that is within the node's reserve.

@@ -30,15 +30,17 @@ func (l *Load) playStatus(ctx context.Context, node int) {
 			Survives         int
 			Summary          []string
 			Nodes            []struct {
-				Address string
-				Full    bool `json:"disk_full"`
-				Lost    int  `json:"lost_payloads"`
-				Slow    string
+				Address  string
+				Full     bool `json:"disk_full"`
+				Lost     int  `json:"lost_payloads"`
+				Slow     string
+				Deferred int `json:"deferred_payloads"`
 			}
 		}
 		err := l.admin.JSON(node, "GET", "/v1/status", nil, &status)
 		op.Serving, op.Healthy, op.Survives, op.Detail = status.Serving, status.Healthy, status.Survives, strings.Join(status.Summary, " ")
 		for _, n := range status.Nodes {
+			op.Deferred += n.Deferred
 			if n.Slow != "" {
 				op.Slow = append(op.Slow, slices.Index(l.admin.Addresses, n.Address))
 			}
