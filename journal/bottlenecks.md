@@ -82,6 +82,10 @@ under 0.3; the disk is no longer saturated there, so that gain is shared with se
 ## 9. The ledger's state, and waking up
 [state-layout.md](state-layout.md) and [waking-up.md](waking-up.md).
 
+## 10. Fewer bytes for each upload
+Section 4 was wrong twice. Real predictions can be [kept packed](packed-payloads.md), and the copies that no receipt needs [can wait](deferred-copies.md). The remedies of sections 3 and 7 have
+[since been removed](reclaiming-space.md#lanes).
+
 ## What is left
 The nodes use 21 CPU-seconds for 100,000 uploads at 35,500 a second on an Intel VM, 20 to 23 at 38,000 on three VMs, and 27 to 30 at 25,000 on an AMD one, against an aim of 16.
 The cost falls as the load rises, since reads are fixed and threads sleep less. No part is large (`perf record -a -g`, at 35,500):

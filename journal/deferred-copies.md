@@ -1,7 +1,7 @@
 # Write first the copies that a receipt needs
 
 While the disks are the limit, a node is sent only the copies that a majority needs of it, and fetches the others when it has time.
-That raises the healthy rate and shortens a burst, changes nothing below saturation, and gains nothing for a lasting load of long-lived uploads.
+That raises the healthy rate and shortens a burst, changes nothing below saturation, and only puts off the work for long-lived uploads.
 
 ## The problem
 
@@ -47,9 +47,43 @@ These are single runs on one machine with disks of 40 MB a second, which held 5,
 | **the same, and it lasts 2 s** | 6,850 | 6,840 | 0.49 s |
 
 *Wrong guess:* that a saturated disk shows a steadily long wait. Admission lets uploads in as others are answered, so they move in convoys, and a third of the rounds saw a short wait.
-*Another:* that a holder whose pushes take over 0.3 s should be passed over. On throttled cloud disks they often do, and five nodes then wrote 120 MB a second each for 20,900 uploads, where three copies need 100.
+*Another:* that a holder whose pushes take over 0.3 s should be passed over. On throttled cloud disks they often do. Five such nodes counted 20,900 of 22,800 a second with that rule, and 21,750 without it.
 
 A disk that is slow but has time is not saturated, so the verdict also needs bytes to be waiting. The repair's own bytes are left out of those, or fetching the deferred copies would start the deferring again.
+
+## What it gained
+
+These are single runs of 45 s on 8-core VMs whose disks were held to 125 MiB/s and 3,000 operations a second, with deferring switched off or on in the same build. The VMs lost up to a third of their processors to their neighbours.
+The load is the headline's unless another is named. The leader is killed a third of the way in, and is back at two thirds.
+
+| | offered a second | every copy at once: counted, p99 | deferring: counted, p99 |
+| --- | --- | --- | --- |
+| three nodes | 15,200 | 15,200, 0.26 s | |
+| | 18,500 | 17,650, 7.5 s | **18,450, 0.69 s** |
+| | 20,300 | | 20,200, 2.9 s |
+| five nodes | 15,200 | 15,200, 0.17 s | |
+| | 18,500 | 17,670, 6.1 s | **18,470, 0.75 s** |
+| | 20,800 | | 19,570, 8.9 s |
+| | 22,800 | | 21,750, 7.4 s |
+| three nodes, `lanternway.toml` | 22,000 | 21,600, 6.0 and 4.1 s | 21,750, 3.3 and 2.6 s |
+| the leader of three killed | 20,300; 20,800 | 17,690, 13.8 s; gap 1.5 s | 18,470, 12.2 s; gap 1.8 s |
+| the leader of five killed | 20,300 | 17,690, 13.5 s; gap 1.1 s | 19,240, 6.7 s; gap 1.2 s |
+| the leader of three killed, `lanternway.toml` | 19,000 | 18,980, 3.2 s; gap 0.9 s | 18,910, 1.6 s; gap 1.0 s; nothing was deferred |
+| a burst of 480,000 long-lived uploads, three nodes | | drained in 26.6 s | **19.3 s** |
+| the same, five nodes | | 26.7 s | **17.1 s** |
+| long-lived uploads for 110 s, three nodes | 19,800 | | 19,580, 4.5 s |
+
+The record of the run with the leader of three killed was checked: 971,595 receipts, 83,815 versions recomputed, and no violation.
+
+**It stays,** since it was better or level in every pair. A burst gains what the bytes predict: 1.38 times on three nodes and 1.56 on five.
+
+**A steady load gains less than we aimed for,** which was 1.35 and 1.5 times. The rate that holds rose from between 15,200 and 17,600 to between 18,500 and 20,300, so by about 1.15 times on either size.
+The disks still wrote 110 to 126 MB a second at those rates. The verdict lapses every two seconds by design, and the disks then run at their limit until it returns; a throttled disk also delays the ledger's syncs.
+A verdict that could tell when the load had fallen, without trying, is the next thing to build.
+
+With long-lived uploads the gain is borrowed. After 110 s the three nodes had deferred 780,000 copies, the oldest 50 s before, and were fetching as they went. We did not run on to the limit.
+
+On the same VMs with their disks unthrottled, nothing was ever deferred: they counted 33,000 to 40,000 a second, and their processors gave out before their disks did.
 
 ## What an independent reading found
 

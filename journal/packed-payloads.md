@@ -43,3 +43,14 @@ With AVX-512 two compressions turn 64 bits into the positions of their ones and 
 - **The digest is of the content,** so an upload is the same however it was sent or stored. A peer unpacks and hashes a push before it acknowledges it, which also means that a mistake in the packer could refuse an upload, but not lose one, on more than one node.
 - **Quotas count the content.** How well an upload packs is not in the ledger, so the rules stay deterministic, and the code can change.
 - **Any bytes may be unpacked.** Time and memory are bounded by the largest payload. A malformed form does not match its digest, and is refused from a peer or counted as damage on a disk.
+
+## What it gained
+
+These are single runs of `lanternway.toml`, for 45 s on three 8-core VMs whose disks were held to 125 MiB/s and 3,000 operations a second. The build is the same, with packing switched off or on, and no copy was deferred.
+
+| | held, with its p99 | counted when more was offered |
+| --- | --- | --- |
+| unpacked | 13,900 a second, 0.47 s | 15,100 and 15,500 |
+| packed | 19,500 a second, 0.46 s | 21,600 and 21,600 |
+
+That is 1.40 times, where the bytes alone would give 1.44: the ledger's writes do not shrink. The disk was the limit in all of them.

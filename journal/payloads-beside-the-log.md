@@ -122,6 +122,9 @@ The slow node does not set the pace, but it falls behind: 64 MiB of backlog ever
 peers meanwhile. We first blamed that lag on a pause in the same run, and separating the events showed otherwise. Time spent paused or
 cut off from every peer is left out of the figure; a slow or full disk counts.
 
+A read also finds a payload that is still waiting for this node's sync (`ViewEarly`). Without that, three VMs counted 34,200 a second in place of 39,900, and at a lower load had a p99 of 7.5 s in place of 2.5.
+Those are single runs on noisy machines, but they agree with an earlier experiment, in which the hot shard's p99 beside a slow disk fell from 244 ms to 82. So it stays.
+
 ## Checking a copy against its digest
 
 The docs said that a payload was checked against its digest at every read, but local reads and the scrub checked only the checksum that was made at the write.

@@ -63,6 +63,36 @@ It costs syncs: about 1,650 flushes a second on the shared disk, against 1,150. 
 That is no difference, but the network was the limit there; **a disk that is short of operations has not been tried.** Punching holes in mixed segments would need no more syncs. We did not build it: it breaks
 files into pieces of 100 kB, and each hole is a discard that the syncs wait behind. For the same reason spares are now removed one at a time.
 
+**Lanes, cohorts and the dropping of cached pages were removed in `6ebdb0f`,** since they gain nothing on separate machines. These are 45 s runs of the headline on three 8-core VMs, mostly in turn.
+The VMs lost up to 28% of their processors to their neighbours, which explains the spread better than anything that we changed.
+
+| | with them | without |
+| --- | --- | --- |
+| p99 at 34,200 a second, one set of VMs, ms | 738, 495, 9,418 | 2,536, 4,923, 479, 203 |
+| the same, another set | 12,648, 1,114 | 2,299, 1,722 |
+| counted of 40,600 offered, that set | 36,300 | 38,500 |
+| p99 at 15,200 on disks of 125 MiB/s and 3,000 operations a second (lanes alone) | 292 | 264 |
+| operations a second there | 2,360 | 1,290 |
+
+On one quiet 32-core machine, whose three nodes share a disk, the removal costs 6% at saturation. Of 40,600 a second offered for 35 s, it counted 40,290, 40,520 and 40,050 with them, and 37,800, 37,900 and 39,380 without, in turn.
+Neither held the limit: the p99 was 7.0, 5.0 and 7.2 s with them, and 4.8, 4.9 and 1.6 s without.
+
+## A disk with little room
+With a disk of 1.4 times the live data, a segment is about 85% live when it has to be compacted, so each upload costs several times its bytes. Uploads could come faster than that.
+They ran into the reserve, were all refused with a wait of two seconds, and were taken again for a moment whenever a segment died. Some sites missed those moments again and again.
+
+Now the store [brakes](../internal/payload/brake.go): within twice the reserve it answers each write later, by up to 0.8 s, and admission then lets less in. It also compacts for a sixteenth of a segment as soon as it brakes hard,
+and not only once it refuses. We chose a delay over a limit on the rate, since it needs no estimate of how fast space is freed. A disk that fills with live uploads is not braked, as that would gain nothing.
+
+| one run each | counted a second | longest gap |
+| --- | --- | --- |
+| `tight-disk.toml`, which offers 6,340 a second, before (40 s) | 2,900 | 23 s |
+| the same with the brake (60 s) | 2,180 | 1.2 s, and no refusal |
+| `full-size.toml` at 15,200 a second on three VMs with 24 GB, before (an earlier experiment) | | 22 s |
+| the same with the brake and 25 GB (150 s) | 9,030 | 0.7 s |
+
+The first two rates are not comparable, because the shorter run owes more to the room that it began with.
+
 ## Writing over dead files
 `go test -run '^$' -bench Churn -cpu 8 ./internal/payload`, two rounds on a 32-core VM with ext4 and Linux 6.18. Bytes written are the
 kernel's count for the process.
