@@ -6,10 +6,12 @@ STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := TestNoCallerCanStopTheOthers
+COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
+CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test lint-go test-go test-go-timed test-go-computing test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -31,7 +33,15 @@ lint-go: $(STATICCHECK)
 	$(STATICCHECK) ./...
 
 test-go:
-	go test -race -timeout 14m -skip '$(FLOODS)' ./...
+	@$(MAKE) --no-print-directory --jobs 2 test-go-timed test-go-computing
+
+# Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
+test-go-timed:
+	go test -race -timeout 20m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
+
+# These only compute, so they take whatever processor time the others leave.
+test-go-computing:
+	nice -n 19 go test -race -timeout 25m $(COMPUTING)
 
 # This test times a flooded node's answers, so no other test may compete with the node for processors.
 # The nodes are built without the race detector in any case, so it would only slow the floods down.
