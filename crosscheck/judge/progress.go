@@ -22,10 +22,10 @@ func (v *Verdict) calm(op *record.Op) bool {
 	return !slices.ContainsFunc(v.record.Faults, func(f record.Fault) bool { return op.End > f.Begin-onsetS && op.Start < f.End+resumeS })
 }
 
-// wasDown says whether a node was down between a time and the beginning of a fault.
+// wasDown says whether a node was down between a time and the beginning of a fault. One that was only slow was not.
 func (v *Verdict) wasDown(node int, since float64, f record.Fault) bool {
 	return slices.ContainsFunc(v.record.Faults, func(before record.Fault) bool {
-		return slices.Contains(before.Down, node) && before.Begin < f.Begin && since < before.End
+		return slices.Contains(before.Down, node) && !slices.Contains(before.Slow, node) && before.Begin < f.Begin && since < before.End
 	})
 }
 
@@ -52,6 +52,15 @@ func (v *Verdict) noteResent(ops []*record.Op) {
 		}
 	}
 	v.Notes = append(v.Notes, fmt.Sprintf("%d requests were resent after a kept connection closed, %d of them to a cut-off node", len(all), len(cutOff)))
+}
+
+// noteDeferred says whether the disks were ever so busy that nodes put copies off.
+func (v *Verdict) noteDeferred(ops []*record.Op) {
+	most := 0
+	for _, op := range ops {
+		most = max(most, op.Deferred)
+	}
+	v.Notes = append(v.Notes, fmt.Sprintf("the status showed at most %d deferred copies", most))
 }
 
 // noteRate says how heavy the load really was.
