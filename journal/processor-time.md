@@ -102,7 +102,7 @@ On three 8-core VMs, all that the machines did, less what their hosts took, came
 ### Why it lost
 
 - **`crowd-20k.toml` collapsed,** with a gap of 17 s and 160,000 new connections at each node. The same build without it, on the same VMs two minutes later, had a gap of 0.8 s ([the runs](reading-changes.md#later-one-cache-for-shards-of-every-size)).
-  That is one run of each, but all four runs of 20,000 sites with the poller collapsed. Our guess is that its one goroutine waits behind thousands of others when the node is short of time, and then no caller is heard.
+  That is one run of each, and `crowd.toml` on one machine went the other way, so it is not proof. But all four runs of 20,000 sites with the poller collapsed. Our guess is that its one goroutine waits behind thousands of others when the node is short of time, and then no caller is heard.
 - **A backup from a busy node** ran at 44 and 45 MB/s with it, and at 73 and 53 without, on a badly overloaded machine.
 - It added 12 ms to the median wait, and the two long p99s above may be its own.
 - An independent reading found three faults in its 450 lines. In the worst, forty callers who trickled could hold another's stream to 12 MB/s, since the kernel's window never grew.

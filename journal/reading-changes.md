@@ -106,8 +106,8 @@ Every run is here. The runs on VMs shared their hosts with much other work, and 
 
 | workload | where | build | p50 | p99 | longest gap |
 | --- | --- | --- | --- | --- | --- |
-CROWD_ROW
 | `crowd.toml`, 30 s | a quiet 32-core machine, data in memory | `7dfb006`, with [the poller](processor-time.md#waking-once-for-many-callers-built-and-removed) | 37 ms | **1.05 s** | 2.3 s |
+| `crowd.toml`, 60 s | the same, with a busier host | `e671d58`, without it | 30 ms | **14 s** | **12 s** |
 | `crowd-20k.toml`, 60 s | three 8-core VMs, and three for the load | `6915255`, with the poller | **40 s** | **never** | **49 s** |
 | `crowd-20k-links.toml`, with and without its pause | the same | the same | no result: neither run had drained in time | | |
 | `crowd-20k.toml`, 40 s | three 8-core VMs, and nine for the load | `64ec5d2`, with the poller | **never** | **never** | **17 s** |
@@ -117,4 +117,4 @@ The figures are those of the worst load machine. In the last run all 12,000 uplo
 **So `crowd-20k.toml` is close to the limit but has not been sustained,** and the variant with links has not been run without the poller.
 
 With the poller, half of `crowd.toml` on 10 cores also collapsed. A reader's changes are those since the last answer that it has *received*, so the longer reads take, the more each one carries and rebuilds, and the longer they take.
-Sites that hear nothing then dial other nodes, and handshakes become a quarter of the generator's time and an eighth of the nodes'. Neither loop has been broken.
+Sites that hear nothing then dial other nodes, and handshakes become a quarter of the generator's time and an eighth of the nodes'. Neither loop has been broken, and the second row shows that a run can fall into a long stall without the poller too.
