@@ -381,6 +381,15 @@ The findings' tests that are named here also pass in their first form, except th
 | Two of the independent reading's four tests call `AllowDeferringAfter` and `NoteStamp`. | The method that they were written for had been replaced. They assert the same. |
 | `repair_lag_s` leaves out the prefill. | The prefill saturates the disks and is not timed. A lag in the timed part that is below the prefill's is now sampled once a second. |
 
+## The changes to the site agents' network test
+
+Both are to `test_sites_with_no_code_end_up_with_better_models`. Neither loosens a limit, or changes the seed or the timing of the random kills.
+
+| change | why | checked |
+| --- | --- | --- |
+| The audit of receipts moved inside the block that holds the link open. | The test was wrong. The audit uses the far clinic's credentials, which lead through that link, so its first run failed. | An independent check found the move right. It judged only the new form, since the first was never committed. |
+| The audit accounts for every upload that was spooled. One more kill, after the random ones, meets an upload in flight. A hospital may lose 1/300, not 0.01. | That check found that the audit passed after six pending uploads were deleted and a later revision followed. [site-agent.md](site-agent.md#what-an-independent-check-found) has the new rules. | By its author only. On a small exchange, the old audit passes with that plant and the new one fails, also if the spool's row counter is reset. With no plant, both pass. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -78,5 +78,13 @@ Following the guide led to a receipt. But three faults gave wrong results while 
 An archive could also inflate to gigabytes in memory, and a damaged record made a stale model new. Both are mended.
 The agent still misses a change to weights that the model's file does not name and `files` does not list. Deleting the record still makes a model new.
 
-The check also read the network test. It shows that no upload counts twice, and that each shard ends with the site's newest. It would not notice a pending upload that vanished from the spool and was then overtaken by a later model's:
-only the spool's own tests cover that. Nor does it require that a kill meets a pending upload. "No worse" for a hospital allows 0.01.
+The check also read the network test, and found it too weak. Its audit passed after six pending uploads were deleted from a spool and a later model overtook them.
+No kill had to meet a pending upload, and "no worse" for a hospital allowed 0.01. Now:
+
+- **Every upload that was ever spooled is accounted for.** The spool's row numbers must have no gap, and every row that was there after a kill must still be there.
+  Each has one receipt for its own digest, which the cluster knows, or is `superseded` with a later revision's receipt for its shard. No other refusal is allowed.
+- **One further kill waits for an upload in flight,** and the test fails unless that is still unanswered afterwards.
+- **A hospital may lose 1/300,** which is one test item's worth.
+
+The test passed its one run in this form, in 135 s on a busy machine, and the agent needed no change. All 370 uploads had receipts, and neither hospital model lost anything.
+It still does not show that a pass resumes under the same revision after a kill.

@@ -9,8 +9,9 @@ import sqlite3
 import time
 from collections import Counter
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import onnxruntime
@@ -27,8 +28,7 @@ from logitx._agent.settings import Preprocess
 
 DIGITS = tuple(f"digit{n}" for n in range(10))
 SHARDS = 8
-HOSPITAL_SLACK = 0.01
-"""Three of the 300 test images. Two equally good models disagree on more than that."""
+TEST_ITEMS = 300
 
 
 @dataclass
@@ -49,6 +49,19 @@ class Task:
         return float((probabilities.argmax(axis=1) == self.test_labels.argmax(axis=1)).mean())
 
 
+@dataclass(frozen=True)
+class Upload:
+    """A row of a spool. Two are equal if they are the same upload, whatever has become of it."""
+
+    id: int
+    model: int
+    shard: int
+    digest: bytes
+    revision: int = field(compare=False)
+    sent: bool = field(compare=False)
+    answer: str | None = field(compare=False)
+
+
 def write_digits(root: Path) -> Task:
     digits = load_digits()
     order = iter(np.random.default_rng(0).permutation(len(digits.target)))
@@ -66,7 +79,7 @@ def write_digits(root: Path) -> Task:
     for site, count, suffix in (("hospital", 480, ".dcm"), ("near", 48, ".dcm"), ("far", 48, ".png")):
         paths, labels = write(f"{site}/images", count, suffix)
         files.write_cases(root / site / "cases.csv", paths, DIGITS[::-1], labels[:, ::-1])
-    return Task("xray", validation, *write("test", 300, ".png"))
+    return Task("xray", validation, *write("test", TEST_ITEMS, ".png"))
 
 
 def write_ecgs(root: Path) -> Task:
@@ -83,7 +96,7 @@ def write_ecgs(root: Path) -> Task:
     for table, count, rate_hz in (("hospital/ecg.csv", 400, 100), ("heart/cases.csv", 32, 250)):
         paths, labels = write(f"{Path(table).parent}/records", count, rate_hz)
         files.write_cases(root / table, paths, files.ECG_CLASSES, labels)
-    return Task("ecg", validation, *write("test", 300))
+    return Task("ecg", validation, *write("test", TEST_ITEMS))
 
 
 def publish(cluster: Cluster, root: Path, task: Task, name: str, url: str) -> None:
@@ -161,7 +174,8 @@ def test_sites_with_no_code_end_up_with_better_models(cluster: Cluster, tmp_path
                 process.wait()
 
         stack.callback(stop_all)
-        survive_kills_and_outages(sites["far"][0], link)
+        seen_at_kills = {"far": survive_kills_and_outages(sites["far"][0], link)}
+        seen_at_kills["far"] += kill_with_an_upload_in_flight(sites["far"][0])
         for credentials, _, _ in sites.values():
             wait_for(f"a receipt of {credentials.name}", lambda c=credentials: agents.record(c).get("last_receipt"))  # type: ignore[misc]
         stop_all()
@@ -169,8 +183,8 @@ def test_sites_with_no_code_end_up_with_better_models(cluster: Cluster, tmp_path
             printed = agents.command(tmp_path / site, "run", "--once")
             assert f"has a receipt for {SHARDS} of {SHARDS} shards" in printed
         assert not server.saw_token
-        for credentials, task, _ in sites.values():
-            assert_each_upload_counted_once(cluster, names[task.name], credentials)
+        for site, (credentials, task, _) in sites.items():
+            assert_each_upload_counted_once(cluster, names[task.name], credentials, seen_at_kills.get(site, []))
 
     assert agents.record(sites["far"][0])["coarse"]
     assert not agents.record(sites["near"][0])["coarse"]
@@ -178,7 +192,9 @@ def test_sites_with_no_code_end_up_with_better_models(cluster: Cluster, tmp_path
         together = task.score(credentials.parent / exported)
         print(f"{site}: {alone[site]:.3f} alone, {together:.3f} together")
         if credentials.parent.name == "hospital":
-            assert together >= alone[site] - HOSPITAL_SLACK
+            # One item is the smallest loss that the test set can show, and equally good models differ by that.
+            items_lost = round((alone[site] - together) * TEST_ITEMS, 6)
+            assert items_lost <= 1
         else:
             assert together > alone[site]
             assert "is better than one trained on your cases alone" in agents.command(credentials.parent, "status")
@@ -194,9 +210,26 @@ def train_alone(root: Path, sites: dict[str, tuple[Path, Task, str]]) -> dict[st
     return {site: task.score(root / "alone" / file.parent.name / name) for site, (file, task, name) in sites.items()}
 
 
-def survive_kills_and_outages(credentials: Path, link: Link) -> None:
-    """Kills the agent again and again, and cuts its link, until it has had receipts in two of its lives."""
+def query_spool(credentials: Path, query: str) -> list[Any]:
+    """It only reads, so that what a kill left in the write-ahead log is still there for the agent to recover."""
+    file = Path(f"{credentials}.spool/spool.sqlite")
+    with closing(sqlite3.connect(f"{file.as_uri()}?mode=ro", uri=True)) as spool:
+        return spool.execute(query).fetchall()
+
+
+def spooled(credentials: Path) -> list[Upload]:
+    query = """SELECT u.id, model, shard, digest, revision + raised, sent, answer
+               FROM uploads u JOIN models m ON m.id = model ORDER BY u.id"""
+    return [Upload(*row) for row in query_spool(credentials, query)]
+
+
+def survive_kills_and_outages(credentials: Path, link: Link) -> list[Upload]:
+    """Kills the agent again and again, and cuts its link, until it has had receipts in two of its lives.
+
+    Returns the uploads that were in its spool after any of the kills.
+    """
     rng = random.Random(16)
+    seen: list[Upload] = []
     receipts: set[str] = set()
     lives = 0
     deadline = time.monotonic() + 240
@@ -216,13 +249,36 @@ def survive_kills_and_outages(credentials: Path, link: Link) -> None:
             process.kill()
             process.wait()
         receipts.update(filter(None, [agents.record(credentials).get("last_receipt")]))
+        if agents.record(credentials).get("pass_model"):  # an early kill can come before the spool has been made
+            seen += spooled(credentials)
+    return seen
 
 
-def assert_each_upload_counted_once(cluster: Cluster, exchange: str, credentials: Path) -> None:
-    """The receipts in the spool are all that the cluster has issued, and the newest are in the newest versions."""
-    with closing(sqlite3.connect(f"{credentials}.spool/spool.sqlite")) as spool:
-        answers = [json.loads(answer) for (answer,) in spool.execute("SELECT answer FROM uploads")]
-    assert {answer.get("reason") for answer in answers} <= {None, "superseded"}
+def kill_with_an_upload_in_flight(credentials: Path) -> list[Upload]:
+    """Random kills seldom meet an upload that awaits its answer, so this one waits for that. Returns the spool."""
+    earlier = set(spooled(credentials))
+
+    def is_in_flight() -> bool:
+        return any(u.sent and u.answer is None for u in spooled(credentials) if u not in earlier)
+
+    process = agents.start(credentials.parent)
+    try:
+        wait_for("an upload in flight", is_in_flight)
+    finally:
+        process.kill()
+        process.wait()
+    assert is_in_flight(), "the answer came before the kill"
+    return spooled(credentials)
+
+
+def assert_each_upload_counted_once(cluster: Cluster, exchange: str, credentials: Path, seen: list[Upload]) -> None:
+    """No upload has left the spool, each has a receipt or was overtaken, and the cluster agrees on the receipts."""
+    uploads = spooled(credentials)
+    # SQLite numbers the rows from 1 and never reuses a number, so this finds a lost row that nobody saw in time.
+    [(ever_spooled,)] = query_spool(credentials, "SELECT seq FROM sqlite_sequence WHERE name = 'uploads'")
+    assert [upload.id for upload in uploads] == list(range(1, ever_spooled + 1))
+    assert set(seen) <= set(uploads)
+    assert len({(upload.model, upload.shard) for upload in uploads}) == len(uploads)
     [listed] = (
         s
         for s in json.loads(cluster.run("site", "list", "--exchange", exchange, "--json"))["sites"]
@@ -233,7 +289,28 @@ def assert_each_upload_counted_once(cluster: Cluster, exchange: str, credentials
         assert site.standing().scored_revision
     assert len({receipt.id for receipt in receipts}) == len(receipts) == listed["receipts"]
     assert set(Counter((receipt.shard, receipt.revision) for receipt in receipts).values()) == {1}
+    for upload in uploads:
+        assert_counted_or_overtaken(upload, receipts)
     with logitx.Reader(cluster.enrol(exchange, credentials.with_name(f"auditor-{site.name}.json"), "reader")) as reader:
+        for receipt in receipts:
+            fate = reader.fate(receipt)
+            assert (fate.site, fate.shard, fate.revision) == (site.name, receipt.shard, receipt.revision)
+            assert fate.fate in ("live", "replaced", "expired")
         for shard in range(SHARDS):
             newest = max((r for r in receipts if r.shard == shard), key=lambda receipt: receipt.revision)
             assert [r.id for r in reader.version(shard).receipts if r.site == site.name] == [newest.id]
+
+
+def assert_counted_or_overtaken(upload: Upload, receipts: list[logitx.Receipt]) -> None:
+    """The only excuse for having no receipt is that a later model's upload for the same shard has one."""
+    assert upload.answer, upload
+    answer = json.loads(upload.answer)
+    of_shard = [receipt for receipt in receipts if receipt.shard == upload.shard]
+    own_digests = [receipt.digest for receipt in of_shard if receipt.revision == upload.revision]
+    if "reason" not in answer:
+        assert own_digests == [upload.digest.hex()], upload
+        return
+    assert answer["reason"] == "superseded", upload
+    assert any(receipt.revision > upload.revision for receipt in of_shard), upload
+    if "replaced it in the spool" in answer["detail"]:
+        assert not upload.sent, upload  # only the cluster can tell whether one that was sent has counted
