@@ -390,6 +390,14 @@ Both are to `test_sites_with_no_code_end_up_with_better_models`. Neither loosens
 | The audit of receipts moved inside the block that holds the link open. | The test was wrong. The audit uses the far clinic's credentials, which lead through that link, so its first run failed. | An independent check found the move right. It judged only the new form, since the first was never committed. |
 | The audit accounts for every upload that was spooled. One more kill, after the random ones, meets an upload in flight. A hospital may lose 1/300, not 0.01. | That check found that the audit passed after six pending uploads were deleted and a later revision followed. [site-agent.md](site-agent.md#what-an-independent-check-found) has the new rules. | By its author only. On a small exchange, the old audit passes with that plant and the new one fails, also if the spool's row counter is reset. With no plant, both pass. |
 
+## The looping site's uploads, once payloads were packed
+
+The tests of quotas uploaded zeros, which took 7 kB on a disk until payloads were packed, and then almost nothing. `TestWithdrawingASiteFreesTheDisks` failed, since it waited for 25 MB
+that had never been taken, and `TestALoopingSiteCannotFillTheDisks` could no longer fail. The uploads now have values that a node cannot pack, and a test of its own holds them to that.
+They take 985 bytes on the wire, where they took under 100. No limit or count has changed, and the looping site's files again reach its quota of 50 MB.
+
+`make test` now runs at most one test for every six cores, plus two, in each package that starts nodes. With one for each core the load average passed 400, and about ten tests failed whose nodes had no processor time.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

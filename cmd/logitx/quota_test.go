@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -33,9 +34,25 @@ func (d desk) withLoopingSite() (looper, honest *client.Client) {
 	return d.client("looper.json"), d.client("honest.json")
 }
 
-var packedZeros = wire.AppendPacked(nil, make([]byte, quotaClasses*quotaItems), quotaClasses)
+// bulkyValues are the worst that a site can do to a disk for what it sends. They take under 1 kB on the wire, but the
+// first class is so spread out that a node gives up packing them, and stores all 7 kB.
+func bulkyValues() []byte {
+	values := make([]byte, quotaClasses*quotaItems)
+	copy(values, bytes.Repeat([]byte{0x80, 0x7f}, quotaItems/2))
+	return values
+}
 
-// tinyFrame has only zeros, so it packs into less than a hundred bytes. A variant's digits are its positives, which
+var packedValues = wire.AppendPacked(nil, bulkyValues(), quotaClasses)
+
+// The tests of quotas would show nothing with uploads that took no room.
+func TestTheLoopingSitesUploadsAreTinyOnlyOnTheWire(t *testing.T) {
+	content := wire.NewContent(1, bytes.Repeat([]byte{1}, quotaClasses), bulkyValues())
+	if stored := payload.Pack(content, quotaClasses); len(stored) != len(content) || len(packedValues) > len(content)/5 {
+		t.Errorf("%d bytes take %d on the wire and %d on a disk", len(content), len(packedValues), len(stored))
+	}
+}
+
+// tinyFrame has bulkyValues. A variant's digits are its positives, which
 // gives each a digest of its own. It is put together by hand because packing is slow under the race detector.
 func tinyFrame(shard uint32, revision uint64, generation uint32, variant int) []byte {
 	var body []byte
@@ -43,7 +60,7 @@ func tinyFrame(shard uint32, revision uint64, generation uint32, variant int) []
 		body = append(body, byte(1+variant%10))
 		variant /= 10
 	}
-	body = append(body, packedZeros...)
+	body = append(body, packedValues...)
 
 	le := binary.LittleEndian
 	frame := le.AppendUint16([]byte{wire.Format, byte(wire.Packed)}, quotaClasses)
