@@ -83,4 +83,4 @@ That was an early build; [the independent check](independent-check.md) repeated 
 
 ## A leader that keeps being stopped
 The independent check paused a leader for 0.3 to 0.7 s at a time, with 20 ms between. Its heartbeats kept it the lead, and there was no receipt for 3.9 s.
-A leader now counts the ticks that it misses, and hands over after three or more such stalls close together.
+Such a leader now hands over once [its table of health](slow-nodes.md) finds it short of processor time.

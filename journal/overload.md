@@ -22,7 +22,7 @@ With the leader dead, successive seconds had 10,098, 0, 9,536, 554 and 9,443 rec
   the node where more sites wait. In a model without those two terms, a cluster with 400 ms of latency ran at a fifth of its speed, and a node that came late got 17% where half was due.
 - **The client's window** may fall to two on a fast link. At first it still doubled whenever answers took under half a second, and so overshot. Now it grows by one for each window of answers
   once they take over a quarter of a second. The Python client already sizes its requests by how long they take, and was neither changed nor measured.
-- **Sites move less.** A site stays slow to move until its backlog is gone, and waits for its answers before it goes home. In the 10 s after the node's return, uploads sent in vain fell from 1,103 to 36.
+- **Sites move less.** A site stayed slow to move until its backlog was gone (it now [moves only on advice or silence](slow-nodes.md#the-choices)), and waits for its answers before it goes home. In the 10 s after the node's return, uploads sent in vain fell from 1,103 to 36.
 - **The repair gives way** on a node that is in sync, while its syncs take over 150 ms. We did not measure this change by itself.
 
 ## Figures
@@ -54,7 +54,7 @@ With 2 cores and 38,000 offered a second, the gap was 2.4 s on the shared machin
 
 - **Slowness that is not a queue.** If answers take over half a second for another reason, such as a starved machine or slow syncs on a majority, the room and the windows shrink although that
   cannot help. The last row of the first table shows the price. A site that sends much then waits in its own queue. A node could tell its clients whether they are waiting for room.
-- **Two cores** missed the 3 s in one of two runs under overload, and we did not find out why. Nothing gives the ledger's goroutines priority over the others.
+- **Two cores** missed the 3 s in one of two runs under overload, and we did not find out why. [Later runs](../docs/performance.md#a-slow-node) kept within it. Nothing gives the ledger's goroutines priority over the others.
 - **The gap counts final answers, and not only receipts.** After about 18 s of this workload a backlog is stale. The Go client sends those uploads all the same, and one site had only
   `stale` refusals for 16 s. The Python client settles stale uploads by lookups, 128 at a time.
 - **Missing copies** stay missing while every disk is saturated: the repair lag reached 20 s, against 15 s before.

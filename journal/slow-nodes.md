@@ -1,99 +1,69 @@
 # Slow nodes
 
-We built a way to move the lead, the clients and the payloads away from a slow node, and it met the workload's goal. We then took it out again,
-because it failed two fault checks, so the problem is still open.
-
-The design is in 150e1c2 and 11af603, with torture's new faults in 11ad89d and its documentation in cf9d4e2 and 234820a. Commit 5670288 removed the code;
-reverting that brings it back. The lab's `throttle` and `starve` have stayed, in torture too. So has `Store.ViewEarly`, which finds a payload that waits
-for its sync, but its only caller went with the revert: either call it from `copies` again, or remove it.
+A dead node was left within a second or two. A slow, frozen or half-deaf one answered just often enough to keep the lead and its sites, and nine
+mechanisms each held an opinion of it. Each node now keeps one table of measurements, and one judge reads it ([the design](../docs/design.md#health)).
+Its verdict is only advice: no node refuses what it could serve. [What is left](#what-is-left) says where a slow node is still worse than a dead one.
 
 ## Why it was taken out
 
-Both failures were at 2b96168, on 8-core VMs that ran nothing else. Neither lost a receipt or gave a wrong label.
-
-1. **A node went on refusing after its fault had ended.** A one-way cut makes a node's links look slow. Once the cut healed, the node served its
-   probation, and refused reads as `unavailable` for over 4 s. The black-box check allows 3 s, so its rule "with no fault in force, labels and
-   content can be had" broke 172 times in the run with restores (seed 1411), and 537 times on five nodes (seed 1402). We looked at the first run's
-   log, and at only one refusal of the second. What to try: a node that has been out of touch starts again with no verdict, and a node on
-   probation refuses only as many requests as it takes to move the sites that stream to it.
-2. **A throttled leader that the majority needed stalled receipts for 8.1 s** (torture seed 940041, the only failure of its kind in 260 schedules).
-   One node of three was catching up after a rollback, and the leader's link was narrowed to 20 Mbit/s. The schedule's uploads alone come to about
-   28 Mbit/s, so the fault may be beyond what torture should ask. But receipts should then slow down rather than stop, and we did not find out why they
-   stopped. The design is not the cause: without it the seed failed twice of two times, with gaps of 7.9 and 8.3 s.
-   The revert at first took these two faults out of torture too, which hid the failure. They are back, and **the seed still fails.**
-
-The rest of this page describes the design as it was built: every node measures how long work waits for its processor, its disk and its links,
-compares that with what its peers report, and gives one verdict on itself. The lead, the clients, the copying of payloads and `status` all follow that verdict.
-
-## The problem
-
-A dead node was left within a second or two. A slow one answered just often enough to keep the lead and its sites. The lab could slow only a disk,
-so it first got two more faults: `throttle`, which narrows all of a node's connections together, and `starve`, which stops the process whenever it
-has used its share of 100 ms, as a container's limit does.
-
-`workloads/slow-node.toml` gives 25,360 uploads a second to three nodes. It narrows the leader's link to 400 Mbit/s, then holds the leader to half a core,
-then adds 80 ms to one node's syncs, for 15 s each. Before this work the throttled leader kept the lead throughout. The starved one kept it for 14 s, and gave it
-up only because it had fallen 3 s behind its own log. The rule for a leader that "keeps being stopped" needs stalls of 200 ms, and a container's last about 80.
-
-## What was measured
-
-Each row is one run on a quiet 32-core machine. No run missed an upload or broke a rule of the checker. Times are in milliseconds.
-
-| workload | code | p99 | hot shard's p99 | readers' p99 | longest gap | sustained |
-| --- | --- | --- | --- | --- | --- | --- |
-| `slow-node.toml` | before | 9,269 | 9,589 | 3,327 | 6,223 | no |
-| `slow-node.toml` | first version | 579 | 741 | 149 | 2,354 | yes |
-| five nodes | first version | 2,562 | 2,610 | 1,007 | 4,426 | no |
-| zones | first version | 537 | 453 | 280 | 1,807 | yes |
-| `slow-node.toml` | final | 365 | 429 | 120 | 1,794 | yes |
-| five nodes | final | 729 | 709 | 535 | 1,643 | yes |
-| zones | final | 428 | 292 | 200 | 1,777 | yes |
-| followers | final | 903 | 1,025 | 93 | 2,071 | no |
-
-The final code also has the changes to reads, overload and processor time that were made alongside, so not all of its gain over the first version is ours.
-The variants last 45 s, with three faults of 8 s, so a wait counts for twice as much in their p99. Their data was in memory.
-*Five nodes* runs at scale 0.8: two nodes throttled to 100 Mbit/s, the leader starved to half a core, and 400 ms on the leader's syncs.
-*Zones* has six nodes in three zones: the leader throttled to 200 Mbit/s, any node starved to 0.3 cores, and 400 ms on any node's syncs.
-*Followers* spares the leader: one node throttled to 800 Mbit/s, another starved to half a core, and 80 ms on the first one's syncs.
-
-The followers' run missed by 25 ms on the hot shard. Each verdict came once, the two that mattered within 0.8 s, but the starved node's sites waited up to 2.1 s.
+This is about an earlier design (150e1c2 and 11af603; removed by 5670288), in which a slow node refused its clients and served a probation.
+It held `slow-node.toml` with a p99 of 365 ms, but a node went on refusing for over 4 s after its fault had ended, which broke the black-box check
+172 and 537 times (seeds 1411 and 1402). Nor did it help a narrow node that every receipt needed: torture's seed 940041 had a gap of 8 s with and without it.
 
 ## The choices
 
-Only the chosen design was built. The others were set aside by argument, and have no figures.
-
 | question | chosen | set aside, and why |
 | --- | --- | --- |
-| Who judges? | Each node judges itself from everyone's delays, which ride on the ledger's reports. | If each judged its peers, there would be several opinions of one node. If the leader judged, a slow leader would judge everyone. |
-| Against what? | Four times what a majority achieves, and at least 50 ms. | A fixed limit sheds every node under overload, and none on a fast network. |
-| How is a link timed? | By heartbeats in line with the payloads, less the shortest round trip. | A probe on its own connection passes by the full buffers. The time to a confirmed sync mixes the link with the disk. |
-| Does a slow disk lose its clients? | Only once it falls behind. Reads now use payloads that wait for their sync, and other nodes make the majority. | Shedding at once would take a node's processor and link out of use for nothing. |
-| What do peers send it? | At most 1 MiB each at a time, while its link or processor has symptoms. | Sending nothing would hide whether it has recovered. As it is, the full flow of payloads is its test before the clients return. |
-| What of the uploads that it holds? | They are refused at once, and the sites ask another node about them. | Finishing 32 MiB of them takes over a second on a link of 400 Mbit/s, and the refusal would wait behind them. |
+| Who judges? | Each node judges itself, against four times what a majority of the nodes or zones achieves. | A fixed limit condemns every node under overload. A judging leader may be the slow one. |
+| By what? | Real pushes, commits and syncs, and probes of a few bytes and of 10 kB. | Heartbeats alone pass a path that loses only large packets. |
+| What does a verdict do? | It moves the lead, and advises clients. | Refusals turn a wrong verdict into an outage, as above. |
+| Who moves a site? | The site, if it is advised to and its own answers are late. A crowded node also advises ten sites a second while a peer has room. | Sites that left any crowded node (removed by 9ddb5ee) made 4,700 to 5,700 connections to a node in an overload, against 3,100. |
+| A narrow node that is needed? | Reads and repair give way, and the node admits less at once. | Advice: its sites sent everything twice over the same link. |
 
-Two rules prevent flapping. A node that relapses serves a probation that doubles. And if one node recovers on giving up its work and the next turns slow on
-taking it, the work is to blame, so the next verdict waits for a respite that doubles too. In the tests' model of a cluster whose leader is always slow, the lead moves at most eight times in ten minutes.
+**Gone:** the replica's judges of its own disk and of its stalls, the payload links' own limits of quiet, the saves' own record of progress, and the repair's
+own limit for a busy disk. **These stay.** The election timer, since no verdict may be able to stop an election. The ledger's pulse, which ends one dead
+connection and says nothing of a node. The timeouts of single requests. The record of what a peer is busy with, which is a fact and no verdict.
+And `diskwatch`, which measures for the table, and whose limit for a hung disk must work when all disks hang alike.
+
+## What was measured
+
+On a shared 32-core machine, one run each. These are longest gaps in seconds; `frozen.toml` has satellite sites, and a killed node costs it 1.3 s.
+
+| | before | after |
+| --- | --- | --- |
+| `frozen.toml`, a frozen node | 5.0 | 2.6 |
+| the same with a link of 1 Mbit/s instead | 5.9 | 2.6 |
+| the same with 0.03 cores instead | 7.8 | 2.2 |
+| Python sites beside a frozen node (`python -m lab.beside`): fast link; satellite | 1.2; 7.1 | 1.2; 2.5 |
+| the same beside a starved node | 2.0; 1.0 | 1.4; 0.5 |
+
+Seed 940041 went from 8.1 s to 5.1–6.4 with a budget for reads and a smaller room, to 1.9–3.5 once a site's window stayed near what it used,
+and to 1.4–2.4 once a needed node gave no advice.
+
+[performance.md](../docs/performance.md#a-slow-node) has the runs on separate machines.
+
+@@CHECKS@@
 
 ## Wrong guesses
 
-- **We read unsynced payloads from the buffer that was being written.** The race detector showed that a file system may overwrite that buffer, and the one in our tests does.
-  They are now read from memory before the write, and from the file after it.
-- **A slow node went back to work as soon as the others seemed too few.** A node starved to 0.15 cores did so after 1.9 s, with both peers well, and needed 2.7 s to leave again.
-  We take it that it heard them late. The others must now seem too few for 2 s. One starved to 0.02 cores still came back, so a verdict also stands
-  while a node waits 200 ms for its processor and hears too few peers.
-- **Two peers were enough to blame a node's link.** Of five nodes with two throttled, a healthy third also shed its clients, since it had a delay with both.
-  It now takes more peers than can be slow at once.
-- **Every verdict doubled the respite.** Those three verdicts made it 20 s, so the next real fault went unanswered for 4.6 s. That is the failed run of five nodes above.
-  A node that is still slow 2 s after giving up its work now ends the respite.
-- **The ratio alone would tell overload from a slow node.** With all three nodes starved, two of them once saw about 500 ms against the others' 80, and both shed their clients.
-  No node is now judged while most wait 50 ms for their processors. The leader, which runs short first, may still hand over once as an overload begins.
-- **Syncs of the rollback marker counted as the disk's.** They are in memory, and halved the mean, so a disk that was 80 ms slower was judged slow and then well again.
+- **Seed 940041 was only a matter of reads.** Half of its gap was sites that moved and sent their windows again over the narrow link.
+- **Late receipts and queueing probes mean a narrow link.** A needed node that is short of processor time looks the same, and needs large batches.
+  In seed 6100170 its peers shrank their rooms and held reads to a quarter of a trickle, so labels could not be had in 20 s. Giving reads more everywhere
+  failed 940041 (4.0 to 5.4 s at twice the payloads' bytes), and giving up the limit made gaps of up to 16 s. That case is now told apart.
+- **A leader knows whether the others could elect one of themselves.** One that loses large packets may not hear a follower at all, and kept the lead
+  for the whole fault. The followers now say so.
+- **A majority of the machines is a majority.** A half-deaf zone with three machines of five made the two well zones call themselves slow, and receipts stopped for good.
+- **A leader that has stepped down is gone.** Behind a real shaper its old heartbeats arrived for two more seconds, and each put off the election.
+  Ignoring only its old entries still left gaps of 4.4 s.
+- **Any backlog shows that a slow node is still slow.** Distance or busy disks then kept a verdict for ever.
+- **A verdict can be passed on by another goroutine.** On a starved node that took 1.3 s.
+- **One connection can carry a node's payloads.** Between VMs it carries about 200 MB/s, which held two survivors to 36,000 uploads a second. There are now three.
 
 ## What is left
 
-- A starved node is the slowest to notice its own state, and to get its refusals out. Its sites had the longest waits in every run.
-- Reads that a node has begun are not given up when it sheds its clients. A reader asks another node after a second.
-- A slow node's own repair still fills its link. It is what keeps the third copies coming, but it is not paced.
-- When all three nodes were starved to half a core on a shared machine, sites went 8 s without a receipt, with and without this work.
-- With zones, a partition stays with a slow owner. The other zones serve it meanwhile.
-- The lab's throttle shares a link fairly and loses no packets. Nothing here has been run on separate machines.
+- **A site on a satellite link can wait 4 to 6 s** if the node that it moves to fails in turn, within seconds.
+- **A node that every receipt needs sets the pace.** With 0.15 cores or 20 Mbit/s the gaps stay under 3 s, with little to spare, and reads are slow.
+- **Near the peak, a kill or an overload costs latency.** The rate holds, but the p99 does not; see the figures. On our VMs the tunnel and stolen processor time
+  give way before the disks do.
+- On a machine with a load average of 200, one torture run had uploads wait 7 s at a node that was cut off. All nodes took that long in that run, and we did not find the cause.
+- The probes' cost in processor time has not been measured by itself.
