@@ -42,6 +42,8 @@ type Options struct {
 	Link link.Spec
 	// DiskBytesPerS, if not 0, is how fast each node's disk writes.
 	DiskBytesPerS float64
+	// DiskBytes, if not 0, is the size of each node's disk. What a fault takes from a disk is not given back to its free space.
+	DiskBytes int64
 	// Plan has every kind of fault that may be injected, and the greatest Age. Nodes get only the hooks that these
 	// need, so with no plan and no link they run on the plain file system and plain sockets.
 	Plan []Fault
@@ -64,6 +66,8 @@ type Options struct {
 	ScrubEvery time.Duration
 	// Lists, if low, makes a few sites reach the paths for long lists.
 	Lists ListThresholds
+	// Deferral, if low, makes a light load saturate the disks, so that nodes defer their extra copies.
+	Deferral server.Deferral
 	// MarkerOnDevice gives each node a second device for its rollback marker, in place of memory. Reboots, wipes and
 	// rollbacks leave that device alone, and a power cut takes from it only what was not synced.
 	MarkerOnDevice bool
