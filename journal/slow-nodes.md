@@ -42,7 +42,18 @@ and to 1.4–2.4 once a needed node gave no advice.
 
 [performance.md](../docs/performance.md#a-slow-node) has the runs on separate machines.
 
-@@CHECKS@@
+| check | result |
+| --- | --- |
+| Seed 940041, ten times | all passed, with gaps of 1.2 to 2.2 s |
+| 200 new seeds of torture (6100001 on) | one failed: 6100170, below |
+| 200 more (6200001 on), after that was worked on | all passed; the longest gap was 2.8 s |
+| Seed 6100170, ten times | **two failed** |
+| The black-box check, seeds 1402 and 1411, twice each | no rule broken |
+| The black-box check with real packets dropped by size: in, out and both | no rule broken; the longest gap was 1.5 s |
+| The same with the leader behind a real shaper of 1 Mbit/s | gaps of up to 5.6 s at first; 1.4 to 1.7 s in four runs once followers ignored late heartbeats |
+| `storm.toml`: the satellites' backlog, before and after | 86.6 s and 86.7 s, with 95% of their links used for payloads |
+
+All but the last two rows ran before that rule about late heartbeats.@@T@@
 
 ## Wrong guesses
 
@@ -62,7 +73,10 @@ and to 1.4–2.4 once a needed node gave no advice.
 ## What is left
 
 - **A site on a satellite link can wait 4 to 6 s** if the node that it moves to fails in turn, within seconds.
-- **A node that every receipt needs sets the pace.** With 0.15 cores or 20 Mbit/s the gaps stay under 3 s, with little to spare, and reads are slow.
+  Seven faults in a row, with `frozen.toml`'s sites and twelve busy hospitals, last gave 2.9 s with zones and 3.7 s on five nodes.
+- **Seed 6100170 still fails two times in ten.** Two nodes of five are down, the third has 0.15 cores and the fourth 20 Mbit/s, under 500 uploads and 100 reads a second.
+  Reads and receipts then compete for too little: either 400 shards' labels take over 20 s, or a site waits over 3 s (4.4 s at worst).
+  The code before this work failed it two times in eight, always by the gap. With one such node alone, the gaps stay under 3 s.
 - **Near the peak, a kill or an overload costs latency.** The rate holds, but the p99 does not; see the figures. On our VMs the tunnel and stolen processor time
   give way before the disks do.
 - On a machine with a load average of 200, one torture run had uploads wait 7 s at a node that was cut off. All nodes took that long in that run, and we did not find the cause.

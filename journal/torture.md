@@ -98,9 +98,9 @@ At 09b9cfd torture inflicted 76 failures that `status` had said could be survive
 In fact the log was trimmed only if a checkpoint reached all the way to the part that is kept. With a short log, slow syncs and scores in the load,
 more than that was appended during every checkpoint. The log is now trimmed as far as the checkpoint allows, and each seed then passed four times of four, with snapshots.
 
-**Seed 940041 is not fixed.** A throttled leader that the majority needed stalled receipts for 8.1 s. Throttles and starved processors left torture together with the
+**Seed 940041 was not fixed then.** A throttled leader that the majority needed stalled receipts for 8.1 s. Throttles and starved processors left torture together with the
 [design for slow nodes](slow-nodes.md#why-it-was-taken-out), so the last row of the table does not include them. That was a mistake, since the seed fails without
-that design too. They have been put back, and no batch of schedules has been run with them since.
+that design too. They have been put back, and the seed [now passes](slow-nodes.md#what-was-measured).
 
 Seven other schedules had broken the limit on gaps on a 32-core machine at a load average of 160 to 300 (seeds 8001, 8010, 8013, 8015, 8035, 8039 and 910656319).
 At 09b9cfd on quiet VMs each passed four times of four. That supports the guess that the machine was to blame, but does not prove it, since the code had changed too.
