@@ -80,7 +80,11 @@ func (t *Table) GiveWay(ctx context.Context, reader any, bytes int) error {
 }
 
 // GiveWayBriefly is GiveWay for a peer's fetch, which takes a long silence for a broken connection.
+// It does not wait at all while receipts are waiting for a repair.
 func (t *Table) GiveWayBriefly(ctx context.Context, bytes int) {
+	if v := t.verdict.Load(); v != nil && v.awaitsRepair {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, SilentAfter/3)
 	defer cancel()
 	t.budget.awaitCredit(ctx)

@@ -243,6 +243,17 @@ func (s Sample) holdsUpReceipts() bool {
 	return narrow > 0 && 2*good <= seats
 }
 
+// awaitsRepair says whether too few nodes are in sync for any receipt. It is then the repair that receipts wait for.
+func (s Sample) awaitsRepair(own row) bool {
+	lag := func(r row) time.Duration {
+		if r.OutOfSync {
+			return unknown
+		}
+		return 0
+	}
+	return s.ofMajority(lag(own), func(l Link) time.Duration { return lag(l.theirs) }) == unknown
+}
+
 // congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part
 // may be at this end. Giving way would help neither against a slow disk, nor at the wrong end of a link.
 func (s Sample) congestion(own row) (congested, atThisEnd bool) {

@@ -123,6 +123,16 @@ func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
 	}
 }
 
+func TestReceiptsAwaitRepairOnlyWithoutAMajorityInSync(t *testing.T) {
+	s := changed(beside(ms, ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = true })
+	if s.awaitsRepair(row{}) {
+		t.Error("this node and the other peer are a majority")
+	}
+	if !s.awaitsRepair(row{OutOfSync: true}) {
+		t.Error("only the other peer is in sync")
+	}
+}
+
 func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
 	s := changed(beside(ms, ms), func(s *Sample) { s.Links[0].backlog = time.Second })
 	if s.holdsUpReceipts() {

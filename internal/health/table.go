@@ -82,6 +82,8 @@ type Table struct {
 // verdict is the outcome of one round.
 type verdict struct {
 	own row
+	// awaitsRepair is true while no receipt can be given until a node has caught up.
+	awaitsRepair bool
 	// why is empty unless the node is slow, as it has been from slowSince.
 	why                     Cause
 	slowSince               time.Time
@@ -200,6 +202,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	v.own.HeldUp = v.own.ReceiptsLate && sample.holdsUpReceipts()
 	t.judgeSaturation(v, sample, now)
 	v.own.CrowdedPercent = t.shedding.round(now, sample.Links)
+	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
 	v.congested = congested && !sample.needsStarved(v.own)
