@@ -53,7 +53,7 @@ and to 1.4–2.4 once a needed node gave no advice.
 | The same with the leader behind a real shaper of 1 Mbit/s | gaps of up to 5.6 s at first; 1.4 to 1.7 s in four runs once followers ignored late heartbeats |
 | `storm.toml`: the satellites' backlog, before and after | 86.6 s and 86.7 s, with 95% of their links used for payloads |
 
-All but the last two rows ran before that rule about late heartbeats.@@T@@
+All but the last two rows ran before that rule about late heartbeats; 64 more new seeds passed with it.
 
 ## Wrong guesses
 
@@ -67,6 +67,8 @@ All but the last two rows ran before that rule about late heartbeats.@@T@@
 - **A leader that has stepped down is gone.** Behind a real shaper its old heartbeats arrived for two more seconds, and each put off the election.
   Ignoring only its old entries still left gaps of 4.4 s.
 - **Any backlog shows that a slow node is still slow.** Distance or busy disks then kept a verdict for ever.
+- **No receipt waits for a repair.** After all nodes had lost power, the only sound one held the repair of the second to 64 kB/s, because receipts were late.
+  Seed 220106007 had gaps of up to 15 s. Lifting the limit for reads too left them at 13 s; sparing only the repair brought them to 1.2 s.
 - **A verdict can be passed on by another goroutine.** On a starved node that took 1.3 s.
 - **One connection can carry a node's payloads.** Between VMs it carries about 200 MB/s, which held two survivors to 36,000 uploads a second. There are now three.
 
@@ -77,6 +79,10 @@ All but the last two rows ran before that rule about late heartbeats.@@T@@
 - **Seed 6100170 still fails two times in ten.** Two nodes of five are down, the third has 0.15 cores and the fourth 20 Mbit/s, under 500 uploads and 100 reads a second.
   Reads and receipts then compete for too little: either 400 shards' labels take over 20 s, or a site waits over 3 s (4.4 s at worst).
   The code before this work failed it two times in eight, always by the gap. With one such node alone, the gaps stay under 3 s.
+- **Seed 220106007 still fails three times in eight, and passed six of six before this work.** All three links have 20 Mbit/s, less than the uploads need, and one node repairs.
+  Receipts go on, but 400 shards' labels take over 20 s. Twice the share for reads did not mend it, and four times failed 940041.
+  The share should probably follow how late receipts really are, and reads should come before a repair that nothing waits for.
+- **Seed 220106606 is close to the limit,** at 2.8 to 3.2 s, and at 2.7 s before this work. One follower loses the leader's large packets, and its sites are slow to leave.
 - **Near the peak, a kill or an overload costs latency.** The rate holds, but the p99 does not; see the figures. On our VMs the tunnel and stolen processor time
   give way before the disks do.
 - On a machine with a load average of 200, one torture run had uploads wait 7 s at a node that was cut off. All nodes took that long in that run, and we did not find the cause.
