@@ -398,6 +398,28 @@ They take 985 bytes on the wire, where they took under 100. No limit or count ha
 
 `make test` now runs at most one test for every six cores, plus two, in each package that starts nodes. With one for each core the load average passed 400, and about ten tests failed whose nodes had no processor time.
 
+## An independent check of the changes from the client's moves to the poller
+
+It was made from the diffs by someone who wrote none of them. Only the client's backlog test was run, and no test was changed.
+
+| change | is the new form as strict? |
+| --- | --- |
+| The removal of `TestMovesStayRareUntilTheBacklogIsGone` | What it tested is gone. It read a counter of `moveIfCrowded`, and a client no longer leaves a node that is merely crowded. Other tests bound the moves that nodes ask for. |
+| `TestABacklogLeavesASlowNodeWithoutSendingTwice` | **No.** That the node says it is slow follows the new design. But `Path{BytesPerS: 1e9}` does not tell the client that its link is fast: any rate but 0 selects the code for a slow link, which waits for what is in flight. With the old `Path{}`, the client now leaves at once, and the test failed in three runs of three with 5,002 frames for 5,000 uploads. The client does that on purpose, but the property was given up unreported. To restore it, put `Path{}` back and drop the clause on `s.advised` from `left` in `stream.land`. If the repeats are wanted, add a case with `Path{}` that allows no more of them than were in flight. |
+| `health/budget_test.go`, against its first form | Yes. The loads and limits are the same, the new argument of `adjust` gives reads no more room, and each waiter makes the call that the node makes. |
+| The four tests of lanes | Three tested only lanes, which are gone. `TestAPutAcrossCommitsNeedsEveryOneSynced` has the fourth's faults and assertions. |
+| The store's random histories | Yes. All 18 seeds remain with the same draws and assertions, since dealing into lanes drew no random number. |
+| `TestTheScrubSavesAFileRemovedUnderIt` | What it tested is gone, and a test shows that such a node stops and recovers. |
+| `repair_lag_s` without the prefill | **Not quite,** though no test or verdict depends on it. A lag below the prefill's is only sampled, so it can read up to a second short, or as 0. Reporting the prefill's longest lag beside it would restore the old bound. |
+| The independent reading's four tests, against 249394a | Yes. Two are unchanged, and two differ only in the calls that allow deferring. Both of those make the same calls, and the test of pace fails unless its payloads are then deferred. |
+| `bulkyValues` | Yes. An upload takes its whole size on a disk again, a test holds it to that, and no limit has changed. It also mends `TestUploadsThatNeverCountCannotFillTheDisks`, which could not fail with packed zeros either. |
+| Other tests that need uploads to take room | A search found none that packing has made unable to fail. Those of withdrawal, slow backups and full disks, torture's full disks, `tight-disk.toml` and the drill `full` send values that cannot be packed. The large export in the tests of quotas uses all 256 values evenly. The drill `quota` sends values that pack, but compares the space with what it measured before. The Python tests measure only a site's own files. |
+| `-parallel` and `nice` in the Makefile | Yes, for each test. Every package still runs with the race detector, and those under `nice` start no cluster. Nodes are less often starved by accident, which no test relied on. **Not reported:** a package's time limit rose from 14 minutes to 20, and to 25 under `nice`, so a hang still fails but a slower suite may not. The failures that prompted the change were not examined here. |
+| The audit in `test_agent_network.py` (8d195d0, merged in 327a88e) | It is stricter. Every old assertion remains or is implied, each spooled upload must be accounted for, and a hospital may lose 1/300, not 0.01. The random kills keep their seed and times. |
+| The drill `lost` | Yes. Only the doomed upload's values changed, and it still fails unless it finds them on every disk. It does not destroy a packed copy. |
+| The crosscheck's `wasDown` | It is stricter. Its only use is an excuse, which a node that was merely slow no longer has. |
+| The nine tests that went with `internal/poller` | What they tested is gone. Each tried the poller's own connections or its rests, the server uses the standard listener again, and no other test changed in that commit. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
