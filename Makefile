@@ -37,7 +37,7 @@ test-go:
 
 # Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
 test-go-timed:
-	go test -race -timeout 20m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
+	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
 
 # These only compute, so they take whatever processor time the others leave.
 test-go-computing:

@@ -420,6 +420,9 @@ It was made from the diffs by someone who wrote none of them. Only the client's 
 | The crosscheck's `wasDown` | It is stricter. Its only use is an excuse, which a node that was merely slow no longer has. |
 | The nine tests that went with `internal/poller` | What they tested is gone. Each tried the poller's own connections or its rests, the server uses the standard listener again, and no other test changed in that commit. |
 
+As that check proposed, the backlog's test now has a second case for a fast link, which allows only the first window to be sent twice. The timed packages have their limit of 14 minutes again.
+Those under `nice` keep 25, because they now wait for the others. `repair_lag_s` is as it was.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

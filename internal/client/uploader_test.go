@@ -242,8 +242,19 @@ func TestABadTokenEndsTheRun(t *testing.T) {
 	}
 }
 
-func TestABacklogLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
+func TestABacklogOnANarrowLinkLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
 	t.Parallel()
+	leaveSlowNode(t, Path{BytesPerS: 1e9}, 0) // a link counts as narrow if it has any known speed
+}
+
+// On a fast link it is quicker to send again what is in flight than to wait for its answers.
+func TestABacklogOnAFastLinkRepeatsAtMostItsFirstWindow(t *testing.T) {
+	t.Parallel()
+	const firstWindow = 16
+	leaveSlowNode(t, Path{}, firstWindow)
+}
+
+func leaveSlowNode(t *testing.T, path Path, mostRepeats int) {
 	var moved atomic.Bool
 	c := &fakeCluster{saysSlow: func(node int) bool { return node == 0 }, onFrame: func(node int, _ wire.Frame) *wire.Refusal {
 		if moved.CompareAndSwap(false, node != 0); node == 0 {
@@ -252,8 +263,11 @@ func TestABacklogLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
 		return nil
 	}}
 	const uploads = 5000 // four minutes' work for node 0
-	startSite(t, c, Path{BytesPerS: 1e9}).upload(uploads)
-	if !moved.Load() || len(c.frames) != uploads || !slices.IsSorted(c.accepted) {
+	startSite(t, c, path).upload(uploads)
+	c.mu.Lock() // the node that was left may still be reading what it was sent
+	defer c.mu.Unlock()
+	repeats := len(c.frames) - uploads
+	if !moved.Load() || repeats < 0 || repeats > mostRepeats || !slices.IsSorted(c.accepted) {
 		t.Errorf("moved: %v; %d frames for %d uploads; in order: %v", moved.Load(), len(c.frames), uploads, slices.IsSorted(c.accepted))
 	}
 }
