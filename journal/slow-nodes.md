@@ -82,6 +82,13 @@ All but the last two rows ran before that rule about late heartbeats; 64 more ne
 - **Seed 220106007 still fails three times in eight, and passed six of six before this work.** All three links have 20 Mbit/s, less than the uploads need, and one node repairs.
   Receipts go on, but 400 shards' labels take over 20 s. Twice the share for reads did not mend it, and four times failed 940041.
   The share should probably follow how late receipts really are, and reads should come before a repair that nothing waits for.
+  Giving all of the peers' fetches a single place in the readers' line did not help: the seed then failed 6 times in 18.
+- **Seed 330108601 fails 6 times in 9, with gaps of up to 9 s.** All five links are narrow, the nodes are made to defer copies, and all then lose power. In the first run one shard's labels also missed their 20 s,
+  after `status` had promised that every node could reboot. Without deferring, the seed fails 5 times in 24, with gaps of up to 4.5 s, so deferring makes it worse and is not the whole cause.
+  Deferring nothing while the probes queue did not help (14 failures in 24), and we left it out. A real node defers only while its disk has a queue, which such links cannot give it, but a link can narrow just after one.
+- **Seed 330109104 fails about once in nine, at 3.1 s.** Two of five nodes are cut off while copies are being deferred, and no node is slow. It passed nine times in nine without deferring, which is too few to blame that.
+- **Seed 330109013 failed once, at 3.3 s,** and was not played again. All three nodes are short of processor time, and one then loses its large packets.
+- **A node once stayed behind for 23 s after its narrow link had healed,** in [an independent check](independent-check.md). It refused with a reason, and the others served. We did not find the cause.
 - **Seed 220106606 is close to the limit,** at 2.8 to 3.2 s, and at 2.7 s before this work. One follower loses the leader's large packets, and its sites are slow to leave.
 - **Near the peak, a kill or an overload costs latency.** The rate holds, but the p99 does not; see the figures. On our VMs the tunnel and stolen processor time
   give way before the disks do.

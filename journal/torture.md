@@ -105,3 +105,15 @@ that design too. They have been put back, and the seed [now passes](slow-nodes.m
 Seven other schedules had broken the limit on gaps on a 32-core machine at a load average of 160 to 300 (seeds 8001, 8010, 8013, 8015, 8035, 8039 and 910656319).
 At 09b9cfd on quiet VMs each passed four times of four. That supports the guess that the machine was to blame, but does not prove it, since the code had changed too.
 Seed 8015 came close, with gaps of 1.9 to 2.8 s.
+
+## After the table of health, packed payloads and deferred copies
+
+Both batches had new seeds, a quarter of them with zones, and ran four at a time on 8-core VMs that ran nothing else. Narrow links, starved processors, lost large packets and overrides were among their faults.
+
+| commit | schedules | of those, with an override | passed | broke a rule of safety | the seeds that failed |
+| --- | --- | --- | --- | --- | --- |
+| 029834c, before deferred copies | 280 | 84 | 278 | 0 | 220106007, 220106606 |
+| a57f3db | 260 | 65 | 257 | 0 | 330108601, 330109013, 330109104 |
+
+The second batch had 2,125 faults and 2.8 million receipts, and inflicted 91 claims of `status`. Each failure was a gap of over 3 s, or labels that took over 20 s where `status` had promised that the cluster would go on.
+[slow-nodes.md](slow-nodes.md#what-is-left) has them. Seed 940041 passed twelve times in twelve at 61bb1bd, with gaps of 1.2 to 2.5 s.
