@@ -31,6 +31,10 @@ rejoins if it has shown the same state hash as the new leader, at the check that
 
 The price is that payloads which only the abandoned ledger names are collected once the node has rejoined. No tool read them, and their sites are asked to send them again.
 
+An independent reading then found a third cause. With zones, a node keeps the payloads of a shard that it has handed over only for the payload retention. The plan counted those copies, nothing held them,
+and 20 of 30 uploads were declared lost. Counting only the copies that a node must hold would have made the plan true, but would still have destroyed them. So the override has such a node hold the shard again,
+and the ordinary last step of a move releases it once the owner has everything.
+
 ## Removals
 
 Each node reported an index up to which it held every payload, but moved it only to each new membership. So the leader's test covered neither later uploads nor
