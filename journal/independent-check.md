@@ -7,6 +7,7 @@ those already under way were only checked against 5 s. The 19 runs had too wide 
 Each of the three commits fully checked before it [failed](#the-checks-that-failed), as did a trial on a fourth, and [some things are not checked](#not-checked).
 
 All that was before lost uploads, clean reboots, quotas and the vote. [A second check](#the-second-check) covers those, and found three more defects.
+[A third](#the-third-check) covers slow nodes and packed payloads, and leaves three breaches of time limits open.
 
 ## The runs on 5b4e251
 
@@ -405,3 +406,72 @@ receipts that did not exist, and so could not have seen a loss; it was mended be
 - On five nodes the claim was always 1, since four others were sound. The moment at which it returns to 2 was not challenged.
 - Nodes that are short of processor time.
 - Wall clocks that jump, slow disks and slow links, which the first check tried. Rates above 8,500 receipts a second, and the full size.
+
+## The third check
+
+A third person, who had read neither the server nor its clients, added what the docs had since come to promise: narrow links, lost large packets, too little processor time, saturated disks,
+values that can be packed, an override that rejects the node with the last copies, and HTTP/1.1 alone. No rule was loosened.
+**On commit a57f3db, 15 runs recorded 39.0 million operations and 4.4 million receipts under 425 faults. No receipt was lost or doubled, and no version or label was wrong.
+But three runs broke a time limit, so P4 does not hold in full.** All eight drills passed.
+
+| | finding | on a57f3db |
+| --- | --- | --- |
+| 20 | A leader whose link narrowed to 1 Mbit/s stopped all receipts for up to 4.6 s. Its old heartbeats kept arriving, and put off the election. | Fixed. The seeds 2210 to 2212 now pass. |
+| 21 | `status` still counted on a slow disk after 3.4 s, where the docs say 3. | Fixed. |
+| 22 | Beside a slow node, one that has rebooted refuses as `catching_up` for 5 to 6 s. The others serve meanwhile. | **Open.** It no longer showed beside a narrow link, but did beside lost large packets. |
+| 23 | Once, a node went on catching up for 23 s after its narrow link had healed. No rule covers that. | Not traced, and not looked for again. |
+| 24 | With one node of three dead, and the leader's link at 20 Mbit/s under a far greater load, a shard of the pulse waits just over 3 s for a receipt. | **Open:** 3.12 s. |
+| 25 | With one node dead and another full, the full one holds new uploads for 8 s or more, and meanwhile answers `overloaded`, not `disk_full`. The third refuses in 0.3 s. | **Open.** These scenes passed at 6915255, with another seed. |
+
+Each run was made once, on an 8-core VM that ran nothing else. The commands are those of the second check and of [the README](../crosscheck/README.md), with `-compressible` but for the seeds 1402 and 1411.
+The run of finding 24 is `local -compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 2211 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut`.
+
+| run on a57f3db | seed | operations | receipts | faults | longest gap | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes, the 35 older scenes | 2301 | 2,984,952 | 368,398 | 60 | 0.90 s | none |
+| 5 nodes, the same | 1402 | 3,111,509 | 335,061 | 62 | 2.48 s | none |
+| 6 in 3 zones, the same | 2303 | 2,868,936 | 300,736 | 60 | 0.98 s | none |
+| an override and four restores | 1411 | 2,887,856 | 120,106 | 19 | 0.91 s | none |
+| heavy | 2304 | 6,836,637 | 954,821 | 18 | 0.87 s | none |
+| full disks | 2311 | 1,304,621 | 125,457 | 9 | 0.25 s | **25** |
+| reboots and claims, 3 nodes | 2310 | 2,820,997 | 344,516 | 58 | 0.32 s | none |
+| slow nodes, 3 nodes | 2210 | 2,398,806 | 309,583 | 16 | 1.54 s | none |
+| slow nodes, 5 nodes | 2211 | 1,949,668 | 212,190 | 16 | 2.20 s | none |
+| slow nodes, zones | 2212 | 2,048,377 | 209,749 | 16 | 1.52 s | none |
+| narrow links six times, 5 nodes | 2326 | 900,247 | 88,480 | 9 | 1.78 s | none |
+| slow nodes, heavy | 2211 | 3,554,945 | 391,981 | 8 | 3.12 s | **24** |
+| claims beside a slow node, 5 nodes | 2214 | 1,981,507 | 202,501 | 35 | 1.41 s | **22** |
+| claims beside a slow node, zones | 2313 | 1,215,361 | 122,234 | 30 | 1.35 s | none |
+| every disk saturated, and each lost in turn | 2312 | 2,148,334 | 307,966 | 9 | 0.92 s | none |
+
+| promise | how it was checked | checks | result on a57f3db |
+| --- | --- | --- | --- |
+| **P1** A receipt survives, and counts once | each is in the replayed version that it names | 4,393,779 | held |
+| A retry gets the same receipt; other content is refused | every answer about a known upload | 25,942,381 | held |
+| What is kept is what was sent, packed or not | content from every node, in seven shapes | 882,441 | held |
+| A cut-off or finally refused upload is never listed | damaged frames, and the final lookups | 5,961,996 | held |
+| Deferred copies lose nothing | each disk is wiped as soon as `status` is healthy, with up to 11,403 copies deferred | 3 wipes | held |
+| **P2** Versions only increase, in real time | each read, against all that was answered before it | 29,064,677 | held |
+| A version lists exactly its receipts | every list, against the replay | 6,114,136 | held |
+| Labels follow from the list, bit for bit | the new vote, as consensus.md has it | 1,303,886 | held |
+| Replicas that differ stop; an override keeps their copies | drills `fork` and `override` | 23 | held |
+| **P3** Stale and future models are refused, with a true reason | every receipt and refusal | 9,970,662 | held |
+| The generation never falls or outruns its period | reads at every node | 5,289,972 | held |
+| A receipt stays until it ends, and the site is told how | fates against the replay; and drills `lost` and `all_lost` | 274,801 | held |
+| **P4** Receipts resume within 3 s, also beside a slow node | gaps in every shard of the pulse | 460,718 | **broken twice: 24** |
+| After 3 s every node of the majority serves | its requests while a fault is in force | 4,350,420 | **broken 349 times: 22** |
+| A cut-off node refuses within 5 s, also one with a backlog | its uploads and newest reads | 232,139 | held: 2.63 s |
+| It gives nothing new, nor does a node with an old or empty disk | cuts and traps | 138,981 | held |
+| **`status`** does not count on a slow node | the others' status from 3 s on; and each claim is inflicted | 827 | held, but see 22 |
+| **Full disks** refuse uploads within 5 s, which is our own limit | disks filled from outside | 1,800 | **broken 357 times: 25** |
+| **No site ruins the consensus, and no caller stops the others** | drills `liar`, `quota` and `flood` | 50 | held |
+| **Backups**, restores and an override keep one instant | four restores and an override | 2,953 | held |
+
+**The runs before it.** Of 22 runs on VMs, seven failed, all on time limits. Of 14 on 6915255, five did: slow nodes on 3 nodes, on 5 and with zones (20, 21), claims on 5 (22, 23), and slow nodes under a heavy load (24).
+Of three on f9636f6, two did (20, 22). Two on 4536d3c and three on 7d8ee09 passed. Of five trials on a busy shared machine, two failed. One showed finding 20. In the other, with every disk saturated, receipts stopped for 125 s while
+the machine's load average was over 600 and `status` said that a write took 2.5 s. We blame the machine, but did not prove it.
+
+The drill `lost` failed at first, because it looked for an upload's values on the disks, where they are now packed. It now loses an upload that cannot be packed, and asks the same. The first two drafts of `override` had misread the docs,
+and one run of `full` was ended by our own time limit.
+
+**Not checked:** separate machines, and so power cuts that drop unsynced writes; the advice `Logitx-Slow`, and clients that follow it; two kinds of slowness at once; and the site agent.
