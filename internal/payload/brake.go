@@ -33,6 +33,10 @@ func (s *Store) Brake() time.Duration {
 // BrakesHard says whether the brake is what sets the rate of uploads.
 func (s *Store) BrakesHard() bool { return s.Brake() >= hardBrake }
 
+// AdmitsFewer says whether admission should hold less than usual. That is not so once the disk is full: uploads are then
+// refused and not delayed, and holding few at a time would only make them queue for their refusals.
+func (s *Store) AdmitsFewer() bool { return s.BrakesHard() && !s.space.full() }
+
 // noteDeadSpace says whether there is anything to brake for.
 func (s *Store) noteDeadSpace(all []*segment) {
 	var sealedBytes, heldBytes int64

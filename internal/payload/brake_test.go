@@ -74,3 +74,24 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDiskDoesNotMakeUploadsQueueForTheirRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s := openStill(t, fs)
+		s.space.canFree.Store(true)
+
+		leaveFree(s, fs, 1.1)
+		if !s.AdmitsFewer() {
+			t.Error("a disk that brakes hard admits as many uploads as ever")
+		}
+
+		leaveFree(s, fs, 0.9)
+		if s.Put(newItems(1, 10), 1) == nil {
+			t.Fatal("an upload was stored inside the reserve")
+		}
+		if s.AdmitsFewer() {
+			t.Error("a disk that refuses every upload also admits fewer of them")
+		}
+	})
+}
