@@ -7,7 +7,7 @@ those already under way were only checked against 5 s. The 19 runs had too wide 
 Each of the three commits fully checked before it [failed](#the-checks-that-failed), as did a trial on a fourth, and [some things are not checked](#not-checked).
 
 All that was before lost uploads, clean reboots, quotas and the vote. [A second check](#the-second-check) covers those, and found three more defects.
-[A third](#the-third-check) covers slow nodes and packed payloads, and leaves three breaches of time limits open.
+[A third](#the-third-check) covers slow nodes and packed payloads, and found three breaches of time limits, of which two are open.
 
 ## The runs on 5b4e251
 
@@ -421,7 +421,7 @@ But three runs broke a time limit, so P4 does not hold in full.** All eight dril
 | 22 | Beside a slow node, one that has rebooted refuses as `catching_up` for 5 to 6 s. The others serve meanwhile. | **Open.** It no longer showed beside a narrow link, but did beside lost large packets. |
 | 23 | Once, a node went on catching up for 23 s after its narrow link had healed. No rule covers that. | Not traced, and not looked for again. |
 | 24 | With one node of three dead, and the leader's link at 20 Mbit/s under a far greater load, a shard of the pulse waits just over 3 s for a receipt. | **Open:** 3.12 s. |
-| 25 | With one node dead and another full, the full one holds new uploads for 8 s or more, and meanwhile answers `overloaded`, not `disk_full`. The third refuses in 0.3 s. | **Open.** These scenes passed at 6915255, with another seed. |
+| 25 | With one node dead and another full, the full one holds new uploads for 8 s or more, and meanwhile answers `overloaded`, not `disk_full`. The third refuses in 0.3 s. | Broken there, and [fixed since](#after-the-third-check). |
 
 Each run was made once, on an 8-core VM that ran nothing else. The commands are those of the second check and of [the README](../crosscheck/README.md), with `-compressible` but for the seeds 1402 and 1411.
 The run of finding 24 is `local -compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 2211 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut`.
@@ -475,3 +475,9 @@ The drill `lost` failed at first, because it looked for an upload's values on th
 and one run of `full` was ended by our own time limit.
 
 **Not checked:** separate machines, and so power cuts that drop unsynced writes; the advice `Logitx-Slow`, and clients that follow it; two kinds of slowness at once; and the site agent.
+
+### After the third check
+
+Finding 25 came from the brake on tight disks. A full disk counted as braking hard, so admission held only a few uploads at a time, and the others queued for their refusals.
+Admission now stays as wide as usual once the disk is full. On three VMs side by side, the seed 2311 broke the rule 348 times on a57f3db, and in neither of two runs with that change.
+It is the only change to the server since a57f3db. Its author made these runs, and the other 14 were not repeated.
