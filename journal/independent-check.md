@@ -481,3 +481,5 @@ and one run of `full` was ended by our own time limit.
 Finding 25 came from the brake on tight disks. A full disk counted as braking hard, so admission held only a few uploads at a time, and the others queued for their refusals.
 Admission now stays as wide as usual once the disk is full. On three VMs side by side, the seed 2311 broke the rule 348 times on a57f3db, and in neither of two runs with that change.
 It is the only change to the server since a57f3db. Its author made these runs, and the other 14 were not repeated.
+
+The third check's two changes to its own tests were read by someone who had not written them. The rule on cuts only removes an excuse, and the drill `lost` changes one upload's values and none of its checks.
