@@ -14,22 +14,8 @@ import (
 // The node with the last copies is not the one that is overridden, so it discards its ledger and learns anew what it holds.
 func TestAnOverrideKeepsTheHandedOverCopiesOfAnotherNode(t *testing.T) {
 	d := newDesk(t)
-	addresses, hosts := must(local.Addresses(5)), ""
-	for i, a := range addresses[:4] {
-		hosts += fmt.Sprintf(" %s,%s@%c", a.Public, a.Peer, "abca"[i])
-	}
-	d.run("init --dir . --data-dir {name}" + hosts)
-	for node := 1; node <= 4; node++ {
-		d.run(fmt.Sprintf("create --config node%d.json", node))
-	}
-	nodes := map[int]*local.Process{}
-	for node := 1; node <= 4; node++ {
-		nodes[node] = d.serve(node)
-	}
-	d.survives(1)
-	d.run("exchange create xray --classes a,b,c --shards 240 --items-per-shard 20 --window 15s")
-	d.run("site add clinic-7 --exchange xray --out site.json")
-	site := d.client("site.json")
+	addresses := must(local.Addresses(5))
+	nodes, site := d.startInZones(addresses, "abca")
 	for shard := uint32(181); shard < 240; shard += 2 { // node 4 keeps the odd ones, and node 5 is to take the last third
 		d.upload(site, 0, shard, 1)
 	}

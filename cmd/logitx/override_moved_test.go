@@ -8,28 +8,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
 )
 
-// A node that has handed shards over keeps their payloads for one more window, with nothing to hold them.
-func TestAnOverrideKeepsTheHandedOverCopiesThatItsPlanCounted(t *testing.T) {
-	d := newDesk(t)
-	addresses, hosts := must(local.Addresses(4)), ""
-	for i, a := range addresses[:3] {
-		hosts += fmt.Sprintf(" %s,%s@%c", a.Public, a.Peer, "abc"[i])
+// startInZones starts one node for each letter of zones, at the first of the addresses. It enrols one site in an exchange
+// whose window is short, so that copies which were handed over are soon due to be deleted.
+func (d desk) startInZones(addresses []config.Address, zones string) (nodes map[int]*local.Process, site *client.Client) {
+	hosts := ""
+	for i, zone := range zones {
+		hosts += fmt.Sprintf(" %s,%s@%c", addresses[i].Public, addresses[i].Peer, zone)
 	}
 	d.run("init --dir . --data-dir {name}" + hosts)
-	for node := 1; node <= 3; node++ {
+	for node := 1; node <= len(zones); node++ {
 		d.run(fmt.Sprintf("create --config node%d.json", node))
 	}
-	nodes := map[int]*local.Process{}
-	for node := 1; node <= 3; node++ {
+	nodes = map[int]*local.Process{}
+	for node := 1; node <= len(zones); node++ {
 		nodes[node] = d.serve(node)
 	}
 	d.survives(1)
 	d.run("exchange create xray --classes a,b,c --shards 240 --items-per-shard 20 --window 15s")
 	d.run("site add clinic-7 --exchange xray --out site.json")
-	site := d.client("site.json")
+	return nodes, d.client("site.json")
+}
+
+// A node that has handed shards over keeps their payloads for one more window, with nothing to hold them.
+func TestAnOverrideKeepsTheHandedOverCopiesThatItsPlanCounted(t *testing.T) {
+	d := newDesk(t)
+	addresses := must(local.Addresses(4))
+	nodes, site := d.startInZones(addresses, "abc")
 	for shard := uint32(110); shard < 140; shard++ { // node 4 is to take those from 120 on
 		d.upload(site, 0, shard, 1)
 	}

@@ -94,14 +94,19 @@ func TestAFloodFromManyAddressesGivesWayOnceItHasFailedItsTrials(t *testing.T) {
 	})
 }
 
+// sitesCallFromCarrier has so many sites behind the carrier each prove a token and hang up.
+func (w *crowd) sitesCallFromCarrier(sites int) {
+	for site := range sites {
+		c := w.connect(carrier, helloBytes)
+		c.Vouch(wire.HashToken(fmt.Sprint(carrier, site)))
+		c.Close()
+	}
+}
+
 func TestSitesThatHaveCalledBeforeAreNotCutEvenAsAFloodBegins(t *testing.T) {
 	forEachCrowd(t, func(t *testing.T, w *crowd) {
 		const sites = 30
-		for site := range sites {
-			c := w.connect(carrier, helloBytes)
-			c.Vouch(wire.HashToken(fmt.Sprint(carrier, site)))
-			c.Close()
-		}
+		w.sitesCallFromCarrier(sites)
 		w.connect(carrier, 0).Close() // a stranger behind the same carrier
 		for range 8 {
 			if cut := w.cutOf(carrier, sites); cut > 0 {

@@ -13,11 +13,7 @@ import (
 func TestSitesThatHaveCalledBeforeAreNotCutForASlowHandshake(t *testing.T) {
 	forEachCrowd(t, func(t *testing.T, w *crowd) {
 		const sites = 30
-		for site := range sites {
-			c := w.connect(carrier, helloBytes)
-			c.Vouch(wire.HashToken(fmt.Sprint(carrier, site)))
-			c.Close()
-		}
+		w.sitesCallFromCarrier(sites)
 		w.run(2*trialLength + time.Second)
 
 		var handshakes []*Conn
