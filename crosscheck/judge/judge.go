@@ -68,6 +68,7 @@ func Judge(r *record.Record) *Verdict {
 		}
 		if i == record.Busy {
 			h.noteRate()
+			h.noteLists(byExchange[i])
 		}
 	}
 	v.noteResent(ops)

@@ -2,18 +2,21 @@ package copies
 
 import (
 	"context"
-	"io"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// pinsLast is how long a peer keeps the pins of a node that has gone quiet.
-const pinsLast = time.Minute
+const (
+	// pinsLast is how long a peer keeps the pins of a node that has gone quiet.
+	pinsLast = time.Minute
+	// pinAgainAfter is the pause after the pins at a peer have been lost, or could not be set.
+	pinAgainAfter = 500 * time.Millisecond
+)
 
 // NeedsPeers says whether this node cannot count on its own disk for these payloads of a group:
 // it does not hold the group, or it lacks some, as it does while it lags or its disk is full.
@@ -42,7 +45,7 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 		if len(digests) > 0 {
 			l := c.linkTo(&m.Members[i])
 			pinning.Go(func() {
-				for l.pin(ctx, digests); pace.Sleep(ctx, dialEvery); {
+				for l.pin(ctx, digests); pace.Sleep(ctx, pinAgainAfter); {
 					l.pin(ctx, digests)
 				}
 			})
@@ -54,21 +57,16 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 	}
 }
 
-// pin holds the pins for as long as one connection lasts.
+// pin holds the pins for as long as one stream lasts.
 func (l *link) pin(ctx context.Context, digests []wire.Digest) {
-	conn, err := l.dial(ctx, pinService)
+	stream, err := l.network.Open(ctx, l.to, pinEndpoint)
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	var request []byte
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
 	send := func(digests []wire.Digest) bool {
-		request = le.AppendUint32(request[:0], uint32(len(digests)))
-		for i := range digests {
-			request = append(request, digests[i][:]...)
-		}
-		_, err := conn.Write(request)
+		_, err := stream.Write(appendList(nil, digests))
 		return err == nil
 	}
 	for some := range slices.Chunk(digests, maxFetchDigests) {
@@ -80,18 +78,12 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest) {
 	}
 }
 
-func (c *Copies) servePins(_ string, raw net.Conn) {
-	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
-	conn := &impatient{Conn: raw, patience: pinsLast}
-	for count := make([]byte, 4); ; {
-		if _, err := io.ReadFull(conn, count); err != nil || le.Uint32(count) > maxFetchDigests {
-			return
-		}
-		digests := make([]wire.Digest, le.Uint32(count))
-		for i := range digests {
-			if _, err := io.ReadFull(conn, digests[i][:]); err != nil {
-				return
-			}
+// servePins keeps payloads until the request is cut off or falls silent.
+func (c *Copies) servePins(request *peer.Request) error {
+	for {
+		digests, err := readList(request, maxFetchDigests)
+		if err != nil {
+			return err
 		}
 		if len(digests) > 0 {
 			defer c.store.Pin(digests)()

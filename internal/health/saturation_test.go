@@ -73,3 +73,55 @@ func TestDeferringOutlastsTheQueueByTwoSecondsUnlessItIsForbidden(t *testing.T) 
 		t.Error("a node at its limit defers")
 	}
 }
+
+// spell is a time in which a node's load, its queue and what it lacks stay the same.
+type spell struct {
+	lasts     time.Duration
+	bytesPerS int64
+	queues    bool
+	deferred  int
+}
+
+// saturatedFor plays the spells, and says for how much of the last one the node was saturated.
+func saturatedFor(spells ...spell) (total time.Duration) {
+	var s saturation
+	for _, sp := range spells {
+		total = 0
+		s.overFor = 0
+		if sp.queues {
+			s.overFor = enoughForSaturation
+		}
+		for range sp.lasts / RoundEvery {
+			offered := s.offeredBytes + sp.bytesPerS/int64(time.Second/RoundEvery)
+			sample := Sample{Elapsed: RoundEvery, OfferedBytes: offered, Deferred: sp.deferred}
+			s.noteLoad(sample)
+			s.advance(sample)
+			if s.verdictLeft > 0 {
+				total += RoundEvery
+			}
+		}
+	}
+	return total
+}
+
+func TestAVerdictIsLongOnlyWhileALoadLastsThatHasTwiceBeenTooHigh(t *testing.T) {
+	const light, heavy = 100e6, 150e6
+	calm := func(bytesPerS int64, deferred int) spell { return spell{5 * time.Second, bytesPerS, false, deferred} }
+	queue := func(bytesPerS int64, deferred int) spell { return spell{RoundEvery, bytesPerS, true, deferred} }
+	for name, test := range map[string]struct {
+		before    []spell
+		bytesPerS int64
+		want      time.Duration
+	}{
+		"the queue returns before the node has caught up": {[]spell{calm(heavy, 1), queue(heavy, 1)}, heavy, longVerdict},
+		"and then the load falls":                         {[]spell{calm(heavy, 1), queue(heavy, 1)}, light, briefVerdict},
+		"the node had caught up":                          {[]spell{calm(heavy, 0), queue(heavy, 0)}, heavy, briefVerdict},
+		"fetching makes queues under a lighter load":      {[]spell{calm(light, 1), queue(light, 1), calm(light, 1), queue(light, 1)}, light, briefVerdict},
+	} {
+		spells := append([]spell{calm(heavy, 0), queue(heavy, 0)}, test.before...)
+		got := saturatedFor(append(spells, spell{time.Minute, test.bytesPerS, false, 1})...)
+		if (got - test.want).Abs() > 750*time.Millisecond { // which is how long the mean takes to fall
+			t.Errorf("%s: the verdict lasts %v", name, got)
+		}
+	}
+}

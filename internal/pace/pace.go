@@ -1,4 +1,4 @@
-// Package pace has the two waits that a context can end.
+// Package pace has waits that a context can end: for a time, and for a caller's turn.
 package pace
 
 import (

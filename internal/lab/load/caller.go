@@ -18,15 +18,17 @@ type caller struct {
 	client  *client.Client
 	limited bool
 	// lists is nil for a client that always asks for whole lists.
-	lists *client.Lists
+	lists    *client.Lists
+	recorded *history.Reader
 }
 
 // newCaller gives a client so much memory for the lists that it has read.
 func (l *Load) newCaller(c *client.Client, listBytes int) caller {
-	if l.WholeLists {
-		return caller{l: l, client: c}
+	made := caller{l: l, client: c, recorded: new(history.Reader)}
+	if !l.WholeLists {
+		made.lists = client.NewLists(listBytes)
 	}
-	return caller{l: l, client: c, lists: client.NewLists(listBytes)}
+	return made
 }
 
 // A run has few readers and may have thousands of sites.
@@ -63,11 +65,11 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 		sent := time.Now()
 		v, err := c.client.VersionAt(ctx, node, c.l.Exchange, q, buf)
 		f := fetched{at: time.Now()}
-		record := c.l.recorder.Read
-		if q.Number != 0 && q.Labels == wire.NoLabels {
-			record = c.l.recorder.ReadList
+		if call := c.call(node, sent, f.at, err); q.Number != 0 && q.Labels == wire.NoLabels {
+			c.l.recorder.ReadList(call, q.Shard, q.Number, v, err)
+		} else {
+			c.l.recorder.ReadBy(c.recorded, call, q.Shard, q.Number, v, err)
 		}
-		record(c.call(node, sent, f.at, err), q.Shard, q.Number, v, err)
 		if err == nil && receipt != 0 {
 			f.lists = v.Lists(receipt)
 		}
