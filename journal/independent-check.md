@@ -7,8 +7,7 @@ those already under way were only checked against 5 s. The 19 runs had too wide 
 Each of the three commits fully checked before it [failed](#the-checks-that-failed), as did a trial on a fourth, and [some things are not checked](#not-checked).
 
 All that was before lost uploads, clean reboots, quotas and the vote. [A second check](#the-second-check) covers those, and found three more defects.
-[A third](#the-third-check) covers slow nodes and packed payloads, and found three breaches of time limits, which have since been fixed.
-[A fourth](#the-fourth-check) cut the power of separate machines again, on commit ea90dc9, and found no broken promise.
+[A third](#the-third-check) covers slow nodes and packed payloads, and found three breaches of time limits, of which two are open.
 
 ## The runs on 5b4e251
 
@@ -419,9 +418,9 @@ But three runs broke a time limit, so P4 does not hold in full.** All eight dril
 | --- | --- | --- |
 | 20 | A leader whose link narrowed to 1 Mbit/s stopped all receipts for up to 4.6 s. Its old heartbeats kept arriving, and put off the election. | Fixed. The seeds 2210 to 2212 now pass. |
 | 21 | `status` still counted on a slow disk after 3.4 s, where the docs say 3. | Fixed. |
-| 22 | Beside a slow node, one that has rebooted refuses as `catching_up` for 5 to 6 s. The others serve meanwhile. | It no longer showed beside a narrow link, but did beside lost large packets. [Fixed since](#what-it-found). |
+| 22 | Beside a slow node, one that has rebooted refuses as `catching_up` for 5 to 6 s. The others serve meanwhile. | **Open.** It no longer showed beside a narrow link, but did beside lost large packets. |
 | 23 | Once, a node went on catching up for 23 s after its narrow link had healed. No rule covers that. | Not traced, and not looked for again. |
-| 24 | With one node of three dead, and the leader's link at 20 Mbit/s under a far greater load, a shard of the pulse waits just over 3 s for a receipt. | Broken there, with 3.12 s, and [fixed since](#what-it-found). |
+| 24 | With one node of three dead, and the leader's link at 20 Mbit/s under a far greater load, a shard of the pulse waits just over 3 s for a receipt. | **Open:** 3.12 s. |
 | 25 | With one node dead and another full, the full one holds new uploads for 8 s or more, and meanwhile answers `overloaded`, not `disk_full`. The third refuses in 0.3 s. | Broken there, and [fixed since](#after-the-third-check). |
 
 Each run was made once, on an 8-core VM that ran nothing else. The commands are those of the second check and of [the README](../crosscheck/README.md), with `-compressible` but for the seeds 1402 and 1411.
@@ -484,120 +483,3 @@ Admission now stays as wide as usual once the disk is full. On three VMs side by
 It is the only change to the server since a57f3db. Its author made these runs, and the other 14 were not repeated.
 
 The third check's two changes to its own tests were read by someone who had not written them. The rule on cuts only removes an excuse, and the drill `lost` changes one upload's values and none of its checks.
-
-## The fourth check
-
-A fourth person, who had read neither the server nor its clients, went back to separate machines and real power cuts, which the third check had left out.
-**On commit ea90dc9, 10 runs recorded 28.6 million operations and 3.1 million receipts under 272 faults. No receipt was lost or doubled, no version or label was wrong, and no time limit was broken.**
-The judge did fail one run, for one refused read, because we had [noted a fault's start 8 s late](#what-it-found).
-Receipts never stopped for more than 1.48 s while a majority stood, and a cut-off node took at most 2.58 s to refuse. All eight drills passed.
-Before the last fixes, 13 runs with 35.9 million operations and the same drills had broken no rule. Every run was made once, and none is left out here.
-
-The binary was built from an earlier form of ea90dc9, which differs from it in one test file alone. No rule or limit was changed. Two things were added to the tools. With 256 sites or more, some readers ask for [only what has changed](../docs/api.md#only-what-has-changed) in a list,
-and the judge holds the rebuilt lists against its replay. On separate machines, four sites and a reader also use the real Python client, and their answers are checked apart.
-
-### The runs
-
-A run that names VMs has a 4-core VM for each node, and another for the load. Any other run has one VM to itself, with 4 cores, or with 8 for the seeds 2211, 2214 and 4207.
-The rate is that of the median second. Uploads have 7 kB on separate VMs and in the heavy run, 0.7 kB where there are four shards, and otherwise 1.8 kB.
-
-| run on ea90dc9 | seed | receipts a second | operations | receipts | faults | longest gap |
-| --- | --- | --- | --- | --- | --- | --- |
-| three VMs | 4210 | 4,115 | 4,949,306 | 586,989 | 11 | 1.14 s |
-| nine VMs in 3 zones | 4213 | 3,535 | 6,413,846 | 827,066 | 4 | 1.17 s |
-| 3 nodes, the 35 older scenes | 4201 | 1,025 | 2,490,181 | 292,474 | 60 | 1.09 s |
-| 5 nodes, the same | 4202 | 565 | 2,168,253 | 225,286 | 62 | 1.48 s |
-| 1,600 sites on four shards | 4203 | 272 | 827,985 | 33,631 | 25 | 0.89 s |
-| slow nodes | 4204 | 780 | 1,605,090 | 180,415 | 16 | 1.44 s |
-| 6 in 3 zones, an override and two restores | 4206 | 445 | 2,100,610 | 96,784 | 24 | 0.85 s |
-| full disks and claims | 4207 | 1,143 | 2,144,420 | 246,921 | 27 | 0.35 s |
-| slow nodes, heavy, as in finding 24 | 2211 | 5,338 | 3,700,091 | 408,368 | 8 | 1.31 s |
-| claims beside a slow node, 5 nodes, as in finding 22 | 2214 | 817 | 2,166,218 | 226,665 | 35 | 1.43 s |
-
-| run on 6c6774b | seed | receipts a second | operations | receipts | faults | longest gap |
-| --- | --- | --- | --- | --- | --- | --- |
-| three VMs | 4110 | 3,727 | 11,826,793 | 1,459,080 | 13 | 0.97 s |
-| five VMs | 4111 | 2,868 | 4,028,256 | 475,991 | 5 | 1.02 s |
-| three VMs, 1,500 sites on four shards | 4112 | 236 | 1,443,885 | 48,134 | 3 | 0.92 s |
-| nine VMs in 3 zones, on 94c02e5 | 4113 | 3,294 | 2,916,634 | 381,320 | 4 | 1.25 s |
-| 3 nodes, the 35 older scenes | 4101 | 1,077 | 2,361,884 | 291,713 | 60 | 0.97 s |
-| 5 nodes, the same | 4102 | 508 | 2,407,937 | 243,476 | 62 | 0.84 s |
-| 1,600 sites on four shards | 4103 | 289 | 626,048 | 33,455 | 25 | 0.85 s |
-| slow nodes | 4104 | 816 | 1,608,659 | 185,593 | 16 | 1.51 s |
-| 2,200 sites on four shards | 4105 | 352 | 1,459,489 | 70,201 | 33 | 1.00 s |
-| 6 in 3 zones, an override and two restores | 4106 | 403 | 2,086,864 | 92,283 | 24 | 0.88 s |
-| full disks, saturation and claims | 4107 | 904 | 2,986,807 | 344,536 | 48 | 0.75 s |
-| 6 in 3 zones, 1,500 sites on four shards | 4108 | 215 | 647,603 | 34,309 | 10 | 0.84 s |
-| claims beside a slow node | 4109 | 834 | 1,527,097 | 182,090 | 49 | 1.47 s |
-
-A power cut drops unsynced writes, and takes the rollback marker away unless we say that it was kept. The faults on separate VMs were given by hand, so a seed does not repeat them.
-
-- **Three VMs, on ea90dc9.** The leader lost power and came back with an old copy of its disk. All lost power, with their markers kept. One node was paused, and one killed.
-  The leader was then cut off for 9 s, all lost power, and one of the other two came back empty, so that the receipts of those seconds were on one disk alone.
-  The disks were then capped at 20 MiB/s, and up to 61,358 copies were deferred. In that state all lost power, and later the leader lost power and came back empty.
-  The run on 6c6774b was much the same, but had no split, and also killed nodes that came back with an empty and an old disk.
-- **Five VMs.** The leader and another lost power, and one came back with an old disk. Two were cut off for 35 s, all lost power, and two of the other three came back empty.
-  With the disks at 18 MiB/s and up to 70,984 copies deferred, the leader and another lost power, and the leader came back empty.
-- **Nine VMs.** The leader's zone lost power, and one of its nodes came back empty. The next leader's zone was cut off. With the disks at 7 MiB/s and copies deferred,
-  the leader lost power, and 9 s later all did. The cap was lifted, and one whole zone came back empty.
-- **Four shards.** The longest list had 1,546 receipts on ea90dc9. Before that it had 2,179, and 1,390 with zones, and 1,465 under power cuts.
-
-```sh
-crosscheck drive -seed 4210 -rate 6000 -classes 14 -items 500 -shards 2000 -window 10s -compressible     # nine VMs: -rate 4500 -shards 1500
-crosscheck local -seed 4203 -sites 1600 -shards 4 -rate 400 -generation 25s -items 100 -compressible \
-  -faults kill,pause,long-pause,wipe,rollback-reboot,cut,blackout,lose-state,rot-payloads,trap-reboot,flap,reboot
-crosscheck local -seed 2214 -nodes 5 -rate 1200 -compressible -faults claims-narrow,claims-large,claims-large-in,claims-large-out,claims-starved
-```
-
-### Each promise, on ea90dc9
-
-| promise | how it was checked | checks | result |
-| --- | --- | --- | --- |
-| **P1** A receipt survives, and counts once, also with copies deferred | each is in the replayed version that it names | 3,130,479 | held |
-| A retry gets the same receipt; other content is refused | every answer about a known upload | 19,314,657 | held |
-| What is kept is what was sent | content from every node | 1,225,806 | held |
-| A cut-off or finally refused upload is never listed | damaged frames, and the final lookups | 4,283,464 | held |
-| "Too old" only past the horizon | an exchange with a horizon of 20 s | 59,112 | held |
-| **P2** Versions only increase, in real time | each read, against all that was answered before it | 79,847,594 | held |
-| A version lists exactly its receipts, also in a shard that a node follows | every list, against the replay; 1,718 of them were rebuilt from changes | 5,177,812 | held |
-| Labels follow from the list, bit for bit | recomputed from what was sent | 1,374,066 | held |
-| An older revision never follows a newer one | the replay | 3,355,222 | held |
-| Replicas that differ stop | drills `fork` and `override` | 23 | held |
-| **P3** Stale and future models are refused, with a true reason | every receipt and refusal | 7,333,968 | held |
-| The generation never falls or outruns its period | reads at every node | 4,116,397 | held |
-| A receipt stays until it ends, and the site is told how | fates against the replay; besides, drills `lost` and `all_lost` | 212,824 | held |
-| **P4** Receipts resume within 3 s, also beside a slow node | gaps in every shard of the pulse | 347,601 | held: 1.48 s |
-| After 3 s every node of the majority serves | its requests while a fault is in force | 2,531,350 | held |
-| A cut-off node refuses within 5 s | its uploads and newest reads | 155,805 | held: 2.58 s |
-| It gives nothing new, nor does a node with an old or empty disk | cuts and traps | 90,390 | held |
-| Once all are back, the cluster resumes by itself | our own limit is 30 s | 36,428 | held, but see 26 |
-| **`status`** does not count on a slow or full node | its answers; and each claim is inflicted | 382 | held |
-| **Full disks** refuse uploads within 5 s, which is our own limit | disks filled from outside | 1,788 | held |
-| **No site ruins the consensus, and no caller stops the others** | drills `liar`, `quota` and `flood` | 50 | held |
-| **Backups**, restores and an override keep one instant | two restores and an override | 225,615 | held |
-| **The Python client** gives each upload one receipt, which lasts | its receipts on three and nine VMs, against their fates and 5,212 lists | 13,992 | held |
-
-Since the third check, the docs have changed in how a node batches, defers, repairs and shares a congested link, in which shards it follows, in the requests between nodes, and in how zones place their voters.
-The runs go through those, and judge them only by the promises above. The docs' new advice to clients, and the closing of idle connections on a full port, were not checked.
-
-### What it found
-
-None of these shows a broken promise.
-
-| | finding |
-| --- | --- |
-| 26 | **On saturated disks, a power cut of all nodes stopped receipts for 24 s** on ea90dc9, and for 26 s on 6c6774b. Without the cap it took 0.5 to 5.2 s. At 20 MiB/s a node took 13 to 18 s to open its port, and read about 350 MB meanwhile, so `status` could only say that no node answered. The nodes then fetched their deferred copies for about 9 s before they served. |
-| 27 | On 6c6774b, a 4-core node gave about 230 earlier versions' lists a second from shards that had 30,000 versions each. Fetching all 1.5 million versions of the seed 4110 took 14 minutes, of the 15 that we allow. We restarted the nodes meanwhile with more threads, which gave 320 a second. Later runs spread their load over more shards. |
-| 28 | **The nine-VM run on ea90dc9 failed as first judged.** One read of 2.0 s was refused as `unavailable`, which is not allowed while no fault is in force. The mistake was ours. We noted the start of the split 8.3 s after that read began, but the logs of all three cut-off nodes show that their messages had stopped within half a second of it, and the read had gone to one of them. The run was not repeated. We judged the same record again, with the start taken from those logs, and it broke no rule. That also holds the cut-off nodes to their limits for 8 s more, and its figures are the ones above. Nobody else has reviewed that correction. |
-
-**The earlier findings.** Findings 22 and 24 [have been fixed](narrow-links.md), and one run of each agrees. The command of finding 24 now had a longest gap of 1.31 s, where it had 3.12 s.
-The third check did not write down the command of finding 22. Ours has its seed and as many faults, and broke no rule. Finding 25 did not return in the seeds 4107 and 4207.
-
-### What the fourth check left out
-
-- Five VMs, and a long list under power cuts, were run only on 6c6774b.
-- No rate was above about 5,300 receipts a second, no load lasted over seven minutes, and no disk held much more than a few gigabytes.
-- Saved labels were hardly tried. The load withdraws a site every two generations, which makes a node begin them again, and we saw none on the disks.
-- A power cut here tears no block and resets the node's connections. A marker that was kept stood in for one on a second device.
-- The Python client was held to no time limit on separate machines, and its own machine never lost power. Its new judge has no planted faults.
-- The header `Logitx-Slow`, long paths, wall clocks that jump, the site agent, and how good the consensus is for training were not checked.

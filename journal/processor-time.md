@@ -1,7 +1,5 @@
 # Less processor time, and why hospitals wait longest
 
-This file has three rounds of work, the oldest first. [The last](#batches-threads-and-pages) has the present figures.
-
 Nodes unpack uploads with a decoder made for what clients send, and add and divide with AVX2 where there is no AVX-512. That saves an eighth to a quarter of
 their processor time under `lanternway.toml` and almost none under `headline.toml`, and it does not shorten the hospitals' wait, which begins with a slow disk.
 
@@ -133,139 +131,3 @@ Each is one run of 20 s in one sitting, in which `4ee6a8a` took 36.6.
 
 This is from a profile with the poller, at half the headline's size on a busy machine. It is flat, and much of it waits for memory. Reading payloads back and adding them up is 18%, since a shard changes almost wholly between two reads at one node, and so sums do not help.
 Copies to peers are 17%, writing answers 7%, reading uploads 7%, writing payloads 7%, and the scheduler 6%. Since `4ee6a8a` the nodes have begun to hash every copy (4%), to vote (3%) and to inspect uploads (2%), and we would not give those up.
-
-## Batches, threads and pages
-
-The aim was still 75% of the processor time of `4ee6a8a`, in no more memory. We began from `33f31e5`, which took 113% of it on one machine and 131% on three VMs (one run each).
-
-**The aim for processor time is missed again.** The nodes now take 97% of what `4ee6a8a` did on VMs, and 106% on one quiet machine, with the vote and the checks that it lacked.
-They take no more memory than it did after a minute, but a tenth more after 22 s. These runs were made in turn.
-
-| where | figure | `4ee6a8a` | now |
-| --- | --- | --- | --- |
-| three VMs, 60 s, before answers were sent in full packets | CPU-seconds for 100,000 uploads | 21.6, 22.9 | 22.5, 20.5 |
-| | the largest node, MB | 888, 897 | 822, 834 |
-| | p99, ms | 71, 79 | 109, 103 |
-| a quiet 32-core machine, 60 s, data on disk | CPU-seconds for 100,000 uploads | 32.6, 28.9, 29.5 | 30.4, 31.2, 33.1 |
-| | the largest node, MB | 924, 894, 1,010 | 900, 935, 890 |
-| | p99, ms | 49, 397, 1,351 | 319, 337, 420 |
-| the same machine, 22 s, data in memory | CPU-seconds for 100,000 uploads | 37.1, 26.9, 28.9 | 30.5, 29.4, 31.0 |
-| | the largest node, MB | 619, 597, 599 | 659, 679, 650 |
-| | p99, ms | 76, 38, 39 | 72, 62, 62 |
-
-We did not run `33f31e5` beside these. In another sitting on such a machine it took 33 with the data in memory and 36 on disk, in runs of 45 s.
-The gains below were measured elsewhere, and add up to more than that difference. We have not found out why.
-
-Going by their p99, that machine's disk [slowed down](#why-the-p99-on-one-machine-had-risen) in five of the six runs on it. The present nodes then deferred copies, for up to 27 s.
-
-In turn with the first version, `0fb81e2`, on that machine for 60 s with the data on disk:
-
-| figure | `0fb81e2` | now |
-| --- | --- | --- |
-| CPU-seconds for 100,000 uploads | 43.2, 34.1, 35.5 | 30.8, 31.4, 30.9 |
-| the largest node, MB | 2,530, 2,230, 2,560 | 888, 931, 944 |
-| p50, ms | 21, 19, 19 | 44, 44, 46 |
-| p99, ms | 1,112, 1,827, 1,920 | 381, 364, 502 |
-| repair lag, s | 0.4, 1.4, 0.02 | 26.5, 26.6, 11.2 |
-
-Halfway through this work the three VMs held 48,100 a second for 45 s with a p99 of 380 ms, and did not hold 55,800, where their disks wrote 371 MB/s. `4ee6a8a` also held 48,100 there, with a p99 of 274 ms
-and 89% of our processor time. With the leader killed, 38,000 held with a longest gap of 0.4 s. `lanternway.toml` held 25,300 with a p99 of 231 ms, and the machines were half idle. Each of those is one run.
-
-All figures are for `headline.toml` at scale 1 unless we say otherwise. "One machine" is twelve cores of a shared 32-core machine, and "VMs" are three with 8 cores each and the load on others.
-Runs of one build differ by 5% or so in either place, so a smaller gain shows only in a profile.
-
-### Where the time went
-
-We looked first for work to avoid, and found little. Each version is blended once already. A quiet shard changes almost wholly between two reads at one node, so its payloads
-have to be read, and keeping them in the process would take gigabytes. What could go was the cost around the work: waking threads, the fixed cost of a batch, and the kernel's pages.
-
-| change | how it was measured | without | with |
-| --- | --- | --- | --- |
-| A busy node pauses for up to 32 ms between batches, not 8. | CPU-seconds of a 20 s run on one machine, one run each, with fixed pauses of 24 and 50 ms | 124 | 117 and 114 |
-| | CPU-seconds for 100,000 uploads on VMs, one run each, with 50 ms | 31.4 | 27.4 |
-| The heap asks for huge pages. | CPU-seconds of a 20 s run on one machine, two pairs | 124, 129 | 115, 121 |
-| | CPU-seconds for 100,000 on VMs, at scales 1 and 1.5, one pair each | 31.4, 22.7 | 27.8, 20.7 |
-| `GOMAXPROCS` follows the load; [removed again](#following-the-load). | CPU-seconds for 100,000 on VMs, three runs in turn | 24.7, 23.8, 24.1 | 23.3, 20.9, 22.0 |
-| Spare segments keep their cached pages. | CPU-seconds for 100,000 on VMs at scale 1.4 over 60 s, one run each | 23.4 | 21.5 |
-| Sixteen payloads are hashed at once. | microseconds for one payload (`go test -bench . ./internal/payload/multisha`) | 3.9 | 1.4 |
-| | SHA-256's share of a profile on one machine | 5.3% | 3.9%, of a smaller whole |
-| Garbage may be 25% of the live heap, not 40%. | the largest node on VMs after 60 s, in MB, two runs; `4ee6a8a` had 888 and 897 | not run; after 30 s it was 10% over `4ee6a8a` | 822, 834 |
-| A read's answer is sent in full packets. | p99 in seconds on three overloaded 2-core VMs, in turn, at 10,100 and at 8,900 a second | 6.5, 5.9; 3.0, 3.7, 2.1 | 3.2, 2.5; 2.5, 1.5, 1.3 |
-
-The VMs lost up to a quarter of their processors to their neighbours in the runs that gave 31.4 and 23.4, so those rows overstate the gain.
-
-**The price** is that the median wait on a busy node rises from about 25 ms to 40 on one machine, and from 35 to 55 on VMs. A quiet node answers as soon as before.
-Cutting what has gathered into batches of 512 kB, not 2 MB, won back 5 ms of it at no cost.
-
-### Following the load
-
-Sites send one upload at a time, and a scheduler with idle processors wakes a thread for each. [Our own poller](#waking-once-for-many-callers-built-and-removed) had tried to cure that, and collapsed under 20,000 sites.
-Giving Go fewer processors has much of the same effect with Go's own poller. A node kept one and a half for each core that it used, and took them all within 100 ms once goroutines waited 2 ms on average.
-Use alone would not do as the signal, since a node that its machine starves uses little. This gains nothing at the peak, where no processor is idle.
-
-With the leader killed at scale 1 (`peak-failover.toml`, one machine, two runs each) the longest gap was 0.16 and 0.15 s, against 0.31 and 0.30 s at `33f31e5`.
-Under `frozen.toml` it was 2.99 and 2.56 s, against 2.57 s in one run; the first is close to the limit of 3 s, and we do not know why it differed. `slow-node.toml` gave 1.3 s.
-`crowd.toml` at scale 0.4 had a p99 of 259 ms against 1,152, though that build also has other work on reads.
-
-**It was built in `9a2c91d` and removed again** ("leave the scheduler all of its processors again"), and the figures of this section that compare whole builds include it. On three VMs with busy hosts, at 27,900 a second through a kill and in turn,
-the p99 was 5.6, 8.0 and 0.95 s with it, and 0.42, 1.1 and 12.7 s without. Those runs are too noisy to show harm. But it adds nothing to the rate that holds, and a node has the fewest processors just before a failure asks for the most.
-
-### Writing over cached pages
-
-On VMs a seventh of a node's time went into clearing new pages for the page cache, and at 48,000 uploads a second writing payloads was 30% of it. Our explanation is that these VMs give free memory back to their host, and pay to have it again.
-
-The store wrote over dead segments, but [dropped their pages first](reclaiming-space.md#writing-over-dead-files), because Linux otherwise counted 1.4 bytes written for each.
-*That was a wrong guess:* it is only the count for the process that is too high. The disk's own count was 265 MB/s with the pages kept, and 265 with them dropped. We have checked that only on ext4.
-`logitx bench` reports the count for the process, which is therefore now too high once segments are reused: by a tenth in a run of 40 s.
-Dropping the pages only just before the file is written over took 21.9 CPU-seconds for 100,000, against 21.5 for keeping them, and is one step more.
-
-No segment dies in the first 28 s of a run, so those still pay for every page.
-
-### What lost
-
-| tried | result |
-| --- | --- |
-| One set of totals that a list's pools use in turn (`bc43fbc`, "blend: let the pools of a list take turns with one set of totals"; removed in `5c41ec0`) | A list of 50 took 163 µs in place of 181. Whole runs on a quiet machine took 105 and 101 CPU-seconds without it, and 117 and 155 with it, while the host was busy. Beside the generator's time there was no gain. |
-| Profile-guided optimisation | 23.6, 22.3 and 21.5 CPU-seconds for 100,000 on VMs, against 23.3, 20.9 and 22.0. Most of the time is in the kernel, in assembly or waiting for memory. |
-| Sending the ledger's messages every 16 ms, not 6 | Perhaps 4% on a quiet machine, and nothing on VMs. It adds 20 ms to the median wait. |
-| Keeping sums only for lists of 256, not 128 | 50 MB less, and about 3% more time. |
-| Comparing a node's own copy with its digest as it is written, not at its first read | No difference, and it is wasted on payloads that the node never reads. |
-| CRC-32 in place of CRC-32C, since Go has wider instructions for it | 240 ns a payload against 267. |
-| Two turns for reads on two cores, not one | Reads waited less, and receipts still took 3.5 s or more. |
-
-We did not map segments into memory. It would save the copy of each read, at most 7% of the time, but a disk that hangs or fails would then stop or kill the process where nothing can watch it.
-
-### Small optimisations that were there already
-
-We switched each off in turn, for three runs of 14 s on one machine. Its disk was busy with other work, and the totals show none of these differences reliably, so the shares are from the profiles.
-
-| optimisation | what was measured | with it | without | |
-| --- | --- | --- | --- | --- |
-| receipts written by hand, not by `encoding/json` | writing an answer's line | 0.2% | 1.1 to 1.5% | stays: it is ten lines |
-| a push's TLS records sent in one write | sending and receiving pushes | 11.9 to 12.6% | 11.6 to 14.1% | stays: packets cost more on VMs, though we did not measure it there |
-| 4 ms between two syncs of payloads | writing and syncing | 7.1 to 7.3% | 7.3 to 9.0% | stays: it also spares a cloud disk's operations |
-| reusing the buffers of packed frames, under `lanternway.toml` | CPU-seconds of the whole run | 76.8, 79.5, 78.5 | 82.5, 80.9, 85.5 | stays; the profiles explain only about 1% |
-
-### Why the p99 on one machine had risen
-
-It was 57 to 78 ms at `e63aae4` in two runs of three, and later 230 to 340. We suspected the saver of labels and the write brake. **It is neither: it is that machine's disk,** which
-[slows once about 14 GB of it is in use](bottlenecks.md#7-the-disk-is-fast-only-while-little-of-it-is-in-use). These runs of 45 s were made in turn on a quiet 32-core machine.
-
-| | `e63aae4` | `33f31e5` |
-| --- | --- | --- |
-| p99 with the data on disk, ms | 54, 496 | 238, 705 |
-| data on disk, at most and later, GB | 13 to 14, then 12 | 15, and it stays there |
-| a write's mean wait at the disk, in the worst 3 s of the load, ms | 0.4, 5.0 | 4.1, 8.2 |
-| p99 with the data in memory, ms | 41 | **36** |
-
-The receipts' p99 is 30 ms until 21 s into the run, and rises in the same seconds as the disk's wait. The saver does nothing before 30 s, and the brake does nothing on a disk with room.
-The nodes keep 3 GB more since [lanes were removed](reclaiming-space.md#lanes). Separate machines do not share one disk, so we left it.
-
-### What is left
-
-**Three 2-core VMs do not hold 10,000 a second.** They held 7,600 in two runs of three, with a p99 of 468 and 689 ms; in the third the reads' p99 was 1.3 s. They did not hold 8,900 in any of three.
-At 10,100 `4ee6a8a` did not hold either, with a p99 of 3.1 s in one run, and our runs there ranged from 0.8 to 7.5 s.
-A node gets only 0.8 of the two cores. The rest of the VM, which carries its network in software, takes 0.7, and its neighbours 0.2. The workload's 2,000 reads a second do not shrink with its scale, and are nearly a third of the node's share.
-
-On one machine, reading payloads back and adding them up is now 20% of the time, and half of that is the read itself with its checksum. Copies to and from peers are 11%, writing payloads 10%,
-reading uploads 8%, writing their answers 6%, the scheduler 6% and allocation 4%. Under `lanternway.toml`, unpacking what clients send is 8%, packing it again 5% and unpacking stored payloads 6%.

@@ -2,8 +2,6 @@
 
 A node follows each crowded shard from its changes, and all readers share the version that results. A reader that holds an earlier list is sent only the receipts that came and went, with a digest of the whole list.
 
-This is the first design and its measurements. [Crowds](crowds.md) says how the limits that it missed were met, and what has changed in the blocks and the record.
-
 ## The problem
 
 Every read copied the shard's whole list under the state's lock, encoded it for the blend, hashed it, compared it with the last one, encoded it again, and sent it.

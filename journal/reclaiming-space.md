@@ -34,8 +34,6 @@ All figures here are our own. From `go test -v -run LevelOff ./internal/payload`
 | replacement at random | 3.0 | 1.2 | 1.11 |
 | a trickle | 3.5 | 3.5 | 1.00 |
 
-Since then a segment that is more than half needed is not swept on a disk with room ([why](saved-labels.md#while-uploads-go-on)). The table for replacement at random is now 1.4, and the other figures are the same.
-
 Space is what this policy spends: on a roomy disk, long-lived data that is replaced at random takes three times its size.
 
 With three node processes, `logitx bench` on the headline workload with `horizon = "30s"` and `prefill = 2`, `--scale 0.3 --duration 170s`:
@@ -108,8 +106,6 @@ kernel's count for the process.
 We expected the cached pages to be the gain, and the store's own count said 1.02 for all three. Only the kernel's count showed the
 middle row's cost. Our explanation is that cached pages come in runs shaped by the earlier writes, and that a run which two syncs touch is
 counted twice. That design was replaced in `bd47a41`; the first row is the same code with reuse switched off.
-
-The disk's own count later showed that those bytes are never written, and the store [keeps the pages again](processor-time.md#writing-over-cached-pages).
 
 ## What went wrong
 A restart kept dead space for most of a minute, and three restarts filled an 8 GB disk in the [independent check](independent-check.md). There were two causes. A recount kept

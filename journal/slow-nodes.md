@@ -74,40 +74,22 @@ All but the last two rows ran before that rule about late heartbeats; 64 more ne
 
 ## What is left
 
-[A second piece of work](narrow-links.md) traced the cases that the first had left, and mended most of them. These runs came after it, on 8-core VMs that lost 4 to 32% of their
-processor time to their neighbours. The second batch has two more changes to the Go client. No run lost a receipt or gave a wrong answer.
-
-| check | first batch | second batch |
-| --- | --- | --- |
-| Seeds 6100170, 220106606, 330109013 and 330109104, ten times each | all passed | all passed |
-| Seed 220106007, ten times | all passed | **one failed** |
-| Seed 330108601, ten times | **one failed** | **one failed** |
-| Seed 940041, ten times | all passed | **one failed** |
-| Seed 8100003, ten times | **one failed** | all passed |
-| 200 new seeds (7400001 on; 7500001 on) | **one failed:** 7400110 | all passed |
-| 60 new seeds with zones (1007400001 on; 1007500001 on) | all passed | **one failed:** 1007500046 |
-| The black-box check: seeds 1402 and 1411, and the runs of findings 22 and 24 | no rule broken | no rule broken |
-| `frozen.toml`, with two seeds | gaps of 2.0 and 2.1 s | 2.1 and 2.1 |
-| the same with a link of 1 Mbit/s instead | 1.9 and 2.1 | 1.5 and 2.0 |
-| the same with 0.03 cores instead, with three seeds | 1.9 to 2.8 | 2.0 to 2.8 |
-| its sites on five nodes, where two leaders in a row freeze, three times in each of three runs | 2.3 to 2.5 | 2.3 to 2.9 |
-| the same where they are starved | 2.5 to **3.2** | 2.6 to **3.4** |
-| `storm.toml`: the satellites' backlog, with 95% of their links used for payloads | 87.3 s | 86.5 s |
-
-- **Seed 940041 now fails about one time in twenty, and that is a step back.** It failed 5 of 104 runs, with gaps of up to 4.8 s. Side by side, the code before this work passed 24 of 24, and the present code 22.
-  Reads now get more of a narrow link, which seed 220106007 needs, and in the one failure that we traced they took half of it while receipts were late.
-  Lowering their share at 0.3 s again did not mend it (2 failures in 69), nor did leaving out the last changes to the client (5 in 69).
-- **Seed 220106007 passes with little to spare.** Its 400 shards' labels take 17 to 19 s of the 20, and one run in twenty lacked the last two. Before, it failed 4 of 6 on the same machines.
-- **Seed 330108601 fails one time in five to ten, with gaps of up to 7 s.** All five links have 20 Mbit/s, and scores alone take half of the leader's. The cluster then gives about 80 receipts a second.
-  If one or two nodes also lose power, a site has seven uploads to send again and gets one turn every half second. Runs in which all five lose power pass.
-- **Seed 7400110 fails about four times in ten, with gaps of up to 9 s, and did so before.** All three nodes have 0.15 cores, copies are being deferred, and the leader loses power. Side by side, the old code failed 11 of 24 runs and the new 9.
-  Twice, on the slowest VM, labels also missed their 20 s, which we did not see with the old code. We suspect that retries and reads wait for deferred copies, whose fetches give way. Putting those fetches first made no difference (8 of 24).
-- **Seed 1007500046 (`zones/full-disks/6`) sometimes gives too few receipts on full disks,** 51 to 81 in 30 s where 100 are asked for. No node is slow in it. On a busy machine it failed 2 of 6 runs, and 1 of 6 with the code before this work. We did not look for the cause.
-- **A site on a satellite link can still wait 3.4 s if two nodes are starved in a row.** With the Python client and two frozen in a row, three trials gave 1.1, 2.8 and 3.6 s, where it had been 4.6 to 8.1.
-  Those figures allow nothing for an upload that goes twice, for which `longest_gap_s` allows 0.9 s more.
-- **A late handshake makes a Go site on a long path open a second connection.** `storm.toml` drains no slower for it, but we have not tried thousands of such sites at once.
-- **A node once stayed behind for 23 s after its narrow link had healed,** in [an independent check](independent-check.md). We did not find the cause. The repair that waited for a silent peer may have been it.
-- **Seeds 330109104 and 330109013 did not fail again,** either before the changes or after them, so we never saw why they once had.
+- **A site on a satellite link can wait 4 to 6 s** if the node that it moves to fails in turn, within seconds.
+  Seven faults in a row, with `frozen.toml`'s sites and twelve busy hospitals, last gave 2.9 s with zones and 3.7 s on five nodes.
+- **Seed 6100170 still fails two times in ten.** Two nodes of five are down, the third has 0.15 cores and the fourth 20 Mbit/s, under 500 uploads and 100 reads a second.
+  Reads and receipts then compete for too little: either 400 shards' labels take over 20 s, or a site waits over 3 s (4.4 s at worst).
+  The code before this work failed it two times in eight, always by the gap. With one such node alone, the gaps stay under 3 s.
+- **Seed 220106007 still fails three times in eight, and passed six of six before this work.** All three links have 20 Mbit/s, less than the uploads need, and one node repairs.
+  Receipts go on, but 400 shards' labels take over 20 s. Twice the share for reads did not mend it, and four times failed 940041.
+  The share should probably follow how late receipts really are, and reads should come before a repair that nothing waits for.
+  Giving all of the peers' fetches a single place in the readers' line did not help: the seed then failed 6 times in 18.
+- **Seed 330108601 fails 6 times in 9, with gaps of up to 9 s.** All five links are narrow, the nodes are made to defer copies, and all then lose power. In the first run one shard's labels also missed their 20 s,
+  after `status` had promised that every node could reboot. Without deferring, the seed fails 5 times in 24, with gaps of up to 4.5 s, so deferring makes it worse and is not the whole cause.
+  Deferring nothing while the probes queue did not help (14 failures in 24), and we left it out. A real node defers only while its disk has a queue, which such links cannot give it, but a link can narrow just after one.
+- **Seed 330109104 fails about once in nine, at 3.1 s.** Two of five nodes are cut off while copies are being deferred, and no node is slow. It passed nine times in nine without deferring, which is too few to blame that.
+- **Seed 330109013 failed once, at 3.3 s,** and was not played again. All three nodes are short of processor time, and one then loses its large packets.
+- **A node once stayed behind for 23 s after its narrow link had healed,** in [an independent check](independent-check.md). It refused with a reason, and the others served. We did not find the cause.
+- **Seed 220106606 is close to the limit,** at 2.8 to 3.2 s, and at 2.7 s before this work. One follower loses the leader's large packets, and its sites are slow to leave.
 - **Near the peak, a kill or an overload costs latency.** The rate holds, but the p99 does not; see the figures. On our VMs the tunnel and stolen processor time
   give way before the disks do.
 - On a machine with a load average of 200, one torture run had uploads wait 7 s at a node that was cut off. All nodes took that long in that run, and we did not find the cause.

@@ -72,7 +72,7 @@ Each step was looked for in profiles of fifteen 8-core VMs. Every set of VMs was
    the goroutines (`1c7eb2a`). We guessed that the rest of the collapse, always some 25 s in, was all shards growing their slots at once, and put slots in pages (`f758ca1`, and 1,134 ns an upload). **The next run collapsed just the same.**
    The stretch, on four sets of VMs: 76,000 counted, with misses; 107,000 with a p99 of 10 s; 101,000 and 16 s; and then, with no further change to the server, 110,000 and under 0.2 s, three times.
 
-[A later look](near-the-peak.md) at a failure under this load found more causes. **These were open before it,** and none is wholly closed:
+**Still open**
 - **The storm that follows a slow node.** A stream that hears nothing for a second asks other nodes, each over a new connection, and later keeps trying its home. With 100,000 streams, handshakes
   took 18 to 31% of the CPU of the nodes that we profiled. A longer wait after each failed try at home is the first thing to test.
 - **The hot shard's reads.** Its p99 was 1.1 to 2.4 s in ten runs of nineteen on nine and fifteen machines, once at the lowest rate of its size and with receipts prompt. Reads of one shard take turns in `blend`,

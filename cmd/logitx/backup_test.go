@@ -17,7 +17,15 @@ import (
 
 func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 	old := newDesk(t)
-	nodes, hosts := old.startThree()
+	hosts := ""
+	for _, a := range must(local.Addresses(3)) {
+		hosts += " " + a.Public + "," + a.Peer
+	}
+	old.run("init --dir . --data-dir {name}" + hosts)
+	for node := range 3 {
+		old.run(fmt.Sprintf("create --config node%d.json", node+1))
+	}
+	nodes := old.serveAll()
 	passers, stop := old.passers()
 	site := passers[0]
 	before := site.last.Load()

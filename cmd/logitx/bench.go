@@ -42,7 +42,6 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	diskMBPerS := flags.Float64("disk-mb-s", 0, "override the file's limit on how many `MB` each node's disk writes a second")
 	historyFile := flags.String("history", "", "keep the record in `FILE` for \"logitx check\"; compressed if it ends in .zst")
 	asJSON := flags.Bool("json", false, "print one JSON object")
-	flags.BoolVar(&o.BySecond, "by-second", false, "with --json, add the waits of each second of the run")
 	running := flags.String("cluster", "", "drive a running cluster, with the administrator's credentials in `FILE`")
 	flags.StringVar(&o.Load.Exchange, "exchange", "", "the `NAME` of the exchange to create (default a new one)")
 	part := flags.String("part", "", "play share `I/N` of the clients, as one of N load machines; needs --cluster, --exchange and --history")

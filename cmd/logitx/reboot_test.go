@@ -14,8 +14,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// startThree sets up three nodes by hand, and starts them. hosts is their addresses, as init and restore take them.
-func (d desk) startThree() (nodes []*local.Process, hosts string) {
+// foundThree sets up three nodes by hand, starts them, and enrols a site.
+func (d desk) foundThree() (nodes []*local.Process) {
+	hosts := ""
 	for _, a := range must(local.Addresses(3)) {
 		hosts += " " + a.Public + "," + a.Peer
 	}
@@ -23,12 +24,10 @@ func (d desk) startThree() (nodes []*local.Process, hosts string) {
 	for node := 1; node <= 3; node++ {
 		d.run(fmt.Sprintf("create --config node%d.json", node))
 	}
-	return d.serveAll(), hosts
-}
-
-// foundThree also enrols a site.
-func (d desk) foundThree() []*local.Process {
-	nodes, _ := d.startThree()
+	for node := 1; node <= 3; node++ {
+		nodes = append(nodes, d.serve(node))
+	}
+	d.run("status --wait --timeout 2m")
 	d.withSite()
 	return nodes
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/npy"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -116,7 +117,15 @@ func (d desk) published(number uint64) published {
 
 func TestShiftedModelsAreCalibratedAndStaySoThroughAnExportAndARestore(t *testing.T) {
 	old := newDesk(t)
-	nodes, hosts := old.startThree()
+	hosts := ""
+	for _, a := range must(local.Addresses(3)) {
+		hosts += " " + a.Public + "," + a.Peer
+	}
+	old.run("init --dir . --data-dir {name}" + hosts)
+	for node := range 3 {
+		old.run(fmt.Sprintf("create --config node%d.json", node+1))
+	}
+	nodes := old.serveAll()
 	validation, shard := newTask(1), newTask(2)
 	hospitals := old.withScoredExchange(validation)
 	for i, hospital := range hospitals {

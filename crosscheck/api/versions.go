@@ -28,7 +28,6 @@ type Version struct {
 	List                             []Entry
 	Calibrations                     map[int][]byte // in an export, all that it has had so far
 	ETag                             string
-	Changed                          bool     // the list was rebuilt from changes to an earlier one
 	Digests                          []string // of the content of each receipt, in an export with uploads
 }
 
@@ -78,10 +77,7 @@ func (c *Client) Labels(node int, exchange string, shards []int) (versions []Ver
 	return versions, nil
 }
 
-func decodeVersion(data []byte) (Version, error) { return decodeAgainst(data, nil) }
-
-// decodeAgainst also takes changes to a list, if one is held.
-func decodeAgainst(data []byte, held *HeldList) (v Version, err error) {
+func decodeVersion(data []byte) (v Version, err error) {
 	defer garbledIfShort(&err)
 	r := reader(data[:len(data):len(data)])
 	head := r.take(4)
@@ -93,14 +89,11 @@ func decodeAgainst(data []byte, held *HeldList) (v Version, err error) {
 	if labels := r.take(length); head[1] != 0 {
 		v.Labels = decodeLabels(labels, head[1] == 2, present, items)
 	}
-	const listFollows, changesFollow = 2, 3
+	const listFollows = 2
 	for head[2] == listFollows && len(v.List) < v.Count {
-		v.List = append(v.List, r.entry(classes))
-	}
-	if head[2] == changesFollow && held != nil {
-		if err := held.apply(&r, &v, classes); err != nil {
-			return v, err
-		}
+		e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4), Calibration: r.number(8), Pool: r.number(1), Group: r.number(1)}
+		e.Site, e.Positives, e.Quality = string(r.take(r.number(1))), r.take(classes), r.take(classes)
+		v.List = append(v.List, e)
 	}
 	if head[0] != 1 || len(r) > 0 {
 		return v, fmt.Errorf("%w: a version of format %d with %d bytes to spare", ErrGarbled, head[0], len(r))
@@ -146,12 +139,6 @@ func (r *reader) number(width int) (n int) {
 		n |= int(b) << (8 * i)
 	}
 	return n
-}
-
-func (r *reader) entry(classes int) Entry {
-	e := Entry{Version: r.number(8), Revision: r.number(8), Generation: r.number(4), Calibration: r.number(8), Pool: r.number(1), Group: r.number(1)}
-	e.Site, e.Positives, e.Quality = string(r.take(r.number(1))), r.take(classes), r.take(classes)
-	return e
 }
 
 func garbledIfShort(err *error) {

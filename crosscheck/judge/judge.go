@@ -68,7 +68,6 @@ func Judge(r *record.Record) *Verdict {
 		}
 		if i == record.Busy {
 			h.noteRate()
-			h.noteLists(byExchange[i])
 		}
 	}
 	v.noteResent(ops)

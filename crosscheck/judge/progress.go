@@ -77,22 +77,6 @@ func (h *history) noteRate() {
 		len(seconds), seconds[len(seconds)/2], h.x.Classes*h.x.Items, len(h.receipts)/len(seconds), fates))
 }
 
-// noteLists says how long the lists became, and how often one was read as changes.
-func (h *history) noteLists(ops []*record.Op) {
-	longest, changed := 0, 0
-	for _, shard := range h.shards {
-		for _, version := range shard.versions {
-			longest = max(longest, len(version.list))
-		}
-	}
-	for _, op := range ops {
-		if op.Changed {
-			changed++
-		}
-	}
-	h.Notes = append(h.Notes, fmt.Sprintf("the longest list had %d receipts; %d lists were rebuilt from changes", longest, changed))
-}
-
 // checkGaps measures the time between new receipts in each shard of the pulse.
 func (v *Verdict) checkGaps(pulse []*record.Op) {
 	r := v.record

@@ -120,9 +120,6 @@ func (l *Load) Run(ctx context.Context) {
 		l.work.Go(func() { l.playStatus(ctx, node) })
 		l.work.Go(func() { l.playLateReader(ctx, node) })
 		l.work.Go(func() { l.playCalibrations(ctx, node) })
-		if l.options.Sites >= longList {
-			l.work.Go(func() { l.playFollower(ctx, node) })
-		}
 		for reader := range 4 {
 			l.work.Go(func() { l.playReader(ctx, node, reader) })
 		}

@@ -118,28 +118,6 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 	}
 }
 
-// longList is the length from which a node may send only a list's changes.
-const longList = 256
-
-// playFollower keeps the list of the busiest shard, and asks any node for its changes. Now and then it falls far behind.
-func (l *Load) playFollower(ctx context.Context, follower int) {
-	random := l.random(-15 - follower*16)
-	var held api.HeldList
-	for wait := time.Duration(0); rest(ctx, wait); {
-		op := &record.Op{Kind: record.Newest, Node: random.IntN(l.Record.Nodes), Start: record.Now(), Form: "exact"}
-		v, err := l.readers[record.Busy].Changes(op.Node, l.Record.Exchanges[record.Busy].Name, 0, &held)
-		if err == nil {
-			l.describe(op, v)
-			op.Changed = v.Changed
-		}
-		l.finish(op, err)
-		wait = 20 * time.Millisecond
-		if random.IntN(200) == 0 {
-			wait = 3 * time.Second
-		}
-	}
-}
-
 // playWithdrawals withdraws every other site once, and soon admits it again. If the withdrawal took several
 // tries it stays, because an earlier try might still take effect after the undoing.
 func (l *Load) playWithdrawals(ctx context.Context) {

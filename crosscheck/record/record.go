@@ -69,7 +69,6 @@ type Op struct {
 	Clock       int    `json:",omitempty"` // the generation of the version, or of the instant
 	ID, Digest  string `json:",omitempty"`
 	List        string `json:",omitempty"` // ListSum, unless no list was asked for
-	Changed     bool   `json:",omitempty"` // that list was rebuilt from changes to an earlier one
 	Oldest      int    `json:",omitempty"` // the oldest generation of an upload in that list
 	Labels      string `json:",omitempty"` // LabelSum
 	Fate        string `json:",omitempty"`

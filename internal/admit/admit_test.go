@@ -2,7 +2,6 @@ package admit
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,38 +33,6 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 		}
 		if want := []uint64{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
-		}
-	})
-}
-
-func TestSmallUploadsShareATurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const largeBytes, smallBytes, largeSites = 7000, 30, 100
-		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 1000, SiteStreams: 1, Waiting: 1000})
-		// Each upload is answered after a millisecond, so a round of the large sites takes a tenth of a second.
-		send := func(site uint64, bytes, count int) {
-			s, _ := g.Open(site)
-			for range count {
-				taken := s.Take(bytes)
-				time.AfterFunc(time.Millisecond, func() { g.Free(bytes, taken) })
-			}
-		}
-		var large sync.WaitGroup
-		defer large.Wait()
-		for site := range uint64(largeSites) {
-			large.Go(func() { send(site, largeBytes, 100) })
-		}
-		synctest.Wait()
-		rounds := func(site uint64, count int) float64 {
-			began := time.Now()
-			send(site, smallBytes, count)
-			return float64(time.Since(began)) / float64(largeSites*time.Millisecond)
-		}
-		if took := rounds(largeSites, 12); took > 1.5 {
-			t.Errorf("a dozen small uploads took %.1f rounds", took)
-		}
-		if took := rounds(largeSites+1, 140); took < 9 {
-			t.Errorf("ten turns' worth of small uploads took only %.1f rounds", took)
 		}
 	})
 }

@@ -2,11 +2,11 @@ package admit
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,13 +28,20 @@ type ReadLimits struct {
 type Reads struct {
 	limits ReadLimits
 	turns  *semaphore.Weighted
-	// A token's turn here is held by the one of its reads that is in the queue.
-	queueing pace.Turns[Holder]
+
+	mu      sync.Mutex
+	waiting map[Holder]*waitingReads // only those that have a read waiting
+}
+
+type waitingReads struct {
+	count int // guarded by Reads.mu
+	// first is held by the read that is in the queue.
+	first chan struct{}
 }
 
 // NewReads makes the admission of a node's reads.
 func NewReads(limits ReadLimits) *Reads {
-	return &Reads{limits: limits, turns: semaphore.NewWeighted(int64(limits.Turns))}
+	return &Reads{limits: limits, turns: semaphore.NewWeighted(int64(limits.Turns)), waiting: map[Holder]*waitingReads{}}
 }
 
 // Do runs read in a turn, or returns a refusal that can be retried.
@@ -78,10 +85,35 @@ func (t *Turn) Lend(wait func()) {
 func (r *Reads) await(ctx context.Context, holder Holder) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.limits.Wait)
 	defer cancel()
-	pass, err := r.queueing.Take(ctx, holder)
-	if err != nil {
+	own := r.join(holder)
+	defer r.leave(holder, own)
+	select {
+	case own.first <- struct{}{}:
+	case <-ctx.Done():
 		return false
 	}
-	defer pass()
-	return r.turns.Acquire(ctx, 1) == nil
+	err := r.turns.Acquire(ctx, 1)
+	<-own.first
+	return err == nil
+}
+
+func (r *Reads) join(holder Holder) *waitingReads {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := r.waiting[holder]
+	if own == nil {
+		own = &waitingReads{first: make(chan struct{}, 1)}
+		r.waiting[holder] = own
+	}
+	own.count++
+	return own
+}
+
+func (r *Reads) leave(holder Holder, own *waitingReads) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own.count--
+	if own.count == 0 {
+		delete(r.waiting, holder)
+	}
 }

@@ -38,9 +38,8 @@ func TestAFloodOfReadsKeepsToItsTurnsAndDelaysOtherTokensLittle(t *testing.T) {
 			errs = append(errs, <-outcomes)
 		}
 		refused := slices.DeleteFunc(errs, func(err error) bool { return !wire.IsRefusal(err, wire.Overloaded) })
-		remembered := reads.queueing.Taken(Holder{ID: 1}) || reads.queueing.Taken(Holder{ID: 2})
-		if len(refused) < flood/2 || len(refused) > flood-100 || remembered {
-			t.Errorf("%d of %d were refused, and a token is remembered: %v", len(refused), flood, remembered)
+		if len(refused) < flood/2 || len(refused) > flood-100 || len(reads.waiting) != 0 {
+			t.Errorf("%d of %d were refused, and %d tokens are remembered", len(refused), flood, len(reads.waiting))
 		}
 	})
 }

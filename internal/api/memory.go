@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/admit"
-	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -29,16 +28,14 @@ type response struct {
 }
 
 // giveWay waits until a congested link has room for so many bytes of the answer. It fails once the caller has gone.
-// Otherwise written must be called after the write.
-func giveWay(w http.ResponseWriter, bytes int) (written func(), err error) {
+func giveWay(w http.ResponseWriter, bytes int) error {
 	// A site asks for the generation, and the like, before it uploads.
 	const smallBytes = 4 << 10
 	r, routed := w.(*response)
 	if !routed || r.read == nil || bytes < smallBytes {
-		return func() {}, nil
+		return nil
 	}
-	conn := guard.ConnOf(r.read)
-	return r.api.node.Health.GiveWay(r.read, holderOf(r.caller), bytes, func() bool { return guard.InFlight(conn) })
+	return r.api.node.Health.GiveWay(r.read, holderOf(r.caller), bytes)
 }
 
 // Unwrap is for http.ResponseController.

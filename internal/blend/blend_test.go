@@ -164,7 +164,7 @@ func TestBlendAgreesWithNaiveTwin(t *testing.T) {
 		if !bytes.Equal(explained.Lower, want.Lower) || !bytes.Equal(explained.Upper, want.Upper) {
 			t.Fatalf("seed %d: the medians differ", seed)
 		}
-		counted := countVoices(w.shape.Classes, uploads)
+		counted := CountVoices(w.shape.Classes, uploads)
 		if !slices.Equal(explained.Voices, want.Voices) || !slices.Equal(counted, want.Voices) {
 			t.Fatalf("seed %d: explained %v voices and counted %v, want %v", seed, explained.Voices, counted, want.Voices)
 		}
@@ -276,7 +276,7 @@ func TestClinicsAreSplitOnlyInClassesThatFewerThanTwoHospitalsKnow(t *testing.T)
 		return Upload{Pool: pool, Positives: []byte{4, 4, 4}, Quality: []byte{8, 8, 8}}
 	}
 	uploads := []Upload{hospital(2, 7, 0), hospital(2, 1, 0), clinic(1), clinic(1), clinic(2), clinic(16)}
-	if got, want := countVoices(3, uploads), []int{2 + 1, 2 + 3, 3}; !slices.Equal(got, want) {
+	if got, want := CountVoices(3, uploads), []int{2 + 1, 2 + 3, 3}; !slices.Equal(got, want) {
 		t.Errorf("got %v voices, want %v", got, want)
 	}
 }
@@ -404,25 +404,4 @@ func TestNetworksFindTheMedians(t *testing.T) {
 			}
 		}
 	}
-}
-
-// countVoices is what a Headcount makes of the uploads, for each class.
-func countVoices(classes int, uploads []Upload) []int {
-	hospitals := 0
-	for i := range uploads {
-		if uploads[i].Pool == wire.HospitalPool {
-			hospitals++
-		}
-	}
-	var headcount Headcount
-	headcount.Begin(classes, hospitals)
-	for i := range uploads {
-		u := &uploads[i]
-		headcount.Add(u.Pool, u.Group, u.Positives, u.Quality)
-	}
-	counts := make([]int, classes)
-	for c := range counts {
-		counts[c] = headcount.Voices(c)
-	}
-	return counts
 }

@@ -1,7 +1,6 @@
 package blend
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -126,14 +125,7 @@ func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 			if slices.ContainsFunc(running.b.voices[:], func(v *voice) bool { return v != nil && v.pooled() }) {
 				readsWithPools++
 			}
-			// A copy goes elsewhere first, which must leave no trace in the original.
-			earlier := history[max(0, n-w.rand.IntN(5))]
-			copied := running.Clone()
-			got, err := copied.Become(earlier, w.fetch)
-			requireLabels(t, got, err, w.naive(earlier).Labels)
-			copied.Release()
-
-			got, err = running.Become(history[n], w.fetch)
+			got, err := running.Become(history[n], w.fetch)
 			requireLabels(t, got, err, w.naive(history[n]).Labels)
 		}
 		if readsWithPools < len(history)/4 {
@@ -203,41 +195,6 @@ func TestBecomingAListFetchesOnlyWhatChanged(t *testing.T) {
 	expect("all left", 0)
 }
 
-func TestAPayloadThatIsGoneCostsOnlyItsOwnPool(t *testing.T) {
-	const pools, each = 4, 10
-	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	var uploads []Upload
-	for i := range pools * each {
-		uploads = append(uploads, w.upload(30, uint8(1+i%pools), 0))
-		uploads[i].Site = uint32(i)
-	}
-	fetched := 0
-	fetchWhatThereIs := func(ds []wire.Digest, use func(int, wire.Content)) (err error) {
-		for i, d := range ds {
-			if content, there := w.payloads[d]; there {
-				fetched++
-				use(i, content)
-			} else {
-				err = errors.New("it is gone")
-			}
-		}
-		return err
-	}
-	running := NewRunning(w.shape, w.halfLife)
-	if _, err := running.Become(uploads, fetchWhatThereIs); err != nil {
-		t.Fatal(err)
-	}
-
-	delete(w.payloads, uploads[0].Digest)
-	uploads = uploads[pools:] // one leaves each pool
-	fetched = 0
-	got, err := running.Become(uploads, fetchWhatThereIs)
-	requireLabels(t, got, err, w.naive(uploads).Labels)
-	if want := (pools - 1) + (each - 1); fetched != want {
-		t.Errorf("%d payloads were fetched, want %d", fetched, want)
-	}
-}
-
 func TestSavedSumsAreRefusedUnderOtherSettingsAndNeverPanic(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
 	history := w.history(100, 2, 20, 1)
@@ -254,23 +211,5 @@ func TestSavedSumsAreRefusedUnderOtherSettingsAndNeverPanic(t *testing.T) {
 	}
 	for length := range saved {
 		_, _ = ParseRunning(w.shape, w.halfLife, saved[:length]) // a cut between two voices only leaves some to be fetched
-	}
-}
-
-func TestASavedRowComesBackExactlyWhateverItsWidth(t *testing.T) {
-	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
-	for low := range 64 {
-		for high := low; high <= 64; high++ {
-			row := make([]uint64, 5)
-			for i := range row {
-				row[i] = w.rand.Uint64() >> (64 - (high - low)) << low
-			}
-			saved := appendRow(nil, row)
-			got := make([]uint64, len(row))
-			rest, err := parseRow(got, saved)
-			if err != nil || len(rest) != 0 || !slices.Equal(got, row) || len(saved) > 2+len(row)*((high-low+7)/8) {
-				t.Fatalf("%x came back as %x from %d bytes, with error %v", row, got, len(saved), err)
-			}
-		}
 	}
 }

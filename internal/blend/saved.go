@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"math/bits"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -14,10 +12,7 @@ import (
 //
 //	the settings, as a line of text | base u32 | grouped u8 | uploads u32
 //	for each upload: site u32 | seat u8 | record
-//	for each voice:  seat u8 | pooled u8 | a byte for each class that says whether it has it | weights | totals, or values
-//
-// The weights are one row of numbers, and the totals have a row for each class. A row is: shift u8 | width u8 | its numbers,
-// each shifted right by so many bits and cut to so many bytes. That about halves what a node must read after a restart.
+//	for each voice:  seat u8 | pooled u8 | a byte for each class that says whether it has it | weights u64 | totals u64, or values
 //
 // It names every upload that is in its sums, by digest and with all its weights. So it cannot be stale: Become
 // makes the right labels from it whatever has happened since, and whichever shard or cluster it came from.
@@ -50,58 +45,15 @@ func (v *voice) append(dst []byte) []byte {
 	for _, has := range v.classes {
 		dst = appendFlag(dst, has)
 	}
-	for _, row := range v.rows() {
-		dst = appendRow(dst, row)
+	for _, row := range [][]uint64{v.weights, v.totals} {
+		for _, number := range row {
+			dst = binary.LittleEndian.AppendUint64(dst, number)
+		}
 	}
 	if !v.pooled() {
 		dst = append(dst, v.values...)
 	}
 	return dst
-}
-
-// rows gives the voice's weights, and then its totals for each class if it has any.
-func (v *voice) rows() [][]uint64 {
-	return slices.AppendSeq([][]uint64{v.weights}, slices.Chunk(v.totals, v.shape.Items))
-}
-
-func appendRow(dst []byte, row []uint64) []byte {
-	var used uint64
-	for _, number := range row {
-		used |= number
-	}
-	shift := bits.TrailingZeros64(used)
-	width := (bits.Len64(used>>shift) + 7) / 8
-	dst = append(dst, byte(shift), byte(width))
-	for _, number := range row {
-		dst = binary.LittleEndian.AppendUint64(dst, number>>shift)[:len(dst)+width]
-	}
-	return dst
-}
-
-// parseRow fills a row from the start of b.
-func parseRow(row []uint64, b []byte) (rest []byte, err error) {
-	const headBytes = 2
-	if len(b) < headBytes {
-		return nil, errNotSaved
-	}
-	shift, width := b[0], int(b[1])
-	b = b[headBytes:]
-	if width > 8 || len(b) < width*len(row) {
-		return nil, errNotSaved
-	}
-	mask := uint64(1)<<(8*width) - 1
-	for i := range row {
-		// Reading all eight bytes at once is several times quicker, but near the end there are fewer.
-		var number [8]byte
-		if len(b) >= len(number) {
-			number = [8]byte(b)
-		} else {
-			copy(number[:], b)
-		}
-		row[i] = binary.LittleEndian.Uint64(number[:]) & mask << shift
-		b = b[width:]
-	}
-	return b, nil
 }
 
 func appendFlag(dst []byte, flag bool) []byte {
@@ -159,10 +111,14 @@ func (r *Running) parseVoice(b []byte) (rest []byte, err error) {
 	v := newVoice(shape, classes, r.b.base, b[1] != 0)
 	r.b.voices[b[0]] = v
 	b = b[headBytes+shape.Classes:]
-	for _, row := range v.rows() {
-		if b, err = parseRow(row, b); err != nil {
-			return nil, err
+	for _, row := range [][]uint64{v.weights, v.totals} {
+		if len(b) < 8*len(row) {
+			return nil, errNotSaved
 		}
+		for i := range row {
+			row[i] = binary.LittleEndian.Uint64(b[8*i:])
+		}
+		b = b[8*len(row):]
 	}
 	if v.pooled() {
 		return b, nil

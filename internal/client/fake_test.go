@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
@@ -17,10 +16,8 @@ import (
 
 var testShape = wire.Shape{Classes: 2, Items: 50}
 
-// fakeCluster is nodes that share their receipts, and misbehave as a test tells them to.
+// fakeCluster is three nodes that share their receipts, and misbehave as a test tells them to.
 type fakeCluster struct {
-	// nodes is 0 for three.
-	nodes int
 	// onRequest may refuse a request, or hold it up.
 	onRequest func(node int, r *http.Request) *wire.Refusal
 	// onFrame may refuse a frame before it counts; afterFrame runs between its counting and its answer.
@@ -46,7 +43,7 @@ type seenFrame struct {
 func (c *fakeCluster) start(t *testing.T) *Client {
 	c.receipts = map[uint64]*wire.Receipt{}
 	credentials := wire.Credentials{Token: "token"}
-	for node := range cmp.Or(c.nodes, 3) {
+	for node := range 3 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serve(node, w, r) }))
 		t.Cleanup(server.Close)
 		credentials.Addresses = append(credentials.Addresses, server.URL)

@@ -1,16 +1,10 @@
 package client
 
 import (
-	"context"
-	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -37,23 +31,5 @@ func TestHoldersComeFirst(t *testing.T) {
 		if diff := cmp.Diff(nodes[1], nodes[0]); diff != "" {
 			t.Errorf("%s: %s", what, diff)
 		}
-	}
-}
-
-func TestASiteWaitsForItsShardsHoldersBeforeItTriesOtherNodes(t *testing.T) {
-	for holdersTake, wantTries := range map[time.Duration]int32{1500 * time.Millisecond: 3, 5 * time.Second: 5} {
-		synctest.Test(t, func(t *testing.T) {
-			c, _ := New(wire.Credentials{Addresses: strings.Split("abcdefghijklmno", "")}, Options{})
-			u := c.NewUploader(UploaderOptions{})
-			u.spares = []int{0, 1, 2}
-			var tries atomic.Int32
-			_, _ = Along(t.Context(), c, u.route(0, 1), func(ctx context.Context, _ int) (bool, error) {
-				tries.Add(1)
-				return pace.Sleep(ctx, holdersTake), nil
-			})
-			if tries.Load() != wantTries {
-				t.Errorf("while nodes took %v, %d were asked", holdersTake, tries.Load())
-			}
-		})
 	}
 }

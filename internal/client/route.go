@@ -13,26 +13,6 @@ type Route struct {
 	firstWaits []time.Duration
 	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	notBefore []time.Time
-	// outsiders are the nodes that would have to pass every upload on. They are asked only every outsiderEvery.
-	outsiders []int
-}
-
-// outsiderEvery is longer than the holders of a shard take to answer when a failed node's sites all come to them at once.
-// If those sites went on to every other node, their handshakes would make the others' sites late too, and then all would search.
-const outsiderEvery = 2 * time.Second
-
-// earliestTries gives, by node, the time before which a call that begins now does not ask it.
-func (r Route) earliestTries(nodes int) []time.Time {
-	earliest := make([]time.Time, nodes)
-	copy(earliest, r.notBefore)
-	at := time.Now()
-	for _, node := range r.outsiders {
-		at = at.Add(outsiderEvery)
-		if at.After(earliest[node]) {
-			earliest[node] = at
-		}
-	}
-	return earliest
 }
 
 // waitAfterTry is how long the try with this index has before the next node is asked too.
@@ -69,11 +49,6 @@ func (c *Client) route(nodes []int, first, except int) Route {
 		}
 	}
 	return Route{nodes: append(fit, shunned...), patience: c.patience}
-}
-
-func (c *Client) isShunned(node int, now time.Time) bool {
-	until := c.shunned[node].Load()
-	return until != nil && now.Before(*until)
 }
 
 func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.patience)) }

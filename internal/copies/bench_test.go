@@ -1,8 +1,6 @@
 package copies
 
 import (
-	"fmt"
-	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -53,26 +51,4 @@ func BenchmarkRepair(b *testing.B) {
 	nodes[0].hold(items)
 	eventually(b, "whole", func() bool { return nodes[0].store.Whole(uint64(b.N)) })
 	b.StopTimer()
-}
-
-// BenchmarkView reads payloads that only the peers have, from 16 readers at once. The processor time is both ends'.
-func BenchmarkView(b *testing.B) {
-	for _, count := range []int{1, 16, 256} {
-		b.Run(fmt.Sprint(count, "-payloads"), func(b *testing.B) {
-			nodes, items := startNodes(b, 3, b.TempDir()), newItems(count, 7018)
-			must(b, nodes[1].store.Put(items, 1))
-			must(b, nodes[2].store.Put(items, 1))
-			b.SetParallelism(max(1, 16/runtime.GOMAXPROCS(0)))
-			cpu := cpuTime()
-			b.ResetTimer()
-			b.RunParallel(func(pb *testing.PB) {
-				for pb.Next() {
-					if err := nodes[0].View(b.Context(), items, func(int, []byte) {}); err != nil {
-						b.Error(err)
-					}
-				}
-			})
-			b.ReportMetric(float64(cpuTime()-cpu)/float64(b.N), "cpu-ns/op")
-		})
-	}
 }

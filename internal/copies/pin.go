@@ -2,21 +2,18 @@ package copies
 
 import (
 	"context"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const (
-	// pinsLast is how long a peer keeps the pins of a node that has gone quiet.
-	pinsLast = time.Minute
-	// pinAgainAfter is the pause after the pins at a peer have been lost, or could not be set.
-	pinAgainAfter = 500 * time.Millisecond
-)
+// pinsLast is how long a peer keeps the pins of a node that has gone quiet.
+const pinsLast = time.Minute
 
 // NeedsPeers says whether this node cannot count on its own disk for these payloads of a group:
 // it does not hold the group, or it lacks some, as it does while it lags or its disk is full.
@@ -45,7 +42,7 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 		if len(digests) > 0 {
 			l := c.linkTo(&m.Members[i])
 			pinning.Go(func() {
-				for l.pin(ctx, digests); pace.Sleep(ctx, pinAgainAfter); {
+				for l.pin(ctx, digests); pace.Sleep(ctx, dialEvery); {
 					l.pin(ctx, digests)
 				}
 			})
@@ -57,16 +54,21 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 	}
 }
 
-// pin holds the pins for as long as one stream lasts.
+// pin holds the pins for as long as one connection lasts.
 func (l *link) pin(ctx context.Context, digests []wire.Digest) {
-	stream, err := l.network.Open(ctx, l.to, pinEndpoint)
+	conn, err := l.dial(ctx, pinService)
 	if err != nil {
 		return
 	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, stream.Close)()
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	var request []byte
 	send := func(digests []wire.Digest) bool {
-		_, err := stream.Write(appendList(nil, digests))
+		request = le.AppendUint32(request[:0], uint32(len(digests)))
+		for i := range digests {
+			request = append(request, digests[i][:]...)
+		}
+		_, err := conn.Write(request)
 		return err == nil
 	}
 	for some := range slices.Chunk(digests, maxFetchDigests) {
@@ -78,12 +80,18 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest) {
 	}
 }
 
-// servePins keeps payloads until the request is cut off or falls silent.
-func (c *Copies) servePins(request *peer.Request) error {
-	for {
-		digests, err := readList(request, maxFetchDigests)
-		if err != nil {
-			return err
+func (c *Copies) servePins(_ string, raw net.Conn) {
+	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
+	conn := &impatient{Conn: raw, patience: pinsLast}
+	for count := make([]byte, 4); ; {
+		if _, err := io.ReadFull(conn, count); err != nil || le.Uint32(count) > maxFetchDigests {
+			return
+		}
+		digests := make([]wire.Digest, le.Uint32(count))
+		for i := range digests {
+			if _, err := io.ReadFull(conn, digests[i][:]); err != nil {
+				return
+			}
 		}
 		if len(digests) > 0 {
 			defer c.store.Pin(digests)()

@@ -10,15 +10,16 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A request is one job. Integers are little-endian.
+// A connection carries one job at a time. Integers are little-endian.
 //
 //	job:    Head | uploads u32 | for each: site u32 | version u64 | generation u32 | pool | group | digest [32] |
 //	        positives | quality | a scale and an offset for each class
-//	answer: present | exact labels.
+//	answer: present | exact labels. A node that cannot give them hangs up.
 //
 // A job carries its calibrations whole, because the node that does it may not have applied their scores yet.
 // A model has at most one upload in a shard, so a job has no model's calibration twice.
 const (
+	service     = "labels/3"
 	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
 )

@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -27,29 +25,20 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	if refusal := e.CheckShard(shard); refusal != nil {
 		return nil, refusal
 	}
-	// The state's lock is held meanwhile, so nothing is searched for or allocated for each site.
-	sh := &e.shards[shard]
-	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, len(sh.seats))}
-	weightBytes := 2 * len(e.Classes)
-	weights := make([]byte, 0, weightBytes*len(sh.seats))
-	for i := range p.trails {
-		t := &p.trails[i]
-		*t = e.trail(shard, i)
-		weights = append(weights, t.Weights...)
-		t.Weights = slices.Clip(weights[i*weightBytes:])
+	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
+	for _, s := range e.shards[shard].seats {
+		t, _ := e.Trail(shard, s.site)
+		p.trails = append(p.trails, t)
 	}
 	return p, nil
 }
 
 // Version rebuilds a version.
 func (p *Past) Version(a Archive, number uint64) (*Version, error) {
+	v := &Version{Shard: p.shard, Number: number}
 	rows, err := atVersion(a, p.trails, number)
 	if err != nil {
 		return nil, err
-	}
-	v := &Version{Shard: p.shard, Number: number}
-	if len(p.trails) > 0 {
-		v.grow(len(rows), len(p.trails[0].Weights))
 	}
 	for i, r := range rows {
 		if r == nil {

@@ -24,22 +24,6 @@ type Version struct {
 	weights []byte
 }
 
-// reset makes v a shard's newest version with an empty list, and keeps its memory.
-func (v *Version) reset(shard uint32, sh *shard) {
-	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation,
-		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
-	}
-}
-
-// grow makes room for so many receipts, each with so many bytes of weights.
-func (v *Version) grow(receipts, weightBytes int) {
-	v.List = slices.Grow(v.List, receipts)
-	v.Sites = slices.Grow(v.Sites, receipts)
-	v.Digests = slices.Grow(v.Digests, receipts)
-	v.weights = slices.Grow(v.weights, receipts*weightBytes)
-}
-
 func (v *Version) add(site string, r *Receipt, weights []byte) {
 	v.weights = append(v.weights, weights...)
 	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
@@ -75,8 +59,11 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		return wire.Refuse(wire.NoVersion, "shard %d has had no upload", shard)
 	}
 	live, _ := sh.census(1)
-	v.reset(shard, sh)
-	v.grow(live, n)
+	*v = Version{
+		Shard: shard, Number: sh.version, Generation: sh.generation, Calibrations: v.Calibrations[:0],
+		List: slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
+		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
+	}
 	for i, s := range sh.seats {
 		if s.liveGeneration != 0 {
 			v.add(e.Sites[s.site].Name, sh.receipt(i), sh.weights(i, n))
@@ -99,7 +86,10 @@ func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 // ListedSince is Newest with only the receipts that were issued after version base, in no particular order.
 func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	sh := &e.shards[shard]
-	v.reset(shard, sh)
+	*v = Version{
+		Shard: shard, Number: sh.version, Generation: sh.generation,
+		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
+	}
 	weightBytes := 2 * len(e.Classes)
 	for p := range sh.pagesChangedSince(base) {
 		for i := range p.receipts {

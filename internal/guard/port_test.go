@@ -3,7 +3,6 @@ package guard
 import (
 	"fmt"
 	"net"
-	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -54,7 +53,7 @@ func newPortRig(t *testing.T, limits Limits) *portRig {
 		for _, c := range r.all {
 			c.Close()
 		}
-		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.ordinary)+len(r.suspects)+r.unprotected+len(r.protected)+r.resting.Len() > 0 || r.lingering != 0 {
+		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.ordinary)+len(r.suspects)+r.unprotected+len(r.protected) > 0 || r.lingering != 0 {
 			t.Errorf("closed connections are remembered: %d are open, with %d bytes", open, bytes)
 		}
 	})
@@ -132,40 +131,6 @@ func TestOneTokenCannotShutAnotherOut(t *testing.T) {
 	if evicted(other) {
 		t.Error("the other site's connection was closed")
 	}
-}
-
-// When a node fails, the sites that come from it must find room beside the connections that other sites merely keep.
-func TestIdleConnectionsGiveWayToSitesButNotToStrangers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newPortRig(t, Limits{Connections: 100, Bytes: 1 << 30})
-		join := func(site int) *Conn {
-			c := r.connect(carrier, helloBytes)
-			c.Vouch(wire.Digest{1, byte(site)})
-			return c
-		}
-		var idle, streams []*Conn
-		for site := range 60 {
-			idle = append(idle, join(site))
-			idle[site].endRequest()
-		}
-		for range 500 {
-			r.connect("192.0.2.2", helloBytes)
-		}
-		if slices.ContainsFunc(idle, evicted) {
-			t.Fatal("strangers have displaced a site's idle connection")
-		}
-
-		idle[0].beginRequest(httptest.NewRequest("GET", "/", nil))
-		for site := range 70 {
-			streams = append(streams, join(60+site))
-		}
-		if slices.ContainsFunc(streams, evicted) || evicted(idle[0]) {
-			t.Error("a connection that is in use was closed")
-		}
-		if !evicted(idle[1]) || evicted(idle[59]) {
-			t.Error("the connections that had been idle for longest were not the ones to go")
-		}
-	})
 }
 
 func TestPeersAreOutsideTheLimits(t *testing.T) {

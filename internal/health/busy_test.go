@@ -21,21 +21,3 @@ func TestADiskIsBusyOnlyWhileItsWritesTakeLong(t *testing.T) {
 		}
 	})
 }
-
-func TestANodeIsBusyWhileSitesWaitAtAPeerThatIsNotSlow(t *testing.T) {
-	for name, test := range map[string]struct {
-		peer Link
-		want bool
-	}{
-		"sites often wait":  {Link{Answers: true, theirs: row{CrowdedPercent: 50}}, true},
-		"they seldom do":    {Link{Answers: true, theirs: row{CrowdedPercent: 10}}, false},
-		"the peer is slow":  {Link{Answers: true, theirs: row{CrowdedPercent: 100, Slow: true}}, false},
-		"the peer has died": {Link{theirs: row{CrowdedPercent: 100}}, false},
-	} {
-		table := new(Table)
-		table.verdict.Store(&verdict{sitesWait: Sample{Links: []Link{test.peer}}.sitesWait(row{})})
-		if table.Busy() != test.want {
-			t.Errorf("%s: busy is %t", name, table.Busy())
-		}
-	}
-}

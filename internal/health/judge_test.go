@@ -89,7 +89,7 @@ func TestAVerdictStandsUntilTheNodeKeepsUpWithPayloads(t *testing.T) {
 }
 
 func TestWhenALinkIsCongested(t *testing.T) {
-	late, heldUp := row{Receipts: 2 * lateAfter}, row{Receipts: 2 * lateAfter, HeldUp: true}
+	late, heldUp := row{ReceiptsLate: true}, row{ReceiptsLate: true, HeldUp: true}
 	for name, test := range map[string]struct {
 		own                  row
 		sample               Sample
@@ -108,34 +108,18 @@ func TestWhenALinkIsCongested(t *testing.T) {
 	}
 }
 
-func TestAStarvedNodeIsNeededOnlyIfTheOthersAreNoMajority(t *testing.T) {
-	s := changed(beside(4*ms, 4*ms), func(s *Sample) { s.Links[0].Theirs = Averages{Processor: 50 * ms} })
-	if s.needsStarved(row{}) {
+func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
+	starved := Averages{Processor: 50 * ms}
+	s := changed(beside(4*ms, 4*ms), func(s *Sample) { s.Links[0].Theirs = starved })
+	if s.idleBytesPerS(row{}) != 0 {
 		t.Error("the other peer makes a majority")
 	}
 	s.Links[1].Answers = false
-	if !s.needsStarved(row{}) {
+	if s.idleBytesPerS(row{}) == 0 {
 		t.Error("the other peer is dead")
 	}
-}
-
-func TestANodeIsLeftOutOnlyWhileTheOthersGiveReceiptsAndSuffice(t *testing.T) {
-	serving := func(change func(s *Sample)) Sample {
-		return changed(forEachLink(beside(ms, ms), func(l *Link) { l.theirs.Serves = true }), change)
-	}
-	for name, c := range map[string]struct {
-		Sample
-		want bool
-	}{
-		"the others serve":       {serving(func(*Sample) {}), true},
-		"the others are idle":    {beside(ms, ms), false},
-		"one has stopped too":    {serving(func(s *Sample) { s.Links[0].theirs.Stopped = 500 * ms }), false},
-		"one is dead":            {serving(func(s *Sample) { s.Links[0].Answers = false }), false},
-		"one is not yet in sync": {serving(func(s *Sample) { s.Links[0].theirs.OutOfSync = true }), false},
-	} {
-		if got := c.looksLeftOut(row{Stopped: time.Second}); got != c.want {
-			t.Errorf("%s: left out is %v", name, got)
-		}
+	if s.idleBytesPerS(row{Averages: starved}) != 0 {
+		t.Error("this node is starved too")
 	}
 }
 

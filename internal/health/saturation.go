@@ -17,15 +17,9 @@ const (
 	meanRounds = 6
 	// enoughForSaturation is how long the means must be over their limits, which tells a queue from one slow sync.
 	enoughForSaturation = 150 * time.Millisecond
-	// briefVerdict is how long a verdict outlasts a queue that may have been a passing one. It leaves time to write
-	// every copy within five seconds.
-	briefVerdict = 2 * time.Second
-	// longVerdict is the most that it lasts once the load has proved too high. Only trying can show that a disk has got faster.
-	longVerdict = 30 * time.Second
-	// The load has fallen once it is under fallenLoad times that which made the queue.
-	fallenLoad = 0.85
-	// loadRounds is about how many rounds the mean of the load covers.
-	loadRounds = 20
+	// saturationLasts is how long the verdict outlasts its cause. Each lapse under a lasting load costs receipts some waiting,
+	// but after a passing one the copies must still be written within five seconds.
+	saturationLasts = 2 * time.Second
 	// leastSaturatedBytesPerS tells a disk that has too much to do from one that is slow to answer however little it is
 	// given. Unless so much is waiting that it would take the whole wait at this rate, writing less would not help.
 	leastSaturatedBytesPerS = 25e6
@@ -42,15 +36,8 @@ type saturation struct {
 	// The rest belongs to the rounds. The means are of this node's wait, of the least that a majority achieves, and of what waits here.
 	meanWait, meanOfMajority time.Duration
 	meanBytes                int64
-	// overFor is for how long the means have been over their limits.
-	overFor time.Duration
-	// verdictLeft is how much longer the node is saturated.
-	verdictLeft time.Duration
-	// offeredBytes is that of the last sample, and loadBytesPerS the mean rate at which it grows.
-	offeredBytes  int64
-	loadBytesPerS float64
-	// tooMuchBytesPerS is the highest load at which a verdict has begun since the node last had every copy.
-	tooMuchBytesPerS float64
+	// overFor is for how long the means have been over their limits, and verdictLeft how much longer the node is saturated.
+	overFor, verdictLeft time.Duration
 }
 
 // AllowDeferring says whether this node may defer copies if it is saturated.
@@ -100,6 +87,9 @@ func (t *Table) Prospect(name string) (_ Standing, defers bool) {
 }
 
 // judgeSaturation completes a round's verdict.
+//
+// Deferring ends the queue that was its reason, so the verdict lapses after saturationLasts. The node is then sent every
+// copy again, and a queue that returns renews the verdict. So it defers only for as long as the load is beyond its disk.
 func (t *Table) judgeSaturation(v *verdict, sample Sample, now time.Time) {
 	s := &t.saturation
 	until := s.wantsCopiesUntil.Load()
@@ -119,48 +109,15 @@ func (t *Table) judgeSaturation(v *verdict, sample Sample, now time.Time) {
 	queues := v.own.Store > 0 && s.meanWait > after && s.meanBytes >= int64(after.Seconds()*leastSaturatedBytesPerS)
 	// No receipt waits for one busy disk while a majority has quick ones, unless some of those are being left out.
 	receiptsWait := v.anyDefers || s.meanOfMajority > after
+	s.verdictLeft = max(s.verdictLeft-sample.Elapsed, 0)
 	if queues && receiptsWait {
 		s.overFor += min(sample.Elapsed, RoundEvery)
 	} else {
 		s.overFor = 0
 	}
-	s.noteLoad(sample)
-	s.advance(sample)
+	if s.overFor >= enoughForSaturation {
+		s.verdictLeft = saturationLasts
+	}
 	v.own.Defers = s.verdictLeft > 0 && s.allowed.Load() && !v.copiesWanted
 	v.anyDefers = v.anyDefers || v.own.Defers
-}
-
-func (s *saturation) noteLoad(sample Sample) {
-	bytesPerS := float64(sample.OfferedBytes-s.offeredBytes) / max(sample.Elapsed, RoundEvery).Seconds()
-	s.offeredBytes = sample.OfferedBytes
-	s.loadBytesPerS += (bytesPerS - s.loadBytesPerS) / loadRounds
-}
-
-// advance decides for how much longer the node is saturated.
-//
-// Deferring ends the queue that was its reason, and one queue does not show whether the load was too high or the disk
-// had a bad moment. So a first verdict is brief. The node is then sent every copy again, and fetches what it has deferred.
-// If the queue is back before it has caught up, and the load has not fallen, then that load is too high, and the verdict
-// stands until it falls. Trying again every few seconds would keep the disk at its limit for half of the time.
-func (s *saturation) advance(sample Sample) {
-	queues := s.overFor >= enoughForSaturation
-	loadHasFallen := s.loadBytesPerS < fallenLoad*s.tooMuchBytesPerS
-	left := max(s.verdictLeft-sample.Elapsed, 0)
-	switch {
-	case queues && s.verdictLeft == 0:
-		s.tooMuchBytesPerS = max(s.tooMuchBytesPerS, s.loadBytesPerS)
-		s.verdictLeft = briefVerdict
-		if sample.Deferred > 0 && !loadHasFallen {
-			s.verdictLeft = longVerdict
-		}
-	case queues:
-		s.verdictLeft = max(left, briefVerdict)
-	case loadHasFallen:
-		s.verdictLeft = min(left, briefVerdict)
-	default:
-		s.verdictLeft = left
-	}
-	if s.verdictLeft == 0 && sample.Deferred == 0 {
-		s.tooMuchBytesPerS = 0
-	}
 }

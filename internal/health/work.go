@@ -18,7 +18,6 @@ type Work struct {
 	owedSince time.Time
 	// endedAt is when a piece last ended, whether it was done or lost.
 	endedAt time.Time
-	doneAt  time.Time
 }
 
 // A Piece of work must be ended once, by Done or Lost.
@@ -57,7 +56,6 @@ func (p Piece) end(done bool) {
 	w.endedAt = now
 	if done {
 		w.took = now.Sub(p.began)
-		w.doneAt = now
 		w.owedSince = now
 	}
 }
@@ -85,13 +83,6 @@ func (w *Work) stoppedFor() time.Duration {
 		return 0
 	}
 	return time.Since(w.owedSince)
-}
-
-// doneWithin says whether a piece has been done so lately.
-func (w *Work) doneWithin(span time.Duration) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return time.Since(w.doneAt) < span
 }
 
 func (w *Work) idle(now time.Time) bool { return w.open == 0 && now.Sub(w.endedAt) > idleAfter }

@@ -43,7 +43,7 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const payloadBytesPerS, readBytes = 4 << 20, 16 << 10
 		table := new(Table)
-		table.budget.init()
+		table.budget.line = make(chan struct{}, 1)
 		// readFor is the bytes a second that a reader gets who asks for a hundred times as many as the payloads have.
 		readFor := func(length time.Duration, congested bool) (bytesPerS float64) {
 			ctx, cancel := context.WithTimeout(t.Context(), length)
@@ -53,11 +53,11 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 			rounds.Go(func() {
 				for ctx.Err() == nil {
 					table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-					table.budget.adjust(congested, time.Second, RoundEvery)
+					table.budget.adjust(congested, 0, RoundEvery)
 					time.Sleep(RoundEvery)
 				}
 			})
-			for ctx.Err() == nil && sendOnFullLink(ctx, table, "student", readBytes) == nil {
+			for ctx.Err() == nil && table.GiveWay(ctx, "student", readBytes) == nil {
 				bytesPerS += readBytes / length.Seconds()
 				time.Sleep(time.Second * readBytes / (100 * payloadBytesPerS))
 			}
@@ -80,7 +80,7 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 			InSync: func() bool { return true }, DiskWait: func() time.Duration { return 0 },
 			Members: func() *roster.Membership { return nil }, Advise: func(bool) {}, Log: slog.New(slog.DiscardHandler),
 		}}
-		table.budget.init()
+		table.budget.line = make(chan struct{}, 1)
 		table.verdict.Store(new(verdict))
 		others := []roster.Address{{Name: "b"}, {Name: "c"}}
 		for _, to := range others {
@@ -89,9 +89,8 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 			probes.openSince = time.Now()
 		}
 		table.Receipts.Begin()
-		table.budget.adjust(true, time.Second, RoundEvery)
+		table.budget.adjust(true, 0, RoundEvery)
 		table.budget.debt.Store(100 << 20)
-		table.budget.extra <- struct{}{}
 		go func() {
 			var judge Judge
 			for pace.Sleep(t.Context(), RoundEvery) {
@@ -100,7 +99,7 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if sendOnFullLink(ctx, table, "student", 1) != nil {
+		if table.GiveWay(ctx, "student", 1) != nil {
 			t.Error("the read still waits for receipts that cannot come")
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -73,23 +72,6 @@ func TestLaggardCatchesUpBySnapshot(t *testing.T) {
 		n.start()
 	}
 	c.settle()
-}
-
-func TestANodeThatRestartsUnderLoadNeedsNoSnapshot(t *testing.T) {
-	c := newCluster(t, 3, 64<<10)
-	leader, followers := c.leader()
-	followers[0].kill()
-	time.Sleep(3 * time.Second) // until the others take it for dead
-	// This is several times the log that is usually kept, and less than what is held for a peer.
-	for range 3 {
-		leader.write(800)
-		time.Sleep(time.Second) // for a checkpoint, without which nothing is trimmed
-	}
-	followers[0].start()
-	c.settle()
-	if followers[0].machine.restores.Load() > 0 {
-		t.Error("the log that it lacked had been trimmed")
-	}
 }
 
 func TestIsolatedLeaderRefusesAndReturns(t *testing.T) {

@@ -67,12 +67,7 @@ func (l *Ledger) takeSnapshot(from roster.Address, data []byte, body io.Reader) 
 // restore changes the machine before the log. A start that finds them so makes the log follow.
 func (a *applier) restore(offer replica.Offer, mark replica.Mark, body io.Reader) error {
 	wanted := false
-	a.l.step(func(r *replica.Replica) {
-		wanted = r.WantsSnapshot(offer, mark)
-		if wanted {
-			r.Restoring()
-		}
-	})
+	a.l.step(func(r *replica.Replica) { wanted = r.WantsSnapshot(offer, mark) })
 	if !wanted {
 		return errUnwanted
 	}

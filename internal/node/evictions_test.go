@@ -67,7 +67,6 @@ func TestOneNumberHasOneAnswerWhileSumsAreEvicted(t *testing.T) {
 	readers.Wait()
 
 	c.upload(c.sites[:1], 100, 1) // so every version that was read is an earlier one, which is rebuilt from the archive
-	c.StopFollowing()
 	labelsSeen.Range(func(key, _ any) bool {
 		read(node.Query{Shard: key.(name).shard, Number: key.(name).number, Labels: wire.ExactLabels, List: true})
 		return true

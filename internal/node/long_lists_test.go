@@ -89,7 +89,6 @@ func (c *crowd) recordWithoutPayload(sites []exchange.Principal, revision uint64
 	upload.Revision = revision
 	upload.Digest = c.contentOf(value).Digest()
 	record.Uploads = nil
-	record.StampMs = c.Machine.Clock().Ms // or on a slow machine the record would be void
 	for _, site := range sites {
 		upload.Site = site.ID
 		record.Uploads = append(record.Uploads, upload)
@@ -114,35 +113,15 @@ func (c *crowd) mustRead(q node.Query) wire.Version {
 	return v
 }
 
-// checkNewest compares the labels of shard 0 with those that the same version has once it is an earlier one:
-// first beside the sums of a later version, and then blended from nothing. It leaves the shard followed.
+// checkNewest compares the labels of shard 0 with those that the same version has once it is an earlier one.
 func (c *crowd) checkNewest() {
 	c.t.Helper()
 	newest := c.mustRead(node.Query{Labels: wire.ExactLabels})
 	c.upload(c.sites[len(c.sites)-1:], newest.Number, 1)
-	c.mustRead(node.Query{Labels: wire.ExactLabels})
-	for range 2 {
-		earlier := c.mustRead(node.Query{Number: newest.Number, Labels: wire.ExactLabels})
-		if earlier.Number != newest.Number || !bytes.Equal(earlier.Labels, newest.Labels) {
-			c.t.Errorf("version %d had the labels %v as the newest. Asking for it by its number gives version %d, with %v",
-				newest.Number, newest.Labels, earlier.Number, earlier.Labels)
-		}
-		c.StopFollowing()
-	}
-	c.upload(c.sites[len(c.sites)-1:], newest.Number+1, 1)
-	c.mustRead(node.Query{Labels: wire.ExactLabels})
-}
-
-func TestAnEarlierVersionOfAFollowedShardCostsOnlyWhatHasChangedSince(t *testing.T) {
-	const changed = 3
-	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
-	c.upload(c.sites, 1, 7)
-	first := c.mustRead(newestLabels)
-	c.upload(c.sites[:changed], 2, 90)
-	c.mustRead(newestLabels)
-	got, payloads := c.readCounting(node.Query{Number: first.Number, Labels: wire.ExactLabels})
-	if payloads != 2*changed || !bytes.Equal(got.Labels, first.Labels) {
-		t.Errorf("got %v from %d payloads, want %v from %d", got.Labels, payloads, first.Labels, 2*changed)
+	earlier := c.mustRead(node.Query{Number: newest.Number, Labels: wire.ExactLabels})
+	if earlier.Number != newest.Number || !bytes.Equal(earlier.Labels, newest.Labels) {
+		c.t.Errorf("version %d had the labels %v as the newest. Asking for it by its number gives version %d, with %v",
+			newest.Number, newest.Labels, earlier.Number, earlier.Labels)
 	}
 }
 

@@ -3,8 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -16,12 +15,11 @@ import (
 // pollTimeout covers a handshake and a question between nodes 200 ms apart.
 const pollTimeout = 900 * time.Millisecond
 
-// A poll puts one question to every node, for an operator who wants to hear even from a broken cluster.
-// The question and the answer are JSON.
+// poll puts one question to every node, for an operator who wants to hear even from a broken cluster.
 type poll[Q, A any] struct {
-	n    *Node
-	path string
-	own  func(Q) A
+	n       *Node
+	service string
+	own     func(Q) A
 }
 
 type polled[A any] struct {
@@ -29,18 +27,17 @@ type polled[A any] struct {
 	err    error
 }
 
-func newPoll[Q, A any](n *Node, path string, own func(Q) A) poll[Q, A] {
-	answerPolls(n.Network, path, own)
-	return poll[Q, A]{n, path, own}
+func newPoll[Q, A any](n *Node, service string, own func(Q) A) poll[Q, A] {
+	answerPolls(n.Network, service, own)
+	return poll[Q, A]{n, service, own}
 }
 
-func answerPolls[Q, A any](network *peer.Network, path string, own func(Q) A) {
-	network.Answer(context.Background(), peer.Endpoint{Path: path, CallerTimeout: pollTimeout}, func(r *peer.Request) error {
+func answerPolls[Q, A any](network *peer.Network, service string, own func(Q) A) {
+	network.Handle(service, func(_ string, c net.Conn) {
 		var q Q
-		if err := json.NewDecoder(r).Decode(&q); err != nil {
-			return fmt.Errorf("%w: %w", peer.ErrBadRequest, err)
+		if c.SetDeadline(time.Now().Add(pollTimeout)) == nil && json.NewDecoder(c).Decode(&q) == nil {
+			_ = json.NewEncoder(c).Encode(own(q)) // the asker reports a failure
 		}
-		return json.NewEncoder(r).Encode(own(q))
 	})
 }
 
@@ -60,34 +57,32 @@ func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, er
 	if m.Name == p.n.Self.Name {
 		return p.own(q), nil
 	}
-	return askPeer[A](ctx, p.n.Network, m, p.path, q)
+	return askPeer[A](ctx, p.n.Network, m, p.service, q)
 }
 
 // askPeer needs a context with a deadline.
-func askPeer[A any](ctx context.Context, network *peer.Network, m ledger.Member, path string, q any) (answer A, err error) {
-	question, err := json.Marshal(q)
+func askPeer[A any](ctx context.Context, network *peer.Network, m ledger.Member, service string, q any) (answer A, err error) {
+	c, err := network.Dial(ctx, m.Name, m.Peer, service)
 	if err != nil {
 		return answer, err
 	}
+	defer c.Close()
 	deadline, _ := ctx.Deadline()
-	endpoint := peer.Endpoint{Path: path, AnswerTimeout: time.Until(deadline)}
-	err = network.Call(ctx, peer.Address(m.Address()), endpoint, question, func(r io.Reader) error {
-		return json.NewDecoder(r).Decode(&answer)
-	})
+	_ = c.SetDeadline(deadline)
+	if err = json.NewEncoder(c).Encode(q); err == nil {
+		err = json.NewDecoder(c).Decode(&answer)
+	}
 	return answer, err
 }
 
-const (
-	statusPath   = "/v1/status"
-	activityPath = "/v1/activity"
-)
+const statusService = "status"
 
 // ServeStatus answers the other nodes' polls for a node that has no more than this to say.
 func ServeStatus(network *peer.Network, own wire.NodeStatus) {
-	answerPolls(network, statusPath, func(struct{}) wire.NodeStatus { return own })
+	answerPolls(network, statusService, func(struct{}) wire.NodeStatus { return own })
 }
 
 // AskStatus asks a node how it is, by its port for other nodes. The context must have a deadline.
 func AskStatus(ctx context.Context, network *peer.Network, m ledger.Member) (wire.NodeStatus, error) {
-	return askPeer[wire.NodeStatus](ctx, network, m, statusPath, struct{}{})
+	return askPeer[wire.NodeStatus](ctx, network, m, statusService, struct{}{})
 }

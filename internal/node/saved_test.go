@@ -18,18 +18,14 @@ import (
 const (
 	savedSites = 160 // ten in each pool, so that every pool has sums
 	labelsFile = "labels/1-0.labels1"
-	sumsFile   = "labels/1-0.sums2"
+	sumsFile   = "labels/1-0.sums1"
 )
 
 var newestLabels = node.Query{Labels: wire.ExactLabels}
 
 // savedCrowd returns once the node has saved shard 0 by itself. Then it can save nothing more.
 func savedCrowd(t *testing.T, value byte) *crowd {
-	return savedCrowdWith(t, value, node.ListThresholds{Followed: savedSites, SaveEvery: 10 * time.Millisecond})
-}
-
-func savedCrowdWith(t *testing.T, value byte, lists node.ListThresholds) *crowd {
-	n := startNodes(t, 1, lists)[0]
+	n := startNodes(t, 1, node.ListThresholds{Followed: savedSites, SaveEvery: 10 * time.Millisecond})[0]
 	n.saving.shut()
 	t.Cleanup(n.saving.open)
 	c := newCrowd(n, savedSites, 1, wire.Shape{Classes: 2, Items: 3})
@@ -46,9 +42,9 @@ func savedCrowdWith(t *testing.T, value byte, lists node.ListThresholds) *crowd 
 
 // readCounting also says how many payloads the read took from the disk.
 func (c *crowd) readCounting(q node.Query) (v wire.Version, payloads int) {
-	before := c.readsForVersions.Load()
+	before := c.reads.passes()
 	v = c.mustRead(q)
-	return v, int(c.readsForVersions.Load() - before)
+	return v, c.reads.passes() - before
 }
 
 // blendedFromNothing gives the labels of a cluster that has saved nothing, after the same uploads.

@@ -32,7 +32,7 @@ func TestAWithdrawnHospitalsValuesLeaveTheSavedSums(t *testing.T) {
 		t.Fatal(a.refusal)
 	}
 	c.upload(c.sites, 1, 7)
-	onDisk := func() bool { return bytes.Contains(n.Saved.Get("1-0.sums2", nil), asSaved) }
+	onDisk := func() bool { return bytes.Contains(n.Saved.Get("1-0.sums1", nil), asSaved) }
 	waitUntil(t, "the saved sums have the hospital's values", onDisk)
 
 	amend := exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: wire.Amendment{Withdraw: new(true)}}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/quality"
 	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
@@ -18,34 +16,35 @@ import (
 // coresPerFit leaves most of a node to the uploads, even when every site asks to be scored as a generation begins.
 const coresPerFit = 4
 
-// scoresWhileCongested is how many scores a node has on their way into the log while its link is congested. A score is as
-// large as the records of dozens of uploads, and the leader must send it to every node ahead of them.
-const scoresWhileCongested = 6
-
-// fitting bounds the work that a node spends on fits.
+// fitting bounds the work that a node spends on fits. Both kinds of turn are channels, so that a wait can end with its request.
 type fitting struct {
-	// slots has room for the fits that may be under way at once.
-	slots *semaphore.Weighted
-	// whileCongested has room for scoresWhileCongested.
-	whileCongested *semaphore.Weighted
-	// A site's turn is held while one of its models is being fitted and recorded.
+	// slots has an element for each fit under way.
+	slots chan struct{}
+	// sites has a channel for each siteKey, with an element while one of the site's models is being fitted and recorded.
 	// Without it, a thousand requests that arrived together would all find that the site had a score left.
-	sites pace.Turns[siteKey]
+	sites sync.Map
 }
 
 func newFitting() *fitting {
-	return &fitting{
-		slots:          semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerFit))),
-		whileCongested: semaphore.NewWeighted(scoresWhileCongested),
-	}
+	return &fitting{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerFit))}
 }
 
-// refuseLongWait turns the error of a wait for a fit into a refusal, if it was the wait's length that ended it.
-func refuseLongWait(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) {
+func (f *fitting) turnsOf(site Caller) chan struct{} {
+	turns, _ := f.sites.LoadOrStore(siteKey{site.Exchange, site.ID}, make(chan struct{}, 1))
+	return turns.(chan struct{})
+}
+
+// takeTurn waits for room in turns. The caller takes an element out when it has finished.
+func takeTurn(ctx context.Context, turns chan struct{}) error {
+	select {
+	case turns <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return wire.Refuse(wire.Overloaded, "too many models are waiting to be scored")
 	}
-	return err
+	return ctx.Err()
 }
 
 // ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
@@ -102,19 +101,11 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	}
 	ctx, cancel := n.inContact()
 	defer cancel()
-	pass, err := n.fitting.sites.Take(ctx, siteKey{c.Exchange, c.ID})
-	if err != nil {
-		return refuseLongWait(err)
+	siteTurns := n.fitting.turnsOf(c)
+	if err := takeTurn(ctx, siteTurns); err != nil {
+		return err
 	}
-	defer pass()
-	// A site that has waited for a second sends its score to another node too. Waiting here and not in the log lets
-	// the question below drop the second copy, which would otherwise make the queue longer still.
-	if n.Health.Congested() {
-		if err := n.fitting.whileCongested.Acquire(ctx, 1); err != nil {
-			return refuseLongWait(err)
-		}
-		defer n.fitting.whileCongested.Release(1)
-	}
+	defer func() { <-siteTurns }()
 
 	// The request that had the turn before may have used the site's last score. The site is charged ahead of the fit,
 	// since one that is refused afterwards would use up no score, and could be repeated without end.
@@ -132,12 +123,12 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 		return asError(refusal)
 	}
 
-	if err := n.fitting.slots.Acquire(ctx, 1); err != nil {
-		return refuseLongWait(err)
+	if err := takeTurn(ctx, n.fitting.slots); err != nil {
+		return err
 	}
 	fit := scoring.Fit(set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
 	predictions := quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
-	n.fitting.slots.Release(1)
+	<-n.fitting.slots
 	n.fits.Add(1)
 
 	record := &exchange.RecordScore{

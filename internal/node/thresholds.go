@@ -14,8 +14,6 @@ type ListThresholds struct {
 	Followed int
 	// FollowedBytes is the memory that all the sums and lists that are kept may take together.
 	FollowedBytes int64
-	// FollowEvery is the pause between two looks for shards that should be followed although nobody reads them.
-	FollowEvery time.Duration
 	// SaveEvery is the pause between two passes that save the labels of long lists.
 	SaveEvery time.Duration
 }
@@ -25,7 +23,6 @@ func (t ListThresholds) withDefaults() ListThresholds {
 		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:      cmp.Or(t.Followed, fewestFollowed),
 		FollowedBytes: cmp.Or(t.FollowedBytes, followedBytes),
-		FollowEvery:   cmp.Or(t.FollowEvery, followEvery),
 		SaveEvery:     cmp.Or(t.SaveEvery, saveEvery),
 	}
 }

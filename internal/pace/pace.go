@@ -1,4 +1,4 @@
-// Package pace has waits that a context can end: for a time, and for a caller's turn.
+// Package pace has the two waits that a context can end.
 package pace
 
 import (

@@ -28,8 +28,6 @@ type deferrals struct {
 	// meanBytes is the size of the records of recent uploads, which stands in for that of the deferred ones.
 	meanBytes                atomic.Int64
 	recentCount, recentBytes int64
-	// offeredBytes is what new uploads would have written so far if none had been deferred.
-	offeredBytes atomic.Int64
 
 	// mu is taken before the lock of a part.
 	mu   sync.Mutex
@@ -86,7 +84,6 @@ func (d *deferrals) noteUploads(count, bytes int64) {
 	}
 	d.recentCount += count
 	d.recentBytes += bytes
-	d.offeredBytes.Add(bytes)
 	d.meanBytes.Store(d.recentBytes / d.recentCount)
 }
 

@@ -80,25 +80,6 @@ func TestSpaceReturnsAsSoonAsARecountLetsGo(t *testing.T) {
 	requireHas(t, s, false, items[2:]...)
 }
 
-func TestASegmentIsSweptOnlyOnceItCouldBeCompacted(t *testing.T) {
-	s, items := openStill(t, vfs.NewMem()), newItems(10, 4096-headerBytes)
-	must(t, s.Put(items, 1))
-	for _, g := range s.segments.takeIdle(func(*segment) bool { return true }) {
-		s.seal(g)
-	}
-	recount(s, 0, items...)
-	s.Collect(100_000)
-	for _, item := range items[:4] {
-		s.Release(item.Digest, 1)
-	}
-	s.settle()
-	requireHas(t, s, true, items...)
-
-	s.Release(items[4].Digest, 1)
-	s.settle()
-	requireHas(t, s, false, items[:5]...)
-}
-
 // Another program has taken most of the reserve, and one of ten sites, whose uploads lie among the others', is withdrawn.
 func TestAFullDiskGivesBackASmallShareOfEachSegment(t *testing.T) {
 	fs := vfs.NewMem()

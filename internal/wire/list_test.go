@@ -47,7 +47,7 @@ func TestAnyEarlierListAndItsChangesGiveTheWholeList(t *testing.T) {
 		atNode = atNode.Apply(number, []Change{change})
 
 		held := atReader[random.IntN(len(atReader))]
-		rebuilt, err := held.Rebuild(sentSince(t, atNode, held.Number()), atReader[random.IntN(len(atReader))])
+		rebuilt, err := held.Rebuild(sentSince(t, atNode, held.Number()))
 		if err != nil {
 			t.Fatalf("from version %d to %d: %v", held.Number(), number, err)
 		}
@@ -82,39 +82,9 @@ func TestChangesToAnotherListAreFoundOut(t *testing.T) {
 		"another number":  first.Apply(3, nil),
 		"nothing":         empty.Apply(1, nil),
 	} {
-		if _, err := held.Rebuild(sent, held); !errors.Is(err, ErrWrongBase) {
+		if _, err := held.Rebuild(sent); !errors.Is(err, ErrWrongBase) {
 			t.Errorf("a base with %s gave %v", name, err)
 		}
-	}
-}
-
-func TestReadsThatOverlapShareTheWorkOfRebuilding(t *testing.T) {
-	atNode := []*SharedList{new(SharedList)}
-	for number := uint64(1); number <= 100; number++ {
-		place := uint32(number) * blockPlaces
-		receipt := testReceipt(place, number)
-		atNode = append(atNode, atNode[number-1].Apply(number, []Change{{Place: place, Version: number, Line: receipt.AppendLine(nil)}}))
-	}
-	rebuild := func(number int, latest *SharedList) *SharedList {
-		rebuilt, err := atNode[1].Rebuild(sentSince(t, atNode[number], 1), latest)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return rebuilt
-	}
-	latest := rebuild(90, new(SharedList))
-	for _, number := range []int{50, 90, 100} { // the first has been overtaken
-		common := min(number, 90)
-		if !slices.Equal(rebuild(number, latest).blocks[:common], latest.blocks[:common]) {
-			t.Errorf("version %d has blocks of its own for changes that the reader had applied already", number)
-		}
-	}
-
-	// After a restore, the reader's latest list may have receipts that the node no longer knows.
-	undone := testReceipt(2*blockPlaces+1, 2)
-	other := atNode[1].Apply(2, []Change{{Place: 2*blockPlaces + 1, Version: 2, Line: undone.AppendLine(nil)}})
-	if got := rebuild(3, other); got.Len() != 3 {
-		t.Errorf("beside a list of another history, the list has %d receipts", got.Len())
 	}
 }
 

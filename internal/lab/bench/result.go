@@ -54,8 +54,6 @@ type Result struct {
 	Sustained bool `json:"sustained"`
 
 	Groups map[string]Group `json:"groups"`
-	// ReadsBySecond, like each group's BySecond, is filled in only if the options ask for it.
-	ReadsBySecond []Second `json:"reads_by_second,omitempty"`
 
 	ServerCPUS       Figure `json:"server_cpu_s"`
 	PeakRSSMB        Figure `json:"peak_rss_mb"`
@@ -88,31 +86,6 @@ type Group struct {
 	LinkS        Figure              `json:"link_s"`
 	PayloadBytes int64               `json:"payload_bytes"`
 	SentBytes    int64               `json:"sent_bytes"`
-	BySecond     []Second            `json:"by_second,omitempty"`
-}
-
-// Second is what became of the uploads, or the reads, that were due in one second of the run.
-type Second struct {
-	Due int `json:"due"`
-	// Late counts those that took longer than the target.
-	Late  int    `json:"late"`
-	MaxMs Figure `json:"max_ms"`
-}
-
-func (r *run) bySecond(waits []load.Wait) []Second {
-	if !r.BySecond {
-		return nil
-	}
-	all := make([]Second, int(math.Ceil(r.w.Duration.Seconds())))
-	for _, w := range waits {
-		s := &all[min(int(w.Due/time.Second), len(all)-1)]
-		s.Due += w.Weight
-		if w.S > load.Target.Seconds() {
-			s.Late += w.Weight
-		}
-		s.MaxMs = max(s.MaxMs, Figure(1000*w.S))
-	}
-	return all
 }
 
 func quantileMs(waits []load.Wait, q float64) Figure { return Figure(1000 * load.Quantile(waits, q)) }
@@ -129,7 +102,6 @@ func (r *run) summarise(m load.Measures) *Result {
 		LongestGapS: gapS, LongestGapAtS: gapAtS, Groups: map[string]Group{},
 		ServerCPUS: unmeasured, PeakRSSMB: unmeasured, DiskWrittenBytes: unmeasured,
 		GeneratorCPUS: seconds(r.generatorCPU), RepairLagS: Figure(r.repairLagS), Notes: r.notes,
-		ReadsBySecond: r.bySecond(m.Reads),
 	}
 	if r.cluster != nil {
 		result.ServerCPUS, result.PeakRSSMB = seconds(r.usage.CPU), Figure(r.usage.PeakRSSBytes)/1e6
@@ -165,7 +137,6 @@ func (r *run) group(index int, gm load.GroupMeasures) Group {
 		Offered: gm.Offered, Counted: gm.Counted, Missed: gm.Missed, Resent: gm.Resent,
 		P99Ms: quantileMs(gm.Readable, 0.99), ReadP99Ms: quantileMs(gm.Reads, 0.99), Refused: gm.Refused, Retried: gm.Retried,
 		DrainS: Figure(gm.Drain), LinkS: unmeasured, PayloadBytes: int64(gm.Counted) * values, SentBytes: gm.SentBytes,
-		BySecond: r.bySecond(gm.Readable),
 	}
 	if spec.Link.Kbit > 0 {
 		// The time that drain_s is to be compared with, or with no backlog, an average site's.

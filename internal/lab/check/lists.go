@@ -70,7 +70,7 @@ func (s *shard) checkLists() {
 
 // agreedList returns a read that has the version's list, or nil, having checked that all of them agree.
 func (s *shard) agreedList(v *version) (first *history.Read) {
-	// Lines that differ only in their weights are different entries, and are reported as such.
+	// Two machines' records hold the same line as different entries.
 	lines := func(r *history.Read) (all []history.Listed) {
 		for _, i := range r.List.Append(nil) {
 			all = append(all, s.Entries[i])
@@ -83,8 +83,7 @@ func (s *shard) agreedList(v *version) (first *history.Read) {
 		case !r.HasList:
 		case first == nil:
 			first = r
-		case r.List == first.List || slices.Equal(r.List.Append(nil), first.List.Append(nil)):
-		case !slices.Equal(lines(r), lines(first)):
+		case r.List != first.List && !slices.Equal(lines(r), lines(first)):
 			s.violate(ruleOneMeaning, "version %d had one list %v and another %v", v.number, when(first.Call), when(r.Call))
 		}
 	}

@@ -5,82 +5,86 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
-// List is a version's list, as a set of indexes into its shard's Entries. Two that are equal have the same indexes,
-// but the same indexes can be held in many ways.
-type List struct {
-	// steps has ascending indexes, each as the varint of its distance from the one before.
-	steps string
-	// base is nil if the steps are the whole list. Otherwise they are the indexes that only one of the two lists has.
-	// A long list that is read thousands of times a second then costs only what changes in it.
-	base *List
-}
+// List is a version's list, as ascending indexes into its shard's Entries. Each is the varint of
+// its distance from the one before, so a line costs about a byte however often it is read.
+type List string
 
-// NewList sorts indexes and encodes them. It keeps any that are there twice, since the checker must see that.
+// NewList sorts indexes and encodes them.
 func NewList(indexes []uint32) List {
 	slices.Sort(indexes)
 	b, last := make([]byte, 0, len(indexes)+len(indexes)/4+4), uint32(0)
 	for _, i := range indexes {
 		b, last = binary.AppendUvarint(b, uint64(i-last)), i
 	}
-	return List{steps: string(b)}
+	return List(b)
 }
 
-// toggled returns the list with each of the indexes added if it lacks it, and taken out if it has it.
-// The list must have no index twice.
-func (l List) toggled(indexes []uint32) List {
-	if len(indexes) == 0 {
-		return l
-	}
-	return List{steps: NewList(indexes).steps, base: &l}
-}
-
-// Append appends the list's indexes to dst, in ascending order.
-func (l List) Append(dst []uint32) []uint32 {
-	if l.base == nil {
-		return l.appendSteps(dst)
-	}
-	var set indexSet
-	for part := &l; part != nil; part = part.base {
-		steps := part.appendSteps(dst)
-		for _, index := range steps[len(dst):] {
-			set.toggle(index)
+// joinList is NewList for indexes that come in parts and are all below limit. It sorts them by setting a bit for each,
+// which is many times faster for a long list.
+func joinList(parts [][]uint32, limit int) List {
+	set := make([]uint64, limit/64+1)
+	count := 0
+	for _, part := range parts {
+		count += len(part)
+		for _, i := range part {
+			if set[i/64]&(1<<(i%64)) != 0 { // the checker must see that it was listed twice
+				return NewList(slices.Concat(parts...))
+			}
+			set[i/64] |= 1 << (i % 64)
 		}
-		dst = steps[:len(dst)] // keeps the memory
 	}
-	return set.append(dst)
+	b := make([]byte, 0, count+count/16+4)
+	last := 0
+	for w, word := range set {
+		for ; word != 0; word &= word - 1 {
+			i := 64*w + bits.TrailingZeros64(word)
+			b = binary.AppendUvarint(b, uint64(i-last))
+			last = i
+		}
+	}
+	return List(b)
 }
 
-func (l List) appendSteps(dst []uint32) []uint32 {
+// seenBlocks remembers the entries of the blocks of one shard that were used lately. Each reader has blocks of its own.
+type seenBlocks struct {
+	recent, older map[*wire.ListBlock][]uint32
+	// added counts the new blocks since recent was begun.
+	added int
+}
+
+func (s *seenBlocks) find(block *wire.ListBlock) (indexes []uint32, seen bool) {
+	if indexes, seen = s.recent[block]; seen {
+		return indexes, true
+	}
+	if indexes, seen = s.older[block]; seen {
+		s.recent[block] = indexes
+	}
+	return indexes, seen
+}
+
+// add remembers a block of a list that has so many.
+func (s *seenBlocks) add(block *wire.ListBlock, indexes []uint32, blocksInList int) {
+	// A block is forgotten once this many lists' worth of new ones have come without it being used.
+	const listsKept = 8
+	if s.recent == nil || s.added > listsKept*blocksInList {
+		*s = seenBlocks{recent: map[*wire.ListBlock][]uint32{}, older: s.recent}
+	}
+	s.recent[block] = indexes
+	s.added++
+}
+
+// Append appends the list's indexes to dst.
+func (l List) Append(dst []uint32) []uint32 {
 	var index uint32
 	var shift uint
-	for i := range len(l.steps) {
-		index += uint32(l.steps[i]&0x7f) << shift
-		if shift += 7; l.steps[i] < 0x80 {
+	for i := range len(l) {
+		index += uint32(l[i]&0x7f) << shift
+		if shift += 7; l[i] < 0x80 {
 			dst, shift = append(dst, index), 0
-		}
-	}
-	return dst
-}
-
-// An indexSet has a bit for each index.
-type indexSet []uint64
-
-// toggle says whether the set has the index afterwards.
-func (s *indexSet) toggle(index uint32) (has bool) {
-	word, bit := int(index/64), uint64(1)<<(index%64)
-	if word >= len(*s) {
-		*s = append(*s, make([]uint64, word+1-len(*s))...)
-	}
-	(*s)[word] ^= bit
-	return (*s)[word]&bit != 0
-}
-
-func (s indexSet) append(dst []uint32) []uint32 {
-	for w, word := range s {
-		for ; word != 0; word &= word - 1 {
-			dst = append(dst, uint32(64*w+bits.TrailingZeros64(word)))
 		}
 	}
 	return dst

@@ -92,19 +92,11 @@ func (r *Record) add(in io.Reader) error {
 
 type parser struct {
 	fields
-	r       *Record
-	machine uint8
-	shift   time.Duration // from this machine's clock to the record's
-	shards  []parsedShard
-	indexes []uint32
-}
-
-// A parsedShard has what the numbers in one machine's record stand for.
-type parsedShard struct {
-	// known has the entries of earlier machines. A line that several have read gets one index, so that their lists can be compared.
-	known   entryIndex
-	entries []uint32
-	lists   []List
+	r          *Record
+	machine    uint8
+	shift      time.Duration // from this machine's clock to the record's
+	firstEntry []uint32      // by shard: where this machine's entries begin
+	list       []uint32
 }
 
 func (p *parser) line(kind string) {
@@ -144,9 +136,9 @@ func (p *parser) line(kind string) {
 		s := &r.Shards[a.Shard%r.Exchange.Shards]
 		s.Attempts = append(s.Attempts, a)
 	case "entry":
-		p.listed()
-	case "list":
-		p.list()
+		s, classes := &r.Shards[p.index(len(r.Shards))], len(r.Exchange.Classes)
+		s.Entries = append(s.Entries, Listed{p.entry(), wire.CalibrationID(p.u64()), p.u8(), p.u8()})
+		s.Weights = append(append(s.Weights, p.bytes(classes)...), p.bytes(classes)...)
 	case "read":
 		p.read()
 	case "fate":
@@ -178,11 +170,7 @@ func (p *parser) header() {
 	p.machine, p.shift = uint8(r.Machines), h.Start.Sub(r.Start)
 	r.Machines++
 	for i := range r.Shards {
-		known := entryIndex{}
-		for index, e := range r.Shards[i].Entries {
-			known[e.Version] = uint32(index)
-		}
-		p.shards = append(p.shards, parsedShard{known: known, lists: []List{{}}})
+		p.firstEntry = append(p.firstEntry, uint32(len(r.Shards[i].Entries)))
 	}
 }
 
@@ -207,39 +195,12 @@ func (p *parser) read() {
 		p.fail("%w", err)
 	}
 	read.Labels, read.HasList = p.hash(), p.flag()
-	lists := p.shards[shard].lists
-	read.List = lists[p.index(len(lists))]
-	s := &p.r.Shards[shard]
-	s.Reads = append(s.Reads, read)
-}
-
-func (p *parser) listed() {
-	shard := p.index(len(p.r.Shards))
-	classes := len(p.r.Exchange.Classes)
-	e := Listed{p.entry(), wire.CalibrationID(p.u64()), p.u8(), p.u8()}
-	positives := p.bytes(classes)
-	quality := p.bytes(classes)
-	if p.err == nil {
-		s := &p.shards[shard]
-		s.entries = append(s.entries, s.known.intern(&p.r.Shards[shard], e, positives, quality))
-	}
-}
-
-func (p *parser) list() {
-	s := &p.shards[p.index(len(p.shards))]
-	base := p.index(len(s.lists))
-	p.indexes = p.indexes[:0]
-	for number := uint64(0); p.rest != "" && p.err == nil; {
-		number += uint64(p.u32())
-		if number >= uint64(len(s.entries)) {
+	s, index := &p.r.Shards[shard], uint64(p.firstEntry[shard])
+	for p.list = p.list[:0]; p.rest != "" && p.err == nil; p.list = append(p.list, uint32(index)) {
+		if index += uint64(p.u32()); index >= uint64(len(s.Entries)) {
 			p.fail("the list names an entry that has not been given")
-			return
 		}
-		p.indexes = append(p.indexes, s.entries[number])
 	}
-	if base == 0 {
-		s.lists = append(s.lists, NewList(p.indexes))
-	} else {
-		s.lists = append(s.lists, s.lists[base].toggled(p.indexes))
-	}
+	read.List = NewList(p.list)
+	s.Reads = append(s.Reads, read)
 }

@@ -52,7 +52,7 @@ func TestFileKeepsEverything(t *testing.T) {
 	if err := got.add(strings.NewReader(file)); err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(List{})); diff != "" || len(got.Garbled) != 1 {
+	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" || len(got.Garbled) != 1 {
 		t.Errorf("garbled: %v\n%s", got.Garbled, diff)
 	}
 	if new(Record).add(strings.NewReader(strings.TrimSuffix(file, "end\n"))) == nil {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,7 +31,14 @@ type shardLock struct {
 	index   entryIndex
 	scratch []uint32
 	last    List
-	lines   map[uint32]seenLine // by place
+	blocks  seenBlocks
+	lines   []seenLine // by place
+}
+
+// A seenLine is a receipt in its binary form, with its index among the shard's entries.
+type seenLine struct {
+	line  []byte
+	entry uint32
 }
 
 // NewRecorder starts a record. Its time 0 is h.Start, which must come from time.Now, or now if that is zero.
@@ -93,20 +101,15 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 
 // Read records a request for a shard's version asked, or its newest if that is 0.
 func (r *Recorder) Read(c Call, shard uint32, asked uint64, v *wire.Version, err error) {
-	r.ReadBy(new(Reader), c, shard, asked, v, err)
-}
-
-// ReadBy is Read for a reader that rebuilds its lists from changes. It records the same, at a lower cost.
-func (r *Recorder) ReadBy(reader *Reader, c Call, shard uint32, asked uint64, v *wire.Version, err error) {
-	r.read(reader, Read{Call: c, Asked: asked}, shard, v, err)
+	r.read(Read{Call: c, Asked: asked}, shard, v, err)
 }
 
 // ReadList records a request for only the list of an earlier version, which is kept longer than its labels.
 func (r *Recorder) ReadList(c Call, shard uint32, asked uint64, v *wire.Version, err error) {
-	r.read(new(Reader), Read{Call: c, Asked: asked, HasList: true}, shard, v, err)
+	r.read(Read{Call: c, Asked: asked, HasList: true}, shard, v, err)
 }
 
-func (r *Recorder) read(reader *Reader, read Read, shard uint32, v *wire.Version, err error) {
+func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 	c := read.Call
 	switch shape := r.record.Shape(); {
 	case err != nil || v == nil:
@@ -128,31 +131,25 @@ func (r *Recorder) read(reader *Reader, read Read, shard uint32, v *wire.Version
 		}
 	}
 	l, s := &r.locks[shard], &r.record.Shards[shard]
+	rebuilt := read.Outcome == OK && v.Shared != nil
+	if rebuilt {
+		read.List = r.rebuiltList(c, v)
+	}
 	l.Lock()
 	defer l.Unlock()
-	switch {
-	case read.Outcome != OK || !read.HasList:
-	case v.Shared != nil:
-		read.List = r.rebuiltList(reader, c, v)
-	default:
-		read.List = r.wholeList(c, v, v.List)
+	if read.Outcome == OK && read.HasList && !rebuilt {
+		l.scratch = l.scratch[:0]
+		for i := range v.List {
+			if index, ok := r.entryOf(c, v, &v.List[i]); ok {
+				l.scratch = append(l.scratch, index)
+			}
+		}
+		if list := NewList(l.scratch); list != l.last {
+			l.last = list
+		}
+		read.List = l.last
 	}
 	s.Reads = append(s.Reads, read)
-}
-
-// wholeList needs the shard's lock.
-func (r *Recorder) wholeList(c Call, v *wire.Version, lines []wire.Listed) List {
-	l := &r.locks[v.Shard]
-	l.scratch = l.scratch[:0]
-	for i := range lines {
-		if index, ok := r.entryOf(c, v, &lines[i]); ok {
-			l.scratch = append(l.scratch, index)
-		}
-	}
-	if list := NewList(l.scratch); list != l.last {
-		l.last = list
-	}
-	return l.last
 }
 
 // entryOf gives the index of a line among the shard's entries, unless the line makes no sense. It needs the shard's lock.
@@ -170,6 +167,54 @@ func (r *Recorder) entryOf(c Call, v *wire.Version, line *wire.Listed) (index ui
 		r.noteNamed(line.Calibration)
 	}
 	return index, true
+}
+
+// entriesOf is entryOf for each line of a block. Most are the very bytes that were last seen in their place.
+func (r *Recorder) entriesOf(c Call, v *wire.Version, block *wire.ListBlock) []uint32 {
+	l := &r.locks[v.Shard]
+	l.scratch = l.scratch[:0]
+	for place, line := range block.Lines() {
+		last := l.lastLine(place, len(r.sites))
+		if !bytes.Equal(last.line, line) {
+			index, ok := r.entryOf(c, v, new(wire.ParseLine(line)))
+			if !ok {
+				continue
+			}
+			*last = seenLine{line: append(last.line[:0], line...), entry: index}
+		}
+		l.scratch = append(l.scratch, last.entry)
+	}
+	return slices.Clone(l.scratch)
+}
+
+// lastLine gives what was last seen in a place. Nothing is remembered of places past those of the record's sites.
+func (l *shardLock) lastLine(place uint32, sites int) *seenLine {
+	if int(place) >= sites {
+		return new(seenLine)
+	}
+	if l.lines == nil {
+		l.lines = make([]seenLine, sites)
+	}
+	return &l.lines[place]
+}
+
+// rebuiltList records the whole of a list that a reader has rebuilt from changes. A block never changes,
+// so only the lines of those that have not been seen lately need looking up.
+func (r *Recorder) rebuiltList(c Call, v *wire.Version) List {
+	l := &r.locks[v.Shard]
+	parts := make([][]uint32, len(v.Shared.Blocks()))
+	l.Lock()
+	for i, block := range v.Shared.Blocks() {
+		indexes, seen := l.blocks.find(block)
+		if !seen {
+			indexes = r.entriesOf(c, v, block)
+			l.blocks.add(block, indexes, len(parts))
+		}
+		parts[i] = indexes
+	}
+	entries := len(r.record.Shards[v.Shard].Entries)
+	l.Unlock()
+	return joinList(parts, entries)
 }
 
 func (r *Recorder) noteNamed(id wire.CalibrationID) {

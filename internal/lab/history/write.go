@@ -17,7 +17,7 @@ import (
 // magic is the first word of a file; format follows it.
 const (
 	magic  = "logitx-history"
-	format = 3
+	format = 2
 )
 
 // Save writes one load machine's record to a file, compressed if its name ends in ".zst".
@@ -88,36 +88,21 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 		w.word("entry").number(shard).entry(e.Entry).number(uint64(e.Calibration), uint64(e.Pool), uint64(e.Group)).
 			bytes(positives).bytes(quality).end()
 	}
-	written := map[List]uint64{{}: 0}
+	var list []uint32
 	for _, r := range s.Reads {
-		list := w.list(shard, r.List, written)
 		w.call("read", r.Call).number(shard, r.Asked, r.Number, uint64(r.Generation), uint64(r.Receipts)).
-			word(r.Form.String()).hash(r.Labels).flag(r.HasList).number(list).end()
+			word(r.Form.String()).hash(r.Labels).flag(r.HasList)
+		list = r.List.Append(list[:0])
+		var last uint32
+		for _, index := range list {
+			w.number(uint64(index - last))
+			last = index
+		}
+		w.end()
 	}
 	for _, f := range s.Fates {
 		w.call("fate", f.Call).number(shard).entry(f.Entry).word(f.End.String()).number(f.EndVersion).end()
 	}
-}
-
-// list writes a list after its bases, unless it has been written already, and returns its number.
-func (w *lineWriter) list(shard uint64, list List, written map[List]uint64) uint64 {
-	if number, known := written[list]; known {
-		return number
-	}
-	var base uint64
-	if list.base != nil {
-		base = w.list(shard, *list.base, written)
-	}
-	w.word("list").number(shard, base)
-	var last uint32
-	for _, index := range list.appendSteps(nil) {
-		w.number(uint64(index - last))
-		last = index
-	}
-	w.end()
-	number := uint64(len(written))
-	written[list] = number
-	return number
 }
 
 // lineWriter builds lines of fields. A failed write is remembered by out, and reported by its Flush.

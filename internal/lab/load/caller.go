@@ -18,17 +18,15 @@ type caller struct {
 	client  *client.Client
 	limited bool
 	// lists is nil for a client that always asks for whole lists.
-	lists    *client.Lists
-	recorded *history.Reader
+	lists *client.Lists
 }
 
 // newCaller gives a client so much memory for the lists that it has read.
 func (l *Load) newCaller(c *client.Client, listBytes int) caller {
-	made := caller{l: l, client: c, recorded: new(history.Reader)}
-	if !l.WholeLists {
-		made.lists = client.NewLists(listBytes)
+	if l.WholeLists {
+		return caller{l: l, client: c}
 	}
-	return made
+	return caller{l: l, client: c, lists: client.NewLists(listBytes)}
 }
 
 // A run has few readers and may have thousands of sites.
@@ -65,11 +63,11 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 		sent := time.Now()
 		v, err := c.client.VersionAt(ctx, node, c.l.Exchange, q, buf)
 		f := fetched{at: time.Now()}
-		if call := c.call(node, sent, f.at, err); q.Number != 0 && q.Labels == wire.NoLabels {
-			c.l.recorder.ReadList(call, q.Shard, q.Number, v, err)
-		} else {
-			c.l.recorder.ReadBy(c.recorded, call, q.Shard, q.Number, v, err)
+		record := c.l.recorder.Read
+		if q.Number != 0 && q.Labels == wire.NoLabels {
+			record = c.l.recorder.ReadList
 		}
+		record(c.call(node, sent, f.at, err), q.Shard, q.Number, v, err)
 		if err == nil && receipt != 0 {
 			f.lists = v.Lists(receipt)
 		}

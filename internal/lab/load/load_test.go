@@ -19,9 +19,9 @@ func TestSpans(t *testing.T) {
 }
 
 func TestAMissCountsAsMuchAsAnyUpload(t *testing.T) {
-	sample := []Wait{{S: 0.2, Weight: 100}, {S: 0.1, Weight: 890}}
+	sample := []Wait{{0.2, 100}, {0.1, 890}}
 	for missed, want := range map[int]float64{0: 0.2, 10: 0.2, 11: math.Inf(1)} {
-		if got := Quantile(append(sample, Wait{S: math.Inf(1), Weight: missed}), 0.99); got != want {
+		if got := Quantile(append(sample, Wait{math.Inf(1), missed}), 0.99); got != want {
 			t.Errorf("with %d missed of about 1,000, p99 is %v; want %v", missed, got, want)
 		}
 	}

@@ -78,7 +78,7 @@ func (l *Load) Measure(unjustified []history.Upload) Measures {
 			}
 		}
 		if gm.Missed > 0 {
-			gm.Readable = append(gm.Readable, Wait{S: math.Inf(1), Weight: gm.Missed})
+			gm.Readable = append(gm.Readable, Wait{math.Inf(1), gm.Missed})
 		}
 		m.Groups = append(m.Groups, gm)
 	}
@@ -112,7 +112,7 @@ func (s *site) measure(m *Measures, gm *GroupMeasures, wronged map[history.Uploa
 		}
 	}
 	if gm.Missed += missed; missedHot > 0 {
-		m.Hot = append(m.Hot, Wait{S: math.Inf(1), Weight: missedHot})
+		m.Hot = append(m.Hot, Wait{math.Inf(1), missedHot})
 	}
 
 	drain := 0.0

@@ -50,15 +50,13 @@ const never = time.Duration(math.MaxInt64)
 type Wait struct {
 	S      float64
 	Weight int
-	// Due is when the wait began. It is 0 for the uploads that were missed, which are counted together.
-	Due time.Duration
 }
 
 func waited(from, to time.Duration, weight int) Wait {
 	if to == never {
-		return Wait{S: math.Inf(1), Weight: weight, Due: from}
+		return Wait{math.Inf(1), weight}
 	}
-	return Wait{S: (to - from).Seconds(), Weight: weight, Due: from}
+	return Wait{(to - from).Seconds(), weight}
 }
 
 // Quantile is the shortest wait that a share q of the weight did not exceed; 0 if there is none. It sorts waits.

@@ -18,6 +18,4 @@ func (s *Schedule) lowerListThresholds() {
 	s.Lists.FollowedBytes = oneOf[int64](d, 0, 512<<10)
 	// Saved labels and sums then outlive the restarts, old disks, restores and overrides of a schedule.
 	s.Lists.SaveEvery = oneOf(d, 0, 200*time.Millisecond, time.Second)
-	// A node that follows its shards ahead of their readers seldom has a cold one, so some schedules leave that out.
-	s.Lists.FollowEvery = oneOf(d, 0, 100*time.Millisecond, time.Hour)
 }

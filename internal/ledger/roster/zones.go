@@ -112,20 +112,13 @@ func (m *Membership) copies(replicas []uint64) (atLeast [MaxZones + 1]Slices, ma
 }
 
 // divide gives the founders their shares, and the vote to the first of each zone.
-//
-// Where zones are large enough, each deals the slices from another member, so that no two voters keep the same ones.
-// A failed node's clients go to those that keep its slices, and the next leader has enough to do without them.
 func (m *Membership) divide() {
-	for number, zone := range m.Zones() {
+	for _, zone := range m.Zones() {
 		members := m.in(zone)
 		// So that node2 comes before node10.
 		slices.SortStableFunc(members, func(a, b *Member) int { return cmp.Compare(len(a.Name), len(b.Name)) })
-		first := 0
-		if len(members) >= len(m.Zones()) {
-			first = number
-		}
 		for slice := range Everything.All() {
-			members[(first+int(slice))%len(members)].Due.Add(slice)
+			members[int(slice)%len(members)].Due.Add(slice)
 		}
 		for i, member := range members {
 			member.Keeps, member.Holds, member.Voter = member.Due, member.Due, i == 0

@@ -25,17 +25,11 @@ func TestFoundersShareEvenlyAndAlike(t *testing.T) {
 	if diff := cmp.Diff([]string{"node1", "node2", "node3"}, m.Voters()); diff != "" {
 		t.Error(diff)
 	}
-	keepers := map[Share][]Member{}
-	for _, member := range m.Members {
-		if member.Keeps.Len() != 48 || !member.Settled() {
+	for i := range 15 {
+		member, _ := m.Named(fmt.Sprint("node", i+1))
+		inFirstZone, _ := m.Named(fmt.Sprint("node", i/3*3+1))
+		if member.Keeps.Len() != 48 || member.Share != inFirstZone.Share || !member.Settled() {
 			t.Errorf("%+v", member)
-		}
-		keepers[member.Share] = append(keepers[member.Share], member)
-	}
-	for _, alike := range keepers {
-		voters := slices.DeleteFunc(slices.Clone(alike), func(member Member) bool { return !member.Voter })
-		if len(alike) != 3 || len(voters) > 1 {
-			t.Errorf("these keep the same slices, where one of each zone should, and one voter at most: %+v", alike)
 		}
 	}
 	var again Membership

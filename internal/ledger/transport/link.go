@@ -3,23 +3,26 @@ package transport
 import (
 	"context"
 	"encoding/binary"
-	"io"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/peer"
 )
 
 const (
 	// queueLength is more than Raft has in flight to one peer. What does not fit is lost.
 	queueLength = 8192
+	redialPause = 100 * time.Millisecond
 	// writeBytes are gathered at most before they are written.
 	writeBytes = 256 << 10
 )
 
-// pulse is all that the receiving end of a connection sends.
-const pulse = 0
+// What the receiving end of a connection sends.
+const (
+	pulse = iota
+	done
+)
 
 // link sends on one route, over as many connections as it takes.
 type link struct {
@@ -72,37 +75,38 @@ func (t *Transport) retire(to route, l *link) bool {
 	return t.links[to] != l || t.ctx.Err() != nil
 }
 
-// run keeps a link connected until it is retired.
 func (t *Transport) run(to route, l *link) {
-	ctx, cancel := context.WithCancel(t.ctx)
-	defer cancel()
-	unconnected := func() {
+	var took time.Duration // to reach the machine, in the last dial that worked
+	for failures := 0; !t.retire(to, l); {
+		// Short, to notice a healed network soon; but now and then long, in case the way is merely slow.
+		timeout := 500*time.Millisecond + 2*took
+		if took == 0 && failures%2 == 1 || failures%20 == 19 {
+			timeout += 3 * time.Second
+		}
+		if c, reachedIn, err := t.dial(to, timeout); err == nil {
+			failures, took = 0, reachedIn
+			t.pump(to, l, c)
+		} else {
+			failures++
+		}
 		for len(l.queue) > 0 { // by now they are stale
 			<-l.queue
 		}
-		if t.retire(to, l) {
-			cancel()
+		select {
+		case <-time.After(redialPause):
+		case <-t.ctx.Done():
 		}
 	}
-	t.network.KeepConnected(ctx, peer.Address(to.Address), to.lane, func(c net.Conn) { t.pump(to, l, c) }, unconnected)
 }
 
 // pump writes queued messages until the connection fails.
 func (t *Transport) pump(to route, l *link, c net.Conn) {
-	pulses := peer.WithTimeout(c, silenceLimit)
-	if writeFrame(c, []byte(t.self.Peer)) != nil {
-		return
-	}
-	// The first pulse says that the peer no longer listens to any earlier connection of this route.
-	if _, err := io.ReadFull(pulses, make([]byte, 1)); err != nil {
-		return
-	}
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
+	context.AfterFunc(ctx, func() { _ = c.Close() })
 	t.running.Go(func() {
-		_, _ = io.Copy(io.Discard, pulses)
+		_ = awaitDone(c, silenceLimit)
 		cancel()
-		_ = c.Close()
 	})
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
@@ -136,4 +140,21 @@ func appendFrame(b []byte, m replica.Message) []byte {
 	}
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start-4))
 	return b
+}
+
+// awaitDone reads pulses until the other end says that it is done, or falls silent.
+func awaitDone(c net.Conn, silence time.Duration) error {
+	buffer := make([]byte, 64)
+	for {
+		n, err := 0, c.SetReadDeadline(time.Now().Add(silence))
+		if err == nil {
+			n, err = c.Read(buffer)
+		}
+		if n > 0 && buffer[n-1] == done {
+			return nil
+		}
+		if err != nil {
+			return errors.Join(errors.New("the peer has fallen silent"), err)
+		}
+	}
 }

@@ -24,7 +24,7 @@ func TestAStreamSucceedsOnlyIfWholeAndTaken(t *testing.T) {
 		return transport
 	}
 	from, to := start("a"), start("b")
-	data, taken := bytes.Repeat([]byte("snapshot"), copyBytes), make(chan error, 1)
+	data, taken := bytes.Repeat([]byte("snapshot"), chunkBytes), make(chan error, 1)
 	to.AcceptStreams(func(caller roster.Address, header []byte, body io.Reader) error {
 		err := errors.New("not wanted")
 		if string(header) == "wanted" && caller == from.self {
@@ -43,7 +43,7 @@ func TestAStreamSucceedsOnlyIfWholeAndTaken(t *testing.T) {
 	}{
 		{"whole", "wanted", bytes.NewReader(data), true},
 		{"refused", "unwanted", bytes.NewReader(data), false},
-		{"cut between chunks", "wanted", io.MultiReader(bytes.NewReader(data[:copyBytes]), iotest.ErrReader(io.ErrClosedPipe)), false},
+		{"cut between chunks", "wanted", io.MultiReader(bytes.NewReader(data[:chunkBytes]), iotest.ErrReader(io.ErrClosedPipe)), false},
 	} {
 		if sent, got := from.Stream(to.self, []byte(c.header), c.body), <-taken; (sent == nil) != c.ok || (got == nil) != c.ok {
 			t.Errorf("%s: the sender had %v, and the receiver %v", c.name, sent, got)

@@ -78,7 +78,7 @@ func New(self roster.Address, network *peer.Network) *Transport {
 func (t *Transport) Listen(receiver Receiver) {
 	t.receiver = receiver
 	for _, lane := range []string{controlLane, bulkLane} {
-		t.network.Handle(lane, func(name string, c net.Conn) { t.accept(name, lane, c) })
+		t.handle(lane, func(from roster.Address, c net.Conn) { t.receive(route{from, lane}, c) })
 	}
 }
 
@@ -90,29 +90,55 @@ func (t *Transport) Close() {
 	t.running.Wait()
 }
 
-// enter counts a handler among those that Close waits for. It is false after Close.
-func (t *Transport) enter() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() != nil {
-		return false
-	}
-	t.running.Add(1)
-	return true
+// handle serves connections that open with the caller's address, until Close.
+func (t *Transport) handle(service string, h func(from roster.Address, c net.Conn)) {
+	t.network.Handle(service, func(name string, c net.Conn) {
+		t.mu.Lock()
+		if t.ctx.Err() != nil {
+			t.mu.Unlock()
+			return
+		}
+		t.running.Add(1)
+		t.mu.Unlock()
+		defer t.running.Done()
+		defer context.AfterFunc(t.ctx, func() { _ = c.Close() })()
+		_ = c.SetReadDeadline(time.Now().Add(idleLimit))
+		if address, err := readFrame(c, nil); err == nil {
+			h(roster.Address{Name: name, Peer: string(address)}, c)
+		}
+	})
 }
 
-// accept serves a lane's connection, which opens with the caller's address, until Close.
-func (t *Transport) accept(name, lane string, c net.Conn) {
-	if !t.enter() {
-		return
+// dial returns a connection whose other end has sent its first pulse, and how long it took to reach its machine.
+func (t *Transport) dial(to route, timeout time.Duration) (_ net.Conn, reachedIn time.Duration, _ error) {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	began := time.Now()
+	raw, err := t.network.Reach(ctx, to.Name, to.Peer)
+	if err != nil {
+		return nil, 0, err
 	}
-	defer t.running.Done()
-	defer context.AfterFunc(t.ctx, func() { _ = c.Close() })()
-	_ = c.SetReadDeadline(time.Now().Add(idleLimit))
-	address, err := readFrame(c, nil)
-	if err == nil {
-		t.receive(route{roster.Address{Name: name, Peer: string(address)}, lane}, c)
+	reachedIn = time.Since(began)
+	// The way is clear, so the process is at worst busy. Calling again would only put us at the back of its queue.
+	c, err := t.greet(raw, to, timeout+silenceLimit)
+	return c, reachedIn, err
+}
+
+func (t *Transport) greet(raw net.Conn, to route, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	c, err := t.network.Greet(ctx, raw, to.Name, to.lane)
+	if err != nil {
+		return nil, err
 	}
+	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
+	if err = writeFrame(c, []byte(t.self.Peer)); err == nil {
+		_, err = io.ReadFull(c, make([]byte, 1))
+	}
+	if !stop() || err != nil {
+		return nil, errors.Join(err, ctx.Err(), c.Close())
+	}
+	return c, nil
 }
 
 // receive makes c the route's connection before its sender may send. A process that
