@@ -11,7 +11,7 @@ CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test lint-go test-go test-go-timed test-go-computing test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -23,9 +23,15 @@ demo:
 study: bin/logitx .venv/installed-examples
 	PYTHONPATH=examples $(VENV)/python -m network.study
 
-# The two suites in Python mostly wait for clusters, so they run side by side. Both need .venv, so that is set up first.
-test: lint-go lint-python test-go test-floods .venv/installed-examples
+# The two suites in Python mostly wait for clusters, so they run side by side.
+test: set-up-tests
+	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods
 	@$(MAKE) --no-print-directory --jobs 2 test-python test-examples
+
+# An install writes gigabytes, and a node's syncs would wait behind them. So all of it is on the disk before any test starts.
+set-up-tests: bin/logitx $(STATICCHECK) .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus chromium
+	go test -race -run '^$$' -exec true ./... >/dev/null
+	sync
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }

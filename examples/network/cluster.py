@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import shutil
+import select
 import signal
 import subprocess
 import tempfile
@@ -100,7 +101,13 @@ class Cluster:
         return next(f"{node['address']}/dashboard/" for node in nodes if not node["leads"])
 
     def kill(self, node: str) -> None:
-        os.kill(int((self._nodes / f"{node}.pid").read_text()), signal.SIGKILL)
+        """Returns once the process has ended, and so has let go of its locks."""
+        process = os.pidfd_open(int((self._nodes / f"{node}.pid").read_text()))
+        try:
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+            select.select([process], [], [])
+        finally:
+            os.close(process)
 
     def restart(self, node: str) -> None:
         self._start("serve", "--config", self._nodes / f"{node}.json")

@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import secrets
+import select
 import shutil
 import signal
 import socket
@@ -23,6 +24,16 @@ def wait_for(what: str, condition: Callable[[], object], timeout_s: float = 120)
     while not condition():
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
+
+
+def kill_and_wait(pid: int) -> None:
+    """Returns once the process has ended, and so has let go of its locks. A stalled disk can delay that for long."""
+    process = os.pidfd_open(pid)
+    try:
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        select.select([process], [], [])
+    finally:
+        os.close(process)
 
 
 def rewrite(credentials: Path, **changes: Any) -> None:
@@ -79,15 +90,7 @@ class Cluster:
         os.kill(self._pids[node], number)
 
     def kill(self, node: str) -> None:
-        """Returns once the node has let go of its port, and so of its files."""
-        self.signal(node, signal.SIGKILL)
-        host, _, port = self.credentials["addresses"][int(node.removeprefix("node")) - 1].rpartition(":")
-
-        def refuses() -> bool:
-            with socket.socket() as probe:
-                return probe.connect_ex((host.removeprefix("https://"), int(port))) != 0
-
-        wait_for("the node to end", refuses)
+        kill_and_wait(self._pids[node])
 
     def restart(self, node: str) -> None:
         self._processes.append(self._start("serve", "--config", self.directory / f"{node}.json"))
@@ -98,7 +101,7 @@ class Cluster:
         with socket.create_server(("127.0.0.1", 0)) as public, socket.create_server(("127.0.0.1", 0)) as peer:
             host = ",".join(f"127.0.0.1:{s.getsockname()[1]}" for s in (public, peer))
         self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")
-        self.signal(node, signal.SIGKILL)
+        self.kill(node)
         self.restart(node)
         self.healthy_leader()
 

@@ -5,7 +5,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -383,18 +382,18 @@ def test_nodes_that_go_down_are_shown(page: Page, tmp_path: Path) -> None:
         cluster.exchange()
         expect(page.locator("#attention")).to_contain_text("no site yet")
 
-        cluster.signal("node3", signal.SIGKILL)
+        cluster.kill("node3")
         expect(page.locator("#verdict")).to_have_text("Serving, needs attention")
         expect(page.locator("#nodes")).to_contain_text("node3 unreachable")
         expect(page.locator("#summary")).to_contain_text("cannot survive the loss")
-        cluster.signal("node2", signal.SIGKILL)
+        cluster.kill("node2")
         expect(page.locator("#summary")).to_contain_text("0 of 3 nodes are sound, and 2 are needed")
         expect(page.locator("#summary")).to_contain_text("node1 is waiting")
         expect(page.locator("#nodes")).to_contain_text("node2 unreachable")
         expect(page.locator("#verdict")).to_have_text("Not serving")
         expect(page.locator("#trouble")).to_contain_text("The cluster is not serving")
         expect_answer(page, "consensus", "neutral", "Unknown")
-        cluster.signal("node1", signal.SIGKILL)
+        cluster.kill("node1")
         expect(page.locator("#trouble")).to_contain_text("This node does not answer")
         expect(page.locator("#verdict")).to_have_text("Unknown")
 

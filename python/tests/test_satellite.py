@@ -31,7 +31,7 @@ def test_every_upload_is_counted_exactly_once(tmp_path: Path) -> None:
     def kill_leaders(cluster: Cluster, rng: random.Random) -> None:
         while not done.wait(rng.uniform(1, 5)):
             leader = cluster.healthy_leader()
-            cluster.signal(leader, signal.SIGKILL)
+            cluster.kill(leader)
             faults["leader"] += 1
             time.sleep(rng.uniform(0.5, 2))
             cluster.restart(leader)

@@ -1,6 +1,5 @@
 """A cluster with zones can lose the owners of some shards, and go on with the others."""
 
-import signal
 from contextlib import closing
 from pathlib import Path
 
@@ -16,7 +15,7 @@ def test_shards_that_cannot_be_stored_hold_back_no_others(tmp_path: Path) -> Non
         cluster.healthy_leader()
         owners_of_odd_shards = ["node4", "node5"]
         for node in owners_of_odd_shards:
-            cluster.signal(node, signal.SIGKILL)
+            cluster.kill(node)
         with logitx.Site(file) as site:
             answers: list[logitx.Answer] = []
 
