@@ -147,3 +147,13 @@ func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
 		t.Error("the queue is at the peer's disk")
 	}
 }
+
+// The other peer and this node are a majority. Were the slow node dead, this one would keep its room, and reads and repair their speed.
+func TestASlowNodeThatNoReceiptNeedsDoesNotMakeItsPeersCongested(t *testing.T) {
+	s := changed(beside(ms, ms), func(s *Sample) {
+		s.Links[0].theirs = row{Slow: true, ReceiptsLate: true, HeldUp: true, Backlog: 2000 * ms}
+	})
+	if congested, _ := s.congestion(row{}); congested {
+		t.Error("a node whose own receipts are in time is congested")
+	}
+}
