@@ -61,3 +61,37 @@ func TestOneTokensManyReadsDoNotStopAnothersOnACongestedLink(t *testing.T) {
 		t.Errorf("another token's only read waited for %v", waited)
 	}
 }
+
+// Two nodes that repair have sixteen fetches open. Each of those sends a payload every half second, whatever the budget.
+func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
+	const fetches, payloadBytes, answerBytes, payloadBytesPerS = 16, 7_000, 14_000, 400_000
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.budget.line = make(chan struct{}, 1)
+		table.budget.adjust(true, 0, RoundEvery)
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() {
+			for pace.Sleep(ctx, RoundEvery) {
+				table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
+				table.budget.adjust(true, 0, RoundEvery)
+			}
+		})
+		for range fetches {
+			running.Go(func() {
+				for ctx.Err() == nil {
+					table.GiveWayBriefly(ctx, payloadBytes)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		const patience = 10 * time.Second
+		reading, stop := context.WithTimeout(ctx, patience)
+		defer stop()
+		if table.GiveWay(reading, "student", answerBytes) != nil {
+			t.Errorf("the only read was not answered in %v, and the budget is %d bytes in debt", patience, table.budget.debt.Load())
+		}
+	})
+}
