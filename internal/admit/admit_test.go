@@ -2,6 +2,7 @@ package admit
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,5 +61,26 @@ func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 			t.Error(refusal)
 		}
 		g.Free(1, time.Now())
+	})
+}
+
+// A hundred sites keep a narrow link full. Another sends a dozen uploads of a few bytes.
+func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Limits{MinBytes: 4 << 20, MaxBytes: 32 << 20, Congested: func() bool { return true }, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		var flooding sync.WaitGroup
+		defer flooding.Wait()
+		flooding.Go(func() { (&model{bytesPerS: 20e6, latency: 10 * time.Millisecond}).flood(g, 100, 20*time.Second) })
+		time.Sleep(5 * time.Second)
+		stream, _ := g.Open(1000)
+		defer stream.Close()
+		const uploads, bytes = 12, 22
+		began := time.Now()
+		for range uploads {
+			defer g.Free(bytes, stream.Take(bytes))
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("%d bytes waited %v for room", uploads*bytes, took)
+		}
 	})
 }
