@@ -18,7 +18,7 @@ func (d desk) withSite() {
 func TestDevReportsFaultsAndResumes(t *testing.T) {
 	d := newDesk(t)
 	dev := d.dev("--nodes 3")
-	if s := parse[wire.Status](d.run("status --json")); !s.Healthy || s.Survives != 1 || len(s.Nodes) != 3 {
+	if s := d.status(); !s.Healthy || s.Survives != 1 || len(s.Nodes) != 3 {
 		t.Errorf("admin.json came before the cluster was ready: %+v", s)
 	}
 	d.fails("dev --dir .", "another")
@@ -34,7 +34,7 @@ func TestDevReportsFaultsAndResumes(t *testing.T) {
 	d.fails("status --wait --timeout 1s", "did not become healthy")
 
 	ensure(syscall.Kill(pids[1], syscall.SIGSTOP))
-	if s := parse[wire.Status](d.run("status --json")); s.Serving || s.Node != "node3" {
+	if s := d.status(); s.Serving || s.Node != "node3" {
 		t.Errorf("with one node dead and one hung: %+v", s)
 	}
 

@@ -205,7 +205,7 @@ func TestALoopingSiteCannotFillTheDisks(t *testing.T) {
 		d.run("status --wait", "at or near their quota: looper.")
 	}
 	checkAnswers()
-	await(t, "the size of the state", func() bool { return parse[wire.Status](d.run("status --json")).Nodes[0].StateBytes > 0 })
+	await(t, "the size of the state", func() bool { return d.status().Nodes[0].StateBytes > 0 })
 	d.kill(d.pid(1), d.pid(2), d.pid(3))
 	for node := 1; node <= quotaNodes; node++ {
 		d.serve(node)

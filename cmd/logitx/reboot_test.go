@@ -142,14 +142,14 @@ func TestStatusDoesNotPromiseARebootToASoleVoterWithAnAbsentMember(t *testing.T)
 	d.dev("--nodes 1")
 	a := must(local.Addresses(1))[0]
 	d.run(fmt.Sprintf("node add node2 %s,%s --dir . --data-dir {name} --timeout 2m", a.Public, a.Peer), "is a member")
-	status := parse[wire.Status](d.run("status --json"))
+	status := d.status()
 	words := strings.Join(status.Summary, "\n")
 	if status.Tolerates.Reboots != 0 || !strings.Contains(words, "may stop until node2") {
 		t.Errorf("status tolerates %+v, and says:\n%s", status.Tolerates, words)
 	}
 
 	d.run("node remove node2")
-	if status := parse[wire.Status](d.run("status --json")); status.Tolerates.Reboots != 1 {
+	if status := d.status(); status.Tolerates.Reboots != 1 {
 		t.Errorf("without that member, status tolerates %+v", status.Tolerates)
 	}
 }

@@ -45,7 +45,7 @@ func TestAZoneChangesItsMachinesUnderUploads(t *testing.T) {
 	})
 	d.kill(d.pid(3))
 	await(t, "status to miss a zone", func() bool {
-		s := parse[wire.Status](d.run("status --json"))
+		s := d.status()
 		return s.Serving && s.Survives == 0
 	})
 	settle(d, senders, 1)
@@ -91,7 +91,7 @@ func TestOverrideAfterTwoZonesLoseTheirVoters(t *testing.T) {
 	during(d, senders, func() {})
 	settle(d, senders, 0)
 	await(t, "every copy to be made", func() bool {
-		s := parse[wire.Status](d.run("status --json"))
+		s := d.status()
 		return !slices.ContainsFunc(s.Nodes, func(n wire.NodeStatus) bool { return n.MissingPayloads > 0 })
 	})
 	d.kill(d.pid(2), d.pid(3))
