@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/volume"
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 // foundThree sets up three nodes by hand, starts them, and enrols a site.
