@@ -76,6 +76,12 @@ func (l *Ledger) KnownMembership() *Membership {
 	return known
 }
 
+// LatestOverride is the history of the latest override that this node has heard of, or 0.
+func (l *Ledger) LatestOverride() (history uint32) {
+	l.step(func(r *replica.Replica) { history = r.LatestOverride() })
+	return history
+}
+
 // Unapplied gives the commands that this node has logged and not applied. Override would commit them all.
 func (l *Ledger) Unapplied() (commands [][]byte) {
 	l.step(func(r *replica.Replica) { commands = r.Unapplied() })

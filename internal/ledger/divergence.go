@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/dirs"
 	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/strictjson"
 )
 
 // divergenceFile is in the ledger's directory while the node differs from a peer, and may be the one that is wrong.
+// It is also there from when the node hears of an override until it has rejoined.
 const divergenceFile = "DIVERGED"
 
 // Outvoted is the error of a node whose log or state differs from a majority's. The node may hold receipts that no
@@ -73,17 +76,34 @@ func readDivergence(disk vfs.FS, dir string) (replica.Divergence, error) {
 	return saved.Divergence, nil
 }
 
-// recordDivergences keeps the file up to date. If that fails, as it may on a full disk, the node still stops. Its
-// hashes remain as they are, so it would find the mismatch again within a moment of its next start.
+// recordDivergences keeps the file up to date. If that fails, as it may on a full disk, it tries again, but a node that is
+// outvoted still stops. Its hashes remain as they are, so it would find the mismatch again within a moment of its next start.
 func (l *Ledger) recordDivergences() {
-	for changes := l.divergences.take(l.ctx); changes != nil; changes = l.divergences.take(l.ctx) {
-		latest := savedDivergence{Divergence: changes[len(changes)-1], Applied: l.applied.Load()}
-		if err := writeDivergence(l.cfg.FS, l.cfg.Dir, latest); err != nil {
+	const retryPause = time.Second
+	var unsaved []replica.Divergence
+	for open := true; open; {
+		if unsaved == nil {
+			unsaved = l.divergences.take(l.ctx)
+		}
+		// A node that is being stopped must not forget what it has only just learnt.
+		open = l.ctx.Err() == nil
+		unsaved = append(unsaved, l.divergences.takeNow()...)
+		if unsaved == nil {
+			continue
+		}
+		latest := savedDivergence{Divergence: unsaved[len(unsaved)-1], Applied: l.applied.Load()}
+		err := writeDivergence(l.cfg.FS, l.cfg.Dir, latest)
+		if err != nil {
 			l.cfg.Log.Error("could not record whether this node has diverged", "error", err)
 		}
-		if latest.Outvoted {
+		switch {
+		case latest.Outvoted:
 			l.outvoted <- &Outvoted{Why: latest.Why, Applied: latest.Applied}
 			return
+		case err == nil:
+			unsaved = nil
+		default:
+			pace.Sleep(l.ctx, retryPause)
 		}
 	}
 }

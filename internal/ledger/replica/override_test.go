@@ -4,14 +4,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// discardsFor tells a node that b leads with the membership m, and says whether the node gives up its ledger.
+// discardsFor tells a node that b leads with the membership m, and has all that the node has committed.
+// It says whether the node gives up its ledger.
 func discardsFor(t *testing.T, r *Replica, m *roster.Membership) bool {
 	t.Helper()
 	r.Output()
-	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{Lineage: m.Lineage, Report: &Report{Leads: true, Membership: m}})
+	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{Lineage: m.Lineage, Report: &Report{Leads: true, Membership: m, Compared: new(r.claim())}})
 	discards := r.Output().ResetMachine
 	if why := r.Status().Why; !discards && (!r.Status().NeedsOperator || !strings.Contains(why, "logitx node salvage")) {
 		t.Errorf("the node keeps its ledger, but says only %q", why)
@@ -58,5 +60,26 @@ func TestANodeThatRestartsWhileItRejoinsAfterAnOverrideGoesOn(t *testing.T) {
 	fetched := founding(2, 3, next, []byte("genesis"))
 	if !discardsFor(t, startWith("a", 2, Divergence{}, fetched...), next) {
 		t.Error("the node takes the override's own entries for ones that were given up")
+	}
+}
+
+func waitOutTheStart(r *Replica) {
+	for range patienceTicks {
+		r.Tick()
+		r.Saved(len(r.Output().Writes))
+	}
+}
+
+// docs/fence.md: an override "refuses while it can see a serving majority, or a node with a newer log".
+func TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog(t *testing.T) {
+	r := startWith("c", 2, Divergence{})
+	waitOutTheStart(r)
+	// Node a leads and commits with b, which c does not hear.
+	newer := roster.Position{Term: 2, Index: 1000}
+	r.Receive(trio.Members[0].Address(), Message{Report: &Report{
+		Answer: fence.Answer{Term: 2, Last: newer, Commit: newer}, Trust: fence.Sound, Epoch: trio.Epoch, Ready: true, Leads: true, Serves: true,
+	}})
+	if plan, err := r.PlanOverride(); err == nil {
+		t.Errorf("a is serving with 1000 entries, and c would go on: %s", plan[:strings.Index(plan, "Receipts")])
 	}
 }
