@@ -71,15 +71,15 @@ func (a *applier) restore(offer replica.Offer, mark replica.Mark, body io.Reader
 	if !wanted {
 		return errUnwanted
 	}
+	var err error
 	if mark.At.Index <= a.mark.At.Index { // a machine never goes back
-		if _, err := a.l.cfg.Machine.Checkpoint(); err != nil {
-			return err
-		}
-	} else {
-		if err := a.restoreMachine(mark, body); err != nil {
-			return err
-		}
+		_, err = a.l.cfg.Machine.Checkpoint()
+	} else if err = a.restoreMachine(mark, body); err == nil {
 		a.l.cfg.Log.Info("restored a snapshot", "from", offer.Address.Name, "index", mark.At.Index)
+	}
+	if err != nil {
+		a.l.step((*replica.Replica).RestoreFailed)
+		return err
 	}
 	a.announce(func(r *replica.Replica) { r.Restored(offer, mark) })
 	return nil

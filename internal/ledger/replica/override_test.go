@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -81,5 +83,51 @@ func TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog(t *testing.T) {
 	}})
 	if plan, err := r.PlanOverride(); err == nil {
 		t.Errorf("a is serving with 1000 entries, and c would go on: %s", plan[:strings.Index(plan, "Receipts")])
+	}
+}
+
+// The machine has taken a snapshot whose sender lost the lead meanwhile. It skips every entry up to that snapshot's.
+func TestAnOverrideIsNotWrittenBehindTheMachine(t *testing.T) {
+	a, b, c := trio.Members[0], trio.Members[1], trio.Members[2]
+	r := startWith(c.Name, 2, Divergence{})
+	entries := Genesis(trio, a.Replica, []byte("genesis")).Entries
+	for index := uint64(3); index <= 100; index++ {
+		entries = append(entries, commandAt(2, index, 7))
+	}
+	mark, offer := markAfter(entries...), Offer{Address: a.Address(), From: a.Replica, To: c.Replica, Term: 2}
+	if !r.WantsSnapshot(offer, mark) {
+		t.Fatal("the snapshot is not wanted")
+	}
+	r.Receive(b.Address(), Message{Raft: &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(b.Replica), To: new(c.Replica), Term: new(uint64(3))}})
+	r.Applied(mark.At.Index)
+	r.Restored(offer, mark)
+
+	waitOutTheStart(r)
+	plan, _ := r.PlanOverride()
+	if r.Override([]byte("new history"), roster.Remains{}) != nil {
+		return // to refuse is safe too
+	}
+	for _, w := range r.Output().Writes {
+		if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= mark.At.Index {
+			t.Errorf("the machine is at entry %d, and the override is entry %d. The plan was: %.70s", mark.At.Index, w.Entries[0].GetIndex(), plan)
+		}
+	}
+}
+
+// The snapshot would take the machine past the override's entries, which it would then skip.
+func TestAnOverrideIsRefusedWhileASnapshotArrives(t *testing.T) {
+	a, c := trio.Members[0], trio.Members[2]
+	r := startWith(c.Name, 2, Divergence{})
+	mark := markAfter(append(Genesis(trio, a.Replica, []byte("genesis")).Entries, commandAt(2, 3, 7))...)
+	if !r.WantsSnapshot(Offer{Address: a.Address(), From: a.Replica, To: c.Replica, Term: 2}, mark) {
+		t.Fatal("the snapshot is not wanted")
+	}
+	waitOutTheStart(r)
+	if _, err := r.PlanOverride(); err == nil {
+		t.Error("the override is allowed")
+	}
+	r.RestoreFailed()
+	if _, err := r.PlanOverride(); err != nil {
+		t.Errorf("once the snapshot has broken off: %v", err)
 	}
 }
