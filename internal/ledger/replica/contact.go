@@ -93,5 +93,6 @@ func (r *Replica) inContact() bool { return r.now-r.contact.at < patienceTicks }
 
 func (r *Replica) behind() bool {
 	c := &r.contact
-	return r.machine.replacing || !c.caughtUp || c.target != 0 && r.now-c.targetAt >= lagTicks
+	unsettled := r.settling.Settled < r.settling.replayed
+	return r.machine.replacing || unsettled || !c.caughtUp || c.target != 0 && r.now-c.targetAt >= lagTicks
 }

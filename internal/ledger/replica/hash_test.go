@@ -44,8 +44,10 @@ func TestAnAncestryTellsForksFromPrefixes(t *testing.T) {
 		t.Fatalf("the mark does not survive encoding: %v %s", err, diff)
 	}
 	for length := range log {
-		if ours.Ancestry.excludes(markAfter(log[:length]...).Ancestry.Latest) {
-			t.Fatalf("its own first %d entries are taken for a fork", length)
+		theirs := markAfter(log[:length]...).Ancestry.Latest
+		tooOld := length > 0 && theirs.Term < ours.Ancestry.Latest.Term-keptSpans
+		if excluded := ours.Ancestry.excludes(theirs); excluded != tooOld {
+			t.Fatalf("its own first %d entries: excluded is %v, and too old to be compared is %v", length, excluded, tooOld)
 		}
 	}
 	common := log[:100:100]

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -380,4 +381,83 @@ func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(
 			w.fail("status", "%s has not raised the alarm", n.Name)
 		}
 	})
+}
+
+func TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
+	for _, elections := range []int{200, 300} {
+		t.Run(fmt.Sprint(elections, " elections"), func(t *testing.T) {
+			if err := newWorld(*first, 3, "").play(func(w *world) {
+				w.settle(10 * time.Second)
+				w.keepBytes = 2 << 10
+				a := w.leader()
+				others := without(w.nodes, a)
+				b, c := others[0], others[1]
+				w.load(500)
+				w.fork(a, b, c, 2*time.Second)
+				for range elections {
+					restart(a, b)
+					w.awaitAnswers(20*time.Second, a, b)
+				}
+				w.wantOutvoted(c)
+			}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// The leader dies just after giving a receipt. Its last entry is not the only one of its term.
+func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode(t *testing.T) {
+	if err := newWorld(*first, 3, "").play(func(w *world) {
+		w.settle(10 * time.Second)
+		w.run(time.Second)
+		c := w.leader()
+		others := without(w.nodes, c)
+		a, b := others[0], others[1]
+		w.divergent = true
+		disk, witness, machine := b.disk.clone(), b.witness, c.disk.machine
+		a.kill()
+		w.awaitAnswers(time.Second, c)
+		c.kill()
+		c.disk.machine = machine // the state is saved only now and then
+		b.kill()
+		w.way(c, a).resets++
+		w.way(c, b).resets++
+		b.disk, b.witness = disk, witness
+		a.start()
+		b.start()
+		w.load(50)
+		w.awaitAnswers(10*time.Second, a, b)
+		w.wantOutvoted(c)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The node that gave the receipt is the one that forgets it. The other had the entry, and must know that it was committed.
+func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets(t *testing.T) {
+	if err := newWorld(*first, 3, "").play(func(w *world) {
+		w.settle(10 * time.Second)
+		w.run(time.Second)
+		b := w.leader()
+		others := without(w.nodes, b)
+		a, c := others[0], others[1]
+		w.divergent = true
+		disk, witness, machine := b.disk.clone(), b.witness, c.disk.machine
+		a.kill()
+		w.awaitAnswers(time.Second, b)
+		c.kill()
+		c.disk.machine = machine
+		b.kill()
+		w.way(b, a).resets++
+		w.way(c, b).resets++
+		b.disk, b.witness = disk, witness
+		a.start()
+		b.start()
+		w.load(50)
+		w.awaitAnswers(10*time.Second, a, b)
+		w.wantOutvoted(c)
+	}); err != nil {
+		t.Fatal(err)
+	}
 }

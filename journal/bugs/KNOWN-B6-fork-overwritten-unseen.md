@@ -1,0 +1,13 @@
+# KNOWN-B6. A fork was overwritten unseen
+
+State: fixed.
+
+**How it showed.** In the simulation, after a disk had been restored together with its rollback marker, the node with the other fork rejoined unnoticed in two cases: if there had been 300 elections since, and if the fork was only its last receipt.
+
+**Cause.** An ancestry remembers 256 terms, and an older log was taken for a prefix. And the commit index reached a disk only with the next write, so a node that died just after a receipt looked like any leader that dies with uncommitted entries.
+
+**Fix.** A log that is too old to be compared counts as different. A node applies an entry only once a majority of the voters has synced a commit index that covers it (`replica/settle.go`). A sync at the answering node alone would not do, since that may be the very node that forgets, and it would make one slow disk set the pace.
+
+**Cost.** In a cluster with several voters, each command takes a second sync of the log and one more round trip between nodes. Every message between nodes is 16 bytes longer, and older releases do not understand it. An honest node that has been away for more than 256 changes of leader stops, and the operator must set its ledger aside.
+
+**Test.** `TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince`, `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode` and `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets`. `TestSlowDiskSetsNoPaceAndLosesTheLead` passes unchanged. `TestAnAncestryTellsForksFromPrefixes` demanded that every prefix be accepted. It now demands that of each prefix within the ancestry, and the opposite of each older one.
