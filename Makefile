@@ -6,12 +6,13 @@ STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := TestNoCallerCanStopTheOthers
+NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods test-narrow lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -25,7 +26,7 @@ study: bin/logitx .venv/installed-examples
 
 # The two suites in Python mostly wait for clusters, so they run side by side.
 test: set-up-tests
-	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods
+	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods test-narrow
 	@$(MAKE) --no-print-directory --jobs 2 test-python test-examples
 
 # An install writes gigabytes, and a node's syncs would wait behind them. So all of it is on the disk before any test starts.
@@ -43,7 +44,7 @@ test-go:
 
 # Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
 test-go-timed:
-	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
+	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
 
 # These only compute, so they take whatever processor time the others leave.
 test-go-computing:
@@ -53,6 +54,10 @@ test-go-computing:
 # The nodes are built without the race detector in any case, so it would only slow the floods down.
 test-floods:
 	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
+
+# This test times reads on links that it keeps full, so it too runs alone.
+test-narrow:
+	go test -timeout 14m -run '$(NARROW)' ./internal/lab/torture
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
