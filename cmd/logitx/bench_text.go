@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -22,7 +23,8 @@ func printResult(w io.Writer, r *bench.Result) error {
 	line("readable", "p50 %s, p99 %s, max %s; hot shard p99 %s; receipts alone p99 %s (%d followed)", figure(r.P50Ms, "ms"),
 		figure(r.P99Ms, "ms"), figure(r.MaxMs, "ms"), figure(r.HotShardP99Ms, "ms"), figure(r.ReceiptP99Ms, "ms"), r.Followed)
 	line("reads", "%.0f a second, p99 %s", r.ReadsPerS, figure(r.ReadP99Ms, "ms"))
-	line("gaps", "longest %s, at %s; repair lag %.2f s", figure(1000*r.LongestGapS, "ms"), figure(r.LongestGapAtS, "s"), r.RepairLagS)
+	line("gaps", "longest %s, at %s, of %s; repair lag %.2f s",
+		figure(1000*r.LongestGapS, "ms"), figure(r.LongestGapAtS, "s"), cmp.Or(r.LongestGapSite, "no site"), r.RepairLagS)
 	if !math.IsNaN(float64(r.ServerCPUS)) {
 		line("nodes", "%s of CPU, %s written, at most %s in memory",
 			figure(r.ServerCPUS, "s"), formatBytes(int64(r.DiskWrittenBytes)), formatBytes(int64(r.PeakRSSMB*1e6)))

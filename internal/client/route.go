@@ -11,6 +11,8 @@ type Route struct {
 	patience time.Duration
 	// firstWaits replace the patience after each of the first few tries.
 	firstWaits []time.Duration
+	// firstOverdueAt, if not nil, may put off the end of the first wait, each time that it is reached.
+	firstOverdueAt func() time.Time
 	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	notBefore []time.Time
 }
@@ -49,6 +51,12 @@ func (c *Client) route(nodes []int, first, except int) Route {
 		}
 	}
 	return Route{nodes: append(fit, shunned...), patience: c.patience}
+}
+
+// isShunned says whether a call has lately found the node silent or failing.
+func (c *Client) isShunned(node int) bool {
+	until := c.shunned[node].Load()
+	return until != nil && time.Now().Before(*until)
 }
 
 func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.patience)) }

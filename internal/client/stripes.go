@@ -22,12 +22,17 @@ func (p Path) Stripes() int {
 type Stripes struct {
 	uploaders []*Uploader
 	bySlice   []*Uploader
+	// home and path are those of the site as a whole.
+	home int
+	path Path
 }
 
 // NewStripes makes n Uploaders that share o.Path. If the client has learnt of zones and the link is fast, it instead
 // makes one for each node in the zone of o.Home. On a slow link, more connections would cost more than they save.
 func (c *Client) NewStripes(o UploaderOptions, n int) (s Stripes) {
 	zones, home := *c.layout.Load(), o.Home%c.Nodes()
+	s.home = home
+	s.path = o.Path
 	if len(zones) == 0 || o.Path.BytesPerS > 0 {
 		o.Path.BytesPerS /= float64(n)
 		for range n {

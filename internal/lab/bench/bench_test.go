@@ -135,7 +135,7 @@ func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
 		t.Error(diff)
 	}
 	silence := load.Silence{Span: load.Span{From: 11 * time.Second, To: 17 * time.Second}}
-	if gapS, _ := longestGap([]load.Silence{silence}, excused); gapS != 2 {
+	if gapS, _, _ := longestGap([]load.Silence{silence}, excused); gapS != 2 {
 		t.Errorf("the gap is %v s", gapS)
 	}
 }

@@ -99,16 +99,16 @@ func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) 
 	return load.Merged(excused)
 }
 
-// longestGap returns the longest gap that is not excused, and when its silence began, in seconds.
-// Both are unmeasured if no site waited for anything at a time that can be judged.
-func longestGap(silences []load.Silence, excused []load.Span) (gapS, atS Figure) {
+// longestGap returns the longest gap that is not excused, and when its silence began, in seconds, and whose it was.
+// The figures are unmeasured if no site waited for anything at a time that can be judged.
+func longestGap(silences []load.Silence, excused []load.Span) (gapS, atS Figure, site string) {
 	var pieces []load.Silence
 	for _, silence := range silences {
 		pieces = append(pieces, silence.Without(excused)...)
 	}
 	if len(pieces) == 0 {
-		return unmeasured, unmeasured
+		return unmeasured, unmeasured, ""
 	}
 	longest := slices.MaxFunc(pieces, func(a, b load.Silence) int { return cmp.Compare(a.Gap(), b.Gap()) })
-	return seconds(longest.Gap()), seconds(longest.From)
+	return seconds(longest.Gap()), seconds(longest.From), longest.Site
 }

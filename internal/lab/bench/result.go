@@ -50,6 +50,8 @@ type Result struct {
 	ReadP99Ms     Figure `json:"read_p99_ms"`
 	LongestGapS   Figure `json:"longest_gap_s"`
 	LongestGapAtS Figure `json:"longest_gap_at_s"`
+	// LongestGapSite names the site that waited so long.
+	LongestGapSite string `json:"longest_gap_site,omitempty"`
 	// Sustained is true if the p99 is within the target: overall, for each group, on the hot shard, and for readers.
 	Sustained bool `json:"sustained"`
 
@@ -95,11 +97,11 @@ func seconds(d time.Duration) Figure { return Figure(d.Seconds()) }
 func (r *run) summarise(m load.Measures) *Result {
 	w := r.w
 	perS := func(n int) Figure { return Figure(float64(n) / max(w.Duration.Seconds(), 1e-9)) }
-	gapS, gapAtS := longestGap(m.Silences, withoutMajority(workload.Cluster{Nodes: r.admin.Nodes(), Zones: r.w.Cluster.Zones}, r.spans, r.start))
+	gapS, gapAtS, gapSite := longestGap(m.Silences, withoutMajority(workload.Cluster{Nodes: r.admin.Nodes(), Zones: r.w.Cluster.Zones}, r.spans, r.start))
 	result := &Result{
 		Name: w.Name, Seed: w.Seed, Scale: r.Scale, Nodes: r.admin.Nodes(), DurationS: seconds(w.Duration), ElapsedS: seconds(m.Elapsed),
 		HotShard: m.HotShard, HotShardP99Ms: quantileMs(m.Hot, 0.99), ReadsPerS: perS(m.ReadsInTime), ReadP99Ms: quantileMs(m.Reads, 0.99),
-		LongestGapS: gapS, LongestGapAtS: gapAtS, Groups: map[string]Group{},
+		LongestGapS: gapS, LongestGapAtS: gapAtS, LongestGapSite: gapSite, Groups: map[string]Group{},
 		ServerCPUS: unmeasured, PeakRSSMB: unmeasured, DiskWrittenBytes: unmeasured,
 		GeneratorCPUS: seconds(r.generatorCPU), RepairLagS: Figure(r.repairLagS), Notes: r.notes,
 	}

@@ -131,6 +131,7 @@ func (s *site) measure(m *Measures, gm *GroupMeasures, wronged map[history.Uploa
 	}
 	losses := s.losses.spans(s.l.start)
 	for _, w := range waits {
+		w.Site = s.client.Credentials().Name
 		w.Losses = losses
 		m.Silences = append(m.Silences, w.Without(s.absences)...)
 	}

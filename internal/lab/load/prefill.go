@@ -67,7 +67,7 @@ func (s *site) prefill(ctx context.Context, shards []uint32) error {
 		s.model.revision++
 		m := history.Model{Site: s.index, Revision: s.model.revision, Generation: s.l.auditor.generation.Load()}
 		if s.group.scoreBytes > 0 {
-			if err := s.direct(ctx, func(ctx context.Context, c *client.Client) error { return s.score(ctx, c, m) }); err != nil {
+			if err := s.direct(ctx, func(ctx context.Context, c *client.Client) error { return s.scoreUntimed(ctx, c, m) }); err != nil {
 				return err
 			}
 		}

@@ -74,7 +74,7 @@ func (s *site) scoreModels(ctx context.Context) {
 			continue
 		}
 		m := history.Model{Site: s.index, Revision: waiting[0].Revision, Generation: waiting[0].Generation}
-		if s.score(ctx, s.client, m) != nil {
+		if s.score(ctx, m) != nil {
 			return // the site has gone offline, and will send the same again
 		}
 		if s.frugal {
@@ -88,7 +88,21 @@ func (s *site) scoreModels(ctx context.Context) {
 }
 
 // score sends a model's predictions for the validation set until they have a final answer, which the checker judges.
-func (s *site) score(ctx context.Context, c *client.Client, m history.Model) error {
+func (s *site) score(ctx context.Context, m history.Model) error {
+	return unanswered(s.uploader.Precede(ctx, s.group.scoreBytes, s.scoreAt(s.client, m)))
+}
+
+// scoreUntimed is score for the prefill, whose client does not use the site's link.
+func (s *site) scoreUntimed(ctx context.Context, c *client.Client, m history.Model) error {
+	try := s.scoreAt(c, m)
+	_, err := client.Along(ctx, c, c.Route(s.home, client.NoNode), func(ctx context.Context, node int) (struct{}, error) {
+		return struct{}{}, try(ctx, node)
+	})
+	return unanswered(err)
+}
+
+// scoreAt returns a function that sends a model's predictions to one node, once.
+func (s *site) scoreAt(c *client.Client, m history.Model) func(ctx context.Context, node int) error {
 	l := s.l
 	content := scratch.Get().(*wire.Content)
 	*content = l.header.Predictions(*content, m)
@@ -96,7 +110,7 @@ func (s *site) score(ctx context.Context, c *client.Client, m history.Model) err
 	scratch.Put(content)
 
 	path := fmt.Sprintf("%s/revisions/%d/validation", client.ExchangePath(l.Exchange), m.Revision)
-	_, err := client.Along(ctx, c, c.Route(s.home, client.NoNode), func(ctx context.Context, node int) (struct{}, error) {
+	return func(ctx context.Context, node int) error {
 		sent := time.Now()
 		answer, err := exchangeBytes(ctx, c, node, http.MethodPut, path, frame, "Content-Type", wire.MediaUploads)
 		var standing struct {
@@ -106,9 +120,8 @@ func (s *site) score(ctx context.Context, c *client.Client, m history.Model) err
 			err = &client.Garbled{What: fmt.Sprintf("%s gave %.200q", path, answer)}
 		}
 		l.recorder.Score(s.call(node, sent, time.Now(), err), m, standing.ScoredRevision, err)
-		return struct{}{}, err
-	})
-	return unanswered(err)
+		return err
+	}
 }
 
 // exchangeBytes makes one request at one node. The record needs every try, and the client's own calls hide them.

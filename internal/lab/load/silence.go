@@ -8,6 +8,8 @@ import (
 // Silence is a stretch of time in which an online site was owed an answer and got none.
 type Silence struct {
 	Span
+	// Site is the name of the site that waited.
+	Site string
 	// LinkTime is how much of such a wait the site's link explains when it loses no packet.
 	LinkTime time.Duration
 	// Losses holds the times, Merged, in which the link was recovering from a lost packet.
@@ -19,7 +21,7 @@ type Silence struct {
 func (s Silence) Without(holes []Span) []Silence {
 	var pieces []Silence
 	for _, span := range s.Span.Without(holes) {
-		pieces = append(pieces, Silence{Span: span, LinkTime: s.LinkTime, Losses: s.Losses})
+		pieces = append(pieces, Silence{Span: span, Site: s.Site, LinkTime: s.LinkTime, Losses: s.Losses})
 	}
 	return pieces
 }

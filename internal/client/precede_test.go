@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A site on a slow link has a patience of many seconds. Here it is an hour, so only silence can make the site move.
+func TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience(t *testing.T) {
+	t.Parallel()
+	const home = 1
+	for name, hasStream := range map[string]bool{"with an idle stream there": true, "with no stream yet": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var frozen atomic.Bool
+			streams := make(chan int, 10)
+			cluster := &fakeCluster{onRequest: func(node int, r *http.Request) *wire.Refusal {
+				if r.Method == http.MethodPost {
+					streams <- node
+				}
+				if node == home && frozen.Load() {
+					<-t.Context().Done()
+				}
+				return nil
+			}}
+			c := cluster.start(t)
+			c.patience = time.Hour
+			site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: home, Path: Path{RTT: 100 * time.Millisecond}}, 1)
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			var connected func()
+			if hasStream {
+				connected = func() {}
+			}
+			running.Go(func() { _ = site.Run(t.Context(), connected) })
+			if hasStream {
+				<-streams
+			}
+
+			frozen.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err := site.Precede(ctx, 1000, func(ctx context.Context, node int) error {
+				return c.CallAt(ctx, node, http.MethodPut, "/score", nil, nil)
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for node := home; node == home; {
+				select {
+				case node = <-streams:
+				case <-ctx.Done():
+					t.Fatal("no stream was opened elsewhere, so the uploads would wait for a handshake")
+				}
+			}
+		})
+	}
+}
