@@ -38,6 +38,6 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
 		return err
 	}
-	plan, err := a.node.Override(o.Confirm)
+	plan, err := a.node.Override(r.Context(), o.Confirm)
 	return reply(w, plan, err)
 }

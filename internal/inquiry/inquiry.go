@@ -37,11 +37,16 @@ type Round struct {
 	first, second []string
 	// firstAnswers has what each of first said.
 	firstAnswers map[string][]bool
+	// unreadable has, for each of first that has said so, which payloads it has and cannot read.
+	unreadable map[string][]bool
 }
 
 // Begin starts a round among the members. The membership may be out of date: the ledger checks that.
 func Begin(members *roster.Membership, payloads []wire.Digest) *Round {
-	return &Round{members: members, payloads: payloads, doubted: make([]bool, len(payloads)), firstAnswers: map[string][]bool{}}
+	return &Round{
+		members: members, payloads: payloads, doubted: make([]bool, len(payloads)),
+		firstAnswers: map[string][]bool{}, unreadable: map[string][]bool{},
+	}
 }
 
 // Members is the membership that is being asked.
@@ -55,6 +60,13 @@ func (r *Round) Payloads() []wire.Digest { return r.payloads }
 func (r *Round) HearFirst(name string, lacks []bool) {
 	r.first = r.hear(r.first, name, lacks)
 	r.firstAnswers[name] = slices.Clone(lacks)
+}
+
+// HearUnreadable takes the rest of a member's answer to the first question: of which payloads it has a copy that it cannot read.
+func (r *Round) HearUnreadable(name string, unreadable []bool) {
+	if len(unreadable) == len(r.payloads) {
+		r.unreadable[name] = slices.Clone(unreadable)
+	}
 }
 
 // HearSecond takes a member's answer to the second question, which must come from the same watch as its first.
@@ -106,6 +118,18 @@ func (r *Round) Unclaimed() []wire.Digest {
 		}
 	}
 	return unclaimed
+}
+
+// Unreadable lists the payloads that some member has claimed, but that by the answers so far none can read.
+func (r *Round) Unreadable() []wire.Digest {
+	var unreadable []wire.Digest
+	for i, d := range r.payloads {
+		mayRead := func(m *roster.Member) bool { return r.unreadable[m.Name] == nil || !r.unreadable[m.Name][i] }
+		if r.doubted[i] && !slices.ContainsFunc(r.Claimants(i), mayRead) {
+			unreadable = append(unreadable, d)
+		}
+	}
+	return unreadable
 }
 
 // Suspects lists the payloads to open an inquiry about. It is empty unless every member has answered the
