@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (c *Copies) NeedsPeers(group uint32, digests []wire.Digest) bool {
 
 // PinAtPeers has the other holders of the groups keep these payloads, until unpin is called.
 // It does not wait for them. A pin that is lost, as when a peer restarts, can only make a later View fail.
-func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
+func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest, f payload.Firmness) (unpin func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var pinning sync.WaitGroup
 	m := c.cluster.Membership()
@@ -42,8 +43,8 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 		if len(digests) > 0 {
 			l := c.linkTo(&m.Members[i])
 			pinning.Go(func() {
-				for l.pin(ctx, digests); pace.Sleep(ctx, dialEvery); {
-					l.pin(ctx, digests)
+				for l.pin(ctx, digests, f); pace.Sleep(ctx, dialEvery); {
+					l.pin(ctx, digests, f)
 				}
 			})
 		}
@@ -55,7 +56,7 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest) (unpin func()) {
 }
 
 // pin holds the pins for as long as one connection lasts.
-func (l *link) pin(ctx context.Context, digests []wire.Digest) {
+func (l *link) pin(ctx context.Context, digests []wire.Digest, f payload.Firmness) {
 	conn, err := l.dial(ctx, pinService)
 	if err != nil {
 		return
@@ -64,7 +65,7 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	var request []byte
 	send := func(digests []wire.Digest) bool {
-		request = le.AppendUint32(request[:0], uint32(len(digests)))
+		request = append(le.AppendUint32(request[:0], uint32(len(digests))), byte(f))
 		for i := range digests {
 			request = append(request, digests[i][:]...)
 		}
@@ -83,18 +84,22 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest) {
 func (c *Copies) servePins(_ string, raw net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
 	conn := &impatient{Conn: raw, patience: pinsLast}
-	for count := make([]byte, 4); ; {
-		if _, err := io.ReadFull(conn, count); err != nil || le.Uint32(count) > maxFetchDigests {
+	for header := make([]byte, 4+1); ; {
+		if _, err := io.ReadFull(conn, header); err != nil {
 			return
 		}
-		digests := make([]wire.Digest, le.Uint32(count))
+		count, f := le.Uint32(header), payload.Firmness(header[4])
+		if count > maxFetchDigests || f > payload.WhileRoom {
+			return
+		}
+		digests := make([]wire.Digest, count)
 		for i := range digests {
 			if _, err := io.ReadFull(conn, digests[i][:]); err != nil {
 				return
 			}
 		}
 		if len(digests) > 0 {
-			defer c.store.Pin(digests)()
+			defer c.store.Pin(digests, f)()
 		}
 	}
 }

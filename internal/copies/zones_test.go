@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -99,7 +101,7 @@ func pinsOutlastReceipts(t *testing.T, asker, holder *node) {
 		items := newItems(2, 100)
 		holder.hold(items)
 		must(t, holder.store.Put(items, 1))
-		unpin := asker.PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}})
+		unpin := asker.PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}}, payload.Firm)
 		defer unpin()
 		time.Sleep(100 * time.Millisecond)
 		holder.store.Release(items[0].Digest, 1)
@@ -110,4 +112,29 @@ func pinsOutlastReceipts(t *testing.T, asker, holder *node) {
 		eventually(t, "the pin has gone", func() bool { return !holder.has(items[:1]) })
 		return kept
 	})
+}
+
+func TestAPeerThatIsShortOfRoomKeepsOnlyWhatIsFirmlyPinned(t *testing.T) {
+	nodes, items := startNodes(t, 3, ""), newItems(3, 100)
+	asker, holder := nodes[0], nodes[1]
+	holder.store.Collect(1000)
+	// Nothing says when a pin has arrived, so a try in which it came too late is repeated.
+	eventually(t, "two pinned payloads outlast another", func() bool {
+		items = newItems(3, 100)
+		holder.hold(items)
+		must(t, holder.store.Put(items, 1))
+		t.Cleanup(asker.PinAtPeers(map[uint32][]wire.Digest{1: {items[0].Digest}}, payload.Firm))
+		t.Cleanup(asker.PinAtPeers(map[uint32][]wire.Digest{1: {items[1].Digest}}, payload.WhileRoom))
+		time.Sleep(100 * time.Millisecond)
+		for _, item := range items {
+			holder.store.Release(item.Digest, 1)
+		}
+		eventually(t, "the other is collected", func() bool { return !holder.has(items[2:]) })
+		return holder.has(items[:2])
+	})
+	holder.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1500 << 20}) // below the reserve
+	eventually(t, "the pin that is not firm gives way", func() bool { return !holder.has(items[1:2]) })
+	if !holder.has(items[:1]) {
+		t.Error("a firm pin has given way too")
+	}
 }

@@ -53,14 +53,14 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
 	for shard, digests := range live {
-		unpins[shard] = n.Payloads.Pin(digests)
+		unpins[shard] = n.Payloads.Pin(digests, payload.Firm)
 		defer unpins[shard]()
 		if n.Copies.NeedsPeers(shard, digests) {
 			elsewhere[shard] = digests
 		}
 	}
 	resumeCollection()
-	defer n.Copies.PinAtPeers(elsewhere)()
+	defer n.Copies.PinAtPeers(elsewhere, payload.Firm)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	for err == nil {

@@ -46,7 +46,7 @@ func (m *model) step() {
 		p.unpins[0]()
 		p.unpins = p.unpins[1:]
 	case n == 84:
-		p.unpins = append(p.unpins, m.store.Pin([]wire.Digest{p.Digest}))
+		p.unpins = append(p.unpins, m.store.Pin([]wire.Digest{p.Digest}, Firm))
 	case n >= 85 && n < 95:
 		m.clock += m.rand.Uint64N(40_000)
 		m.collect(m.clock - 10_000)

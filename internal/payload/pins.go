@@ -7,21 +7,40 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// A Firmness says how long a pin holds.
+type Firmness uint8
+
+const (
+	// Firm pins hold whatever that costs. They are for the administrator.
+	Firm Firmness = iota
+	// WhileRoom pins are ignored while the disk is short of room for uploads, so that their holder cannot stop those.
+	WhileRoom
+)
+
 // pin is the start of a digest, since a backup pins millions. Should two share one, both are kept.
 type pin struct {
 	part byte
 	key  uint32
 }
 
-func pinOf(d *wire.Digest) pin { return pin{d[0], binary.LittleEndian.Uint32(d[1:])} }
+// pinOf puts the firmness in the key's lowest bit.
+func pinOf(d *wire.Digest, f Firmness) pin {
+	return pin{d[0], binary.LittleEndian.Uint32(d[1:])<<1 | uint32(f)}
+}
 
-func (p *part) pinned(d *wire.Digest) bool { return p.pins[pinOf(d).key] > 0 }
+// pinned needs the lock of d's part.
+func (s *Store) pinned(p *part, d *wire.Digest) bool {
+	if p.pins[pinOf(d, Firm).key] > 0 {
+		return true
+	}
+	return p.pins[pinOf(d, WhileRoom).key] > 0 && !s.space.tight() && !s.space.latelyFull()
+}
 
 // Pin keeps payloads, those that arrive later too, until unpin is called.
-func (s *Store) Pin(ds []wire.Digest) (unpin func()) {
+func (s *Store) Pin(ds []wire.Digest, f Firmness) (unpin func()) {
 	pins := make([]pin, len(ds))
 	for i := range ds {
-		pins[i] = pinOf(&ds[i])
+		pins[i] = pinOf(&ds[i], f)
 	}
 	s.table.changePins(pins, +1)
 	return sync.OnceFunc(func() { s.table.changePins(pins, -1) })

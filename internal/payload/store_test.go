@@ -199,7 +199,7 @@ func TestHeldPayloadsAreReadableThroughout(t *testing.T) {
 			var kept []Item
 			for round := 0; round < 50 || s.Stats().CompactedBytes == 0 && !t.Failed(); round++ {
 				items := newItems(30, 500)
-				unpin := s.Pin(digests(items))
+				unpin := s.Pin(digests(items), Firm)
 				if err := s.Put(items, 0); err != nil {
 					t.Error(err)
 				}
