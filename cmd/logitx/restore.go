@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,8 @@ It is for when a majority of the disks are gone. One lost disk needs only "logit
 First stop whatever is left of the old cluster: it would go on giving receipts of its own.
 
 The new cluster begins a new history. Receipts issued after the backup are gone, and sites are told so; no version
-number or receipt id is ever used twice. This machine's clock numbers the history, so it must be right.
+number or receipt id is ever used twice. Clocks number the history, so this machine's and the nodes' must be right.
+The number is noted in the authority's file, and a later restore refuses a clock that is behind it.
 
 HOST and DIR are as for "logitx init". With the old hosts and the old authority, sites keep their credentials.`,
 		Example: "  logitx restore --backup monday.backup --authority setup/authority.json --dir setup2 lx1.example.org lx2.example.org lx3.example.org",
@@ -42,18 +44,48 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		if err != nil {
 			return err
 		}
+		if !*newAuthority {
+			if err := noteRestore(cmd, *authority, restore); err != nil {
+				return err
+			}
+		}
 		err = setUp(hosts, "logitx create --backup FILE", func(dir string, nodes []config.Address, edits ...func(*config.Node)) (wire.Credentials, error) {
 			edits = append(edits, func(n *config.Node) { n.Restore = &restore })
+			var admin wire.Credentials
+			var err error
 			if *newAuthority {
-				return config.Init(dir, nodes, edits...)
+				admin, err = config.Init(dir, nodes, edits...)
+			} else {
+				admin, err = config.InitUnder(*authority, dir, nodes, edits...)
 			}
-			return config.InitUnder(*authority, dir, nodes, edits...)
+			if err != nil {
+				return admin, err
+			}
+			return admin, config.NoteHistory(config.AuthorityFile(dir), restore.History)
 		})
 		if err == nil {
-			cmd.Printf("This is history %d. All that happened after %s is undone, revocations too: repeat those.\n",
+			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, revocations too: repeat those.\n",
 				restore.History, s.Time.Format(time.RFC3339))
 		}
 		return err
 	}
 	return cmd
+}
+
+// noteRestore refuses a clock that is behind an earlier restore or override, and leaves a note for the next restore.
+func noteRestore(cmd *cobra.Command, authorityFile string, restore config.Restore) error {
+	last, err := config.LastHistory(authorityFile)
+	if err != nil {
+		return err
+	}
+	if restore.History <= last {
+		return fmt.Errorf("this machine's clock says %s, but %s notes that history %d began %s later, so version numbers would fall\n"+
+			"Next: set the clock. If it was the earlier clock that was ahead, wait until this one has passed it. "+
+			"To go on regardless, delete last_history from that file",
+			restore.Time.Format(time.RFC3339), authorityFile, last, time.Duration(last-restore.History)*time.Second)
+	}
+	if err := config.NoteHistory(authorityFile, restore.History); err != nil {
+		cmd.PrintErrf("logitx: cannot note the new history in %s: %v\nNext: for any later restore, use the authority.json that this one writes\n", authorityFile, err)
+	}
+	return nil
 }

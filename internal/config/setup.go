@@ -22,7 +22,27 @@ type authority struct {
 	Format         int         `json:"format"`
 	Cluster        string      `json:"cluster"`
 	AdminTokenHash wire.Digest `json:"admin_token_hash"`
+	// LastHistory is the highest history that a restore or an override is known to have begun under this authority.
+	LastHistory uint32 `json:"last_history,omitempty"`
 	pki.Authority
+}
+
+// LastHistory returns the highest history that NoteHistory has recorded in an authority's file, or 0.
+func LastHistory(authorityFile string) (uint32, error) {
+	var a authority
+	err := readJSON(authorityFile, "certificate authority", &a, true)
+	return a.LastHistory, err
+}
+
+// NoteHistory records in an authority's file that a history has begun. A backup from before that history cannot
+// know of it, and a later restore must be numbered above it.
+func NoteHistory(authorityFile string, history uint32) error {
+	var a authority
+	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
+		return err
+	}
+	a.LastHistory = max(a.LastHistory, history)
+	return WriteJSON(authorityFile, a)
 }
 
 // AuthorityFile is where a set-up directory keeps its certificate authority.

@@ -45,6 +45,18 @@ func (l *Ledger) Disown(why string) {
 	l.step(func(r *replica.Replica) { r.Disown(why) })
 }
 
+// Forks says what this node has seen of other logs, from which sites may have had receipts. A fork other than 0 waits for
+// ForkAnnounced. rivalHistory is the highest history of an override that has been displaced, or 0.
+func (l *Ledger) Forks() (fork int, rivalHistory uint32) {
+	l.step(func(r *replica.Replica) { fork, rivalHistory = r.UnannouncedFork(), r.RivalHistory() })
+	return fork, rivalHistory
+}
+
+// ForkAnnounced reports that clients will learn of a fork from what has been committed. The other node can then be outvoted.
+func (l *Ledger) ForkAnnounced(fork int) {
+	l.step(func(r *replica.Replica) { r.ForkAnnounced(fork) })
+}
+
 // CheckNotOutvoted returns an *Outvoted if the ledger in dir was outvoted before. It is to be called before anything
 // on the node's disk is opened, since opening a store changes its files.
 func CheckNotOutvoted(disk vfs.FS, dir string) error {

@@ -19,7 +19,7 @@ import (
 const stagingDir = "restoring"
 
 // Restore is Create for a cluster that goes on from a backup. All founders end up with the same state: the backup's,
-// in the history that their files declare.
+// in the history that their files declare. Those files may be used more than once, so the nodes begin another before they serve.
 func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	env = env.withDefaults()
 	fs := env.FS
@@ -77,7 +77,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
 	}
 	s.Found(exchange.Genesis{
-		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time,
+		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true,
 		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {

@@ -154,3 +154,24 @@ func TestAVerdictOnTheStateIsNotTakenForOneOnTheLog(t *testing.T) {
 		t.Errorf("its condition is %v, and it remembers %+v", longer.Condition(), longer.agreement.Divergence)
 	}
 }
+
+// Once the other node has stopped, nobody could find the fork again, and this node may die at any moment.
+func TestANodeIsNotOutvotedBeforeSitesCanLearnOfItsFork(t *testing.T) {
+	alone := roster.Found([]roster.Member{{Name: "a", Peer: "a"}})
+	config := Config{Self: alone.Members[0].Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
+	leader := New(config, Genesis(alone, alone.Members[0].Replica, []byte("genesis")), Origin(), fence.Sound)
+	leader.noteLogDiffers("b")
+	waitOutTheStart(leader)
+	outvotes := func() bool {
+		var report Report
+		leader.addComparison(&report, "b")
+		return report.Outvotes
+	}
+	if outvotes() {
+		t.Error("the node is outvoted, and no new history has been committed")
+	}
+	leader.ForkAnnounced(leader.UnannouncedFork())
+	if !outvotes() {
+		t.Error("the node is never outvoted")
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
@@ -68,6 +69,9 @@ func (p *process) tick() {
 		p.replica.Whole(index)
 	}
 	p.repair()
+	if fork := p.replica.UnannouncedFork(); fork != 0 && p.replica.Follows() {
+		p.awaited[p.replica.Propose([]byte("a new history"))] = func(exchange.Outcome) { p.replica.ForkAnnounced(fork) }
+	}
 	p.after(replica.TickInterval+p.w.upTo(ms), p.tick)
 }
 

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// These tests are of the number of the history, which keeps version numbers from being used twice.
+
+// backedUpAndGone leaves the backup monday of a cluster of one node that has been killed, and returns that node's host.
+func (d desk) backedUpAndGone() (host string) {
+	a := must(local.Addresses(1))[0]
+	host = a.Public + "," + a.Peer
+	d.run("init --dir . --data-dir {name} " + host)
+	d.run("create --config node1.json")
+	node := d.serve(1)
+	d.run("status --wait --timeout 2m")
+	d.withSite()
+	d.upload(d.client("site.json"), 0, 0, 1)
+	d.run("backup monday")
+	end(node, syscall.SIGKILL)
+	return host
+}
+
+// docs/operations.md: "No receipt id or version number is used again, even if you restore the same backup twice."
+// The second time, the operator takes the node's file from the directory that "logitx restore" wrote, as the first time.
+func TestRestoringTwiceFromOneSetUpDirectoryUsesNoReceiptIDAgain(t *testing.T) {
+	old := newDesk(t)
+	host := old.backedUpAndGone()
+	site := old.client("site.json")
+	old.run("restore --backup monday --authority authority.json --dir setup2 --data-dir {name} " + host)
+
+	var issued []wire.Receipt
+	for revision := uint64(2); revision <= 3; revision++ {
+		d := anotherDesk(t) // a machine with a new disk
+		for _, name := range []string{"node1.json", "admin.json"} {
+			ensure(os.WriteFile(d.file("%s", name), []byte(old.read("setup2/"+name)), 0o600))
+		}
+		d.loseMemory(1)
+		d.run("create --config node1.json --backup " + old.file("monday"))
+		node := d.serve(1)
+		issued = append(issued, d.upload(site, 0, 0, revision))
+		end(node, syscall.SIGKILL)
+	}
+	if issued[1].Version <= issued[0].Version {
+		t.Errorf("the receipt %s was issued for the content %.8s, and then %s for %.8s", issued[0].ID, issued[0].Digest, issued[1].ID, issued[1].Digest)
+	}
+}
+
+func TestARestoreRefusesAClockThatIsBehindAnEarlierRestore(t *testing.T) {
+	d := newDesk(t)
+	host := d.backedUpAndGone()
+	d.run("restore --backup monday --authority authority.json --dir setup2 " + host)
+	declared := must(config.Load(d.file("setup2/node1.json"))).Restore.History
+
+	// The operator may give either file to the next restore.
+	for _, file := range []string{"authority.json", "setup2/authority.json"} {
+		if noted := must(config.LastHistory(d.file("%s", file))); noted != declared {
+			t.Errorf("%s notes history %d, and %d was declared", file, noted, declared)
+		}
+		ensure(config.NoteHistory(d.file("%s", file), declared+3600)) // as if that clock had been an hour ahead
+		d.fails("restore --backup monday --authority "+file+" --dir setup3 "+host, "version numbers would fall", "set the clock")
+	}
+}
+
+// A rise of the history is the one signal at which a client looks its receipts up again.
+func TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted(t *testing.T) {
+	f := newForkWithShorterC(t)
+	history := func() uint32 { return must(f.site.Exchange(f.Context(), "xray")).History }
+	before := history()
+	f.returnC()
+	if !within(20*time.Second, func() bool { return history() > before }) {
+		t.Errorf("the cluster has outvoted the only node with the receipts %v, and sites still see history %d", f.forgotten, before)
+	}
+}
