@@ -86,6 +86,8 @@ func TestOverrideAfterTwoOfThreeDisksAreLost(t *testing.T) {
 	}
 	await(t, "status to point to the override", func() bool { return strings.Contains(d.run("status"), "node override") })
 	d.run("node override node1", "given up", "Nothing has been done")
+	d.fails("node override node1 --confirm --config absent.json", "needs the file of node1")
+	d.fails("node override node1 --confirm --config node2.json", "needs the file that node1 runs with")
 	d.run("node override node1 --confirm", "Done")
 	d.survives(1)
 	d.kill(d.pid(1))

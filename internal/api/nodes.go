@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/hmac"
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/config"
@@ -37,6 +38,14 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 	var o wire.Override
 	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
 		return err
+	}
+	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.
+	if o.Confirm || o.Proof != (wire.Digest{}) {
+		if want := a.node.OverrideProof(wire.HashToken(bearerToken(r))); !hmac.Equal(o.Proof[:], want[:]) {
+			refusal := wire.Refuse(wire.Forbidden, "an override needs the file that %s runs with, as well as the administrator's token", a.node.Self.Name)
+			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node override" with --config`
+			return refusal
+		}
 	}
 	plan, err := a.node.Override(o.Confirm)
 	return reply(w, plan, err)

@@ -19,7 +19,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 }
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.
-func (c *Client) OverrideAt(ctx context.Context, node int, confirm bool) (plan wire.OverridePlan, err error) {
-	err = c.CallAt(ctx, node, http.MethodPost, "/v1/override", wire.Override{Confirm: confirm}, &plan)
+func (c *Client) OverrideAt(ctx context.Context, node int, request wire.Override) (plan wire.OverridePlan, err error) {
+	err = c.CallAt(ctx, node, http.MethodPost, "/v1/override", request, &plan)
 	return plan, err
 }

@@ -31,7 +31,7 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 
 	var plan wire.OverridePlan
 	l.eventually("a plan", func() (err error) {
-		plan, err = l.admin.OverrideAt(l.ctx, 0, false)
+		plan, err = l.admin.OverrideAt(l.ctx, 0, wire.Override{})
 		if err == nil && !plan.Possible {
 			return errors.New(plan.Detail)
 		}
@@ -40,7 +40,7 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 	if plan.LiveUploads != kept+lost || plan.LostUploads != lost {
 		t.Fatalf("%d of %d uploads will be lost, and the plan is %+v", lost, kept+lost, plan)
 	}
-	_, err := l.admin.OverrideAt(l.ctx, 0, true)
+	_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 	l.must(err)
 	for _, id := range ids {
 		l.awaitLoss(1, id)
@@ -69,7 +69,7 @@ func TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing(t *testing.T) {
 	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool { return n.UnreadablePayloads > 0 }))
 
 	l.eventually("the override", func() error {
-		_, err := l.admin.OverrideAt(l.ctx, 0, true)
+		_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 		return err
 	})
 	l.uploadSome(1, 1)

@@ -32,6 +32,8 @@ type Zone struct {
 // Override asks one node to go on without a lost majority. Unless confirmed, it only asks what that would mean.
 type Override struct {
 	Confirm bool `json:"confirm"`
+	// Proof shows that the caller has that node's file. An override is not carried out without it.
+	Proof Digest `json:"proof,omitzero"`
 }
 
 // OverridePlan answers an Override.

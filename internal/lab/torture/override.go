@@ -224,7 +224,7 @@ func (r *recovery) override() (plan wire.OverridePlan) {
 	r.step("a node accepts the override", func(ctx context.Context) (err error) {
 		for turn := first; pace.Sleep(ctx, 100*time.Millisecond); turn++ {
 			node := r.trusted[turn%len(r.trusted)]
-			plan, err = r.admin.OverrideAt(ctx, node-1, true)
+			plan, err = r.admin.OverrideAt(ctx, node-1, r.cluster.ConfirmedOverride(node))
 			if err == nil {
 				r.trusted = []int{node}
 				r.note("override", time.Now(), node)
