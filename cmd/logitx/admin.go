@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -18,7 +19,10 @@ func adminCommand() *cobra.Command {
 	rotate := &cobra.Command{
 		Use: "rotate", Short: "Replace the administrator's token, in the cluster and in its credentials file", Args: arguments(0),
 		Long: `Replace the administrator's token, in the cluster and in its credentials file. Every other copy ends at once.
-If the command is interrupted, repeat it: the new token waits in FILE.pending.`,
+If the command is interrupted, repeat it: the new token waits in FILE.pending.
+
+A node that has not heard of this still shows its status and metrics to the old token, and nothing else. One with an
+empty disk goes by its file, so the nodes' files beside the credentials are changed too: copy them out.`,
 	}
 	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
 		path, next := credentialsFile(rotate), c.Credentials()
@@ -40,6 +44,16 @@ If the command is interrupted, repeat it: the new token waits in FILE.pending.`,
 			return err
 		}
 		rotate.Printf("the administrator has a new token, in %s\n", path)
+		renewed, err := client.New(next, client.Options{})
+		if err != nil {
+			return err
+		}
+		defer renewed.Close()
+		s, err := lookUntilAnswered(ctx, renewed)
+		if err != nil {
+			return fmt.Errorf("the nodes' files still have the old token, since the cluster did not say which it is: %w", err)
+		}
+		noteInNodeFiles(rotate, s.Cluster, "shows its status to the new token alone", func(n *config.Node) { n.AdminTokenHash = wire.HashToken(next.Token) })
 		return nil
 	}))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
@@ -96,4 +97,45 @@ func TestOverrideAfterTwoOfThreeDisksAreLost(t *testing.T) {
 		t.Errorf("version %d is of the old history", next.Version)
 	}
 	d.run("audit-log", "the disk of node1 by an override")
+}
+
+func unusedHost() string {
+	a := must(local.Addresses(1))[0]
+	return a.Public + "," + a.Peer
+}
+
+// After a restore there are two set-up directories, and every example of "logitx node" names the earlier one.
+func TestANodeIsNotAddedFromAnotherClustersSetUpDirectory(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run("backup monday")
+	d.run("restore --backup monday --authority authority.json --dir rehearsal " + unusedHost())
+	stdout, _, err := d.try("node add node2 " + unusedHost() + " --dir rehearsal")
+	members := len(parse[wire.Status](d.run("status --json")).Nodes)
+	if err == nil {
+		written, running := must(config.Load(d.file("rehearsal/node2.json"))), must(config.Load(d.file("node1.json")))
+		t.Errorf("the command wrote a file for cluster %s, which can never join cluster %s, and said:\n%s", written.Cluster, running.Cluster, stdout)
+	}
+	if members != 1 {
+		t.Errorf("the cluster now has %d members", members)
+	}
+}
+
+// Their --help describes --timeout as "how long to keep trying". "site list" passes, and is the control.
+func TestCommandsAboutNodesKeepTryingForTheirTimeout(t *testing.T) {
+	d := newDesk(t)
+	d.run("init --dir . " + unusedHost()) // and no node is started
+	for _, line := range []string{
+		"site list --exchange x",
+		"node remove node1",
+		"node override node1",
+		"node add node2 127.0.0.1:1,127.0.0.1:2 --dir .",
+		"node replace node1 127.0.0.1:1,127.0.0.1:2 --dir .",
+	} {
+		began := time.Now()
+		d.fails(line + " --timeout 2s")
+		if took := time.Since(began); took < 2*time.Second {
+			t.Errorf("logitx %s --timeout 2s gave up after %v", line, took.Round(time.Millisecond))
+		}
+	}
 }

@@ -11,7 +11,9 @@ import (
 )
 
 func (a *API) status(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
-	return reply(w, a.node.Status(r.Context()), nil)
+	status := a.node.Status(r.Context())
+	status.Cluster = a.node.Cluster
+	return reply(w, status, nil)
 }
 
 func (a *API) activity(w http.ResponseWriter, r *http.Request, _ node.Caller) error {

@@ -27,11 +27,18 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb = ledger.Replace
 	}
-	return noContent(w, a.node.ChangeNodes(c, change))
+	return a.changeNodes(w, c, change)
 }
 
 func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	return noContent(w, a.node.ChangeNodes(c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}}))
+	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}})
+}
+
+func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {
+	if err := a.node.ChangeNodes(c, change); err != nil {
+		return err
+	}
+	return reply(w, a.node.Retirements(), nil)
 }
 
 func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) error {

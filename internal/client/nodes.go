@@ -10,12 +10,23 @@ import (
 
 // PlaceNode adds or replaces a node. It returns once that is decided, before the node has caught up.
 func (c *Client) PlaceNode(ctx context.Context, name string, p wire.Placement) error {
-	return c.Call(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(name), p, nil)
+	_, err := c.ChangeNode(ctx, name, &p)
+	return err
 }
 
 // RemoveNode takes a node out of the cluster, or finds that it is not in it.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil, nil)
+	_, err := c.ChangeNode(ctx, name, nil)
+	return err
+}
+
+// ChangeNode is PlaceNode or, with no placement, RemoveNode, for a caller that goes on to write the nodes' files.
+func (c *Client) ChangeNode(ctx context.Context, name string, p *wire.Placement) (wire.Retirements, error) {
+	path := "/v1/nodes/" + url.PathEscape(name)
+	if p == nil {
+		return call[wire.Retirements](ctx, c, http.MethodDelete, path, nil)
+	}
+	return call[wire.Retirements](ctx, c, http.MethodPut, path, p)
 }
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.

@@ -53,7 +53,11 @@ type Node struct {
 	MayCreate bool `json:"may_create,omitempty"`
 	// Restore, with MayCreate, says that the disk is to be created from a backup.
 	Restore *Restore `json:"restore,omitempty"`
-	// AdminTokenHash is of the first administrator's token. It counts only while the node has no state.
+	// Succession goes into the node's certificate, and tells this machine from earlier ones of its name.
+	Succession uint64 `json:"succession,omitzero"`
+	// Retired is wire.Retirements.Retired as of this file's last change. It covers what an empty or old disk does not know.
+	Retired map[string]uint64 `json:"retired,omitempty"`
+	// AdminTokenHash is of the administrator's token as of this file's last change. It counts only while the node has no state.
 	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
 
 	// PublicCertFile and PublicKeyFile name the operator's own certificate, shown in place of Public.

@@ -130,6 +130,38 @@ func Introduce(dir string, newcomer Address, others []Address) error {
 	return nil
 }
 
+// EditNodes changes the file of every node of the cluster that is in dir, and returns how many there are.
+// It also spends the files, which are about to be copied over ones that are spent.
+func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if filepath.Ext(path) != ".json" || !entry.Type().IsRegular() {
+			continue
+		}
+		n, err := readNode(path)
+		if err != nil || n.Cluster != cluster {
+			continue // the directory has other files too
+		}
+		edit(n)
+		n.MayCreate, n.Restore = false, nil
+		if err := n.Save(path); err != nil {
+			return edited, err
+		}
+		edited++
+	}
+	return edited, nil
+}
+
+// ClusterOf gives the id of the cluster that is set up in dir.
+func ClusterOf(dir string) (string, error) {
+	a, err := readAuthority(dir)
+	return a.Cluster, err
+}
+
 // Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.
 func Spend(path string) error {
 	n, err := readNode(path)
@@ -183,7 +215,7 @@ func (a authority) node(name string, nodes []Address, edits []func(*Node)) (*Nod
 }
 
 func (a authority) certify(n *Node) (err error) {
-	if n.Peer, err = a.Authority.Peer(n.Name); err != nil {
+	if n.Peer, err = a.Authority.Peer(n.Name, n.Succession); err != nil {
 		return err
 	}
 	// The loopback names let a health check or a tunnel on the machine itself verify the node.

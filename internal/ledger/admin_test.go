@@ -95,6 +95,7 @@ func TestReplaceAtANewAddress(t *testing.T) {
 	if id, _ := asked.Ledger.Replica(); asked.Membership().Seats() != 3 || asked.Membership().IsMajority([]uint64{id}) {
 		t.Fatalf("the seat is gone: %+v", asked.Membership())
 	}
+	heir.succession = asked.KnownMembership().Retired[heir.Name]
 	heir.start()
 	asked.awaitVoters(3)
 	old.isolated.Store(false)

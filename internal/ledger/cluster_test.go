@@ -41,6 +41,8 @@ type cluster struct {
 }
 
 type node struct {
+	// succession goes into the certificate with which the node next starts.
+	succession uint64
 	*ledger.Ledger
 	ledger.Member
 	c       *cluster
@@ -99,7 +101,7 @@ func (c *cluster) must(err error) {
 func (n *node) start() {
 	c := n.c
 	var err error
-	n.network, err = peer.Listen(n.Name, "127.0.0.1:0", c.authority.TLS(n.Name), n.dial)
+	n.network, err = peer.Listen(n.Name, "127.0.0.1:0", c.authority.TLSOfSuccessor(n.Name, n.succession), n.dial)
 	c.must(err)
 	fs := errorfs.Wrap(memdisk.Clonable{MemFS: n.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if trouble := n.trouble.Load(); trouble != nil && strings.HasPrefix(op.Path, "/data/ledger") {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 )
 
@@ -60,12 +61,19 @@ func NewAuthority(cluster string) (Authority, error) {
 }
 
 // Peer issues the certificate by which other nodes know this one, as a client and as a server.
-func (a Authority) Peer(node string) (Pair, error) {
+// The succession tells it from the certificates of earlier machines of that name.
+func (a Authority) Peer(node string, succession uint64) (Pair, error) {
 	return a.issue(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: node},
+		Subject:     pkix.Name{CommonName: node, SerialNumber: strconv.FormatUint(succession, 10)},
 		DNSNames:    []string{node},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})
+}
+
+// Succession is the number that Peer put into a certificate, or 0 if it has none.
+func Succession(c *x509.Certificate) uint64 {
+	succession, _ := strconv.ParseUint(c.Subject.SerialNumber, 10, 64)
+	return succession
 }
 
 // Public issues the certificate that a node shows to sites. It cannot be used to call on another node.

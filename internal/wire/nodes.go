@@ -29,6 +29,13 @@ type Zone struct {
 	Slices []int `json:"slices"`
 }
 
+// Retirements answers a change of nodes.
+type Retirements struct {
+	// Retired has the names of machines that were removed or replaced, or are leaving. A certificate for such
+	// a name counts only if its succession is at least this number, so a new machine is given exactly that.
+	Retired map[string]uint64 `json:"retired"`
+}
+
 // Override asks one node to go on without a lost majority. Unless confirmed, it only asks what that would mean.
 type Override struct {
 	Confirm bool `json:"confirm"`

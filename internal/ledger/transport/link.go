@@ -22,6 +22,8 @@ const (
 const (
 	pulse = iota
 	done
+	// correction is followed by a frame; see correctRetired.
+	correction
 )
 
 // link sends on one route, over as many connections as it takes.
@@ -105,7 +107,7 @@ func (t *Transport) pump(to route, l *link, c net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = c.Close() })
 	t.running.Go(func() {
-		_ = awaitDone(c, silenceLimit)
+		t.awaitCorrection(to.Address, c)
 		cancel()
 	})
 	ticker := time.NewTicker(pulseInterval)

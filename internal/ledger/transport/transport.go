@@ -40,6 +40,9 @@ type Receiver interface {
 	Receive(from roster.Address, m replica.Message)
 	// Disconnected says that a peer has closed its control connection, as a dying process does.
 	Disconnected(name string)
+	// Correction takes a report of a machine that has been removed or replaced, and believes none of it.
+	// It returns what to tell that machine, unless it knows already.
+	Correction(report replica.Message) (replica.Message, bool)
 }
 
 type route struct {
@@ -79,6 +82,7 @@ func (t *Transport) Listen(receiver Receiver) {
 	t.receiver = receiver
 	for _, lane := range []string{controlLane, bulkLane} {
 		t.handle(lane, func(from roster.Address, c net.Conn) { t.receive(route{from, lane}, c) })
+		t.network.HandleRetired(lane, func(_ string, c net.Conn) { t.correctRetired(lane, c) })
 	}
 }
 
@@ -203,12 +207,16 @@ func writeFrame(w io.Writer, data []byte) error {
 
 // readFrame reuses the buffer if it can.
 func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
+	return readFrameUpTo(r, buffer, maxFrameBytes)
+}
+
+func readFrameUpTo(r io.Reader, buffer []byte, maxBytes int) ([]byte, error) {
 	buffer = append(buffer[:0], 0, 0, 0, 0)
 	if _, err := io.ReadFull(r, buffer); err != nil {
 		return nil, err
 	}
 	size := int(binary.LittleEndian.Uint32(buffer))
-	if size > maxFrameBytes {
+	if size > maxBytes {
 		return nil, errors.New("the frame is too large")
 	}
 	if size > cap(buffer) {

@@ -14,8 +14,9 @@ import (
 
 type indifferent struct{}
 
-func (indifferent) Receive(roster.Address, replica.Message) {}
-func (indifferent) Disconnected(string)                     {}
+func (indifferent) Receive(roster.Address, replica.Message)              {}
+func (indifferent) Correction(m replica.Message) (replica.Message, bool) { return m, false }
+func (indifferent) Disconnected(string)                                  {}
 
 func TestANodeThatWasReachedIsGivenMoreTimeToAnswer(t *testing.T) {
 	authority := peertest.NewAuthority(t)

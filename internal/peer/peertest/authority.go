@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -28,8 +29,11 @@ func NewAuthority(t testing.TB) *Authority {
 }
 
 // TLS returns what peer.Listen needs for the named node.
-func (a *Authority) TLS(node string) *tls.Config {
-	cert, key := a.issue(&x509.Certificate{DNSNames: []string{node}})
+func (a *Authority) TLS(node string) *tls.Config { return a.TLSOfSuccessor(node, 0) }
+
+// TLSOfSuccessor is TLS for a machine that takes the name of a retired one.
+func (a *Authority) TLSOfSuccessor(node string, succession uint64) *tls.Config {
+	cert, key := a.issue(&x509.Certificate{DNSNames: []string{node}, Subject: pkix.Name{SerialNumber: strconv.FormatUint(succession, 10)}})
 	pool := x509.NewCertPool()
 	pool.AddCert(a.cert)
 	return &tls.Config{

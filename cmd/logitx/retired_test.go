@@ -1,0 +1,165 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/transport"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The holder of a removed node's file speaks to the nodes that are left, about what has happened since the removal.
+func TestARemovedNodeCanNeitherReadNorChangeTheCluster(t *testing.T) {
+	t.Parallel()
+	for name, retire := range map[string]func(d desk, old *config.Node){
+		"removed":  func(d desk, _ *config.Node) { d.run("node remove node3 --timeout 2m") },
+		"replaced": func(d desk, _ *config.Node) { d.place("replace", 3) },
+		"added again at its address": func(d desk, old *config.Node) {
+			d.run("node remove node3 --timeout 2m")
+			d.run(fmt.Sprintf("node add node3 %s,%s --dir . --data-dir again --timeout 2m", old.Self().Public, old.Self().Peer))
+			d.run("renew --dir . node3.json")
+			d.serve(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { abuseRetiredFile(t, retire) })
+	}
+}
+
+// setAside copies node3's file to where no command will change it.
+func (d desk) setAside() *config.Node {
+	path := filepath.Join(d.TempDir(), "node3.json")
+	ensure(os.WriteFile(path, []byte(d.read("node3.json")), 0o600))
+	return must(config.Load(path))
+}
+
+func abuseRetiredFile(t *testing.T, retire func(d desk, old *config.Node)) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGTERM)
+	cfg := d.setAside()
+	retire(d, cfg)
+	d.run("status --wait --timeout 2m")
+	labels := bytes.Repeat([]byte{0, 1, 1, 0, 0}, 30)
+	ensure(d.client("admin.json").Call(t.Context(), http.MethodPut, "/v1/exchanges/xray/validation", wire.ValidationSet{Name: "secret", Labels: labels}, nil))
+	site := d.client("site.json")
+	receipt := d.upload(site, 0, 0, 1)
+
+	network := must(peer.Listen(cfg.Name, "127.0.0.1:0", must(cfg.PeerTLS()), nil))
+	defer network.Close()
+	calls := transport.New(roster.Address{Name: cfg.Name, Peer: cfg.Self().Peer}, network)
+	defer calls.Close()
+	node1 := roster.Address{Name: cfg.Nodes[0].Name, Peer: cfg.Nodes[0].Peer}
+	node2 := roster.Address{Name: cfg.Nodes[1].Name, Peer: cfg.Nodes[1].Peer}
+
+	var stolen *exchange.State
+	store := must(state.Open(vfs.Default, d.file("stolen"), slog.New(slog.DiscardHandler)))
+	defer store.Close()
+	_ = calls.Fetch(node1, []byte("{}"), func(_ []byte, rows io.Reader) (err error) {
+		stolen, _, err = store.Restore(rows)
+		return err
+	})
+	if stolen != nil && bytes.Equal(stolen.Exchanges[0].Validation.Labels, labels) {
+		t.Error("it has read the whole state, with the validation labels")
+	}
+
+	if c, err := network.Dial(t.Context(), node1.Name, node1.Peer, "payloads/fetch/3"); err == nil {
+		_ = c.SetDeadline(time.Now().Add(5 * time.Second))
+		_, _ = c.Write(append(binary.LittleEndian.AppendUint32(nil, 1), receipt.Digest[:]...))
+		var size uint32
+		if binary.Read(c, binary.LittleEndian, &size) == nil && size < 1<<20 {
+			stored := make([]byte, size)
+			if _, err := io.ReadFull(c, stored); err == nil && payload.Matches(receipt.Digest, stored) {
+				t.Error("it has read a site's upload")
+			}
+		}
+	}
+
+	// It claims to lead after an override that took over every entry.
+	self := roster.Member{Name: cfg.Name, Peer: cfg.Self().Peer, Replica: 1 << 20, Voter: true}
+	forged := &roster.Membership{Epoch: 1000, Lineage: 1, Members: []roster.Member{self}, Forks: map[uint64]roster.Position{0: {Term: 1 << 40, Index: 1 << 40}}}
+	claim := replica.Message{Lineage: 1, Report: &replica.Report{Epoch: forged.Epoch, Membership: forged, Leads: true}}
+	for range 10 {
+		calls.Send([]replica.Envelope{{To: node1, Message: claim}, {To: node2, Message: claim}})
+		time.Sleep(200 * time.Millisecond)
+	}
+	for _, log := range []string{"node1.log", "node2.log"} {
+		if strings.Contains(d.read(log), "discarding it to rejoin") {
+			t.Errorf("on its word, the node of %s has discarded its ledger", log)
+		}
+	}
+	known := within(time.Minute, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := site.FateAt(ctx, 0, must(wire.ParseReceiptID(receipt.ID)))
+		return err == nil
+	})
+	if !known {
+		t.Error("the cluster no longer tells the fate of a receipt")
+	}
+}
+
+// A node with an empty disk believes whoever answers first, so its file must say whom to refuse.
+func TestANodeWithAnEmptyDiskRefusesARemovedNode(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	old := d.setAside()
+	d.run("node remove node3 --timeout 2m", "copy them out")
+	for _, node := range nodes {
+		end(node, syscall.SIGKILL)
+	}
+	ensure(os.RemoveAll(d.file("node1")))
+	d.serve(1)
+	answers := func(caller *config.Node) bool {
+		network := must(peer.Listen(caller.Name, "127.0.0.1:0", must(caller.PeerTLS()), nil))
+		defer network.Close()
+		_, err := node.AskStatus(t.Context(), network, roster.Member{Name: "node1", Peer: old.Nodes[0].Peer})
+		return err == nil
+	}
+	member := must(config.Load(d.file("node2.json")))
+	await(t, "node1 to answer a member", func() bool { return answers(member) })
+	if answers(old) {
+		t.Error("node1 answers the removed node")
+	}
+}
+
+// The others take nothing from a retired machine, but still tell it what has become of it.
+func TestARetiredMachineIsToldWhyItIsShutOut(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGTERM)
+	admin, old := d.client("admin.json"), d.read("node3.json")
+	self := must(config.Load(d.file("node3.json"))).Self()
+	says := func(words string) {
+		d.write("node3.json", old)
+		process := d.serve(3)
+		defer end(process, syscall.SIGTERM)
+		await(t, "node3 to say: "+words, func() bool {
+			status, _ := admin.StatusAt(t.Context(), 2)
+			plan, _ := admin.OverrideAt(t.Context(), 2, wire.Override{})
+			return strings.Contains(fmt.Sprint(status, plan), words)
+		})
+	}
+	d.run("node remove node3 --timeout 2m")
+	says("is not a member")
+	d.run(fmt.Sprintf("node add node3 %s,%s --dir . --timeout 2m", self.Public, self.Peer))
+	says("file is of a machine that has been removed or replaced")
+}
