@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/hmac"
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/config"
@@ -26,17 +27,32 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb = ledger.Replace
 	}
-	return noContent(w, a.node.ChangeNodes(c, change))
+	return a.changeNodes(w, c, change)
 }
 
 func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	return noContent(w, a.node.ChangeNodes(c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}}))
+	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}})
+}
+
+func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {
+	if err := a.node.ChangeNodes(c, change); err != nil {
+		return err
+	}
+	return reply(w, a.node.Retirements(), nil)
 }
 
 func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
 	var o wire.Override
 	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
 		return err
+	}
+	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.
+	if o.Confirm || o.Proof != (wire.Digest{}) {
+		if want := a.node.OverrideProof(wire.HashToken(bearerToken(r))); !hmac.Equal(o.Proof[:], want[:]) {
+			refusal := wire.Refuse(wire.Forbidden, "an override needs the file that %s runs with, as well as the administrator's token", a.node.Self.Name)
+			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node override" with --config`
+			return refusal
+		}
 	}
 	plan, err := a.node.Override(r.Context(), o.Confirm)
 	return reply(w, plan, err)

@@ -35,7 +35,7 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 	if plan.LiveUploads != kept+lost || plan.LostUploads != lost {
 		t.Fatalf("%d of %d uploads will be lost, and the plan is %+v", lost, kept+lost, plan)
 	}
-	_, err := l.admin.OverrideAt(l.ctx, 0, true)
+	_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 	l.must(err)
 	for _, id := range ids {
 		l.awaitLoss(1, id)
@@ -64,7 +64,7 @@ func TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing(t *testing.T) {
 	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool { return n.UnreadablePayloads > 0 }))
 
 	l.eventually("the override", func() error {
-		_, err := l.admin.OverrideAt(l.ctx, 0, true)
+		_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 		return err
 	})
 	l.uploadSome(1, 1)
@@ -91,7 +91,7 @@ func TestAnOverrideLosesNoMoreThanItsPlanSaysWhenACopyHasRotted(t *testing.T) {
 
 	var plan wire.OverridePlan
 	l.eventually("the override", func() (err error) {
-		plan, err = l.admin.OverrideAt(l.ctx, 0, true)
+		plan, err = l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 		return err
 	})
 	if plan.LostUploads != 1 {
@@ -140,7 +140,7 @@ func TestAnOverridesPlanDoesNotCountOnACopyThatCannotBeRead(t *testing.T) {
 func (l *lab) awaitPlan(node int) (plan wire.OverridePlan) {
 	l.t.Helper()
 	l.eventually("a plan", func() (err error) {
-		plan, err = l.admin.OverrideAt(l.ctx, node-1, false)
+		plan, err = l.admin.OverrideAt(l.ctx, node-1, wire.Override{})
 		if err == nil && !plan.Possible {
 			return errors.New(plan.Detail)
 		}
