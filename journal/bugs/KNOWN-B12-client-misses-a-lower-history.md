@@ -1,0 +1,13 @@
+# KNOWN-B12. The Python client misses a restore whose history has a lower number
+
+State: fixed.
+
+**How it showed.** A cluster was restored on a machine whose clock was an hour ahead, and then from the same backup with a right clock. A site never looked up the receipt that the second restore had lost, and no longer took in the generation.
+
+**Cause.** A history is numbered by the clock, and the spool took only a higher number for a new history.
+
+**Fix.** Any change of the number is a new history, so every receipt is looked up again. The number in the credentials file may be older than the last answer. It is therefore heard only once, and only if it is not lower than the spool's.
+
+**Cost.** A late answer from an earlier history makes the site look its receipts up twice. The spool has one more note, and older spools open as before.
+
+**Test.** `test_a_site_notices_a_restore_whose_history_has_a_lower_number` and `test_credentials_from_a_history_with_a_higher_number_do_not_bring_it_back`, in python/tests/test_restore.py.
