@@ -5,6 +5,8 @@ from __future__ import annotations
 import json
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +27,16 @@ def command(folder: Path, *arguments: object, ok: bool = True) -> str:
 def start(folder: Path) -> subprocess.Popen[bytes]:
     with (folder / "agent.log").open("ab") as log:
         return subprocess.Popen([PROGRAM, "run"], cwd=folder, stdout=log, stderr=log)
+
+
+@contextmanager
+def running(folder: Path) -> Iterator[subprocess.Popen[bytes]]:
+    process = start(folder)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait()
 
 
 def record(credentials: Path) -> dict[str, Any]:

@@ -74,6 +74,15 @@ class Clinic:
         with logitx.Reader(self.credentials) as reader:
             return reader.version(shard)
 
+    def logit(self, column: int) -> float:
+        """That of the first item of shard 0."""
+        p = float(self.version(0).probabilities[0, column])
+        return round(float(np.log(p / (1 - p))), 1)
+
+    def init(self, *flags: str) -> None:
+        (self.folder / "site.toml").unlink()
+        agents.command(self.folder, "init", *flags)
+
     def pack(self) -> Path:
         """Leaves the clinic with no items."""
         self.cluster.run("manifest", "pack", self.folder / "reference", "--out", self.folder / "archives")

@@ -139,7 +139,11 @@ class _Trial:
         if settings.command and not settings.model.exists():
             context.warn("The files of the model are not all there yet, so the training command must write them.")
             return None
-        network = models.load(settings.model, settings.preprocess, context.top.threads)
+        with closing(models.load(settings.model, settings.preprocess, context.top.threads)) as network:
+            return self._try_on_items(network)
+
+    def _try_on_items(self, network: models.Network) -> str:
+        context, settings = self._context, self._settings
         if not self._paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
         network.run(self._paths[:1])  # the first item is always slow

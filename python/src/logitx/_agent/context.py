@@ -51,6 +51,7 @@ class Context:
 
     def close(self) -> None:
         if self._outputs:
+            self._outputs.network.close()
             self._outputs.close()
             self._outputs = None
 
@@ -154,10 +155,14 @@ class Context:
     def outputs(self) -> Outputs:
         """Those of the model as its files are now."""
         settings = self.settings
-        if self._outputs is None or self._outputs.network.files_digest != models.digest_files(settings.model):
-            network = models.load(settings.model, settings.preprocess, self.top.threads)
+        if self._outputs is None or not self._outputs.network.is_current():
             self.close()
-            self._outputs = Outputs(settings.state, network, self.room)
+            network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_progress)
+            try:
+                self._outputs = Outputs(settings.state, network, self.room)
+            except BaseException:
+                network.close()
+                raise
         return self._outputs
 
     def accept(self, subject: str, table: Table) -> Table:

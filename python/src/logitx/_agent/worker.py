@@ -1,0 +1,82 @@
+"""The process in which a site's Python function runs. `function.py` starts it, as: worker.py FILE FUNCTION CLASSES.
+
+It is a script and imports nothing of logitx. Each request is a line of JSON with paths, and so is each reply.
+"""
+
+import json
+import os
+import queue
+import signal
+import sys
+import threading
+import types
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+
+def main() -> None:
+    file, function, classes = Path(sys.argv[1]), sys.argv[2], json.loads(sys.argv[3])
+    # Whatever the function reads or prints must not get mixed up with the requests and replies.
+    requests = queue.SimpleQueue[list[str]]()
+    threading.Thread(target=_listen, args=(os.dup(0), requests), daemon=True).start()
+    replies = os.fdopen(os.dup(1), "w")
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    os.dup2(2, 1)
+
+    def reply(body: dict[str, Any]) -> None:
+        sys.stdout.flush()
+        print(json.dumps(body), file=replies, flush=True)
+
+    try:
+        predict = _load(file, function)
+    except BaseException as error:
+        return reply({"failed": repr(error)})
+    reply({})
+    while True:
+        reply(_answer(predict, requests.get(), classes))
+
+
+def _listen(descriptor: int, requests: queue.SimpleQueue[list[str]]) -> None:
+    """The pipe ends when the agent does, however that dies. So does this process, with any that it has started."""
+    for line in os.fdopen(descriptor, "rb", buffering=0):
+        requests.put(json.loads(line))
+    if os.name == "posix":
+        os.killpg(0, signal.SIGKILL)
+    os._exit(0)
+
+
+def _load(file: Path, function: str) -> Any:
+    own_folder = Path(__file__).resolve().parent
+    sys.path[:] = [str(file.parent), *(folder for folder in sys.path if Path(folder).resolve() != own_folder)]
+    sys.argv[:] = [str(file)]
+    module = types.ModuleType("logitx_model")
+    module.__file__ = str(file)
+    sys.modules[module.__name__] = module
+    exec(compile(file.read_bytes(), file, "exec"), module.__dict__)
+    return getattr(module, function)
+
+
+def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: list[str]) -> dict[str, Any]:
+    try:
+        output = predict(list(map(Path, paths)))
+    except BaseException as error:
+        return {"failed": repr(error)}
+    try:
+        if hasattr(output, "detach"):
+            output = output.detach().cpu().float().numpy()
+        columns = list(getattr(output, "columns", ()))
+        if set(columns) == set(classes):
+            output = output[classes]
+        elif not set(columns).isdisjoint(classes):
+            return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
+        table = np.asarray(output, np.float32)
+    except Exception as error:
+        return {"unusable": str(error)}
+    return {"shape": table.shape, "values": table.tobytes().hex()}
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,195 @@
+"""What `logitx-site` uploads comes from the model that its files and its settings name."""
+
+from __future__ import annotations
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+from test_agent import SHARDS, make_clinic
+
+from lab import agents, files
+from lab.cluster import Cluster, wait_for
+
+PACKAGED = """
+from mynet import BIAS
+
+def predict(paths):
+    return [[0.0, BIAS] for _ in paths]
+"""
+
+
+def test_new_weights_that_a_package_loads_are_the_ones_that_predict(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "mynet").mkdir()
+    (tmp_path / "mynet/__init__.py").write_text("import numpy\nBIAS = float(numpy.load('w.npy'))")
+    (tmp_path / "triage.py").write_text(PACKAGED)
+    np.save(tmp_path / "w.npy", 2.0)
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["w.npy"]')
+    process = agents.start(tmp_path)
+    try:
+        wait_for("the first pass", lambda: clinic.listed()["receipts"] == SHARDS)
+        np.save(tmp_path / "new.npy", -3.0)
+        (tmp_path / "new.npy").replace(tmp_path / "w.npy")
+        wait_for("the second pass", lambda: clinic.listed()["receipts"] == 2 * SHARDS)
+    finally:
+        process.terminate()
+        process.wait()
+    while_running = clinic.logit(0)
+    printed = clinic.once()
+    assert (while_running, clinic.logit(0)) == (-3.0, -3.0), printed
+
+
+TWO_FUNCTIONS = """
+[[exchange]]
+credentials = "a/clinic.json"
+reference = "a/reference"
+model = { python = "a/triage.py:predict", classes = ["c2", "c0"] }
+
+[[exchange]]
+credentials = "b/clinic.json"
+reference = "b/reference"
+model = { python = "b/triage.py:predict", classes = ["c2", "c0"] }
+"""
+
+
+def test_each_exchanges_function_gets_the_helper_that_is_beside_it(cluster: Cluster, tmp_path: Path) -> None:
+    clinics = [make_clinic(cluster, tmp_path / name) for name in "ab"]
+    for clinic, bias in zip(clinics, (2.0, -3.0), strict=True):
+        (clinic.folder / "triage.py").write_text(PACKAGED)
+        (clinic.folder / "mynet.py").write_text(f"BIAS = {bias}")
+    (tmp_path / "site.toml").write_text(TWO_FUNCTIONS)
+    printed = agents.command(tmp_path, "run", "--once")
+    assert [clinic.logit(0) for clinic in clinics] == [2.0, -3.0], printed
+
+
+def test_a_helper_is_noticed_wherever_it_stands_in_an_import(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "triage.py").write_text(
+        "import os, mynet\ndef predict(paths):\n    return [[0, mynet.BIAS]] * len(paths)"
+    )
+    for bias in (2.0, -3.0):
+        (tmp_path / "mynet.py").write_text(f"BIAS = {bias}")
+        printed = clinic.once()
+        assert clinic.logit(0) == bias, printed
+
+
+def test_a_change_deep_in_a_package_beside_the_function_is_noticed(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "mynet").mkdir()
+    (tmp_path / "mynet/__init__.py").write_text("from .layers import BIAS")
+    (tmp_path / "triage.py").write_text(PACKAGED)
+    for sign, weight, logit in (("+", 2.0, 2.0), ("-", 2.0, -2.0), ("-", 3.0, -3.0)):
+        (tmp_path / "mynet/layers.py").write_text(f"import numpy\nBIAS = {sign}numpy.load('w.npy')")
+        np.save(tmp_path / "w.npy", weight)
+        clinic.once()
+        assert clinic.logit(0) == logit
+
+
+REPLACES_ITS_WEIGHTS = """
+import numpy, pathlib
+
+def predict(paths):
+    print("what a function prints does no harm")
+    if (new := pathlib.Path("new.bin")).exists() and paths[0].stem in ("016", "056", "096"):
+        new.replace("w.npy")
+    return [[0.0, numpy.load("w.npy")] for _ in paths]
+"""
+
+
+def test_weights_that_are_replaced_during_a_pass_are_not_mixed_with_the_old(cluster: Cluster, tmp_path: Path) -> None:
+    """The function reads its weights at every call, and they change in the middle of the first shard."""
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "triage.py").write_text(REPLACES_ITS_WEIGHTS)
+    np.save(tmp_path / "w.npy", -3.0)
+    (tmp_path / "w.npy").rename(tmp_path / "new.bin")
+    np.save(tmp_path / "w.npy", 2.0)
+    clinic.once()
+    for shard in range(SHARDS):
+        assert clinic.version(shard).probabilities[:, 0] == pytest.approx(1 / (1 + np.exp(3)), abs=0.01)
+
+
+def test_reordering_classes_does_not_swap_a_data_frames_columns(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "triage.py").write_text(
+        "import pandas\ndef predict(paths):\n    return pandas.DataFrame({'c0': [2.0] * len(paths), 'c2': -3.0})"
+    )
+    clinic.once()
+    assert (clinic.logit(0), clinic.logit(2)) == (2.0, -3.0)
+    clinic.edit("site.toml", '["c2", "c0"]', '["c0", "c2"]')
+    clinic.once()
+    assert (clinic.logit(0), clinic.logit(2)) == (2.0, -3.0)
+    clinic.edit("site.toml", '["c0", "c2"]', '["c2", "c1"]')
+    assert "its columns are ['c0', 'c2']" in clinic.once(ok=False)
+
+
+def test_sigterm_stops_an_agent_that_is_loading_its_model(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("triage.py", "def predict", "Path('loading').touch()\n__import__('time').sleep(3)\ndef predict")
+    process = agents.start(tmp_path)
+    try:
+        wait_for("the model to load", (tmp_path / "loading").exists)
+        process.send_signal(signal.SIGTERM)
+        process.wait(15)
+    finally:
+        process.kill()
+        process.wait()
+        sys.stdout.write((tmp_path / "agent.log").read_text())
+
+
+def test_a_model_that_calls_exit_does_not_pass_for_a_finished_turn(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("triage.py", "    return", "    raise SystemExit\n    return")
+    clinic.once(ok=False)
+
+
+def test_a_function_that_crashes_is_reported_and_started_again(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.set('every = "4s"')
+    clinic.edit("triage.py", "    return", "    Path('mended').exists() or __import__('os')._exit(7)\n    return")
+    assert "triage.py ended with code 7" in clinic.once(ok=False)
+    with agents.running(tmp_path):
+        wait_for("a crash", lambda: "ended with code 7" in (tmp_path / "agent.log").read_text())
+        (tmp_path / "mended").touch()
+        wait_for("the receipts", lambda: clinic.listed()["receipts"] == SHARDS)
+
+
+def test_a_function_ends_with_an_agent_that_is_killed(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit(
+        "triage.py", "    return", "    print('stuck', flush=True)\n    __import__('time').sleep(600)\n    return"
+    )
+    line = [agents.PROGRAM, "run"]
+    with subprocess.Popen(line, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        assert process.stdout
+        assert b"stuck\n" in process.stdout
+        process.kill()
+        process.communicate(timeout=120)  # the pipe ends once no process has it open
+
+
+def test_a_function_finds_its_weights_when_the_service_runs_it(cluster: Cluster, tmp_path: Path) -> None:
+    """systemd starts a service in /, unless its unit names another folder."""
+    clinic = make_clinic(cluster, tmp_path)
+    np.save(tmp_path / "w.npy", 2.0)
+    clinic.edit("triage.py", "-1.0", "__import__('numpy').load('w.npy')")
+    clinic.init("--model", "triage.py:predict", "--classes", "c2,c0")
+    assert "All is ready" in agents.command(tmp_path, "check")
+    has_folder = "WorkingDirectory=" in (tmp_path / "logitx-site.service").read_text()
+    agents.command(tmp_path if has_folder else Path("/"), "run", tmp_path / "site.toml", "--once")
+
+
+def test_an_onnx_file_cannot_take_another_file_for_its_weights(cluster: Cluster, tmp_path: Path) -> None:
+    """Its predictions would show that file to every participant."""
+    clinic = make_clinic(cluster, tmp_path)
+    layers = ("Flatten", [], {}), ("MatMul", [np.linspace(-3, 3, 32).reshape(16, 2)], {})  # type: ignore[var-annotated]
+    file = files.write_network(tmp_path / "vendor.onnx", (1, 4, 4), *layers)
+    onnx.save(onnx.load(file), file, save_as_external_data=True, location="secret", size_threshold=0)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "vendor.onnx"')
+    assert "wants to read its weights from 'secret'" in clinic.once(ok=False)
+    assert clinic.listed()["receipts"] == 0
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["secret"]')
+    clinic.once()
