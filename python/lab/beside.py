@@ -1,6 +1,7 @@
 """How long Python sites wait beside a node that is frozen or slow: `python -m lab.beside [--sites N] [--nodes N]`.
 
 Each site submits a shard every second or so. The leader is frozen for a while, and later held to a sliver of a core.
+With five nodes or more, the leader and another node then freeze one after the other.
 A gap is the longest that a site went without a receipt while it was owed one, less what its link explains, as
 docs/workloads.md defines that.
 """
@@ -27,6 +28,7 @@ SHARDS, ITEMS, CLASSES = 400, 500, 14
 SATELLITE_KBIT, SATELLITE_RTT_S = 256, 0.65
 FRAME_S = ITEMS * CLASSES * 8 / 1000 / SATELLITE_KBIT
 FAULT_S = 10.0
+TWO_MAY_FAIL = 5
 
 
 @dataclass
@@ -82,6 +84,15 @@ def starved(cluster: Cluster, node: str) -> Iterator[None]:
         thread.join()
 
 
+@contextmanager
+def twice_frozen(cluster: Cluster, node: str) -> Iterator[None]:
+    """Another node freezes just when the first one's sites on satellite links have moved."""
+    with frozen(cluster, node):
+        time.sleep(3.0)
+        with frozen(cluster, "node2" if node == "node1" else "node1"):
+            yield
+
+
 def measure(directory: Path, nodes: int, sites_on_each_link: int, report: Callable[[str], None]) -> None:
     with ExitStack() as stack:
         cluster = stack.enter_context(closing(Cluster(directory / "cluster", nodes)))
@@ -97,7 +108,8 @@ def measure(directory: Path, nodes: int, sites_on_each_link: int, report: Callab
             stack.callback(thread.join)
             stack.callback(over.set)
 
-        for fault in (frozen, starved):
+        faults = [frozen, starved, twice_frozen] if nodes >= TWO_MAY_FAIL else [frozen, starved]
+        for fault in faults:
             time.sleep(2 * FAULT_S)
             leader, began = cluster.healthy_leader(), time.monotonic()
             with fault(cluster, leader):

@@ -11,6 +11,8 @@ from ._addresses import Addresses
 
 _ADVICE_S = 4.0
 """How long a node is believed that has said that it is slow, unless it says otherwise."""
+_SILENT_S = 15.0
+"""How long a node that has let another answer first counts as slow, unless it answers after all."""
 _FIRST_AWAY_S, _LONGEST_AWAY_S = 4.0, 64.0
 """How long to stay away before looking whether the home node is well again. Each look costs a handshake."""
 
@@ -43,6 +45,10 @@ class Choice:
     def hear(self, node: str, *, slow: bool) -> None:
         """Takes a node's word on its own speed."""
         self._slow_until[node] = time.monotonic() + _ADVICE_S if slow else 0.0
+
+    def pass_over(self, node: str) -> None:
+        """Puts a silent node last, so that the next request does not wait for it too."""
+        self._slow_until[node] = time.monotonic() + _SILENT_S
 
     def use(self, node: str) -> None:
         with self._lock:

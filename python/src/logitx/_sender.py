@@ -116,7 +116,11 @@ class Sender:
             self._trimmed_at = time.monotonic()
         models = self._backlog.models()
         age_s = time.monotonic() - self._standing_at
-        if age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S) or not all(m["fixed"] for m in models):
+        # The question would wait for the same node as the lanes do, and keep this thread from acting on their news.
+        refresh = age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S)
+        if refresh and self._lanes.checking:
+            return False
+        if refresh or not all(m["fixed"] for m in models):
             self._learn_standing(idle=not models)
             return True
         if losses := self._backlog.unhandled_losses():
