@@ -18,6 +18,7 @@ import (
 // A node's state has no format until it is first flushed, so only the log can say which rules its entries were for.
 func TestADirectoryWithAnEarlierLogIsRefusedUntouched(t *testing.T) {
 	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log1")
+	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log2")
 }
 
 func TestADirectoryWithEarlierPayloadsIsRefusedUntouched(t *testing.T) {
@@ -41,7 +42,7 @@ func requireRefusedUntouched(t *testing.T, store, file string) {
 	defer cancel()
 	cfg := &config.Node{Name: "node1", DataDir: dir, WitnessDir: t.TempDir()}
 	err := Run(ctx, cfg, Env{Log: slog.New(slog.DiscardHandler), MarkerPlace: wire.MarkerOnDevice})
-	if err == nil || !strings.Contains(err.Error(), "has format 1") {
+	if err == nil || !strings.Contains(err.Error(), "has format "+file[len(file)-1:]) {
 		t.Errorf("the start ended with %v", err)
 	}
 	if after := namesBelow(t, dir); !slices.Equal(after, before) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	fetchLane = "ledger/fetch"
+	fetchLane = "ledger/fetch/2"
 	// fetchPatience is how long a peer may take to begin its answer, or to make room for more of one.
 	fetchPatience = 10 * time.Second
 )

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	streamLane = "ledger/stream"
+	streamLane = "ledger/stream/2"
 	chunkBytes = 256 << 10
 	// streamSilence is longer than a link's, because much is lost with a stream.
 	streamSilence = 4 * time.Second

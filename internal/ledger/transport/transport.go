@@ -31,8 +31,8 @@ const (
 
 // Each lane has a connection of its own, so that heartbeats never queue behind entries.
 const (
-	controlLane = "ledger/control"
-	bulkLane    = "ledger/bulk"
+	controlLane = "ledger/control/2"
+	bulkLane    = "ledger/bulk/2"
 )
 
 // Receiver takes what arrives.

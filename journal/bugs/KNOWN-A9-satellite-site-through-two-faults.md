@@ -1,0 +1,11 @@
+# KNOWN-A9. A site on a satellite link waits over 3 s if the node that it moves to fails in turn
+
+State: partly fixed.
+
+**How it showed.** Such a site waited 4 to 6 s with the Go client, and 4.6 to 8.1 s with the Python client.
+
+**Cause.** Each failure costs the site a wait, a handshake and a lookup, one after the other. In the Python client each request also found out for itself that a node was frozen.
+
+**Fix.** The Python client asks a node that has been silent last for 15 s. On a long path it sends a few overdue uploads to the next node in place of a lookup.
+
+**Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row.
