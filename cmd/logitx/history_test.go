@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -77,5 +78,30 @@ func TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted(t *testing.T) {
 	f.returnC()
 	if !within(20*time.Second, func() bool { return history() > before }) {
 		t.Errorf("the cluster has outvoted the only node with the receipts %v, and sites still see history %d", f.forgotten, before)
+	}
+}
+
+func TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind(t *testing.T) {
+	d := newDesk(t)
+	nodes, authority := d.foundThree(), d.file("authority.json")
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	original := d.read("authority.json")
+	ahead, _ := wire.HistoryAt(time.Now().Add(time.Hour), 0)
+	ensure(config.NoteHistory(authority, ahead))
+	await(t, "the override to be refused for its clock", func() bool {
+		_, stderr, err := d.try("node override node1 --confirm")
+		if err == nil {
+			t.Fatal("the override has begun a history below an earlier one")
+		}
+		return strings.Contains(stderr, "does not come after history")
+	})
+
+	ensure(os.WriteFile(authority, []byte(original), 0o600))
+	d.overrideAt(1)
+	site := d.client("site.json")
+	d.upload(site, 0, 0, 1)
+	if noted, history := must(config.LastHistory(authority)), must(site.Exchange(t.Context(), "xray")).History; noted != history {
+		t.Errorf("history %d has begun, and the authority's file notes %d", history, noted)
 	}
 }

@@ -54,6 +54,6 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 			return refusal
 		}
 	}
-	plan, err := a.node.Override(r.Context(), o.Confirm)
+	plan, err := a.node.Override(r.Context(), o)
 	return reply(w, plan, err)
 }

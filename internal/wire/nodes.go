@@ -41,6 +41,8 @@ type Override struct {
 	Confirm bool `json:"confirm"`
 	// Proof shows that the caller has that node's file. An override is not carried out without it.
 	Proof Digest `json:"proof,omitzero"`
+	// After is a history that the caller knows to have begun. The override is refused unless the node's clock is past it.
+	After uint32 `json:"after,omitzero"`
 }
 
 // OverridePlan answers an Override.
@@ -53,6 +55,8 @@ type OverridePlan struct {
 	// content is on no node that answers, and that would therefore be declared lost.
 	LiveUploads int `json:"live_uploads"`
 	LostUploads int `json:"lost_uploads"`
+	// History is the one that the override has begun, if it was confirmed.
+	History uint32 `json:"history,omitzero"`
 }
 
 // HistoryAt numbers a history by the second at which it is declared. Nothing on a disk or in a backup can tell how

@@ -1,6 +1,6 @@
 # KNOWN-B12. The Python client misses a restore whose history has a lower number
 
-State: fixed.
+State: fixed as far as is possible.
 
 **How it showed.** A cluster was restored on a machine whose clock was an hour ahead, and then from the same backup with a right clock. A site never looked up the receipt that the second restore had lost, and no longer took in the generation.
 
@@ -11,3 +11,13 @@ State: fixed.
 **Cost.** A late answer from an earlier history makes the site look its receipts up twice. The spool has one more note, and older spools open as before.
 
 **Test.** `test_a_site_notices_a_restore_whose_history_has_a_lower_number` and `test_credentials_from_a_history_with_a_higher_number_do_not_bring_it_back`, in python/tests/test_restore.py.
+
+## The cluster's side
+
+**Fix.** `logitx restore` and `logitx node override` note the history that they begin in `authority.json`, and refuse a clock that is not past the note. `restore` writes it into the file that it was given and into the one that it makes. The guide no longer says that no promise depends on the clock. The Go client keeps no receipts and no history, so it needed no change.
+
+What remains cannot be fixed. If the note is lost, a restore whose clock says T has the same backup, files and clock as a first restore at T, so it must choose alike, and no choice is above every history that it does not know of. A history that the nodes begin by themselves, at the first start after a restore or after a fork, is not in the note either. With a clock that is behind such a history, version numbers can fall, and sites are told by the change of the number.
+
+**Cost.** `authority.json` and the request and answer of an override each have a new field.
+
+**Test.** `TestARestoreRefusesAClockThatIsBehindAnEarlierRestore` and `TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind`.
