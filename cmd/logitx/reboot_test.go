@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/volume"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // foundThree sets up three nodes by hand, starts them, and enrols a site.
@@ -176,4 +177,30 @@ func TestACleanRebootDoesNotVouchForAnOlderImage(t *testing.T) {
 	if within(5*time.Second, vouched) {
 		t.Error("a disk from before a receipt was taken for current")
 	}
+}
+
+// The founder's host has a copy of its file, which "logitx node add" does not reach.
+func TestAFounderGivesNoSecondVoteUntilItsFileNamesTheNewcomer(t *testing.T) {
+	d := newDesk(t)
+	addresses := must(local.Addresses(2))
+	d.run(fmt.Sprintf("init --dir . --data-dir {name} %s,%s", addresses[0].Public, addresses[0].Peer))
+	d.run("create --config node1.json")
+	copyOut := func() { ensure(os.WriteFile(d.file("installed.conf"), []byte(d.read("node1.json")), 0o600)) }
+	copyOut()
+	d.start("serve --config installed.conf", "node1.log")
+	d.run("status --wait --timeout 2m")
+
+	d.run(fmt.Sprintf("node add node2 %s,%s --dir . --data-dir {name} --timeout 2m", addresses[1].Public, addresses[1].Peer))
+	d.serve(2)
+	await(t, "node2 to catch up", func() bool { return d.nodeStatus(2).State == wire.NodeSound })
+	if within(3*time.Second, func() bool { return d.nodeStatus(2).Voter }) {
+		t.Fatal("node2 votes, and an old disk of node1 would not know to ask it")
+	}
+	d.awaitStatus("gives node2 no vote until its own file names them")
+	copyOut()
+	await(t, "node2 to vote", func() bool { return d.nodeStatus(2).Voter })
+
+	// An old disk would not ask a name that it knows to have been removed.
+	d.run("node remove node2 --timeout 2m")
+	d.fails(fmt.Sprintf("node add node2 %s,%s --dir . --data-dir {name} --timeout 2m", addresses[1].Public, addresses[1].Peer), "choose another")
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
@@ -94,14 +95,18 @@ func TestANodeWhoseFilesAreDeletedStopsAndRecovers(t *testing.T) {
 func TestAWipedNodeWhoseFileNamesNoOtherMemberRejoins(t *testing.T) {
 	t.Parallel()
 	c := cluster.StartTest(t, cluster.Options{Nodes: 1})
+	founders := config.NodeFile(c.Dir(), "node1")
+	firstFile := must(os.ReadFile(founders))
 	for range 2 {
-		node, address, err := c.AddNode() // which leaves the founder's file as it is
+		node, address, err := c.AddNode()
 		ensure(err)
 		ensure(adminOf(t, c).PlaceNode(t.Context(), address.Name, wire.Placement{Peer: address.Peer, Public: address.Public}))
 		ensure(c.WaitNode(t.Context(), node, func(n wire.NodeStatus) bool { return n.Voter }))
 	}
 	admin := adminOf(t, c)
 	awaitHealthy(t, admin, 1)
+
+	ensure(os.WriteFile(founders, firstFile, 0o600))
 
 	// While the others are paused, the founder can know nothing, and must say so.
 	wipe := must(c.Begin(t.Context(), cluster.Fault{Do: cluster.Wipe, Target: "1", Reboot: true}))

@@ -11,7 +11,7 @@ import (
 // key, so no other node's file gives it, and it is of no use with another token.
 func (n *Node) OverrideProof(tokenHash wire.Digest) wire.Digest {
 	key := n.Peer.Key
-	if now, err := n.reread(); err == nil { // the key may have been renewed since the file was loaded
+	if now, err := n.Reread(); err == nil { // the key may have been renewed since the file was loaded
 		key = now.Peer.Key
 	}
 	mac := hmac.New(sha256.New, []byte(key))

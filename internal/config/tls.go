@@ -45,7 +45,7 @@ func (n *Node) PublicTLS() (*tls.Config, error) {
 
 // PeerCertificate is the one that other nodes are shown, as its file has it now.
 func (n *Node) PeerCertificate() (*tls.Certificate, error) {
-	now, err := n.reread()
+	now, err := n.Reread()
 	if err != nil {
 		return nil, err
 	}
@@ -58,14 +58,15 @@ func (n *Node) PublicCertificate() (*tls.Certificate, error) {
 		c, err := tls.LoadX509KeyPair(n.PublicCertFile, n.PublicKeyFile)
 		return &c, err
 	}
-	now, err := n.reread()
+	now, err := n.Reread()
 	if err != nil {
 		return nil, err
 	}
 	return now.Public.TLS()
 }
 
-func (n *Node) reread() (*Node, error) {
+// Reread returns the node's file as it is now, without its defaults.
+func (n *Node) Reread() (*Node, error) {
 	if n.path == "" {
 		return n, nil
 	}

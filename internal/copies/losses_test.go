@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/integrity"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/lab/link"
@@ -41,12 +40,9 @@ func TestAWipedFounderIsInSyncOnlyOnceItHoldsItsPayloads(t *testing.T) {
 		_, err := l.admin.EnrolReaders(l.ctx, "xray", readers)
 		l.must(err)
 	}
-	others := []config.Address{{Name: "node1"}}
 	for range 2 {
 		node, address, err := l.AddNode()
 		l.must(err)
-		l.must(config.Introduce(l.Dir(), address, others))
-		others = append(others, address)
 		l.eventually("the node is added", func() error {
 			return l.admin.PlaceNode(l.ctx, address.Name, wire.Placement{Peer: address.Peer, Public: address.Public})
 		})

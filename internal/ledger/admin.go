@@ -58,6 +58,18 @@ func (l *Ledger) Change(ctx context.Context, change Change) error {
 	}
 }
 
+// SetSeeds replaces Config.Seeds by the nodes that the node's file names now, and will name at its next start.
+func (l *Ledger) SetSeeds(seeds []Member) {
+	l.step(func(r *replica.Replica) { r.SetSeeds(addressesOf(seeds)) })
+}
+
+func addressesOf(members []Member) (addresses []roster.Address) {
+	for _, member := range members {
+		addresses = append(addresses, member.Address())
+	}
+	return addresses
+}
+
 // PlanOverride says in words what Override may lose, or with a *Refusal why it would not be done.
 func (l *Ledger) PlanOverride() (loss string, err error) {
 	err = ErrClosed

@@ -80,6 +80,11 @@ func (c *cluster) newNode(name string) *node {
 	c.mu.Lock()
 	c.nodes = append(c.nodes, n)
 	c.mu.Unlock()
+	for _, other := range c.nodes {
+		if other.Ledger != nil {
+			other.SetSeeds(c.members())
+		}
+	}
 	c.t.Cleanup(n.kill)
 	return n
 }

@@ -48,6 +48,10 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.State == wire.NodeSound && !n.Voter && n.Zone == "" {
 		add(gradeOut, "%s is new, and has no vote yet.", n.Name)
 	}
+	if len(n.NotInFile) > 0 {
+		add(gradeComplete, "%s is the only voter, and gives %s no vote until its own file names them. "+
+			"Copy %[1]s.json from the set-up directory to its host again; it needs no restart.", n.Name, strings.Join(n.NotInFile, " and "))
+	}
 	if n.DiskFull {
 		add(gradeAnswers, "%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20)
 	}

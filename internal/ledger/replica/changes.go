@@ -59,7 +59,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case report.Ticket != 0 && report.Ticket != member.Ticket:
 			tickets[member.Name] = report.Ticket
 		case next != nil:
-		case !member.Voter && m.MayVote(member) && (r.current(member) || r.mayInherit(member, report)):
+		case !member.Voter && m.MayVote(member) && !r.mustFirstName(member) && (r.current(member) || r.mayInherit(member, report)):
 			next = m.Promote(member.Name)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
