@@ -7,7 +7,7 @@ import (
 // PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
 // A backup leaves out the content of those that had ended, and a withdrawal releases that of its site.
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
-	now, floor := e.state.ClockMs, e.state.versionFloor()
+	now, floor := e.state.ClockMs, e.state.contentFloor()
 	return func(t *Trail, r *Receipt) bool {
 		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
 	}
