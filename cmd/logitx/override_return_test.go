@@ -217,3 +217,23 @@ func TestANodeThatAnOverrideLeftBehindCanBeOverriddenInTurn(t *testing.T) {
 		t.Errorf("the next version is %d, and readers have seen %d", next.Version, newest)
 	}
 }
+
+// The disk of node 3 has two receipts that the cluster lacks: one from before its own override, and one from after.
+func TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.run("site add other --exchange xray --out other.json")
+	site, other := d.client("site.json"), d.client("other.json")
+	d.upload(site, 0, 1, 1)
+	end(nodes[0], syscall.SIGKILL)
+	before := d.upload(site, 2, 0, 1)
+	end(nodes[1], syscall.SIGKILL)
+	d.overrideAt(3)
+	after := d.upload(other, 2, 0, 1)
+	end(nodes[2], syscall.SIGKILL)
+
+	d.serve(1)
+	d.overrideAt(1)
+	d.upload(site, 0, 2, 1)
+	d.run("node salvage --config node3.json", before.ID, after.ID)
+}

@@ -33,6 +33,22 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	return p, nil
 }
 
+// Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever a history began.
+func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
+	rows, err := atVersion(a, p.trails, number-1)
+	for _, r := range rows {
+		if r == nil {
+			continue
+		}
+		// Every version adds or ends a receipt.
+		before = max(before, r.Version)
+		if r.Fate != Live && r.End < number {
+			before = max(before, r.End)
+		}
+	}
+	return before, err
+}
+
 // Version rebuilds a version.
 func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 	v := &Version{Shard: p.shard, Number: number}
