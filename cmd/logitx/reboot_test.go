@@ -55,8 +55,7 @@ func TestAMarkerOnTheDatasFileSystemIsRefused(t *testing.T) {
 // reboot does to a node what deploy/logitx.service and the machine do, and starts it again.
 func (d desk) reboot(node int, p *local.Process) *local.Process {
 	d.Helper()
-	ensure(p.Signal(syscall.SIGUSR2))
-	end(p, syscall.SIGTERM)
+	end(p, syscall.SIGUSR2)
 	if p.Err != nil {
 		d.Errorf("node%d stopped with %v", node, p.Err)
 	}

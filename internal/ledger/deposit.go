@@ -19,9 +19,11 @@ const depositPoll = 5 * time.Millisecond
 //
 // It is for a machine that is going down with its marker in memory, and for nothing else: the marker is erased,
 // so even a plain restart needs the holder from then on. Close is all that may follow.
-func (l *Ledger) DepositMarker(ctx context.Context) (holder string, err error) {
+//
+// badLinks names the peers with which large messages get through late or not at all. They are chosen last.
+func (l *Ledger) DepositMarker(ctx context.Context, badLinks []string) (holder string, err error) {
 	useful := false
-	l.step(func(r *replica.Replica) { useful = r.ShutDown() })
+	l.step(func(r *replica.Replica) { useful = r.ShutDown(badLinks...) })
 	if !useful {
 		return "", nil
 	}

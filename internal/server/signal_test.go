@@ -23,3 +23,15 @@ func TestAnAnnouncementThatIsOvertakenByTheStopStillCounts(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAStopThatTheAnnouncementHasCausedFindsItAnnounced(t *testing.T) {
+	ctx, goingDown, stop := WatchMachine(t.Context())
+	defer stop()
+	if err := syscall.Kill(os.Getpid(), GoingDownSignal); err != nil {
+		t.Fatal(err)
+	}
+	<-ctx.Done()
+	if !goingDown() {
+		t.Error("the node stops, and does not know why")
+	}
+}

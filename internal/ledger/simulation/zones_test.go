@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -128,5 +129,39 @@ func TestTheHeirOfAZonesVoterIsSoundOnlyOnceItVotes(t *testing.T) {
 		}
 	}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The zone is lost at each change of the membership in turn. It only loses power: its disks are all still there.
+func TestTheOtherZonesGoOnIfAZoneIsLostWhileItsVoteMoves(t *testing.T) {
+	if knownbug.Expect(t, "KNOWN-A24", "stuck") {
+		return
+	}
+	for changes, done := uint64(1), false; !done; changes++ {
+		if err := newZonedWorld(*first, 6, 3, "").play(func(w *world) {
+			w.load(50)
+			w.settle(10 * time.Second)
+			asked, began := w.leader(), w.membership.Epoch
+			old := w.voters()[slices.IndexFunc(w.voters(), func(n *node) bool { return n != asked })]
+			p := asked.process
+			p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Remove, Node: old.Member}) })
+			w.runUntil(time.Minute, func() bool {
+				_, listed := w.membership.Named(old.Name)
+				done = !listed
+				return done || w.membership.Epoch >= began+changes
+			})
+			var rest []*node
+			for _, n := range w.nodes {
+				if n.Zone == old.Zone {
+					n.powerCut()
+				} else {
+					rest = append(rest, n)
+				}
+			}
+			w.run(10 * time.Second)
+			w.awaitAnswers(10*time.Second, rest...)
+		}); err != nil {
+			t.Errorf("after change %d: %v", changes, err)
+		}
 	}
 }
