@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -129,5 +131,57 @@ func TestAnOverrideIsRefusedWhileASnapshotArrives(t *testing.T) {
 	r.RestoreFailed()
 	if _, err := r.PlanOverride(); err != nil {
 		t.Errorf("once the snapshot has broken off: %v", err)
+	}
+}
+
+// startEmpty starts c with an empty disk, and tells it of a lineage.
+func startEmpty(m *roster.Membership) *Replica {
+	config := Config{Self: trio.Members[2].Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
+	r := New(config, Blank(), Origin(), fence.Lost)
+	r.Receive(trio.Members[0].Address(), Message{Lineage: m.Lineage, Report: &Report{Epoch: m.Epoch, Membership: m}})
+	return r
+}
+
+// The node has been readmitted after one override, and meets a rival one before it has any entry.
+func TestANodeWithoutALogTakesNothingFromOneOverrideIntoAnother(t *testing.T) {
+	first := trio.Override("a", roster.Remains{History: 1}, at(1, 2), 0)
+	rival := trio.Override("b", roster.Remains{History: 2}, at(1, 2), 0)
+	meetRival := func(r *Replica) {
+		r.Receive(trio.Members[1].Address(), Message{Lineage: rival.Lineage, Report: &Report{Epoch: rival.Epoch, Membership: rival}})
+	}
+	r := startEmpty(first)
+	r.Receive(trio.Members[0].Address(), Message{Lineage: first.Lineage, Claim: Claim{Index: 4, LogHash: 7}, Report: &Report{Epoch: first.Epoch}})
+	r.readmitted(3)
+	meetRival(r)
+	if claim := r.peer("a").compared.claim; claim != (Claim{}) || !r.fence.Silent() {
+		t.Errorf("it will compare the rival's log with the claim %+v, and is silent until readmitted there: %v", claim, r.fence.Silent())
+	}
+
+	// The rival's entries must not be applied to a snapshot of the first lineage.
+	r = startEmpty(first)
+	r.readmitted(3)
+	mark := markAfter(append(Genesis(trio, trio.Members[0].Replica, []byte("genesis")).Entries, founding(2, 3, first, []byte("genesis"))...)...)
+	if !r.WantsSnapshot(Offer{Address: trio.Members[0].Address(), From: first.Members[0].Replica, To: r.id, Term: 3, Lineage: first.Lineage}, mark) {
+		t.Fatal("the snapshot is not wanted")
+	}
+	meetRival(r)
+	if r.Known().Lineage == rival.Lineage {
+		t.Error("it follows the rival while a snapshot of the first lineage is replacing its machine")
+	}
+}
+
+// Node a has fetched the log of an override as far as an entry that only the override committed, and has restarted.
+func TestANodeThatIsRejoiningAfterAnOverrideIsNotTakenForAFork(t *testing.T) {
+	next := trio.Override("b", roster.Remains{}, at(2, 3), 0)
+	remembered := startEmpty(next).Output().Divergence
+	if remembered == nil {
+		t.Fatal("a node without a log does not remember the override")
+	}
+	rejoining := startWith("a", 3, *remembered, commandAt(2, 3, 7))
+	old := startWith("c", 3, Divergence{}, commandAt(2, 3, 8))
+	tell(rejoining, old)
+	tell(old, rejoining)
+	if rejoining.Mismatches()+old.Mismatches() > 0 || old.member() {
+		t.Errorf("they count %d and %d mismatches, and the old node takes part: %v", rejoining.Mismatches(), old.Mismatches(), old.member())
 	}
 }

@@ -22,6 +22,9 @@ type nemesis struct {
 
 func randomRun(w *world) {
 	w.keepBytes = pick(w, 1<<10, 4<<10, 1<<20)
+	if w.longSnapshots != nil {
+		w.keepBytes *= 8 // the log that is held for a peer must outlast a snapshot
+	}
 	w.delay, w.jitter = pick(w, ms/4, ms/4, 10*ms, 50*ms), pick(w, ms, 20*ms)
 	w.lossPercent = pick(w, 0, 0, 2, 10)
 	n := &nemesis{world: w, changes: w.chance(40) || w.membership.Zoned()}

@@ -22,7 +22,7 @@ func (p *process) judge(kept time.Duration) {
 			sample.Links = append(sample.Links, health.Link{Answers: true, Theirs: other.health.Averages()})
 		}
 	}
-	p.replica.SetSlow(p.health.Round(sample) != "")
+	p.replica.SetSlow(p.health.Round(sample) != "" || p.crowding > 0)
 }
 
 // The judge of health sees nothing here, so it is the lack of commits alone that must end the lead.

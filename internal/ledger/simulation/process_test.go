@@ -26,9 +26,15 @@ type process struct {
 	syncBegan       time.Duration
 	health          health.Judge
 	// mark is where the machine stands, in memory.
-	mark      replica.Mark
-	appliesAt time.Duration
-	offers    map[uint64]bool
+	mark        replica.Mark
+	appliesAt   time.Duration
+	machineJobs []func()
+	offers      map[uint64]bool
+	// resetting is set from the discarding of the log until the machine is new too.
+	resetting bool
+	// restoring is set while a long snapshot arrives, and crowding counts those that fill this process's link.
+	restoring bool
+	crowding  int
 	flushing  bool
 	wasReady  bool
 	// A process that is shuttingDown answers no client, and once it has surrendered its marker it acknowledges no write.
@@ -81,10 +87,18 @@ func (p *process) carryOut(out replica.Output) {
 		if len(e.Raft.GetEntries()) > 0 && e.Bulk() && w.way(p.node, w.at(e.To)).losesEntries {
 			continue
 		}
-		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) { to.replica.Receive(p.Address(), e.Message) })
+		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) {
+			w.lineages.noteMessage(to, e.Message)
+			to.replica.Receive(p.Address(), e.Message)
+		})
 	}
 	p.writes = append(p.writes, out.Writes...)
 	p.sync()
+	if out.ResetMachine {
+		p.resetting = true
+		lineage := p.replica.Known().Lineage
+		p.toMachine(func() { p.resetMachine(lineage) })
+	}
 	if len(out.Committed) > 0 {
 		w.checkCommitted(p, out.Committed)
 		p.handToMachine(out.Committed)
@@ -152,7 +166,19 @@ func (p *process) persist() {
 // toMachine runs jobs in order, a little late.
 func (p *process) toMachine(job func()) {
 	p.appliesAt = max(p.appliesAt, p.w.now+p.w.upTo(2*ms))
-	p.after(p.appliesAt-p.w.now, job)
+	p.after(p.appliesAt-p.w.now, func() {
+		p.machineJobs = append(p.machineJobs, job)
+		p.runMachineJobs()
+	})
+}
+
+// runMachineJobs stops at a long snapshot, which holds the machine up until all of it has arrived.
+func (p *process) runMachineJobs() {
+	for len(p.machineJobs) > 0 && !p.restoring {
+		job := p.machineJobs[0]
+		p.machineJobs = p.machineJobs[1:]
+		job()
+	}
 }
 
 // handToMachine has entries applied together or, if they are a backlog on a slow machine, one by one.
@@ -177,8 +203,10 @@ func (p *process) apply(entries []*pb.Entry) {
 		if e.GetIndex() != p.mark.At.Index+1 {
 			p.w.fail("gap", "%s was to apply entry %d after %d", p.Name, e.GetIndex(), p.mark.At.Index)
 		}
+		previousHash := p.mark.LogHash
 		p.mark.Advance(e)
 		p.check()
+		p.w.lineages.checkApplied(p, previousHash)
 		command, outcome := p.w.applyEntry(p.state, e, p.mark.Membership)
 		process, number, _ := replica.CommandOf(e)
 		if process != p.replica.Process() {
@@ -196,11 +224,28 @@ func (p *process) apply(entries []*pb.Entry) {
 	p.replica.Applied(p.mark.At.Index)
 }
 
+func (p *process) resetMachine(lineage uint64) {
+	if l := p.w.lineages; l != nil {
+		l.discards = append(l.discards, discard{p.Name, p.mark, lineage})
+	}
+	p.resetting = false
+	p.mark = replica.Origin()
+	p.disk.machine = p.mark
+	p.loadState()
+	p.check()
+	p.replica.Applied(0)
+	p.replica.MachineReset()
+}
+
 func (p *process) sendSnapshot(offer replica.Offer) {
 	if p.offers[offer.To] {
 		return
 	}
 	p.offers[offer.To] = true
+	if p.w.longSnapshots != nil {
+		p.sendLongSnapshot(offer)
+		return
+	}
 	w, mark, taken, received := p.w, p.mark, false, offer
 	received.Address = p.Address()
 	w.send(p.node, w.at(offer.Address), false, func(to *process) {
@@ -209,14 +254,8 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 				return
 			}
 			to.after(w.upTo(200*ms), func() {
-				if mark.At.Index > to.mark.At.Index {
-					to.mark = mark
-					to.loadState()
-				}
-				to.disk.machine, taken = to.mark, true
-				to.check()
-				to.replica.Applied(to.mark.At.Index)
-				to.replica.Restored(received, mark)
+				taken = true
+				to.restore(received, mark)
 			})
 		})
 	})
@@ -226,11 +265,26 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 	})
 }
 
+func (p *process) restore(offer replica.Offer, mark replica.Mark) {
+	if mark.At.Index > p.mark.At.Index {
+		p.mark = mark
+		p.loadState()
+	}
+	p.disk.machine = p.mark
+	p.check()
+	p.replica.Applied(p.mark.At.Index)
+	p.replica.Restored(offer, mark)
+}
+
 // read must see all that was committed when it began.
 type read struct{ round, floor uint64 }
 
 func (p *process) read() {
-	p.reads = append(p.reads, read{p.replica.Read(), uint64(len(p.w.history))})
+	floor := uint64(len(p.w.history))
+	if l := p.w.lineages; l != nil {
+		floor = l.applied[p.replica.Known().Lineage]
+	}
+	p.reads = append(p.reads, read{p.replica.Read(), floor})
 }
 
 func (p *process) confirm(confirmed replica.ReadIndex) {
@@ -238,7 +292,7 @@ func (p *process) confirm(confirmed replica.ReadIndex) {
 		if r.round > confirmed.Round {
 			return false
 		}
-		if confirmed.Index < r.floor && !p.w.divergent {
+		if confirmed.Index < r.floor && (!p.w.divergent || p.w.lineages != nil) {
 			p.w.fail("stale read", "%s read at entry %d, though %d was committed", p.Name, confirmed.Index, r.floor)
 		}
 		p.answers++

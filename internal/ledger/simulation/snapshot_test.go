@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
 // A follower that catches up by a snapshot never sees the entries that it stands for, though its own proposals may be among them.
@@ -47,4 +49,52 @@ func TestAProposalThatASnapshotCoversIsAnsweredAtOnce(t *testing.T) {
 	if longest := slices.Max(waits); longest > 400*ms {
 		t.Errorf("in %d runs, the answer came up to %v after the snapshot", len(waits), longest)
 	}
+}
+
+// snapshotStream is the stream of a seed's random numbers from which the lengths of its snapshots are drawn.
+const snapshotStream = 1
+
+// sendLongSnapshot takes up to some seconds, in which the sender may count as slow, and the lead may move.
+// The snapshot breaks off if either process has ended by then, or the way between them is cut.
+func (p *process) sendLongSnapshot(offer replica.Offer) {
+	w, mark, received := p.w, p.mark, offer
+	received.Address = p.Address()
+	takes := time.Duration(w.longSnapshots.Int64N(int64(4 * time.Second)))
+	w.logf("%s offers %s a snapshot of entry %d, which takes %v", p.Name, offer.Address.Name, mark.At.Index, takes)
+	crowding := w.longSnapshots.IntN(2)
+	var receiver *process
+	var over, taken bool
+	w.send(p.node, w.at(offer.Address), false, func(to *process) {
+		receiver = to
+		to.toMachine(func() {
+			if !to.replica.WantsSnapshot(received, mark) {
+				over = true
+				return
+			}
+			to.restoring = true
+			p.crowding += crowding
+			w.after(takes, func() { p.crowding -= crowding })
+			to.after(takes, func() {
+				over = true
+				taken = p.process == p && w.way(p.node, to.node).cuts == 0
+				if taken {
+					to.restore(received, mark)
+				} else {
+					to.replica.RestoreFailed()
+				}
+				to.restoring = false
+				to.runMachineJobs()
+			})
+		})
+	})
+	var poll func()
+	poll = func() {
+		if receiver != nil && receiver.process == receiver && !over {
+			p.after(100*ms, poll)
+			return
+		}
+		delete(p.offers, offer.To)
+		p.replica.SnapshotSent(offer, taken)
+	}
+	p.after(2*w.delay+300*ms, poll)
 }

@@ -1,0 +1,350 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// This file has the random runs in which an operator overrides, rightly or not, and often more than once. Each override
+// begins a lineage with a log of its own, so these runs have their own oracle. Their commands stand for no payloads.
+
+// overrideStream is the stream of a seed's random numbers from which such a run is drawn.
+const overrideStream = 2
+
+// lineages is the oracle of a run with overrides. Its methods do nothing if it is nil.
+type lineages struct {
+	// logHashes has the log hash at each entry that any machine has applied, and applied the last such index of each lineage.
+	logHashes map[place]uint64
+	applied   map[uint64]uint64
+	// leaders has the process that led each term of each lineage.
+	leaders map[place]uint64
+	// previous has, for the log hash at each of those entries, the one at the entry before.
+	previous map[uint64]uint64
+	// began has the time of each lineage's override.
+	began map[uint64]time.Duration
+	// fork has the index of each lineage's override.
+	fork map[uint64]uint64
+	// discards are the ledgers that nodes have given up in order to rejoin.
+	discards []discard
+	// heard has the latest lineage that each disk's node has been told of.
+	heard map[*node]uint64
+}
+
+// place is an index, or a term, in a lineage.
+type place struct{ lineage, number uint64 }
+
+type discard struct {
+	name string
+	mark replica.Mark
+	// lineage is the one that the node was to follow.
+	lineage uint64
+}
+
+func (l *lineages) noteMessage(to *process, m replica.Message) {
+	if l != nil && m.Report != nil && m.Report.Membership != nil && len(to.disk.log.Entries) > 0 && to.replica.Condition() == replica.Ready {
+		l.heard[to.node] = max(l.heard[to.node], m.Lineage)
+	}
+}
+
+// checkApplied takes an entry just after the machine has. An override commits the whole log of its node, so an entry
+// counts for the lineage that the node follows, whichever membership is in force at it.
+func (l *lineages) checkApplied(p *process, previousHash uint64) {
+	if l == nil {
+		return
+	}
+	l.previous[p.mark.LogHash] = previousHash
+	at := place{p.replica.Known().Lineage, p.mark.At.Index}
+	if p.disk.divergence.OverriddenBy > at.lineage || p.resetting {
+		return
+	}
+	if logHash, ok := l.logHashes[at]; ok && logHash != p.mark.LogHash {
+		p.w.fail("lost entry", "%s has applied another entry %d than others of lineage %x", p.Name, at.number, at.lineage)
+	}
+	l.logHashes[at] = p.mark.LogHash
+	l.applied[at.lineage] = max(l.applied[at.lineage], at.number)
+}
+
+// checkDiscards demands that no node has given up an applied entry which the lineage that it followed lacks.
+func (l *lineages) checkDiscards(w *world) {
+	for _, d := range l.discards {
+		index := l.applied[d.lineage]
+		if index < l.fork[d.lineage] {
+			continue // no machine has come as far as the override
+		}
+		logHash := l.logHashes[place{d.lineage, index}]
+		for ; index > d.mark.At.Index; index-- {
+			logHash = l.previous[logHash]
+		}
+		if logHash != d.mark.LogHash {
+			w.fail("lost entry", "%s discarded entry %d for lineage %x, which lacks it", d.name, d.mark.At.Index, d.lineage)
+		}
+	}
+}
+
+func (l *lineages) checkProcess(p *process) {
+	if l == nil {
+		return
+	}
+	w, lineage := p.w, p.replica.Known().Lineage
+	if p.replica.Mismatches() > 0 || p.outvoted() {
+		w.fail("false alarm", "%s takes a peer's log or state to differ from its own", p.Name)
+	}
+	if p.ready() {
+		if lineage < l.heard[p.node] {
+			w.fail("old history", "%s answers in lineage %x, and has been told of %x", p.Name, lineage, l.heard[p.node])
+		}
+		if applied := p.mark.Membership.Lineage; applied != lineage {
+			w.fail("old history", "%s answers in lineage %x from a machine of lineage %x", p.Name, lineage, applied)
+		}
+		l.heard[p.node] = lineage
+	}
+	if by := p.disk.divergence.OverriddenBy; by > lineage {
+		l.heard[p.node] = max(l.heard[p.node], by)
+		if l.began[by]+historyUnit < l.began[lineage] {
+			w.fail("old history", "%s gives up lineage %x for the earlier %x", p.Name, lineage, by)
+		}
+	}
+	if p.replica.Leads() {
+		term := place{lineage, p.replica.Status().Term}
+		if other, ok := l.leaders[term]; ok && other != p.replica.Process() {
+			w.fail("two leaders", "%s leads term %d of lineage %x, as another process has", p.Name, term.number, lineage)
+		}
+		l.leaders[term] = p.replica.Process()
+	}
+}
+
+// historyUnit stands for the second by which histories are numbered.
+const historyUnit = 10 * ms
+
+// override says whether the node has accepted one.
+func (n *node) override() (accepted bool) {
+	p, w := n.process, n.w
+	if p == nil || p.paused {
+		return false
+	}
+	p.do(func() {
+		accepted = p.replica.Override([]byte("a new history"), roster.Remains{History: uint32(w.now / historyUnit)}) == nil
+	})
+	if !accepted {
+		return false
+	}
+	writes := slices.Concat(p.syncing, p.writes)
+	m := replica.MembershipOf(writes[len(writes)-1].Entries[0])
+	w.lineages.began[m.Lineage] = w.now
+	w.lineages.fork[m.Lineage] = m.At.Index
+	w.logf("override at %s: lineage %x begins at entry %d", n.Name, m.Lineage, m.At.Index)
+	return true
+}
+
+func playOverrides(seed uint64, s sabotage) (*world, error) {
+	w := newZonedWorld(seed, []int{3, 5, 3, 6}[seed%4], []int{0, 0, 0, 3}[seed%4], s)
+	w.rand = rand.New(rand.NewPCG(seed, overrideStream))
+	w.longSnapshots = rand.New(rand.NewPCG(seed, snapshotStream))
+	w.divergent = true
+	w.lineages = &lineages{
+		logHashes: map[place]uint64{}, applied: map[uint64]uint64{}, leaders: map[place]uint64{},
+		previous: map[uint64]uint64{}, began: map[uint64]time.Duration{}, fork: map[uint64]uint64{}, heard: map[*node]uint64{},
+	}
+	if *narrate {
+		w.trace = os.Stdout
+	}
+	return w, w.play(overridingRun)
+}
+
+// overrider draws the faults of a run with overrides.
+type overrider struct {
+	nemesis
+	// wipes says whether disks may be lost for good. Without that, no run may need a last override to recover.
+	wipes bool
+	// rolledBack is the node that was last given an old disk. No other disk is lost until it has recovered.
+	rolledBack *node
+}
+
+func overridingRun(w *world) {
+	w.keepBytes = pick(w, 16<<10, 16<<10, 1<<20) // the log that is held for a peer must outlast a snapshot
+	w.delay, w.jitter = pick(w, ms/4, 10*ms, 50*ms), pick(w, ms, 20*ms)
+	w.lossPercent = pick(w, 0, 0, 2)
+	o := &overrider{nemesis: nemesis{world: w}, wipes: w.chance(50)}
+	w.loadWithoutPayloads()
+	w.run(2 * time.Second)
+	for range 15 {
+		o.strike()
+		w.run(w.upTo(pick(w, 300*ms, 2*time.Second, 6*time.Second)))
+		if backed := pick(w, w.nodes...); w.chance(60) {
+			backed.backUp()
+		}
+	}
+	w.logf("healing")
+	for _, undo := range o.undo {
+		undo()
+	}
+	w.lossPercent = 0
+	o.recover()
+	w.lineages.checkDiscards(w)
+}
+
+func (w *world) loadWithoutPayloads() {
+	for _, n := range w.nodes {
+		if p := n.process; n.ready() && w.chance(20) {
+			p.do(func() { p.replica.Propose([]byte("filler")) })
+			p.do(p.read)
+		}
+	}
+	w.after(20*ms, w.loadWithoutPayloads)
+}
+
+func (o *overrider) strike() {
+	w := o.world
+	target := pick(w, w.nodes...)
+	mayLoseDisk := o.rolledBack == nil || !o.rolledBack.unrecovered
+	switch w.rand.IntN(10) {
+	case 0, 1, 2:
+		o.overrideApart(target)
+	case 3:
+		target.override()
+	case 4:
+		target.kill()
+		target.hangUp()
+		o.lasting("kill "+target.Name, target.start)
+	case 5:
+		stop := pick(w, (*node).kill, (*node).powerCut)
+		for _, victim := range w.nodes {
+			if w.chance(70) {
+				stop(victim)
+				o.lasting("stop "+victim.Name, victim.start)
+			}
+		}
+	case 6:
+		other := pick(w, w.nodes...)
+		o.lasting(fmt.Sprintf("cut %s to %s", other.Name, target.Name), w.cut([]*node{other}, []*node{target}))
+	case 7:
+		if o.wipes && mayLoseDisk {
+			o.putDisk(target, blankDisk())
+			o.lasting("wipe "+target.Name, target.start)
+		} else {
+			target.syncTime = pick(w, 50*ms, 500*ms)
+			o.lasting("slow "+target.Name, func() { target.syncTime = 0 })
+		}
+	case 8:
+		if mayLoseDisk {
+			o.setStrandedAside()
+		}
+	case 9:
+		if w.runUntil(5*time.Second, o.recovered) {
+			o.rollBack(target)
+		}
+	}
+}
+
+// overrideApart takes a majority away from a node, and has the operator override there while that lasts.
+func (o *overrider) overrideApart(target *node) {
+	w := o.world
+	away := without(w.nodes, target)
+	if len(away) > 2 && w.chance(50) {
+		away = without(away, pick(w, away...))
+	}
+	end := func() {
+		for _, n := range away {
+			n.start()
+		}
+	}
+	if w.chance(50) {
+		rest := without(w.nodes, away...)
+		in, out := w.cut(away, rest), w.cut(rest, away)
+		end = func() { in(); out() }
+	} else {
+		for _, n := range away {
+			pick(w, n.kill, n.kill, n.powerCut)()
+		}
+	}
+	target.start()
+	w.logf("take %d nodes away from %s", len(away), target.Name)
+	w.runUntil(4*time.Second, target.override)
+	w.run(w.upTo(time.Second))
+	if w.chance(40) {
+		pick(w, target.kill, target.powerCut)()
+		o.lasting("stop "+target.Name, target.start)
+	}
+	o.lasting("keep them away", end)
+}
+
+// rollBack starts a node from an old disk before the others, which have kept theirs.
+func (o *overrider) rollBack(target *node) {
+	o.rolledBack = target
+	o.putDisk(target, pick(o.world, target.backups...))
+	for _, n := range o.nodes {
+		if n == target || o.chance(70) {
+			n.powerCut()
+			o.lasting("cut the power of "+n.Name, n.start)
+		}
+	}
+	o.logf("roll back %s", target.Name)
+	target.start()
+}
+
+func (o *overrider) putDisk(n *node, d disk) {
+	n.replaceDisk(d)
+	delete(o.lineages.heard, n)
+}
+
+// setStrandedAside does what status tells the operator to do, once there is a cluster that answers.
+func (o *overrider) setStrandedAside() {
+	for _, n := range o.nodes {
+		p := n.process
+		if p != nil && n.disk.divergence.Stranded && p.replica.Status().NeedsOperator && slices.ContainsFunc(o.nodes, (*node).ready) {
+			o.logf("set the ledger of %s aside", n.Name)
+			o.putDisk(n, blankDisk())
+			n.start()
+		}
+	}
+}
+
+// recovered says whether all nodes answer in one lineage, and have the votes that they are due.
+func (o *overrider) recovered() bool {
+	if slices.ContainsFunc(o.nodes, func(n *node) bool { return !n.ready() }) {
+		return false
+	}
+	m := o.nodes[0].process.mark.Membership
+	voters := len(m.Members)
+	if m.Zoned() {
+		voters = len(m.Zones())
+	}
+	elsewhere := func(n *node) bool { return n.process.mark.Membership.Lineage != m.Lineage }
+	return len(m.Voters()) == voters && !slices.ContainsFunc(o.nodes, elsewhere)
+}
+
+// recover demands that the steps of the guide bring every node back.
+func (o *overrider) recover() {
+	w := o.world
+	for range 4 {
+		if w.runUntil(20*time.Second, o.recovered) {
+			before := o.lineages.applied[o.nodes[0].process.mark.Membership.Lineage]
+			if w.runUntil(10*time.Second, func() bool { return o.recovered() && o.nodes[0].process.mark.At.Index > before }) {
+				return
+			}
+		}
+		if slices.ContainsFunc(w.nodes, (*node).ready) {
+			o.setStrandedAside()
+			continue
+		}
+		hasData := func(n *node) bool { return n.disk.log.Base.Index > 0 || len(n.disk.log.Entries) > 0 }
+		if o.wipes && !slices.ContainsFunc(w.nodes, hasData) {
+			return // only a backup can help
+		}
+		if o.wipes && !slices.ContainsFunc(w.nodes, (*node).override) {
+			break
+		}
+	}
+	what := "the cluster has not recovered"
+	for _, n := range w.nodes {
+		s := n.process.replica.Status()
+		what += fmt.Sprintf("\n%s, lineage %x, term %d, leader %q, voter %v: %s", n.Name, n.process.replica.Known().Lineage, s.Term, s.Leader, s.Voter, s.Why)
+	}
+	w.fail("stuck", "%s", what)
+}
