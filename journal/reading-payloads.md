@@ -84,7 +84,7 @@ Test: `TestNothingAgesWhileSomethingElseFillsTheDisks` in `internal/copies`.
 A payload that is unreadable on one node and absent from all the others does keep them out, and we left that so, since the copy may yet be read.
 `status` now names the node, the file and the way out, and no longer promises that the cluster resumes by itself.
 
-Test: `TestStatusNamesTheUnreadableFileThatKeepsRebootedNodesOutOfSync` in `internal/copies`, which also takes that way out.
+Test: `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload` in `internal/copies`, which also takes that way out.
 
 ### A backup whose pins came after a withdrawal ended well without the uploads
 

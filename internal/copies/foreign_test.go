@@ -52,7 +52,7 @@ func TestNothingAgesWhileSomethingElseFillsTheDisks(t *testing.T) {
 	l.awaitWords("Waiting will not help")
 }
 
-func TestStatusNamesTheUnreadableFileThatKeepsRebootedNodesOutOfSync(t *testing.T) {
+func TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload(t *testing.T) {
 	l := startLabWith(t, cluster.Options{Nodes: 3, AllFaults: true, ScrubEvery: quickScrub, SegmentBytes: 1})
 	frame := l.newFrame()
 	id := l.receiptOf(1, frame)
@@ -73,7 +73,7 @@ func TestStatusNamesTheUnreadableFileThatKeepsRebootedNodesOutOfSync(t *testing.
 	l.must(err)
 	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool { return n.UnreadablePayloads > 0 }))
 	l.must(stopped.End())
-	t.Log(l.awaitWords("node2 is catching up", "node3 is catching up", "node1 cannot read", filepath.Base(file), "ddrescue"))
+	t.Log(l.awaitWords("node2 lacks them", "node3 lacks them", "node1 cannot read", filepath.Base(file), "ddrescue"))
 
 	// That tool leaves a file that can be read, and has other bytes where the bad sector was.
 	rescue := l.begin(cluster.Kill, 1)

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -37,15 +38,19 @@ const (
 type Watcher struct {
 	vfs.FS
 	dataDir string
-	timer   timer
-	files   files
+	// stores are the directories below dataDir in which the node must be able to create files.
+	stores []string
+	timer  timer
+	files  files
 	// probeFailure is nil if the last probe succeeded.
 	probeFailure atomic.Pointer[error]
+	// forbidden is nil unless the last probe was not allowed to create a file in one of stores.
+	forbidden atomic.Pointer[error]
 }
 
-// New watches all that is written through it to fs, and the files below dataDir.
-func New(fs vfs.FS, dataDir string) *Watcher {
-	w := &Watcher{FS: fs, dataDir: dataDir}
+// New watches all that is written through it to fs, and the files below dataDir. stores names some directories in dataDir.
+func New(fs vfs.FS, dataDir string, stores ...string) *Watcher {
+	w := &Watcher{FS: fs, dataDir: dataDir, stores: stores}
 	w.timer.init(time.Now)
 	w.files.init(fs, dataDir)
 	return w
@@ -59,6 +64,7 @@ func (w *Watcher) Run(ctx context.Context) error {
 			return err
 		}
 		w.probe()
+		w.probeStores()
 		if !pace.Sleep(ctx, probeEvery) {
 			return nil
 		}
@@ -69,7 +75,7 @@ func (w *Watcher) probe() {
 	err := w.writeProbe()
 	// A full disk is working, and the node reports its lack of room separately.
 	if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		err = w.createProbe()
+		err = w.createProbe(w.dataDir)
 	}
 	if err == nil {
 		w.probeFailure.Store(nil)
@@ -78,9 +84,21 @@ func (w *Watcher) probe() {
 	}
 }
 
+// probeStores finds a directory that has the wrong owner or mode, as after it was put back by hand. A node starts on such a
+// directory, and works until it needs a new file. Other errors are left to probe, since they concern the whole disk.
+func (w *Watcher) probeStores() {
+	for _, store := range w.stores {
+		if err := w.createProbe(w.PathJoin(w.dataDir, store)); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+			w.forbidden.Store(&err)
+			return
+		}
+	}
+	w.forbidden.Store(nil)
+}
+
 // createProbe finds a disk that has run out of inodes. It shows free space and takes writes, until the store needs its next file.
-func (w *Watcher) createProbe() error {
-	path := w.PathJoin(w.dataDir, ProbeFile+".new")
+func (w *Watcher) createProbe(dir string) error {
+	path := w.PathJoin(dir, ProbeFile+".new")
 	defer w.timer.begin("test write", path)()
 	f, err := w.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 type Health struct {
 	// Waiting is for how long the oldest unfinished write or sync has been outstanding.
 	Waiting time.Duration
-	// Hung is true if that is HungAfter or more.
+	// Hung is true if that is HungAfter or more, or if the node may not create the files that it needs.
 	Hung bool
 	// Trouble is empty if the disks can be relied on. Otherwise it names the disk, by a path on it, and says what is wrong.
 	Trouble string
@@ -20,6 +20,11 @@ type Health struct {
 func (w *Watcher) Health() Health {
 	oldest, slow := w.timer.worst()
 	health := Health{Waiting: oldest.took, Hung: oldest.took >= HungAfter}
+	if forbidden := w.forbidden.Load(); forbidden != nil {
+		health.Hung = true
+		health.Trouble = fmt.Sprintf("%v; check the owner and the mode of that directory", *forbidden)
+		return health
+	}
 	switch failure := w.probeFailure.Load(); {
 	case oldest.took >= SlowAfter:
 		health.Trouble = fmt.Sprintf("the disk of %s has not finished a %s of %s after %.0f s",

@@ -132,18 +132,30 @@ func (r *Round) Unreadable() []wire.Digest {
 	return unreadable
 }
 
-// Suspects lists the payloads to open an inquiry about. It is empty unless every member has answered the
-// first question, except those whose disks an override has written off.
-func (r *Round) Suspects() []wire.Digest {
-	if len(r.first) == 0 {
+// OutOfReach is Unreadable, once the first question has all its answers. No member can give these payloads just now.
+func (r *Round) OutOfReach() []wire.Digest {
+	if !r.allHaveAnswered() {
 		return nil
 	}
-	for _, member := range r.members.Members {
-		if !member.WrittenOff && !slices.Contains(r.first, member.Name) {
-			return nil
-		}
+	return r.Unreadable()
+}
+
+// Suspects lists the payloads to open an inquiry about. It is empty until the first question has all its answers.
+func (r *Round) Suspects() []wire.Digest {
+	if !r.allHaveAnswered() {
+		return nil
 	}
 	return r.Unclaimed()
+}
+
+// allHaveAnswered says whether every member has answered the first question, except those whose disks an override has written off.
+func (r *Round) allHaveAnswered() bool {
+	for _, member := range r.members.Members {
+		if !member.WrittenOff && !slices.Contains(r.first, member.Name) {
+			return false
+		}
+	}
+	return len(r.first) > 0
 }
 
 // Lost lists the payloads to declare lost. It is empty unless all who answered the first question have also

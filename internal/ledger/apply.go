@@ -100,8 +100,12 @@ func (a *applier) announce(also func(*replica.Replica)) {
 func (a *applier) checkWhole() {
 	var index uint64
 	a.l.step(func(r *replica.Replica) { index = r.WholeWanted() })
-	if index != 0 && a.l.cfg.Machine.Whole(index) {
+	switch {
+	case index == 0:
+	case a.l.cfg.Machine.Whole(index):
 		a.l.step(func(r *replica.Replica) { r.Whole(index) })
+	case a.l.cfg.Machine.HasAllWithinReach(index):
+		a.l.step(func(r *replica.Replica) { r.HasAllWithinReach(index) })
 	}
 }
 

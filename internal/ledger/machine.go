@@ -70,4 +70,6 @@ type Machine interface {
 	// Whole says whether this node holds every payload that entries up to index still
 	// need. It is asked only once index is applied, and is not concurrent with Apply.
 	Whole(index uint64) bool
+	// HasAllWithinReach is Whole, but does without the payloads that every member lacks or cannot read.
+	HasAllWithinReach(index uint64) bool
 }

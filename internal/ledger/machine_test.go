@@ -145,4 +145,6 @@ func (m *machine) Reset() error {
 
 func (m *machine) Whole(uint64) bool { return !m.lacking.Load() }
 
+func (m *machine) HasAllWithinReach(index uint64) bool { return m.Whole(index) }
+
 func (m *machine) TakeChecks() []ledger.Check { return nil }

@@ -1,8 +1,10 @@
 package machine
 
 import (
+	"io"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -101,5 +103,36 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	}
 	if err := payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0); err != nil || !wiped.Whole(readmitted) {
 		t.Errorf("the node is not whole with the payload: %v", err)
+	}
+}
+
+func TestNobodyWaitsForTheStoreWhileASnapshotArrives(t *testing.T) {
+	leader, behind := newRig(t, alone(), wire.Settings{Shards: 1}), newRig(t, alone(), wire.Settings{Shards: 1})
+	leader.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+	_, rows, err := leader.Snapshot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rows.Close()
+	stream, sender := io.Pipe()
+	defer sender.Close()
+	restored := make(chan ledger.Mark, 1)
+	go func() {
+		mark, _ := behind.Restore(stream) // the mark shows a failure
+		restored <- mark
+	}()
+	must(io.CopyN(sender, rows, 1))
+
+	saved := make(chan struct{})
+	go behind.Saved(func(*state.Store) { close(saved) })
+	select {
+	case <-saved:
+	case <-time.After(time.Minute):
+		t.Fatal("the store cannot be used until the snapshot has arrived")
+	}
+	must(io.Copy(sender, rows))
+	sender.Close()
+	if mark := <-restored; mark.Index != leader.index {
+		t.Errorf("a snapshot of entry %d has left the machine at %d", leader.index, mark.Index)
 	}
 }

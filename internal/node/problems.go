@@ -75,7 +75,7 @@ func problemsOf(n wire.NodeStatus) []problem {
 	}
 	if n.UnreadablePayloads > 0 {
 		add(gradeReliable, "%s cannot read %d uploads from its disk, in %s. It keeps trying, and fetches other copies. "+
-			"If this lasts, there may be none, and every node that reboots then stays out of sync. To end that, stop %[1]s, "+
+			"If this lasts, there may be none, and their shards have no labels. To end that, stop %[1]s, "+
 			"put in place of each such file a copy made with `ddrescue`, and start it: what is still bad is declared lost, and sites send it again.",
 			n.Name, n.UnreadablePayloads, strings.Join(n.UnreadableFiles, ", "))
 	}

@@ -15,7 +15,7 @@ import (
 // Closing the stores would write into a directory that is no longer theirs. The next start finds out what is left,
 // and fetches the rest from the other nodes.
 func watchDisks(ctx context.Context, cfg *config.Node, env Env) (disks *diskwatch.Watcher, stop func()) {
-	disks = diskwatch.New(env.FS, cfg.DataDir)
+	disks = diskwatch.New(env.FS, cfg.DataDir, PayloadDir, LedgerDir, StateDir)
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {

@@ -59,7 +59,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case report.Ticket != 0 && report.Ticket != member.Ticket:
 			tickets[member.Name] = report.Ticket
 		case next != nil:
-		case !member.Voter && m.MayVote(member) && (r.current(member) || r.mayInherit(member, report)):
+		case !member.Voter && m.MayVote(member) && (r.current(member) || r.hasAllWithinReach(report) || r.mayInherit(member, report)):
 			next = m.Promote(member.Name)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
@@ -101,6 +101,12 @@ func (r *Replica) current(member roster.Member) bool {
 func (r *Replica) holdsAllUpTo(member roster.Member, index uint64) bool {
 	report, ok := r.recent(member.Name)
 	return ok && report.Trust == fence.Sound && report.Whole >= index
+}
+
+// hasAllWithinReach is current, for a member that misses only what no member can give. That will do for a vote, which takes
+// no copy away. With zones it will not, since the zone's old voter could not then be dismissed, and the zone would have two votes.
+func (r *Replica) hasAllWithinReach(report Report) bool {
+	return !r.membership.Zoned() && report.Trust == fence.Sound && report.WithinReach >= r.membership.At.Index
 }
 
 // mayInherit says whether the heir of a zone's voter has the log. Its vote says nothing of payloads, so the

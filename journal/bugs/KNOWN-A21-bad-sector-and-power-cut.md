@@ -1,0 +1,18 @@
+# KNOWN-A21. One bad sector and a power cut stop a cluster with two good disks
+
+State: fixed.
+
+**How it showed.** A needed sector of one node's log was unreadable, and all nodes lost power. That node exited after 30 s, and the others waited for its answer to the roll call.
+Nothing but an operator ended the wait. A bad sector in its saved state, or in a file of payloads that was open, had the same effect.
+
+**Cause.** A node never takes an unreadable file for a damaged one, since the error may pass, and so it did not start.
+
+**Fix.** After those 30 s the node asks its peers whether a majority of the voters is running without it, on disks that are not known to be lost. If so, it opens its stores once more,
+and reads up to 16 bad sectors as zeros. That is what the guide had the operator do with `ddrescue`. The stores find damage, and the fence treats the disk like any that has forgotten something.
+The question keeps an error that strikes several nodes at once, and then passes, from costing a majority its logs. A sole voter has nobody to ask, and gives nothing up.
+A disk that fails as a whole still needs the operator, as a node that does not come back after a power cut does.
+
+**Cost.** The cluster still waits for 30 s. There is a new service between peers, `ledger/spare/1`.
+
+**Test.** `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesLog`, `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesOtherStores`,
+`TestANodeCanBeSparedOnlyWhileAMajorityOfTheOthersHasItsDisks` and `TestARescueReadsOnlyAFewBadSectorsAsZerosAndOnlyUntilItEnds`.
