@@ -1,5 +1,7 @@
 # Labels that outlast a restart
 
+**This has been removed,** because a file could be wrong when it was written, and was then served: see [KNOWN-C1](bugs/KNOWN-C1-kept-labels-change.md). The rest of this page describes it as it was.
+
 With its spare time, a node saves the labels and the sums of every shard that has 128 sites or more. After a restart it serves those labels if the shard's list is the same,
 and otherwise moves the sums by what has changed.
 

@@ -10,7 +10,6 @@ import (
 
 // The number of live hospitals wanders across the point at which they are grouped, clinics move between pools,
 // classes are split and joined again, the oldest generation rises and falls, and now and then the payload of an upload that has left is gone.
-// Every so often the sums are saved and loaded again.
 func TestRunningAgreesWithNaiveTwin(t *testing.T) {
 	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 2}, {0, 45, 16}, {22, 20, 1}, {60, 3, 1}, {2, 30, 4}} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
@@ -53,12 +52,6 @@ func TestRunningAgreesWithNaiveTwin(t *testing.T) {
 				if before[site].Version != u.Version {
 					u.Site = site
 					uploads = append(uploads, u)
-				}
-			}
-			if w.rand.IntN(10) == 0 {
-				var err error
-				if running, err = ParseRunning(w.shape, w.halfLife, running.Append(nil)); err != nil {
-					t.Fatal(err)
 				}
 			}
 			got, err := running.Advance(left, uploads, w.fetch)
@@ -193,23 +186,4 @@ func TestBecomingAListFetchesOnlyWhatChanged(t *testing.T) {
 	expect("most left", 2)
 	uploads = nil
 	expect("all left", 0)
-}
-
-func TestSavedSumsAreRefusedUnderOtherSettingsAndNeverPanic(t *testing.T) {
-	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	history := w.history(100, 2, 20, 1)
-	running := NewRunning(w.shape, w.halfLife)
-	if _, err := running.Become(history[len(history)-1], w.fetch); err != nil {
-		t.Fatal(err)
-	}
-	saved := running.Append(nil)
-	if _, err := ParseRunning(w.shape, w.halfLife+1, saved); err == nil {
-		t.Error("they were taken for another half-life")
-	}
-	if _, err := ParseRunning(wire.Shape{Classes: 5, Items: 2}, w.halfLife, saved); err == nil {
-		t.Error("they were taken for another shape")
-	}
-	for length := range saved {
-		_, _ = ParseRunning(w.shape, w.halfLife, saved[:length]) // a cut between two voices only leaves some to be fetched
-	}
 }

@@ -34,7 +34,7 @@ func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 			if !cmp.Equal(got, job) {
 				return nil, errors.New("another job")
 			}
-			return &blend.Labels{Present: []byte{1, 0}, Exact: []byte{1, 2, 3, 4}}, nil
+			return blend.NewLabels([]byte{1, 0}, []byte{1, 2, 3, 4}), nil
 		}), network.Addr()
 	}
 	asker, _ := start("asker")

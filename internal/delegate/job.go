@@ -19,7 +19,7 @@ import (
 // A job carries its calibrations whole, because the node that does it may not have applied their scores yet.
 // A model has at most one upload in a shard, so a job has no model's calibration twice.
 const (
-	service     = "labels/3"
+	service     = "labels/4"
 	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
 )

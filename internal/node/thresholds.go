@@ -1,9 +1,6 @@
 package node
 
-import (
-	"cmp"
-	"time"
-)
+import "cmp"
 
 // ListThresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
 // meaning. The zero value has the defaults; the lab lowers them, so that a few dozen sites reach those paths.
@@ -14,8 +11,6 @@ type ListThresholds struct {
 	Followed int
 	// FollowedBytes is the memory that all the sums and lists that are kept may take together.
 	FollowedBytes int64
-	// SaveEvery is the pause between two passes that save the labels of long lists.
-	SaveEvery time.Duration
 }
 
 func (t ListThresholds) withDefaults() ListThresholds {
@@ -23,6 +18,5 @@ func (t ListThresholds) withDefaults() ListThresholds {
 		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:      cmp.Or(t.Followed, fewestFollowed),
 		FollowedBytes: cmp.Or(t.FollowedBytes, followedBytes),
-		SaveEvery:     cmp.Or(t.SaveEvery, saveEvery),
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
+	"github.com/lanternway/logitx/internal/seal"
 )
 
 // A Change sets or empties one place of a list. A site's place is its number in the order of enrolment, from 0.
@@ -113,6 +115,15 @@ func (l *SharedList) Blocks() []*ListBlock { return l.blocks }
 func (l *SharedList) Bytes() int {
 	const bytesPerBlock = 80 + 16*blockPlaces
 	return l.lineBytes + bytesPerBlock*len(l.blocks)
+}
+
+// Checksum covers all of the list's memory. It is for whoever keeps the list, to find out that a bit has flipped.
+func (l *SharedList) Checksum() seal.Sum {
+	s := seal.Of(0, l.digest[:]).With(l.number, uint64(l.receipts), uint64(l.lineBytes))
+	for _, b := range l.blocks {
+		s = seal.Of(seal.Of(s, b.entries), b.lines).With(uint64(b.index), b.changedIn)
+	}
+	return s
 }
 
 // Receipts yields the whole list in order.

@@ -1,9 +1,6 @@
 package torture
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "math/rand/v2"
 
 // listsStream is the stream of a seed's random numbers from which its thresholds for long lists are drawn.
 const listsStream = 21
@@ -16,6 +13,4 @@ func (s *Schedule) lowerListThresholds() {
 	s.Lists.Followed = oneOf(d, 0, 1, 4, 12)
 	// The smaller figure is room for a few shards, so that they are evicted while they are being read.
 	s.Lists.FollowedBytes = oneOf[int64](d, 0, 512<<10)
-	// Saved labels and sums then outlive the restarts, old disks, restores and overrides of a schedule.
-	s.Lists.SaveEvery = oneOf(d, 0, 200*time.Millisecond, time.Second)
 }

@@ -1,0 +1,82 @@
+// Package bitflip lets a test do to any value what bad memory does, without knowing how the value is laid out.
+package bitflip
+
+import (
+	"reflect"
+	"slices"
+)
+
+// A Place is one number or boolean in memory.
+type Place struct {
+	// Path leads to it, without indices or keys, as in ".pages.receipts.Version".
+	Path string
+	// Flip flips its lowest bit.
+	Flip func()
+}
+
+// Places lists all that can be reached from a pointer, exported or not, including the keys of maps.
+// It does not follow the struct fields that have one of the skipped names.
+func Places(root any, skipped ...string) []Place {
+	w := walker{skipped: skipped}
+	w.walk(reflect.ValueOf(root), "")
+	return w.places
+}
+
+// Paths lists the paths of some places, each once.
+func Paths(places []Place) (paths []string) {
+	for _, p := range places {
+		if !slices.Contains(paths, p.Path) {
+			paths = append(paths, p.Path)
+		}
+	}
+	return paths
+}
+
+type walker struct {
+	skipped []string
+	places  []Place
+}
+
+func (w *walker) walk(v reflect.Value, path string) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() {
+			w.walk(v.Elem(), path)
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if name, field := v.Type().Field(i).Name, v.Field(i); !slices.Contains(w.skipped, name) {
+				w.walk(reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem(), path+"."+name)
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		for i := range v.Len() {
+			w.walk(v.Index(i), path)
+		}
+	case reflect.Map:
+		for _, key := range v.MapKeys() {
+			value := v.MapIndex(key)
+			w.places = append(w.places, Place{path + ".value", func() { v.SetMapIndex(key, flipped(value)) }}, Place{path + ".key", func() {
+				v.SetMapIndex(key, reflect.Value{})
+				v.SetMapIndex(flipped(key), value)
+			}})
+		}
+	default:
+		if v.Kind() == reflect.Bool || v.CanInt() || v.CanUint() {
+			w.places = append(w.places, Place{path, func() { v.Set(flipped(v)) }})
+		}
+	}
+}
+
+func flipped(v reflect.Value) reflect.Value {
+	other := reflect.New(v.Type()).Elem()
+	switch {
+	case v.CanInt():
+		other.SetInt(v.Int() ^ 1)
+	case v.CanUint():
+		other.SetUint(v.Uint() ^ 1)
+	default:
+		other.SetBool(!v.Bool())
+	}
+	return other
+}

@@ -1,0 +1,81 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// twoViews is one crowd, whose shard is followed, as seen from two nodes of three.
+func twoViews(t *testing.T) (spoilt, sound *crowd) {
+	t.Parallel()
+	const sites = 160 // ten in each pool, so that every pool has sums
+	nodes := startNodes(t, 3, node.ListThresholds{SentAsChanges: sites, Followed: sites})
+	spoilt = newCrowd(nodes[0], sites, 1, wire.Shape{Classes: 2, Items: 3})
+	spoilt.upload(spoilt.sites, 1, 7)
+	other := *spoilt
+	other.testNode = nodes[1]
+	return spoilt, &other
+}
+
+// answers gives the node's answer to each kind of read that what it keeps can serve. It asks again if it is told to.
+func (c *crowd) answers() (all [][]byte) {
+	caller := node.Caller{Principal: c.sites[0], Of: crowdExchange}
+	var number uint64
+	read := func(q node.Query) {
+		waitUntil(c.t, "a read succeeds", func() bool {
+			barrier, err := c.Barrier()
+			return err == nil && c.Version(barrier, caller, q, func(v *wire.Version) {
+				number = v.Number
+				all = append(all, wire.AppendVersion(nil, v))
+			}) == nil
+		})
+	}
+	read(node.Query{Labels: wire.ExactLabels, List: true})
+	read(node.Query{Labels: wire.CompactLabels})
+	read(node.Query{Labels: wire.ExactLabels, List: true, AsChanges: true})
+	read(node.Query{Labels: wire.ExactLabels, Number: number})
+	return all
+}
+
+// exportHas says whether an export has a version, in its binary form.
+func (c *crowd) exportHas(version []byte) (has bool) {
+	waitUntil(c.t, "an export succeeds", func() bool {
+		var out bytes.Buffer
+		err := c.Export(node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, node.ExportQuery{}, &out)
+		has = bytes.Contains(out.Bytes(), version)
+		return err == nil
+	})
+	return has
+}
+
+func TestABitThatFlipsInCachedLabelsIsFound(t *testing.T) {
+	spoilt, sound := twoViews(t)
+	want := sound.answers()
+	spoilt.answers()
+	for _, path := range spoilt.FlipKept("") {
+		spoilt.FlipKept(path)
+		if !spoilt.exportHas(want[0]) {
+			t.Fatalf("after a flip in %s, the node exports another version than its peer serves", path)
+		}
+		if !slices.EqualFunc(spoilt.answers(), want, bytes.Equal) {
+			t.Fatalf("after a flip in %s, the node serves another version than its peer", path)
+		}
+	}
+}
+
+// What is saved from one version to the next is the sums and the list, from which the next are made.
+func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
+	spoilt, sound := twoViews(t)
+	spoilt.answers()
+	for i, path := range spoilt.FlipKept("") {
+		spoilt.FlipKept(path)
+		spoilt.upload(spoilt.sites[:2], uint64(2+i), byte(40+i))
+		if !slices.EqualFunc(spoilt.answers(), sound.answers(), bytes.Equal) {
+			t.Fatalf("after a flip in %s, the node serves another next version than its peer", path)
+		}
+	}
+}
