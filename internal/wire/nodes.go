@@ -2,6 +2,10 @@ package wire
 
 import "time"
 
+// RequestHeader has a random number, above 0, that an administrator sends with every copy of one request.
+// The cluster carries out only the first copy that reaches it, and gives the others the same answer.
+const RequestHeader = "Logitx-Request"
+
 // Placement says where a node is to be. Repeating the same request is harmless.
 type Placement struct {
 	// Peer is host:port, for other nodes, and Public is https://host:port.
