@@ -190,3 +190,39 @@ func (d desk) stores(dir, text string) (found bool) {
 	}
 	return found
 }
+
+// A site's kind and region can never be changed, so a command that asks for others must fail.
+func TestEnrollingASiteAgainAsSomethingElseDoesNotReportSuccess(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run(smallExchange)
+	d.write("sites.csv", "name,kind,region\nmercy,clinic,north\n")
+	d.run("site import sites.csv --exchange x --out-dir kits")
+	d.write("kind.csv", "name,kind,region\nmercy,hospital,north\n")
+	d.write("region.csv", "name,kind,region\nmercy,clinic,south\n")
+	for _, again := range []struct{ line, kind, region string }{
+		{"site import kind.csv --exchange x --out-dir kits", wire.Hospital, "north"},
+		{"site import region.csv --exchange x --out-dir kits", wire.Clinic, "south"},
+		{"site add mercy --kind hospital --region north --exchange x --out kits/mercy.json", wire.Hospital, "north"},
+	} {
+		stdout, _, err := d.try(again.line)
+		if site := listedSite(d, "mercy"); err == nil && (site.Kind != again.kind || site.Region != again.region) {
+			t.Errorf("logitx %s said %q, and mercy is a %s in %s", again.line, stdout, site.Kind, site.Region)
+		}
+	}
+	d.run("site import sites.csv --exchange x --out-dir kits")
+	d.run("site revoke mercy --exchange x")
+	d.fails("site import sites.csv --exchange x --out-dir kits", "revoked", "mercy")
+}
+
+// "The exit status is 0 on success and 1 otherwise."
+func TestAFlagBeforeASubcommandDoesNotTurnItIntoHelpThatSucceeds(t *testing.T) {
+	d := newDesk(t) // there is no cluster, so none of these can succeed
+	for _, line := range []string{"exchange --json list", "site --json list --exchange x", "node --json salvage", "node --json node", "--json status"} {
+		if stdout, _, err := d.try(line); err == nil {
+			t.Errorf("logitx %s did nothing, exited with 0, and printed %.40q", line, stdout)
+		}
+	}
+	d.run("node", "Available Commands")
+	d.run("node --help", "Available Commands")
+}

@@ -25,7 +25,8 @@ func siteImportCommand() *cobra.Command {
 		Long: `Enrol many sites, all or none, and write DIR/NAME.json for each.
 
 The first row names the columns: name, and optionally kind (clinic or hospital) and region. Other columns
-are ignored. It is safe to repeat with the same DIR, also after adding rows.`,
+are ignored. It is safe to repeat with the same DIR, also after adding rows. A site's kind and region cannot be
+changed, so a row that asks for others is refused. A site that has been revoked stays so, and the command then says that and fails.`,
 	}
 	exchange, dir := exchangeFlag(cmd), requiredFlag(cmd, "out-dir", "the `DIR` for the credentials files")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
@@ -40,6 +41,20 @@ are ignored. It is safe to repeat with the same DIR, also after adding rows.`,
 		path := func(name string) string { return filepath.Join(*dir, name+".json") }
 		if err := siteRole.add(ctx, c, *exchange, sites, path); err != nil {
 			return err
+		}
+		enrolled, err := c.Sites(ctx, *exchange)
+		if err != nil {
+			return err
+		}
+		var revoked []string
+		for _, site := range enrolled {
+			if site.Revoked && slices.ContainsFunc(sites, func(e wire.Enrolment) bool { return e.Name == site.Name }) {
+				revoked = append(revoked, site.Name)
+			}
+		}
+		if len(revoked) > 0 {
+			return fmt.Errorf("%d sites are enrolled, with their credentials in %s, but these were enrolled earlier and have been revoked: %s\n"+
+				"Next: take them out of the file, or give each a new token with \"logitx site rotate\"", len(sites)-len(revoked), *dir, strings.Join(revoked, ", "))
 		}
 		cmd.Printf("%d sites are enrolled in %s; their credentials are in %s\n", len(sites), *exchange, *dir)
 		return nil

@@ -1,0 +1,11 @@
+# RULE-12. A flag before a subcommand made the command print help and exit with 0
+
+State: fixed.
+
+**How it showed.** `logitx exchange --json list` did nothing, and succeeded.
+
+**Cause.** The parent command ignored unknown flags, and took the subcommand for the flag's value.
+
+**Fix.** A parent command parses no flags, and fails on anything but a request for help.
+
+**Test.** `TestAFlagBeforeASubcommandDoesNotTurnItIntoHelpThatSucceeds`.
