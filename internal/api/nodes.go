@@ -58,6 +58,6 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 			return refusal
 		}
 	}
-	plan, err := a.node.Override(o.Confirm)
+	plan, err := a.node.Override(r.Context(), o.Confirm)
 	return reply(w, plan, err)
 }

@@ -4,14 +4,18 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// discardsFor tells a node that b leads with the membership m, and says whether the node gives up its ledger.
+// discardsFor tells a node that b leads with the membership m, and has all that the node has committed.
+// It says whether the node gives up its ledger.
 func discardsFor(t *testing.T, r *Replica, m *roster.Membership) bool {
 	t.Helper()
 	r.Output()
-	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{Lineage: m.Lineage, Report: &Report{Leads: true, Membership: m}})
+	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{Lineage: m.Lineage, Report: &Report{Leads: true, Membership: m, Compared: new(r.claim())}})
 	discards := r.Output().ResetMachine
 	if why := r.Status().Why; !discards && (!r.Status().NeedsOperator || !strings.Contains(why, "logitx node salvage")) {
 		t.Errorf("the node keeps its ledger, but says only %q", why)
@@ -58,5 +62,72 @@ func TestANodeThatRestartsWhileItRejoinsAfterAnOverrideGoesOn(t *testing.T) {
 	fetched := founding(2, 3, next, []byte("genesis"))
 	if !discardsFor(t, startWith("a", 2, Divergence{}, fetched...), next) {
 		t.Error("the node takes the override's own entries for ones that were given up")
+	}
+}
+
+func waitOutTheStart(r *Replica) {
+	for range patienceTicks {
+		r.Tick()
+		r.Saved(len(r.Output().Writes))
+	}
+}
+
+// docs/fence.md: an override "refuses while it can see a serving majority, or a node with a newer log".
+func TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog(t *testing.T) {
+	r := startWith("c", 2, Divergence{})
+	waitOutTheStart(r)
+	// Node a leads and commits with b, which c does not hear.
+	newer := roster.Position{Term: 2, Index: 1000}
+	r.Receive(trio.Members[0].Address(), Message{Report: &Report{
+		Answer: fence.Answer{Term: 2, Last: newer, Commit: newer}, Trust: fence.Sound, Epoch: trio.Epoch, Ready: true, Leads: true, Serves: true,
+	}})
+	if plan, err := r.PlanOverride(); err == nil {
+		t.Errorf("a is serving with 1000 entries, and c would go on: %s", plan[:strings.Index(plan, "Receipts")])
+	}
+}
+
+// The machine has taken a snapshot whose sender lost the lead meanwhile. It skips every entry up to that snapshot's.
+func TestAnOverrideIsNotWrittenBehindTheMachine(t *testing.T) {
+	a, b, c := trio.Members[0], trio.Members[1], trio.Members[2]
+	r := startWith(c.Name, 2, Divergence{})
+	entries := Genesis(trio, a.Replica, []byte("genesis")).Entries
+	for index := uint64(3); index <= 100; index++ {
+		entries = append(entries, commandAt(2, index, 7))
+	}
+	mark, offer := markAfter(entries...), Offer{Address: a.Address(), From: a.Replica, To: c.Replica, Term: 2}
+	if !r.WantsSnapshot(offer, mark) {
+		t.Fatal("the snapshot is not wanted")
+	}
+	r.Receive(b.Address(), Message{Raft: &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(b.Replica), To: new(c.Replica), Term: new(uint64(3))}})
+	r.Applied(mark.At.Index)
+	r.Restored(offer, mark)
+
+	waitOutTheStart(r)
+	plan, _ := r.PlanOverride()
+	if r.Override([]byte("new history"), roster.Remains{}) != nil {
+		return // to refuse is safe too
+	}
+	for _, w := range r.Output().Writes {
+		if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= mark.At.Index {
+			t.Errorf("the machine is at entry %d, and the override is entry %d. The plan was: %.70s", mark.At.Index, w.Entries[0].GetIndex(), plan)
+		}
+	}
+}
+
+// The snapshot would take the machine past the override's entries, which it would then skip.
+func TestAnOverrideIsRefusedWhileASnapshotArrives(t *testing.T) {
+	a, c := trio.Members[0], trio.Members[2]
+	r := startWith(c.Name, 2, Divergence{})
+	mark := markAfter(append(Genesis(trio, a.Replica, []byte("genesis")).Entries, commandAt(2, 3, 7))...)
+	if !r.WantsSnapshot(Offer{Address: a.Address(), From: a.Replica, To: c.Replica, Term: 2}, mark) {
+		t.Fatal("the snapshot is not wanted")
+	}
+	waitOutTheStart(r)
+	if _, err := r.PlanOverride(); err == nil {
+		t.Error("the override is allowed")
+	}
+	r.RestoreFailed()
+	if _, err := r.PlanOverride(); err != nil {
+		t.Errorf("once the snapshot has broken off: %v", err)
 	}
 }

@@ -9,7 +9,7 @@ func (r *Replica) Correction(m Message) (Message, bool) {
 		return Message{}, false
 	}
 	queued := len(r.out.Messages)
-	r.correct(roster.Address{}, m.Lineage, m.Report)
+	r.correct(roster.Address{}, m)
 	if len(r.out.Messages) == queued {
 		return Message{}, false
 	}
