@@ -101,7 +101,10 @@ func TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason(t *testing.T) {
 	if unanswered.Load() > 0 {
 		t.Errorf("%d requests had no refusal", unanswered.Load())
 	}
-	if strings.Contains(rig.read("node1.log"), "public_connections") {
+	// The log has a limit's hits only after a while, and the metrics at once.
+	metrics := must(askNode1(t.Context(), rig.client("admin.json"), http.MethodGet, "/metrics", nil))
+	none := bytes.Contains(metrics, []byte(`logitx_limit_hits_total{limit="public_connections"} 0`+"\n"))
+	if !none || strings.Contains(rig.read("node1.log"), "public_connections") {
 		t.Error("the node closed connections to make room")
 	}
 }

@@ -3,12 +3,12 @@ package api
 import (
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/guard"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (
@@ -16,6 +16,9 @@ const (
 	smallBodyBytes = 64 << 10
 	// timeToHangUp is how long a refused sender has to read its refusal and go, before its body is read after all.
 	timeToHangUp = 250 * time.Millisecond
+	// drainPatience and maxDrainedBytes bound the reading of a body that will not be used.
+	drainPatience   = time.Second
+	maxDrainedBytes = 8 << 20
 )
 
 // patientBody reads a request's body. It gives up on a sender that is silent for longer than its patience,
@@ -89,10 +92,10 @@ func (b *patientBody) drain() {
 		_ = b.rc.SetReadDeadline(time.Now().Add(time.Second)) // net/http reads on, and no body may come
 		return
 	}
-	b.patience = time.Second
+	b.patience = drainPatience
 	b.renewed = time.Time{}
 	b.restart()
-	_, _ = io.CopyN(io.Discard, b, 8<<20)
+	_, _ = io.CopyN(io.Discard, b, maxDrainedBytes)
 }
 
 // dismiss follows the refusal of a whole request. It keeps the body off the link, where it would hold up other
@@ -103,11 +106,32 @@ func (b *patientBody) dismiss() {
 		return
 	}
 	_ = b.rc.Flush()
-	pace.Sleep(b.r.Context(), timeToHangUp)
+	// A site that is refused calls again at once. If its last connection kept the memory of a request
+	// meanwhile, the two together would be more than the port has for each site.
+	if socket, farewell := guard.TakeOver(b.w, b.r); socket != nil {
+		go seeOff(socket, farewell)
+	} else {
+		b.drain()
+	}
+}
+
+// seeOff gives a refused sender time to go, and otherwise discards its body as drain does.
+func seeOff(socket net.Conn, farewell []byte) {
+	defer socket.Close()
+	time.Sleep(timeToHangUp)
 	// A sender that has hung up answers our last word with a reset, and drops the rest.
 	// One that has not is still sending, and reads only afterwards.
-	guard.CloseWrite(b.r.Context())
-	b.drain()
+	began := time.Now()
+	_ = socket.SetWriteDeadline(began.Add(drainPatience))
+	_, err := socket.Write(farewell)
+	discarded := make([]byte, 4<<10)
+	for received := 0; err == nil && received < maxDrainedBytes; {
+		behind := max(time.Since(began)-timeFor(received), 0)
+		_ = socket.SetReadDeadline(time.Now().Add(drainPatience - behind))
+		var n int
+		n, err = socket.Read(discarded)
+		received += n
+	}
 }
 
 // abandon lets a response that has begun end at once, though more of the body may be on its way.

@@ -158,7 +158,11 @@ func TestNewcomersPauseUntilEvictedConnectionsHaveEnded(t *testing.T) {
 		const endsAfter = maxPause / 2
 		time.AfterFunc(endsAfter, func() { second.Close() })
 		began := time.Now()
-		r.connect(carrier, 0)
+		newcomer := r.connect(carrier, 0)
+		if paused := time.Since(began); paused != 0 {
+			t.Errorf("accepting paused for %v, which holds up every caller", paused)
+		}
+		_, _ = newcomer.Read(make([]byte, helloBytes))
 		if paused := time.Since(began); !evicted(second) || paused != endsAfter {
 			t.Errorf("the newcomer paused for %v; the second was evicted: %v", paused, evicted(second))
 		}

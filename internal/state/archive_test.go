@@ -123,3 +123,41 @@ func TestTheLatestRowOfASlotIsSaved(t *testing.T) {
 		t.Error(diff)
 	}
 }
+
+// A trail this long is searched by halves. Its neighbours in the keys must be found in the same pass.
+func TestSearchFindsEveryVersionOfALongTrail(t *testing.T) {
+	s, random := open(t, newFS()), rand.New(rand.NewPCG(2, 2))
+	const sites = 3
+	var all []exchange.Row
+	revision := uint64(1)
+	for range 3 {
+		var c exchange.Changes
+		for range 600 {
+			revision += 1 + random.Uint64N(1+revision/50)
+			r := row(0, 1, random.Uint32N(sites), revision)
+			r.Version, r.FirstVersion = uint64(len(all)+1), 1
+			all = append(all, r)
+			c.Archived.Add(exchange.Archived{Row: r})
+		}
+		s.db.archived += volumeRows
+		check(s.Save(&c, Position{}))
+	}
+	var latest [sites]uint64
+	for _, r := range all {
+		latest[r.Site] = r.Revision
+		var searches []exchange.Search
+		for site := range uint32(sites) {
+			searches = append(searches, exchange.Search{Site: site, MaxRevision: revision, MaxVersion: r.Version})
+		}
+		check(s.Search(0, 1, searches))
+		for site, search := range searches {
+			var found uint64
+			if search.Found != nil {
+				found = search.Found.Revision
+			}
+			if found != latest[site] {
+				t.Fatalf("in version %d, site %d had revision %d, and the search found %d", r.Version, site, latest[site], found)
+			}
+		}
+	}
+}

@@ -57,9 +57,18 @@ func appendPacked(dst, values []byte, classes, stride int) []byte {
 // Unpack fills values from their packed encoding. It never inflates more than one byte beyond them,
 // so a decompression bomb costs nothing.
 func Unpack(values, packed []byte, classes int) *Refusal {
+	return unpack(values, packed, classes, atOnce)
+}
+
+func atOnce(work func()) { work() }
+
+// unpack has the general decoder run by pace, since a stream of empty blocks costs it a hundred times as much as an ordinary one.
+func unpack(values, packed []byte, classes int, pace func(work func())) *Refusal {
 	centres := make([]byte, classes)
 	if !inflateLiterals(centres, values, packed) {
-		if refusal := inflateAnything(centres, values, packed); refusal != nil {
+		var refusal *Refusal
+		pace(func() { refusal = inflateAnything(centres, values, packed) })
+		if refusal != nil {
 			return refusal
 		}
 	}

@@ -31,7 +31,7 @@ func (w *Witness) RestoreIfMissing() (restored bool, err error) {
 	if err := w.checkStillOn(identify(held).device); err != nil {
 		return false, err
 	}
-	file, err := open(w.fs, w.dir, markerFile)
+	file, err := openMarker(w.fs, w.dir)
 	if err != nil {
 		return false, err
 	}

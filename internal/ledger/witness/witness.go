@@ -57,7 +57,7 @@ var ErrSurrendered = errors.New("the rollback marker has been left with another 
 func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
 	w := &Witness{fs: fs, dir: dir, cluster: cluster, found: log, trust: fence.Doubtful}
 	var err error
-	if w.file, err = open(fs, dir, markerFile); err != nil {
+	if w.file, err = openMarker(fs, dir); err != nil {
 		return nil, 0, fmt.Errorf("opening the witness: %w", err)
 	}
 	if w.tally, err = open(fs, diskDir, "tally"); err != nil {

@@ -1,0 +1,34 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
+)
+
+// /dev/shm is open to every user of the machine, and is empty after a reboot. The marker's place there is no secret:
+// it is made of the node's name and the cluster's, which is in the certificate that the node shows to anyone.
+func TestANodeDoesNotWriteItsMarkerThroughALinkThatSomebodyHasPlanted(t *testing.T) {
+	d := newDesk(t)
+	addresses := must(local.Addresses(1))
+	d.run("init --dir . --data-dir {name} " + addresses[0].Public + "," + addresses[0].Peer)
+	d.run("create --config node1.json")
+	before := d.read("node1.json")
+	markerDir := must(config.Load(d.file("node1.json"))).WitnessDir
+	defer os.RemoveAll(markerDir)
+	ensure(os.RemoveAll(markerDir))
+	ensure(os.Mkdir(markerDir, 0o777))
+	ensure(os.Chmod(markerDir, 0o777))
+	ensure(os.Symlink(d.file("node1.json"), filepath.Join(markerDir, "witness")))
+	node := d.serve(1)
+	await(t, "the node to refuse the directory", func() bool { return node.Ended() || d.read("node1.json") != before })
+	if d.read("node1.json") != before {
+		t.Fatalf("the node has written over its own file, which now begins %q", d.read("node1.json")[:40])
+	}
+	d.contains("the log", d.read("node1.log"), "can be written by others")
+}
