@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,8 +21,8 @@ def sync_names(path: Path) -> None:
             _sync(folder)
 
 
-def replace(path: Path, data: bytes) -> None:
-    """A crash leaves the old content or the new."""
+def replace(path: Path, data: bytes, check: Callable[[Path], None] = lambda _: None) -> None:
+    """A crash leaves the old content or the new. `check` is shown the new file, and raises to keep the old."""
     make_folder(path.parent)
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as file:
         try:
@@ -29,6 +30,7 @@ def replace(path: Path, data: bytes) -> None:
             file.flush()
             os.fsync(file.fileno())
             file.close()
+            check(Path(file.name))
             Path(file.name).replace(path)
         finally:
             Path(file.name).unlink(missing_ok=True)

@@ -4,6 +4,7 @@ The `agent` gives each exchange of the `settings` to a `member`, whose turn is: 
 from `archives`; `trainers` say which model is current and how old it is; `outputs` runs the `models` on what `items`
 reads; the spool takes the predictions. A model that is a Python `function` runs in a `worker` process.
 
-The built-in `learner` fits a `head` to the site's `cases` and the consensus, and `export` writes it out.
+The built-in `learner` fits a `head` to the site's `cases` and the consensus. If the `keeper` finds it no worse
+than the last, `export` tries it and writes it out.
 All that `status` tells is in the `record`.
 """

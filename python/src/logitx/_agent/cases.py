@@ -5,6 +5,7 @@ from __future__ import annotations
 import csv
 import hashlib
 import io
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,9 +48,11 @@ def read(file: Path, exchange: Exchange) -> list[Case]:
         )
     if names:
         _places(f"The first row of {file}", names, exchange)
+    table = {line: dict(zip(headings, [*cells, *[""] * len(headings)], strict=False)) for line, cells in rows}
+    paths = {line: Path(row[_FILE].replace("\\", "/")) for line, row in table.items()}
+    namesakes = Counter(path.name for path in set(paths.values()))
     cases = []
-    for line, cells in rows:
-        row = dict(zip(headings, [*cells, *[""] * len(headings)], strict=False))
+    for line, row in table.items():
         where = f"Row {line} of {file}"
         if not row[_FILE]:
             raise ProblemError(f"{where} names no file. Fill it in, or delete the row.")
@@ -58,8 +61,10 @@ def read(file: Path, exchange: Exchange) -> list[Case]:
             if np.nansum(labels) != 1:
                 raise ProblemError(f"{where} must have exactly one class, since each item of {exchange.name} has.")
             labels = np.nan_to_num(labels)
-        path = file.parent / row[_FILE].replace("\\", "/")
-        draw = hashlib.sha256((row.get(_PATIENT) or path.name).encode()).digest()[0] / 256
+        path = file.parent / paths[line]
+        # Files that are all called IM0001 must not all fall on one side.
+        name = path.name if namesakes[paths[line].name] == 1 else paths[line].as_posix()
+        draw = hashlib.sha256((row.get(_PATIENT) or name).encode()).digest()[0] / 256
         cases.append(Case(path, _stamp(path), tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
     return cases
 

@@ -39,6 +39,10 @@ class Lesson:
     """The best head without the consensus, for comparison with `shared`."""
     worth: float
     positives: Doubles
+    is_taught: NDArray[np.bool_]
+    """For each class, whether the site has a positive case or the consensus has labels."""
+    known: NDArray[np.bool_]
+    """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
 
 
 @dataclass(frozen=True)
@@ -80,7 +84,9 @@ def learn(
     best = min(recipes, key=lambda recipe: judge.loss(recipes[recipe]))
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
-    return Lesson(recipes[best], triage, alone[decay], best[1], positives), judge
+    has_cases = np.nansum(labels, axis=0) > 0
+    known = has_cases | (consensus.known & (worths(best[1]) > 0))
+    return Lesson(recipes[best], triage, alone[decay], best[1], positives, has_cases | consensus.known, known), judge
 
 
 def save_heads(file: Path, key: str, **heads: Head) -> None:

@@ -73,6 +73,10 @@ class Outputs:
             query = "SELECT 1 FROM outputs WHERE item = ?"
             return sum(db.execute(query, (_key(item),)).fetchone() is None for item in items)
 
+    def forget(self, items: Sequence[Item | Case]) -> None:
+        with self._database.write() as db:
+            db.executemany("DELETE FROM outputs WHERE item = ?", [(_key(item),) for item in items])
+
     def sample(self, items: Sequence[Item]) -> None:
         """Computes a few outputs, to learn `seconds_per_item`."""
         self.table(items[:_BATCH])

@@ -1,0 +1,110 @@
+"""Whether a round of learning replaces the exported triage model.
+
+The exported head, `triage`, was fitted to all the cases, so no case can test it fairly. It is judged by its twin,
+`kept`, which was fitted in the same way without the held-out cases. The twin speaks for the file only while the file
+gives what `triage` gives, and only if it never saw a case that is held out now.
+
+Otherwise the twin's last recorded loss stands, unless the file itself does worse than that on the held-out cases. The
+file may have seen those cases, but that can only flatter it.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from itertools import compress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .._values import Doubles
+from . import export
+from .cases import Case
+from .context import Context
+from .head import Head, mean_loss
+from .learner import HeldOut, Lesson
+from .models import Network, fingerprint
+from .problems import ProblemError
+from .settings import LearnerSettings
+
+_NAME_DIGITS = 12
+
+
+def choose(
+    context: Context,
+    settings: LearnerSettings,
+    backbone: Network,
+    cases: Sequence[Case],
+    lesson: Lesson,
+    judge: HeldOut,
+    heads: Mapping[str, Head],
+) -> tuple[dict[str, Head], dict[str, Any]]:
+    """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it."""
+    record, x, threads = context.record, context.exchange, context.top.threads
+    paths = [case.path for case in cases if case.held_out]
+    heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
+    old_logits: Doubles | None = None
+    is_retested = False
+    if old := export.present(settings.export, backbone, x, threads):
+        with suppress(ProblemError):  # it cannot be run on these cases, so there is nothing to keep
+            if heads and not old.gives(heads["triage"], paths, judge.features):
+                heads = {}
+            is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
+            old_logits = heads["triage"].logits(judge.features) if heads else old.logits(paths, context.on_progress)
+
+    new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
+    triage, known = lesson.triage, lesson.known
+    old_known: NDArray[np.bool_] = np.zeros(len(known), bool)
+    is_no_worse = True
+    if old_logits is not None:
+        # A softmax gives a number for every class, so only the record tells which ones such a model knows.
+        recorded = np.isin(x.classes, record.lesson.get("known_classes", []))
+        old_known = recorded & ~lesson.is_taught if x.single_label else np.isfinite(old_logits[0])
+        if is_retested:
+            marks = judge.marks(heads["kept"])
+            is_no_worse = new_loss <= marks["loss"]
+        elif marks:
+            is_no_worse = new_loss <= max(
+                marks["loss"], mean_loss(old_logits, judge.labels, single_label=x.single_label)
+            )
+
+    # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile.
+    lacking = old_known & ~known
+    can_carry_over = bool(heads) and not x.single_label
+    is_kept = is_no_worse and (can_carry_over or not lacking.any())
+    facts: dict[str, Any] = {
+        "is_kept": is_kept,
+        "is_retested": is_kept or is_retested,
+        "is_no_worse": is_no_worse,
+        "lacking_classes": _names(x.classes, lacking),
+    }
+    if is_kept:
+        if lacking.any():
+            triage = Head(np.where(lacking, heads["triage"].weights, triage.weights))
+        export.write(settings.export, backbone, triage, x, threads, paths, judge.features)
+        heads = {"kept": lesson.shared, "triage": triage}
+        marks = judge.marks(lesson.shared)
+        record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
+        known = known | lacking
+    else:
+        known = recorded if x.single_label else old_known
+    unknown = [] if x.single_label else _names(x.classes, ~known)
+    return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
+
+
+def _names(classes: Sequence[str], chosen: NDArray[np.bool_]) -> list[str]:
+    return list(compress(classes, chosen))
+
+
+def _name(path: Path, folder: Path) -> str:
+    """The whole path counts, since the files of different patients may have one name."""
+    return fingerprint("path", os.path.relpath(path, folder))[:_NAME_DIGITS]
+
+
+def _has_seen_any(saw: list[str], paths: Sequence[Path], folder: Path) -> bool:
+    """Earlier releases noted only the last part of each path."""
+    names = (name for path in paths for name in (_name(path, folder), fingerprint(path.name)[:_NAME_DIGITS]))
+    return not set(saw).isdisjoint(names)

@@ -1,0 +1,259 @@
+"""The triage model that `logitx-site` exports is the one that was judged, and that `status` says it is."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import onnx
+import onnxruntime
+import pytest
+from numpy.typing import NDArray
+from test_agent import ITEMS, Clinic, make_clinic
+
+import logitx
+from lab import agents, files
+from lab.cluster import Cluster, wait_for
+from logitx._agent import cases, export, items, models, settings
+from logitx._agent.head import Head
+from logitx._agent.problems import ProblemError
+from logitx._agent.settings import Preprocess
+
+
+def write_cases(folder: Path, table: str = "cases.csv") -> tuple[list[Path], NDArray[np.int64]]:
+    """60 cases of c0, whose images are brighter."""
+    rng = np.random.default_rng(3)
+    labels = rng.integers(2, size=(60, 1))
+    paths = [files.write_png(folder / f"own/{n}.png", (rng.random((8, 8)) + labels[n]) / 2) for n in range(60)]
+    files.write_cases(folder / table, paths, ["c0"], labels)
+    return paths, labels
+
+
+def triage(file: Path, paths: list[Path]) -> NDArray[np.float32]:
+    """Like a triage program, it has only the ONNX file to go by."""
+    session = onnxruntime.InferenceSession(file)
+    stated = Preprocess(**json.loads(session.get_modelmeta().custom_metadata_map["preprocess"]))
+    return np.concatenate([session.run(["probabilities"], {"items": items.load(p, stated)[None]})[0] for p in paths])
+
+
+def write_patients(folder: Path, name: str, *, wrong: bool, prefix: str = "") -> tuple[list[Path], NDArray[np.int64]]:
+    """Each patient has a folder. If `wrong`, the table has 1 for no and 0 for yes. If not, a tenth are misread."""
+    rng = np.random.default_rng(3)
+    truth = rng.integers(2, size=80)
+    paths = [
+        files.write_png(folder / f"own/{n}/{name.format(n)}", (rng.random((8, 8)) + truth[n]) / 2) for n in range(80)
+    ]
+    written = 1 - truth if wrong else truth ^ (np.arange(80) % 10 == 0)
+    rows = (f"{path.relative_to(folder)},{prefix}{n},{written[n]}\n" for n, path in enumerate(paths))
+    (folder / "cases.csv").write_text("file,patient,c0\n" + "".join(rows))
+    return paths, truth
+
+
+def accuracy(file: Path, paths: list[Path], truth: NDArray[np.int64]) -> float:
+    return float(((triage(file, paths)[:, 0] > 0.5) == truth.ravel()).mean())
+
+
+def make_learner(cluster: Cluster, folder: Path, *flags: object) -> Clinic:
+    """It only receives. Its cases must have been written."""
+    clinic = make_clinic(cluster, folder, *flags)
+    files.write_backbone(folder / "backbone.onnx", "dense")
+    clinic.init("--receive-only")
+    return clinic
+
+
+@pytest.mark.parametrize("name", ["{}.png", "frontal.png"])
+def test_corrected_labels_reach_the_triage_model_whatever_the_files_are_called(
+    cluster: Cluster, tmp_path: Path, name: str
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    write_patients(tmp_path, name, wrong=True)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init("--receive-only")
+    clinic.once()
+    paths, truth = write_patients(tmp_path, name, wrong=False)
+    printed = clinic.once()
+    assert ((triage(tmp_path / "triage.onnx", paths)[:, 0] > 0.5) == truth).mean() > 0.9, printed
+    assert "kept back for testing" in printed
+
+
+def test_files_of_one_name_fall_on_both_sides_without_a_column_of_patients(tmp_path: Path) -> None:
+    (tmp_path / "cases.csv").write_text("file,a\n" + "".join(f"{n}/IM0001,1\n" for n in range(80)))
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("a",), 1, 1))
+    assert 10 < sum(case.held_out for case in read) < 30
+
+
+def test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss(cluster: Cluster, tmp_path: Path) -> None:
+    """The patients get new codes as the labels are corrected, so the kept head cannot be tested fairly."""
+    write_patients(tmp_path, "{}.png", wrong=True)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    paths, truth = write_patients(tmp_path, "{}.png", wrong=False, prefix="new")
+    clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.9
+
+
+def test_deleting_the_exported_file_makes_a_running_agent_take_the_new_head(cluster: Cluster, tmp_path: Path) -> None:
+    """The new head is fitted to a table that has lost most of its rows, and is worse."""
+    write_patients(tmp_path, "{}.png", wrong=False)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    earlier = (tmp_path / "triage.onnx").read_bytes()
+    table = tmp_path / "cases.csv"
+    heading, *rows = table.read_text().splitlines()
+    read = cases.read(table, logitx.Exchange("x", ("c0",), 1, 1))
+    left = (row for n, row in enumerate(rows) if read[n].held_out or n % 10 < 2)
+    table.write_text("\n".join([heading, *left]))
+    assert "an earlier one stays" in clinic.once()
+    (tmp_path / "triage.onnx").unlink()
+    with agents.running(tmp_path):
+        wait_for("a triage model", (tmp_path / "triage.onnx").exists)
+    assert (tmp_path / "triage.onnx").read_bytes() != earlier
+
+
+def test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 3)
+    paths, labels = write_cases(tmp_path)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init("--receive-only")
+    hospital = cluster.enrol(clinic.exchange, tmp_path / "hospital/hospital.json", "site", "--kind", "hospital")
+    with logitx.Site(hospital) as site:
+        model = site.new_model(site.generation(), classes=["c1"])
+        site.submit(model, 1, logits=np.linspace(-4, 1, ITEMS)[:, None])
+        [receipt] = site.flush()
+        assert isinstance(receipt, logitx.Receipt)
+    clinic.once()
+    assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+    clinic.pass_generations(5)  # the hospital is away for longer than the bound
+    with logitx.Site(tmp_path / "other.json") as other:
+        for shard in (0, 1):
+            other.submit(other.new_model(other.generation(), classes=["c2"]), shard, logits=np.zeros((ITEMS, 1)))
+            other.flush()
+    with logitx.Reader(hospital) as reader:
+        assert reader.fate(receipt).fate == "expired"
+    printed = clinic.once()
+    assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all(), printed
+
+    # With a new backbone the class cannot be carried over, so the file stays, however well the new head does.
+    files.write_backbone(tmp_path / "backbone.onnx", "dense", seed=6)
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], 1 - labels)
+    assert "lacks c1, so an earlier one stays" in clinic.once()
+    assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+TWO_LEARNERS = """
+[[exchange]]
+credentials = "a/clinic.json"
+reference = "a/reference"
+model.backbone = "a/backbone.onnx"
+learn.cases = "a/cases.csv"
+
+[[exchange]]
+credentials = "b/clinic.json"
+reference = "b/reference"
+model.backbone = "b/backbone.onnx"
+learn.cases = "b/cases.csv"
+"""
+
+
+def test_two_exchanges_do_not_export_to_one_file(cluster: Cluster, tmp_path: Path) -> None:
+    for name, design in (("a", "dense"), ("b", "convolution")):
+        make_clinic(cluster, tmp_path / name)
+        write_cases(tmp_path / name)
+        files.write_backbone(tmp_path / name / "backbone.onnx", design)
+    (tmp_path / "site.toml").write_text(TWO_LEARNERS)
+    done = subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode or done.stdout.count(f"That model is in {tmp_path / 'triage.onnx'}.") < 2, done.stdout
+    assert "would overwrite" in done.stderr
+    (tmp_path / "site.toml").write_text(TWO_LEARNERS.replace("b/reference", "a/reference"))
+    assert "one reference folder twice" in agents.command(tmp_path, "check", ok=False)
+
+    # Two agents, each with settings of its own, do no better.
+    _, first, second = TWO_LEARNERS.split("[[exchange]]")
+    (tmp_path / "site.toml").write_text(first)
+    agents.command(tmp_path, "run", "--once")
+    exported = (tmp_path / "triage.onnx").read_bytes()
+    (tmp_path / "site.toml").write_text(second)
+    assert "is the triage model of the exchange" in agents.command(tmp_path, "run", "--once", ok=False)
+    assert (tmp_path / "triage.onnx").read_bytes() == exported
+
+
+def test_a_backbone_that_is_replaced_during_a_turn_is_not_exported_with_the_old_ones_head(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    paths, labels = write_cases(tmp_path)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense", seed=6)
+    clinic.init("--receive-only")
+    # The next release of the backbone has the same shape, and is a little worse on these cases.
+    files.write_backbone(tmp_path / "next/backbone.onnx", "dense", seed=0)
+
+    # The first reading of the items takes an hour at a clinic. Here one case is a pipe, which holds the agent there.
+    content = paths[0].read_bytes()
+    paths[0].unlink()
+    os.mkfifo(paths[0])
+    process = subprocess.Popen([agents.PROGRAM, "run", "--once"], cwd=tmp_path)
+    with paths[0].open("wb"):
+        (tmp_path / "next/backbone.onnx").replace(tmp_path / "backbone.onnx")
+        (tmp_path / "whole.png").write_bytes(content)
+        (tmp_path / "whole.png").replace(paths[0])
+    process.wait()
+
+    for _ in range(2):
+        printed = clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95, printed
+
+
+def test_a_triage_model_that_status_announces_can_be_run(cluster: Cluster, tmp_path: Path) -> None:
+    """The backbone ends as PyTorch exports `features.squeeze()` for one item."""
+    clinic = make_clinic(cluster, tmp_path)
+    paths, _ = write_cases(tmp_path)
+    weights = np.random.default_rng(0).normal(size=(64, 200)) / 8
+    layers = ("Flatten", [], {}), ("MatMul", [weights], {}), ("Relu", [], {}), ("Squeeze", [], {})  # type: ignore[var-annotated]
+    model = onnx.load(files.write_network(tmp_path / "backbone.onnx", (1, 8, 8), *layers))
+    model.graph.input[0].type.tensor_type.shape.dim[0].dim_value = 1
+    onnx.save(model, tmp_path / "backbone.onnx")
+    clinic.init()
+    clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths).shape == (len(paths), 3)
+
+
+def test_an_export_that_differs_from_its_head_does_not_replace_the_last(cluster: Cluster, tmp_path: Path) -> None:
+    paths, _ = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    file = tmp_path / "triage.onnx"
+    earlier = file.read_bytes()
+    [x] = settings.load(tmp_path / "site.toml").exchanges
+    backbone = models.load(x.model, x.preprocess, 1)
+    other_features = np.array(backbone.run(paths[::-1]))
+    exchange = logitx.Exchange(clinic.exchange, ("c0", "c1", "c2"), 1, 1)
+    with pytest.raises(ProblemError, match="fails its trial"):
+        export.write(file, backbone, Head(np.ones((201, 3))), exchange, 1, paths, other_features)
+    assert [path.read_bytes() for path in tmp_path.glob("triage.onnx*")] == [earlier]
+
+
+@pytest.mark.parametrize("fault", ["cannot be loaded", "has another backbone"])
+def test_an_exported_file_that_is_not_the_kept_model_is_mended(cluster: Cluster, tmp_path: Path, fault: str) -> None:
+    """Earlier releases wrote such files. The labels get worse meanwhile, so that no new head beats the kept one."""
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    file = tmp_path / "triage.onnx"
+    model = onnx.load(file)
+    if fault == "cannot be loaded":
+        del model.graph.initializer[0]
+    else:
+        other = onnx.load(files.write_backbone(tmp_path / "other/backbone.onnx", "dense", seed=1))
+        model.graph.initializer[0].CopyFrom(other.graph.initializer[0])
+    onnx.save(model, file)
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("c0",), 1, 1))
+    misread = np.array([[not case.held_out and n % 15 == 0] for n, case in enumerate(read)])
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels ^ misread)
+    clinic.once()
+    assert accuracy(file, paths, labels) > 0.9
