@@ -193,3 +193,29 @@ def test_an_onnx_file_cannot_take_another_file_for_its_weights(cluster: Cluster,
     assert clinic.listed()["receipts"] == 0
     clinic.edit("site.toml", "[model]", '[model]\nfiles = ["secret"]')
     clinic.once()
+
+
+def test_what_a_failed_training_leaves_behind_is_not_uploaded_as_a_new_model(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "train.sh").write_text("exit 0\n")
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    clinic.once()
+    (tmp_path / "train.sh").write_text("sed -i s/-1.0/9.0/ triage.py; exit 3\n")  # a first checkpoint, and a crash
+    assert "ended with error 3" in clinic.once(ok=False)
+    assert clinic.logit(0) == -1.0
+
+
+def test_what_a_training_that_was_cut_short_leaves_behind_is_not_uploaded(cluster: Cluster, tmp_path: Path) -> None:
+    """The training kills the agent after its first checkpoint, as a loss of power would."""
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "train.sh").write_text("exit 0\n")
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    clinic.once()
+    (tmp_path / "train.sh").write_text("sed -i s/-1.0/9.0/ triage.py; kill -9 $PPID\n")
+    assert subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path).returncode == -signal.SIGKILL
+    (tmp_path / "train.sh").write_text("exit 3\n")
+    assert "may be unfinished" in clinic.once(ok=False)
+    assert clinic.logit(0) == -1.0
+    (tmp_path / "train.sh").write_text("sed -i s/9.0/2.0/ triage.py\n")
+    clinic.once()
+    assert clinic.logit(0) == 2.0

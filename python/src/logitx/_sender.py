@@ -8,6 +8,7 @@ import random
 import sqlite3
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from . import _revisions as revisions
@@ -46,7 +47,9 @@ _NOT_IN_SPOOL = {
 
 
 class Sender:
-    def __init__(self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, classes: int) -> None:
+    def __init__(
+        self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, classes: int, may_send: Callable[[], bool]
+    ) -> None:
         self.wake = Signal()
         self._saved = threading.Event()
         self._hurry = Signal()
@@ -55,6 +58,7 @@ class Sender:
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
         self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
         self._adviser = adviser
+        self._may_send = may_send
         self._inherited_in: dict[int, int] = {}
         """For each model that was not scored because it came too soon, the generation in which that was."""
         self._backlog = Backlog(spool.database)
@@ -95,7 +99,7 @@ class Sender:
         while not self._closed.is_set():
             try:
                 self.wake.clear()
-                has_turn = self._turn.take()
+                has_turn = self._may_send() and self._turn.take()
                 if not has_turn:
                     self._must_ask_about_losses = False  # the sender that has the turn does that
                 if not (has_turn and self._step()):

@@ -9,12 +9,13 @@ from pathlib import Path
 
 import numpy as np
 
+from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
-from .._reader import Reader
+from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
 from . import models, trainers
 from .context import Context
-from .problems import ProblemError, UnreadableError, count, duration, explain, need
+from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain, need
 from .room import Room
 from .settings import ExchangeSettings, Settings
 from .stock import too_many
@@ -69,6 +70,10 @@ class _Trial:
             return None
         if self._settings.model.fixed and context.described.get("forbid_fixed_models"):
             raise ProblemError(f"The operator does not accept fixed models such as {self._settings.model.file}.")
+        if self._settings.upload and context.client._credentials.role == "site":
+            standing = parse_standing(context.client._link.call("GET", "/site", timeout_s=OFFLINE_S).json())
+            if standing.withdrawn:
+                raise ProblemError(WITHDRAWN)
         return "The coordinator answers, and accepts the credentials."
 
     def classes(self) -> str | None:
@@ -76,8 +81,9 @@ class _Trial:
         trainers.check_classes(context.top, model, context.exchange)
         if not model.classes:
             return None
-        lacking = [name for name in context.exchange.classes if name not in model.classes]
-        return f"The model answers for {', '.join(model.classes)}" + (
+        answered = [name for name in model.classes if model.positives is None or model.positives[name] > 0]
+        lacking = [name for name in context.exchange.classes if name not in answered]
+        return f"The model answers for {', '.join(answered) or 'no class'}" + (
             f", and not for {', '.join(lacking)}." if lacking else "."
         )
 

@@ -29,20 +29,22 @@ _SLOW_ROUND_TRIP_S = 0.4
 _CLINIC_BYTES_PER_S = 32_000
 _BITS_A_VALUE = {FINE: 5.4, COARSE: 3.4}
 _RECENT_S = 5.0
+_MOVED_S = 600.0
+"""How closely the record follows progress. Each change is a write to a small box's flash."""
 _ROUNDS_WITHIN_BOUND = 4
 """How often a model is renewed within the staleness bound by default, so that it can miss three rounds."""
 
 
 class Context:
     def __init__(
-        self, top: Settings, settings: ExchangeSettings, client: Reader, room: Room, on_progress: Callable[[], None]
+        self, top: Settings, settings: ExchangeSettings, client: Reader, room: Room, on_wait: Callable[[], None]
     ) -> None:
         self.top = top
         self.settings = settings
         self.client = client
         self.exchange = client.exchange
         self.room = room
-        self.on_progress = on_progress
+        self.on_wait = on_wait
         """Long work calls it often. It takes in the answers to uploads, and saves the record now and then."""
         self.record = Record.load(settings.state)
         self.described: dict[str, Any] = client._credentials.description
@@ -57,6 +59,12 @@ class Context:
 
     def save(self) -> None:
         self.record.save(self.settings.state)
+
+    def on_progress(self) -> None:
+        """Is called in place of `on_wait` by work that has got somewhere."""
+        if abs(time.time() - self.record.moved_at) > _MOVED_S:
+            self.record.moved_at = time.time()
+        self.on_wait()
 
     def do(self, what: str) -> None:
         """Says what the agent is at, for the log and for `status`."""
@@ -157,7 +165,7 @@ class Context:
         settings = self.settings
         if self._outputs is None or not self._outputs.network.is_current():
             self.close()
-            network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_progress)
+            network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_wait)
             try:
                 self._outputs = Outputs(settings.state, network, self.room)
             except BaseException:

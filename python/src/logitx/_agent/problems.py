@@ -7,6 +7,8 @@ from typing import Any
 
 from .._errors import CredentialsError, LogitxError, SpoolError
 
+WITHDRAWN = "The operator has withdrawn this site, so its uploads are refused. Ask the operator why."
+
 
 class ProblemError(LogitxError):
     """Something that a person has to put right."""

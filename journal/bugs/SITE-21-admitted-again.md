@@ -1,0 +1,13 @@
+# SITE-21. A site that is admitted again says that all is well, and is in no shard
+
+State: fixed.
+
+**How it showed.** After `site withdraw` and `--undo`, the agent reported a receipt for every shard, while every list was empty.
+
+**Cause.** It went on with a pass whose receipts had been withdrawn.
+
+**Fix.** The pass is forgotten when the agent hears of a withdrawal. In case it was away throughout, each turn also asks for the fate of the pass's first receipt.
+
+**Cost.** One more small request in each turn.
+
+**Test.** `test_a_site_that_is_admitted_again_uploads_again`, in python/tests/test_agent_status.py.

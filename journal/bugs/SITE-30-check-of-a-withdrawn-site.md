@@ -1,0 +1,11 @@
+# SITE-30. `check` calls a withdrawn site ready
+
+State: fixed.
+
+**How it showed.** It printed "All is ready" for a site whose every upload would be refused.
+
+**Cause.** It never asked for the site's standing.
+
+**Fix.** It asks, and reports a withdrawal as a problem.
+
+**Test.** `test_check_does_not_call_a_withdrawn_site_ready`, in python/tests/test_agent_status.py.

@@ -1,0 +1,11 @@
+# SITE-8. An ONNX file's metadata can make the agent run any command
+
+State: fixed.
+
+**How it showed.** A key of the file's `preprocess` held line breaks and `[learn] command`. After `init` and `run --once`, that command had copied the credentials.
+
+**Cause.** `init` quoted the values that it copied into the settings, and not the keys.
+
+**Fix.** `init` accepts only the known steps of preprocessing, with plain values, and only printable names for classes. The settings also bound the size, channels and rate of an item. Settings that an earlier `init` wrote are not changed, so look for a `command` in any that came from a stranger's model. The memory that the network itself takes is still its author's choice. See also SITE-34.
+
+**Test.** `test_an_onnx_file_cannot_write_a_command_into_the_settings` and `test_other_hostile_metadata_is_refused_in_words`, in python/tests/test_agent_privacy.py.

@@ -1,0 +1,116 @@
+"""`logitx-site status` and `check` never say that all is well when it is not."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from test_agent import SHARDS, Clinic, make_clinic
+
+from lab import agents
+from lab.cluster import Cluster, wait_for
+
+AGEING = "--generation", "1ms", "--staleness-bound", 3
+
+
+def make_trainer(cluster: Cluster, folder: Path, *flags: object) -> Clinic:
+    clinic = make_clinic(cluster, folder, *flags)
+    (folder / "train.sh").write_text("exit 0\n")
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    return clinic
+
+
+def problems(folder: Path) -> list[str]:
+    """Those of each exchange, as one text."""
+    told = subprocess.run([agents.PROGRAM, "status", "--json"], cwd=folder, capture_output=True)
+    return [" ".join(exchange["problems"]) for exchange in json.loads(told.stdout)["exchanges"]]
+
+
+def test_status_says_that_the_model_is_stale_also_while_the_training_runs(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_trainer(cluster, tmp_path, *AGEING)
+    clinic.once()
+    clinic.pass_generations(5)
+    (tmp_path / "train.sh").write_text("exit 3\n")
+    assert "is stale" in clinic.once(ok=False)
+
+    (tmp_path / "train.sh").write_text("touch training; exec sleep 600\n")  # it takes long, or hangs
+    with agents.running(tmp_path):
+        wait_for("the training", (tmp_path / "training").exists)
+        wait_for("the record", lambda: "training" in agents.record(clinic.credentials)["doing"])
+        told = agents.command(tmp_path, "status", ok=False)
+    assert "is stale" in told
+    assert "ended with error 3" in told
+
+
+TRAINER_AND_ANOTHER = """
+[[exchange]]
+credentials = "a/clinic.json"
+reference = "a/reference"
+model = { python = "a/triage.py:predict", classes = ["c2", "c0"] }
+learn.command = ["sh", "train.sh"]
+
+[[exchange]]
+credentials = "b/clinic.json"
+reference = "b/reference"
+model = { python = "b/triage.py:predict", classes = ["c2", "c0"], fixed = true }
+"""
+
+
+def test_models_that_go_stale_while_a_training_hangs_are_reported(cluster: Cluster, tmp_path: Path) -> None:
+    clinics = [make_clinic(cluster, tmp_path / name, *AGEING) for name in "ab"]
+    (tmp_path / "site.toml").write_text(TRAINER_AND_ANOTHER)
+    (tmp_path / "train.sh").write_text("exit 0\n")
+    agents.command(tmp_path, "run", "--once")
+    (tmp_path / "train.sh").write_text("touch training; exec sleep 600\n")
+    with agents.running(tmp_path):
+        wait_for("the training", (tmp_path / "training").exists)
+        for clinic in clinics:
+            clinic.pass_generations(5)
+        wait_for("both to be called stale", lambda: all("is stale" in told for told in problems(tmp_path)), 60)
+
+
+def test_status_fails_for_an_agent_that_should_be_running(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    assert "not finished a turn" in agents.command(tmp_path, "status", ok=False)
+    with agents.running(tmp_path) as process:
+        wait_for("the receipts", lambda: agents.record(clinic.credentials).get("receipts") == SHARDS)
+        agents.command(tmp_path, "status")
+        process.kill()
+    assert "it has stopped" in agents.command(tmp_path, "status", ok=False)
+
+    # A site may take its turns by a timer, as long as that goes on.
+    clinic.once()
+    agents.command(tmp_path, "status")
+    record = {**agents.record(clinic.credentials), "turn_at": time.time() - 2 * 86400}
+    (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
+    assert "last took a turn 2 days ago" in agents.command(tmp_path, "status", ok=False)
+
+
+def test_check_does_not_call_a_withdrawn_site_ready(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange)
+    assert "has withdrawn this site" in agents.command(tmp_path, "check", ok=False)
+
+
+@pytest.mark.parametrize("hears_of_it", [True, False])
+def test_a_site_that_is_admitted_again_uploads_again(cluster: Cluster, tmp_path: Path, hears_of_it: bool) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange)
+    if hears_of_it:
+        assert "has withdrawn this site" in clinic.once(ok=False)
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, "--undo")
+    printed = clinic.once()
+    assert [len(clinic.version(shard).receipts) for shard in range(SHARDS)] == [1] * SHARDS, printed
+
+
+def test_a_class_that_check_announces_is_heard_though_positives_leaves_it_out(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("site.toml", "[model]", "[model]\npositives = { c0 = 40 }")
+    assert "positives under [model] lacks c2" in agents.command(tmp_path, "check", ok=False)
+    assert "positives under [model] lacks c2" in clinic.once(ok=False)
+    clinic.edit("site.toml", "c0 = 40", "c0 = 40, c2 = 0")
+    assert "answers for c0, and not for c1, c2" in agents.command(tmp_path, "check")
