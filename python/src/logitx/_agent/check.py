@@ -15,6 +15,7 @@ from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
 from . import models, trainers
 from .context import Context
+from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain, need
 from .room import Room
 from .settings import ExchangeSettings, Settings
@@ -128,7 +129,7 @@ class _Trial:
                 shard = next((s for s in shards if supply.stock.holds(supply.reference, s)), None)
                 if shard is None:
                     shard = next((s for s in shards if supply.stock.in_folder(supply.reference.part(s))), 0)
-                    supply.stock.fetch(supply.reference.part(shard))
+                    supply.stock.fetch(supply.reference.part(shard), Limits())
             except UnreachableError as error:
                 context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
                 return None

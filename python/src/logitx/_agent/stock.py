@@ -10,6 +10,7 @@ from .._errors import ManifestError
 from .._exchange import Exchange
 from .._reference import INDEX, File, Reference
 from . import archives
+from .downloads import Downloader, Limits
 from .problems import ProblemError
 from .room import Room
 from .settings import ExchangeSettings
@@ -38,7 +39,7 @@ class Stock:
         self._between_pieces = between_pieces
         self._folder = settings.archives if isinstance(settings.archives, Path) else None
         url = settings.archives if isinstance(settings.archives, str) else exchange_url
-        self._downloader = archives.Downloader(url, settings.state / "downloads", room, on_speed) if url else None
+        self._downloader = Downloader(url, settings.state / "downloads", room, on_speed) if url else None
 
     def close(self) -> None:
         if self._downloader:
@@ -51,10 +52,10 @@ class Stock:
     def can_fetch(self, listing: File) -> bool:
         return self.can_download or self.in_folder(listing) is not None
 
-    def open(self, exchange: Exchange, pinned: str) -> Reference:
+    def open(self, exchange: Exchange, pinned: str, limits: Limits) -> Reference:
         index = File(INDEX, pinned)
         if not self.has(index) and self.can_fetch(index):
-            self.fetch(index)
+            self.fetch(index, limits)
         try:
             return Reference(self._root, exchange, pinned)
         except ManifestError as error:
@@ -77,7 +78,7 @@ class Stock:
         items = reference.items(shard)
         return not too_many(sum(not item.is_present() for item in items), len(items))
 
-    def fetch(self, listing: File) -> None:
+    def fetch(self, listing: File, limits: Limits) -> None:
         """Gets the files of a listing. It also mends those that are damaged."""
         local = self.in_folder(listing)
         if local is not None:
@@ -91,19 +92,25 @@ class Stock:
         # A power cut may have damaged the part that was fetched before it, which is no fault of the server's.
         if self._downloader.has_begun(archives.name_of(listing)):
             with suppress(archives.DamagedError):
-                return self._download(self._downloader, listing)
-        return self._download(self._downloader, listing)
+                return self._download(self._downloader, listing, limits)
+        return self._download(self._downloader, listing, limits)
 
-    def _download(self, downloader: archives.Downloader, listing: File) -> None:
+    def _download(self, downloader: Downloader, listing: File, limits: Limits) -> None:
         """The download is kept if there is no room to unpack it."""
         name = archives.name_of(listing)
-        download = downloader.download(name, self._between_pieces)
         try:
-            archives.unpack(download, downloader.url_of(name), listing, self._root, self._room)
+            download = downloader.download(name, self._between_pieces, limits)
+            archives.unpack(download, downloader.url_of(name), listing, self._root, self._room, limits.most_bytes())
         except archives.DamagedError:
-            download.unlink()
+            downloader.discard(name)
+            self._room.recount()
             raise
-        download.unlink()
+        downloader.discard(name)
+
+    def discard_downloads(self) -> None:
+        if self._downloader:
+            self._downloader.discard("*.zip")
+            self._room.recount()
 
     def in_folder(self, listing: File) -> Path | None:
         path = self._folder and self._folder / archives.name_of(listing)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from .._reference import File, Item, Reference, validation_part
 from .._site import Site
 from .archives import DamagedError
 from .context import Context
+from .downloads import Limits, TimeUpError
 from .models import fingerprint
 from .outputs import Outputs, Table
 from .problems import ProblemError, count
@@ -20,6 +22,7 @@ from .stock import Stock
 CLINIC_SHARDS = 100
 _ROW_BYTES = 100
 """What a saved output takes beside its numbers."""
+_INDEX_LINE_BYTES = 100
 _NO_ROOM_S = 86400.0
 """How long the site asks for no more shards after it has found no room for them."""
 
@@ -40,6 +43,10 @@ class Supply:
         self._damaged: dict[File, tuple[float, DamagedError]] = {}
         """A damaged download is not repeated at every turn, since that could fill a slow link."""
         self._no_room: tuple[float, str] | None = None
+        self._left_s = math.inf
+        """How much more time may go into fetching."""
+        self._usual_bytes: int | None = None
+        """What the items of one shard take, once there is one here to go by."""
         self.reference: Reference
         self.held: list[int] = []
         """The assigned shards whose items are here, neediest first."""
@@ -60,6 +67,9 @@ class Supply:
             self._stock = Stock(context.settings, url, context.room, self._between_pieces, context.note_speed)
         return self._stock
 
+    def allow(self, fetching_s: float) -> None:
+        self._left_s = fetching_s
+
     def open(self) -> None:
         context = self._context
         pinned = context.described.get("manifest")
@@ -70,7 +80,8 @@ class Supply:
                 f"The exchange {context.exchange.name} has no reference items yet. Ask the operator to run "
                 "`logitx manifest pin`."
             )
-        self.reference = self.stock.open(context.exchange, pinned)
+        limits = Limits(context.exchange.shards * _INDEX_LINE_BYTES, time.monotonic() + self._left_s)
+        self.reference = self.stock.open(context.exchange, pinned, limits)
 
     def validation(self) -> Validation | None:
         """Gets the validation items, unless there are none or they cannot be had."""
@@ -86,13 +97,13 @@ class Supply:
         try:
             if not self.stock.has(part):
                 self._context.do("fetching the validation items")
-                self._fetch(part)
+                self._fetch(part, described["validation_items"])
             return Validation(name, part, self.reference.validation_items(name, digest))
         except (ProblemError, UnreachableError) as error:
             self._context.warn(f"The validation items are not here, {unscored}: {error}")
             return None
 
-    def gather(self, kind: str, longest_s: float | None) -> bool:
+    def gather(self, kind: str) -> bool:
         """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
         context, reference = self._context, self.reference
         here = {shard for shard in range(context.exchange.shards) if self.stock.holds(reference, shard)}
@@ -100,17 +111,18 @@ class Supply:
             self._no_room = None
         self._assign(kind, here)
         lacking = [shard for shard in context.record.assigned if shard not in here]
-        began, is_time_up = time.monotonic(), False
+        is_time_up = self._left_s <= 0
         for shard in lacking:
-            is_time_up = longest_s is not None and time.monotonic() - began > longest_s
             if is_time_up or self._no_room:
                 break
             context.record.held = len(here.intersection(context.record.assigned))
             context.do(f"fetching the items of shard {shard}")
             try:
                 self._check_room(here)
-                self._fetch(reference.part(shard))
+                self._fetch(reference.part(shard), context.exchange.items_per_shard)
                 here.add(shard)
+            except TimeUpError:
+                is_time_up = True
             except NoRoomError as error:
                 if not here:
                     raise
@@ -134,7 +146,7 @@ class Supply:
         if self.stock.can_fetch(part) and any(not _is_intact(items[row]) for row in table.unreadable):
             self._context.do(f"fetching damaged items of {subject} again")
             try:
-                self._fetch(part)
+                self._fetch(part, len(items))
             except (ProblemError, UnreachableError) as error:
                 self._context.warn(f"Damaged items of {subject} could not be fetched again: {error}")
             table = outputs.table(items, self._context.on_progress)
@@ -174,21 +186,42 @@ class Supply:
         context, x = self._context, self._context.exchange
         width = len(context.settings.model.classes) or context.outputs().network.width
         each_bytes = x.items_per_shard * (4 * width + _ROW_BYTES + 2 * len(x.classes))
-        needed = max(0, (len(here) + 1) * each_bytes - bytes_in(context.settings.state))
-        if here:
-            files = (item.root / file.name for item in self.reference.items(min(here)) for file in item.files)
-            needed += 2 * sum(path.stat().st_size for path in files if path.exists())  # packed, and unpacked
-        context.room.take(0, "another shard", leaving_bytes=needed)
 
-    def _fetch(self, part: File) -> None:
+        def check() -> None:
+            needed = max(0, (len(here) + 1) * each_bytes - bytes_in(context.settings.state))
+            context.room.take(0, "another shard", leaving_bytes=needed + 2 * (self._shard_bytes() or 0))  # packed too
+
+        try:
+            check()
+        except NoRoomError:
+            self.stock.discard_downloads()  # the web server chose how large they are
+            check()
+
+    def _shard_bytes(self) -> int | None:
+        shards = range(self._context.exchange.shards)
+        if (
+            self._usual_bytes is None
+            and (shard := next((s for s in shards if self.stock.holds(self.reference, s)), None)) is not None
+        ):
+            files = (item.root / file.name for item in self.reference.items(shard) for file in item.files)
+            self._usual_bytes = sum(path.stat().st_size for path in files if path.exists())
+        return self._usual_bytes
+
+    def _fetch(self, part: File, items: int) -> None:
         if part in self._damaged and time.monotonic() - self._damaged[part][0] < self._context.every_s:
             raise self._damaged[part][1].with_traceback(None)
+        if self._left_s <= 0:
+            raise TimeUpError("this turn's time for fetching is up")
+        shard_bytes, began = self._shard_bytes(), time.monotonic()
+        usual_bytes = shard_bytes and shard_bytes * items // self._context.exchange.items_per_shard
         try:
-            self.stock.fetch(part)
+            self.stock.fetch(part, Limits(usual_bytes, began + self._left_s))
         except DamagedError as error:
             if not self.stock.in_folder(part):
                 self._damaged[part] = time.monotonic(), error
             raise
+        finally:
+            self._left_s -= time.monotonic() - began
 
 
 def _is_intact(item: Item) -> bool:
