@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
@@ -347,4 +348,25 @@ func (o *overrider) recover() {
 		what += fmt.Sprintf("\n%s, lineage %x, term %d, leader %q, voter %v: %s", n.Name, n.process.replica.Known().Lineage, s.Term, s.Leader, s.Voter, s.Why)
 	}
 	w.fail("stuck", "%s", what)
+}
+
+// The nodes that return are a majority by their own ledgers. The survivor runs, but takes a moment to call them again.
+func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, survivor *node, others []*node) {
+		w.divergent = true
+		for _, n := range others {
+			n.kill()
+		}
+		w.run(3 * time.Second)
+		survivor.process.do(func() { _ = survivor.process.replica.Override([]byte("a new history"), roster.Remains{}) })
+		w.run(time.Second)
+		for _, n := range others {
+			w.way(survivor, n).clogged = w.now + 700*ms
+			n.start()
+		}
+		servesOldHistory := func(n *node) bool { return n.ready() && n.process.replica.Known().Lineage == 0 }
+		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(others, servesOldHistory) }) {
+			w.fail("old history", "the nodes serve what the override has given up")
+		}
+	})
 }
