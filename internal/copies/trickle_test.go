@@ -2,6 +2,7 @@ package copies
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -42,5 +43,18 @@ func TestAFetchGoesRoundAPeerThatTurnsOutToBeLagging(t *testing.T) {
 	defer cancel()
 	for range 2 { // the peers take turns to be asked first
 		must(t, nodes[0].View(ctx, items, func(int, []byte) {}))
+	}
+}
+
+// A node that replays its log asks for payloads that every peer has dropped since. Its repair must not wait on those
+// for a peer with which no handshake finishes, as on a path that loses large packets.
+func TestAFetchDoesNotWaitOutTheDialOfASilentPeer(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	nodes[2].outages.Add(1)
+	err := nodes[0].View(t.Context(), newItems(1, 100), func(int, []byte) {})
+	// A node would take a cancelled context for its own loss of the majority, and tell its reader so.
+	if !errors.Is(err, ErrUnreachable) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v", err)
 	}
 }
