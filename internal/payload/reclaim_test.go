@@ -157,3 +157,33 @@ func TestAQuietStoreDoesNotCopySurvivorsIntoALargeDeadFile(t *testing.T) {
 		t.Errorf("one small payload takes %d bytes", bytes)
 	}
 }
+
+// Under a light load each upload has a sync of its own, and so a page of its own.
+func TestAFullDiskGivesBackThePaddingAfterSmallUploads(t *testing.T) {
+	const (
+		uploads      = 400
+		contentBytes = 4 + 3 + 3*100      // 100 items of 3 classes
+		chargedBytes = contentBytes + 160 // as in a site's quota
+	)
+	fs := vfs.NewMem()
+	s := openStill(t, fs)
+	recount(s, 0)
+	items := newItems(uploads, contentBytes)
+	for _, item := range items {
+		must(t, s.Put([]Item{item}, 1))
+		s.Hold(item.Digest, item.Group, 1)
+	}
+	s.quiesce()
+
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1500 << 20}) // below the reserve
+	s.measureSpace()
+	s.Collect(1 << 30)
+	for range 2 * uploads {
+		s.reclaim()
+		s.quiesce()
+	}
+	if stats := s.Stats(); !stats.Full || stats.Bytes > 2*uploads*chargedBytes {
+		t.Errorf("full is %v, and the files take %d bytes for uploads that are charged %d", stats.Full, stats.Bytes, uploads*chargedBytes)
+	}
+	requireHas(t, s, true, items...)
+}
