@@ -299,8 +299,8 @@ func TestWithdrawingASiteFreesTheDisks(t *testing.T) {
 	defer export.Body.Close()
 
 	full, withdrawn := d.payloadFiles(), time.Now()
-	d.run("site withdraw looper --exchange large")
-	d.run("site withdraw looper --exchange x")
+	d.run("site withdraw looper --erase --exchange large")
+	d.run("site withdraw looper --erase --exchange x")
 	// A node that restarts in the meantime must not take the payloads up again.
 	d.kill(d.pid(3))
 	d.serve(3)

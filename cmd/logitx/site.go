@@ -97,13 +97,21 @@ func siteWithdrawCommand() *cobra.Command {
 		Use: "withdraw NAME --exchange X", Short: "Take a site's uploads out of every shard, and refuse new ones",
 		Long: `Take a site's uploads out of every shard, and refuse new ones. Its token still reads; "revoke" ends that.
 Uploads that were taken out never return, even after --undo.
-The nodes free the space of its uploads once the reads, exports and backups in progress have ended. Earlier versions
-that list one of them keep their lists, but their labels can no longer be had.`,
+Their content is kept for the exchange's window, so that the versions which list them can still be exported and verified.
+
+With --erase the nodes free that content as soon as the reads, exports and backups in progress have ended. Use it to make room
+on full disks, or when the uploads must not be kept. Earlier versions that list one of them keep their lists, but their
+labels can no longer be had. A site that is withdrawn already can be erased too.`,
 	}
 	undo := cmd.Flags().Bool("undo", false, "admit new uploads again")
+	erase := cmd.Flags().Bool("erase", false, "let go of the content of its uploads now, and not after the window")
+	cmd.MarkFlagsMutuallyExclusive("undo", "erase")
 	return siteRole.amendCommand(cmd, func() (wire.Amendment, string) {
 		if *undo {
 			return wire.Amendment{Withdraw: new(false)}, "may upload again"
+		}
+		if *erase {
+			return wire.Amendment{Withdraw: new(true), Erase: true}, "is withdrawn, and its uploads are being erased"
 		}
 		return wire.Amendment{Withdraw: new(true)}, "is withdrawn"
 	})

@@ -76,7 +76,7 @@ func (w *withdrawal) begin(node int) (backedUp, exported io.Reader) {
 }
 
 func (w *withdrawal) withdraw() {
-	ensure(w.admin.AmendSite(w.ctx, "x", "leaves", wire.Amendment{Withdraw: new(true)}))
+	ensure(w.admin.AmendSite(w.ctx, "x", "leaves", wire.Amendment{Withdraw: new(true), Erase: true}))
 }
 
 // awaitFreed waits until a node, numbered from 1, has given back most of the space of the site that left.

@@ -58,7 +58,7 @@ def quota(rig):
     )
 
     stored = payload_bytes(rig)
-    rig.command("site", "withdraw", "looper", "--exchange", "x")
+    rig.command("site", "withdraw", "looper", "--exchange", "x", "--erase")
     leader = rig.leader()
     rig.stop([leader])
     rig.start([leader])
@@ -140,7 +140,7 @@ def full(rig):
             30, "the full cluster answers again after a power cut", lambda: all(rig.get(n, X)[0] == 200 for n in NODES)
         )
         if name == "withdrawn":
-            rig.command("site", "withdraw", name, "--exchange", "x")
+            rig.command("site", "withdraw", name, "--exchange", "x", "--erase")
             rig.expect_within(
                 75, "a withdrawal makes room within about a minute", lambda: rig.ask("/v1/status").get("healthy")
             )

@@ -118,7 +118,7 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 	}
 }
 
-// playWithdrawals withdraws every other site once, and soon admits it again. If the withdrawal took several
+// playWithdrawals withdraws and erases every other site once, and soon admits it again. If the withdrawal took several
 // tries it stays, because an earlier try might still take effect after the undoing.
 func (l *Load) playWithdrawals(ctx context.Context) {
 	for site := 1; site < l.options.Sites && rest(ctx, 2*l.options.Period); site += 2 {
@@ -133,7 +133,7 @@ func (l *Load) withdraw(ctx context.Context, kind string, site int) (tries int) 
 	path := api.Path(l.Record.Exchanges[record.Busy].Name, "/sites/%s", record.SiteName(site))
 	l.finish(op, l.admin.Insist(ctx, site/2, func(node int) error {
 		tries++
-		return l.admin.JSON(node, "PATCH", path, api.Object{"withdraw": kind == record.Withdraw}, nil)
+		return l.admin.JSON(node, "PATCH", path, api.Object{"withdraw": kind == record.Withdraw, "erase": kind == record.Withdraw}, nil)
 	}))
 	return tries
 }

@@ -27,7 +27,7 @@ var probes = map[string]func(*trial){
 	"lists and labels last from when a version ends":        lasting,
 	"a withdrawn receipt never returns":                     withdrawal,
 	"a withdrawal makes no stale upload look fresh":         withdrawalAmongStale,
-	"a withdrawal releases only that site's content":        withdrawalReleases,
+	"only an erasure releases content, and only its site's": withdrawalReleases,
 	"the quota is exact, and spares retries":                exactQuota,
 	"malformed frames are refused and change nothing":       malformedFrames,
 	"a half-sent upload delays nobody and never counts":     halfSent,

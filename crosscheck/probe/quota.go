@@ -44,6 +44,10 @@ func withdrawalReleases(t *trial) {
 	t.want("two revisions", t.post(t.a, frame(0, 1, 1).Plain(), frame(0, 2, 1).Plain()), "0:1:a 0:2:a")
 	t.want("the same content from another site", t.send(t.b, frame(0, 2, 1)), "0:3:b")
 	t.amend("a", api.Object{"withdraw": true})
+	for _, version := range []string{"1", "3"} {
+		t.want("before the erasure, the labels of version "+version, t.ask(t.reader, "GET", "/shards/0/versions/"+version+"?labels=exact", nil, nil), "yes")
+	}
+	t.amend("a", api.Object{"withdraw": true, "erase": true})
 	t.want("the use of a withdrawn site", t.used(t.a), rowBytes)
 	t.amend("a", api.Object{"withdraw": false})
 	t.want("two more revisions", t.post(t.a, frame(0, 3, 1).Plain(), frame(0, 4, 1).Plain()), "0:5:a 0:6:a")

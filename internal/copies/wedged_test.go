@@ -202,7 +202,7 @@ func TestASiteCanBeWithdrawnWithNoNodeInSync(t *testing.T) {
 func (l *lab) withdraw(site string) {
 	ctx, cancel := context.WithTimeout(l.ctx, time.Minute)
 	defer cancel()
-	l.must(l.admin.AmendSite(ctx, "xray", site, wire.Amendment{Withdraw: new(true)}))
+	l.must(l.admin.AmendSite(ctx, "xray", site, wire.Amendment{Withdraw: new(true), Erase: true}))
 }
 
 func TestDisksWithNoSpaceAtAllStillTakeTheLog(t *testing.T) {

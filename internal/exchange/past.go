@@ -5,7 +5,7 @@ import (
 )
 
 // PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
-// A backup leaves out the content of those that had ended, and a withdrawal releases that of its site.
+// A backup leaves out the content of those that had ended, and an erasure releases that of its site.
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
 	now, floor := e.state.ClockMs, e.state.versionFloor()
 	return func(t *Trail, r *Receipt) bool {
@@ -26,7 +26,8 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		return nil, refusal
 	}
 	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
-	for _, s := range e.shards[shard].seats {
+	for i, s := range e.shards[shard].seats {
+		e.testSeat(&e.shards[shard], i) // a wrong site would not be found
 		t, _ := e.Trail(shard, s.site)
 		p.trails = append(p.trails, t)
 	}
@@ -53,6 +54,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		if r.Fate == Live || r.End > number {
 			v.add(p.trails[i].SiteName, &r.Receipt, r.Weights)
 			v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
+			v.Ended = AppendEnded(v.Ended, &r.Receipt)
 		}
 	}
 	if v.Generation == 0 {

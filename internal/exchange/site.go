@@ -42,8 +42,8 @@ type Profile struct {
 	// that are not yet forgotten and in which the site added rows, oldest first.
 	Forgotten     uint64         `json:",omitempty"`
 	ArchiveTotals []ArchiveTotal `json:",omitempty"`
-	// ReleasedBeforeS divides the site's receipts at its last withdrawal. Those with an earlier AcceptedAtS have no
-	// payload retention. To make that exact, a receipt from later in the withdrawal's own second is dated the next.
+	// ReleasedBeforeS divides the site's receipts at its last erasure. Those with an earlier AcceptedAtS have no
+	// payload retention. To make that exact, a receipt from later in the erasure's own second is dated the next.
 	ReleasedBeforeS uint32 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`

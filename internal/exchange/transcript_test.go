@@ -87,6 +87,7 @@ func (s *script) run() string {
 		if s.d.HasArg("quota") {
 			a.QuotaBytes = new(arg(s, "quota", uint64(0)))
 		}
+		a.Erase = s.d.HasArg("erase")
 		if s.d.HasArg("withdraw") {
 			a.Withdraw = new(arg(s, "withdraw", true))
 		}

@@ -144,7 +144,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 			}
 		case roll < 97:
 			withdrawn[site] = rng.IntN(4) == 0
-			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site]}}
+			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site], Erase: withdrawn[site]}}
 			h.apply(h.act("x", exchange.Act{Amend: amend}))
 			for i := range twins {
 				leaves := func(r twinReceipt) bool { return r.Site == site && withdrawn[site] }

@@ -20,6 +20,8 @@ type Version struct {
 	Calibrations []*wire.Calibration
 	// PastWindow means that the content of some receipt may have been collected.
 	PastWindow bool
+	// Ended has those of the receipts that have ended since. Only a version that was rebuilt from the past has any.
+	Ended []Ended
 
 	weights []byte
 }
@@ -37,7 +39,10 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 }
 
 // NewestNumber is 0 for a shard that has had no upload.
-func (e *Exchange) NewestNumber(shard uint32) uint64 { return e.shards[shard].version }
+func (e *Exchange) NewestNumber(shard uint32) uint64 {
+	e.testVersion(&e.shards[shard])
+	return e.shards[shard].version
+}
 
 // MostReceipts bounds the length of the list of a shard's newest version or, with past, of any of its versions.
 func (e *Exchange) MostReceipts(shard uint32, past bool) int {
@@ -55,7 +60,7 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		return refusal
 	}
 	sh, n := &e.shards[shard], 2*len(e.Classes)
-	if sh.version == 0 {
+	if e.NewestNumber(shard) == 0 {
 		return wire.Refuse(wire.NoVersion, "shard %d has had no upload", shard)
 	}
 	live, _ := sh.census(1)
@@ -65,7 +70,8 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, s := range sh.seats {
-		if s.liveGeneration != 0 {
+		e.testSeat(sh, i)
+		if s.liveGeneration != 0 && !e.state.isSpoilt() { // a wrong site may be out of bounds
 			v.add(e.Sites[s.site].Name, sh.receipt(i), sh.weights(i, n))
 		}
 	}
@@ -86,12 +92,13 @@ func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 // ListedSince is Newest with only the receipts that were issued after version base, in no particular order.
 func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	sh := &e.shards[shard]
+	e.testVersion(sh)
 	*v = Version{
 		Shard: shard, Number: sh.version, Generation: sh.generation,
 		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
 	}
 	weightBytes := 2 * len(e.Classes)
-	for p := range sh.pagesChangedSince(base) {
+	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Fate == Live && r.Version > base {
 				v.add(e.Sites[r.Site].Name, r, p.weights[i*weightBytes:][:weightBytes])
@@ -103,7 +110,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 // EndedSince appends a change for each site that has left a shard's list after version base and has not returned,
 // in no particular order. A slot is never dropped, so no base is too old.
 func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []wire.Change {
-	for p := range e.shards[shard].pagesChangedSince(base) {
+	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Fate != Live && r.End > base {
 				ended = append(ended, wire.Change{Place: r.Site, Version: r.End})
@@ -113,10 +120,20 @@ func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []
 	return ended
 }
 
-func (sh *shard) pagesChangedSince(base uint64) iter.Seq[*page] {
+// pagesChangedSince has tested the slots of each page that it yields.
+func (e *Exchange) pagesChangedSince(shard uint32, base uint64) iter.Seq[*page] {
 	return func(yield func(*page) bool) {
-		for i := range sh.pages {
-			if p := &sh.pages[i]; p.changedIn > base && !yield(p) {
+		pages := e.shards[shard].pages
+		for i := range pages {
+			p := &pages[i]
+			e.testPage(p)
+			if p.changedIn <= base {
+				continue
+			}
+			for at := range p.receipts {
+				e.testSlot(p, at)
+			}
+			if e.state.isSpoilt() || !yield(p) {
 				return
 			}
 		}

@@ -45,7 +45,7 @@ func TestTheChangesSinceAnyVersionLeadToTheNewest(t *testing.T) {
 		case roll < 3:
 			h.step(700)
 		case roll < 5:
-			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: new(true)}}
+			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}
 			h.apply(h.act("x", exchange.Act{Amend: amend}))
 		case roll < 6:
 			h.restart()

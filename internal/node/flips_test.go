@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -76,6 +77,23 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 		spoilt.upload(spoilt.sites[:2], uint64(2+i), byte(40+i))
 		if !slices.EqualFunc(spoilt.answers(), sound.answers(), bytes.Equal) {
 			t.Fatalf("after a flip in %s, the node serves another next version than its peer", path)
+		}
+	}
+}
+
+// The state's own hash would come to the slot only within a pass, which takes 17 minutes at full size.
+func TestANodeServesNoListInWhichABitHasFlipped(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 2, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	c.Machine.View(func(s *exchange.State) {
+		e, _ := s.Exchange(crowdExchange)
+		for r := range e.LiveRows(0) {
+			r.Revision ^= 4
+		}
+	})
+	for _, q := range []node.Query{{List: true}, {List: true, Labels: wire.ExactLabels}, {List: true, Number: 1}} {
+		if _, err := c.read(q); !wire.IsRefusal(err, wire.Unavailable) {
+			t.Errorf("a read of %+v gave %v", q, err)
 		}
 	}
 }

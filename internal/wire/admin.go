@@ -123,6 +123,8 @@ type Amendment struct {
 	PositivesCap *uint32 `json:"positives_cap,omitempty"`
 	// Withdraw takes the site's uploads out of every shard and refuses new ones; false admits new ones again.
 	Withdraw *bool `json:"withdraw,omitempty"`
+	// Erase, beside a Withdraw that is true, lets go of the content of the site's uploads at once, and not after the window.
+	Erase bool `json:"erase,omitempty"`
 	// QuotaBytes gives the site a quota of its own; 0 gives it the exchange's again.
 	QuotaBytes *uint64 `json:"quota_bytes,omitempty"`
 }

@@ -184,7 +184,7 @@ type GenerationRead struct {
 	Generation, OldestAccepted uint32
 }
 
-// Withdrawal is an operator's request to withdraw a site for good.
+// Withdrawal is an operator's request to withdraw a site for good, and to erase its uploads.
 type Withdrawal struct {
 	Call
 	Site uint32

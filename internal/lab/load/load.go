@@ -28,7 +28,7 @@ type Options struct {
 	Part, Parts int
 	// ClockError bounds how far this machine's wall clock is from true time, for comparing the parts' records.
 	ClockError time.Duration
-	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site.
+	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site, and erases its uploads.
 	WithdrawAt time.Duration
 	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
 	WholeLists bool
@@ -147,7 +147,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 func (l *Load) withdraw(ctx context.Context) {
 	if s := l.sites[0]; l.sleepUntil(ctx, l.WithdrawAt) {
 		sent := l.recorder.Now()
-		err := l.admin.AmendSite(ctx, l.Exchange, s.client.Credentials().Name, wire.Amendment{Withdraw: new(true)})
+		err := l.admin.AmendSite(ctx, l.Exchange, s.client.Credentials().Name, wire.Amendment{Withdraw: new(true), Erase: true})
 		l.recorder.Withdrawal(history.Call{Sent: sent, Done: l.recorder.Now()}, s.index, err)
 	}
 }
