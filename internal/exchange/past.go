@@ -27,7 +27,10 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	}
 	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
 	for i, s := range e.shards[shard].seats {
-		e.testSeat(&e.shards[shard], i) // a wrong site would not be found
+		e.testSeat(&e.shards[shard], i)
+		if e.state.isSpoilt() { // a wrong site may be out of bounds
+			break
+		}
 		t, _ := e.Trail(shard, s.site)
 		p.trails = append(p.trails, t)
 	}

@@ -88,7 +88,7 @@ func TestANodeServesNoListInWhichABitHasFlipped(t *testing.T) {
 	c.Machine.View(func(s *exchange.State) {
 		e, _ := s.Exchange(crowdExchange)
 		for r := range e.LiveRows(0) {
-			r.Revision ^= 4
+			flipRevision(r)
 		}
 	})
 	for _, q := range []node.Query{{List: true}, {List: true, Labels: wire.ExactLabels}, {List: true, Number: 1}} {
@@ -97,3 +97,9 @@ func TestANodeServesNoListInWhichABitHasFlipped(t *testing.T) {
 		}
 	}
 }
+
+// Bad memory takes no lock.
+//
+//go:norace
+//go:noinline
+func flipRevision(r *exchange.Receipt) { r.Revision ^= 4 }
