@@ -8,7 +8,7 @@ Nothing but an operator ended the wait. A bad sector in its saved state, or in a
 **Cause.** A node never takes an unreadable file for a damaged one, since the error may pass, and so it did not start.
 
 **Fix.** After those 30 s the node asks its peers whether a majority of the voters is running without it, on disks that are not known to be lost. If so, it opens its stores once more,
-and reads up to 16 bad sectors as zeros. That is what the guide had the operator do with `ddrescue`. The stores find damage, and the fence treats the disk like any that has forgotten something.
+and reads a few bad sectors as zeros: up to 16 in its payloads, and 16 in its other files. That is what the guide had the operator do with `ddrescue`. The stores find damage, and the fence treats the disk like any that has forgotten something.
 The question keeps an error that strikes several nodes at once, and then passes, from costing a majority its logs. A sole voter has nobody to ask, and gives nothing up.
 A disk that fails as a whole still needs the operator, as a node that does not come back after a power cut does.
 
