@@ -10,7 +10,7 @@ type form struct {
 // forms is the table of refusals in docs/api.md, as far as the load can meet them.
 var forms = map[string]form{
 	"": {}, record.Silent: {}, record.NotModified: {},
-	"stale": {409, true}, "superseded": {409, true}, "conflict": {409, true}, "withdrawn": {403, true}, "too_old": {410, true},
+	"stale": {409, true}, "superseded": {409, true}, "conflict": {409, true}, "withdrawn": {403, false}, "too_old": {410, true},
 	"future_generation": {409, false}, "not_received": {404, false}, "no_version": {404, true},
 	"wrong_shape": {400, true}, "bad_checksum": {400, false}, "cut_stream": {400, false}, "bad_token": {401, true},
 	"overloaded": {429, false}, "over_quota": {429, false}, "no_quorum": {503, false}, "catching_up": {503, false}, "disk_full": {503, false}, "unavailable": {503, false},

@@ -40,9 +40,9 @@ func (h *history) checkUploads() {
 			}), lastsHorizon, op, "no later revision is that old")
 		case r != nil && r.Upload == op.Upload:
 			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.version)
-			// Undoing a withdrawal is the one thing that lifts a final refusal.
+			// A refusal as withdrawn is not final, but holds until the withdrawal is undone.
 			lifted := op.Reason == "withdrawn" && h.withdrawals[op.Site] != nil && h.withdrawals[op.Site].undoing < r.known
-			h.expect(!op.Final || lifted, "P1 a finally refused upload is never listed", op, "it has version %d", r.version)
+			h.expect(!op.Final && (op.Reason != "withdrawn" || lifted), "P1 a finally refused upload is never listed", op, "it has version %d", r.version)
 		case op.Reason == "conflict":
 			h.expect(r != nil && r.sent < op.End, "P1 other content is refused as a conflict", op, "nothing conflicts")
 		default:
@@ -63,13 +63,10 @@ func (h *history) existed(r *receipt, t float64) bool {
 
 // justified goes through the rules in their order. Later has the site's receipts for later revisions of the shard.
 func (h *history) justified(op *record.Op, later []*receipt) bool {
-	if w := h.withdrawals[op.Site]; op.Reason == "withdrawn" {
-		return w != nil && w.asked < op.End && op.Start < w.undone
-	} else if h.withdrawnThroughout(op.Site, op.Start, op.End) {
-		return false
-	}
 	low, high := max(1, h.clock.at(op.Start)), h.ceiling(op.End)
 	timely := op.Generation >= low-h.x.Bound && op.Generation <= high
+	open := timely && (len(later) == 0 || !h.existed(later[0], op.Start))
+	admitted := !h.withdrawnThroughout(op.Site, op.Start, op.End)
 	switch op.Reason {
 	case "stale":
 		return op.Generation < high-h.x.Bound
@@ -77,10 +74,13 @@ func (h *history) justified(op *record.Op, later []*receipt) bool {
 		return op.Generation > low
 	case "superseded":
 		return timely && len(later) > 0 && later[0].sent < op.End
+	case "withdrawn":
+		w := h.withdrawals[op.Site]
+		return open && w != nil && w.asked < op.End && op.Start < w.undone
 	case "over_quota":
-		return timely && op.Kind == record.Send && (len(later) == 0 || !h.existed(later[0], op.Start))
+		return open && admitted && op.Kind == record.Send
 	case "not_received":
-		return timely && op.Kind == record.LookUp && (len(later) == 0 || !h.existed(later[0], op.Start))
+		return open && admitted && op.Kind == record.LookUp
 	}
 	return false
 }

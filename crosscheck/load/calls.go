@@ -14,7 +14,7 @@ import (
 // send posts one site's uploads, and gives those that are worth sending again. Damage is done to the last frame.
 func (l *Load) send(exchange, node int, uploads []record.Upload, damage string) (again []record.Upload) {
 	for _, op := range l.post(exchange, node, uploads, damage) {
-		if op.Reason != "" && !op.Final && op.Damage == "" {
+		if op.Reason != "" && !op.Final && op.Reason != "withdrawn" && op.Damage == "" {
 			again = append(again, op.Upload)
 		}
 	}

@@ -25,7 +25,7 @@ func malformedFrames(t *trial) {
 	}{
 		{"revision 0", frame(0, 0, 1).Plain(), []any{"malformed" + goesOn}},
 		{"revision 2^53", frame(0, 1<<53, 1).Plain(), []any{"malformed" + goesOn}},
-		{"the last revision, which would end the site's name", frame(0, 1<<53-1, 1).Plain(), []any{"malformed" + goesOn}},
+		{"the last revision, which would end the site's name", frame(0, 1<<53-1, 1).Plain(), []any{"leap" + goesOn}},
 		{"generation 0", frame(0, 1, 0).Plain(), []any{"malformed" + goesOn}},
 		{"a shard past the last", frame(4, 1, 1).Plain(), []any{"unknown_shard" + goesOn}},
 		{"positives code 12", with(func(g *api.Frame) { g.Positives[1] = 12 }).Plain(), []any{"malformed" + goesOn}},

@@ -77,9 +77,8 @@ def test_positives_cap_and_withdrawal(cluster: Cluster) -> None:
         assert [r.site for r in version.receipts] == ["quiet"]
         assert not version.probabilities.any()
         assert (fate.fate, fate.end_version, version.number) == ("withdrawn", receipt.version + 1, receipt.version + 1)
-        refusal = hand_in(loud, high, scored=False)
-        assert isinstance(refusal, logitx.Refusal)
-        assert refusal.reason == "withdrawn"
+        with pytest.raises(logitx.SetAsideError, match="withdrawn"):
+            hand_in(loud, high, scored=False)
 
 
 def test_the_consensus_beats_the_best_model_and_a_tuned_liar_gets_through_the_vote(cluster: Cluster) -> None:

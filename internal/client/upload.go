@@ -36,11 +36,12 @@ type Attempt struct {
 	// Answer is nil if none came; then Err says why, and the upload may or may not have counted.
 	Answer *wire.Answer
 	Err    error
-	// Last is set on exactly one attempt, after which the Uploader has done with the upload.
+	// Last is set on exactly one attempt, after which the Uploader has done with the upload. Its answer is a receipt,
+	// a final refusal, or one that sets the upload aside. The caller may submit such an upload again once things have changed.
 	Last bool
 }
 
-func isFinal(a *wire.Answer) bool { return a.Receipt != nil || a.Refusal.Final }
+func isLast(a *wire.Answer) bool { return a.Receipt != nil || wire.IsDecided(a.Refusal) }
 
 // checkAnswer makes sure that a is an answer to up, at this index of its request.
 func checkAnswer(a *wire.Answer, index int, up *Upload) error {

@@ -183,6 +183,31 @@ func TestASiteAtItsQuotaKeepsItsUploadsAndIsToldOnce(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatIsSetAsideHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []wire.Reason{wire.Withdrawn, wire.FixedModel, wire.Leap} {
+		const barred = 1000
+		c := &fakeCluster{onFrame: func(_ int, f wire.Frame) *wire.Refusal {
+			if f.Revision == barred {
+				return wire.Refuse(reason, "the cause")
+			}
+			return nil
+		}}
+		var log strings.Builder
+		s := startSite(t, c, Path{})
+		s.Log = slog.New(slog.NewTextHandler(&log, nil))
+		handedBack := make(chan Attempt, 1)
+		s.Submit(&Upload{Revision: barred, Generation: 1, Body: &testBody{barred, handedBack}})
+		s.upload(3)
+		if refusal := (<-handedBack).Answer.Refusal; refusal.Reason != reason || refusal.Final {
+			t.Errorf("the upload was handed back with %+v", refusal)
+		}
+		if strings.Count(log.String(), "set aside") != 1 || !strings.Contains(log.String(), "the cause") {
+			t.Errorf("want one warning with the refusal's detail; the log has:\n%s", &log)
+		}
+	}
+}
+
 // The link is so long that the stream itself would wait an hour for its node.
 func TestAStreamLeavesANodeThatAnotherCallFoundFailing(t *testing.T) {
 	t.Parallel()

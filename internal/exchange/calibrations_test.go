@@ -54,6 +54,7 @@ func TestAVersionKeepsItsCalibrationsForAsLongAsItCanBeRead(t *testing.T) {
 			case n < 35:
 				h.apply(exchange.Command{RecordScore: &exchange.RecordScore{
 					ScoreRequest: exchange.ScoreRequest{By: by, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: e.Generation},
+					Declined:     e.Sites[by.ID].Declined,
 					Scale:        []uint8{wire.IdentityScale}, Offset: []int8{int8(random.IntN(12))}, Losses: []uint32{880 + random.Uint32N(100)},
 				}})
 			case n < 80:

@@ -27,6 +27,6 @@ func (e *Exchange) checkLeap(site uint32, revision uint64) *wire.Refusal {
 	if revision <= limit {
 		return nil
 	}
-	return wire.Refuse(wire.Malformed, "revision %d would leave the site too few later ones; it may use any up to %d", revision, limit).
+	return wire.Refuse(wire.Leap, "revision %d would leave the site too few later ones; it may use any up to %d", revision, limit).
 		With("revision", revision).With("limit", limit)
 }

@@ -31,6 +31,8 @@ type Profile struct {
 	Scores []Score
 	// ScoredCount is how many of its models were scored in the generation LastScoredIn, on the current validation set.
 	LastScoredIn, ScoredCount uint32 `json:",omitempty"`
+	// Declined counts the fits that reached the ledger and were not recorded: see RecordScore.
+	Declined uint32 `json:",omitempty"`
 	// Plan is the advice that it was last given, and Plans counts them: see SetPlan.
 	Plan   []byte
 	Plans  uint64

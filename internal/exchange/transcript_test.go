@@ -189,8 +189,9 @@ func (s *script) scoreLine(e *exchange.Exchange) string {
 			By: p, ValidationSerial: s.number("serial", int(e.Validation.Serial)),
 			Revision: arg(s, "revision", uint64(1)), Generation: s.number("generation", int(e.Generation)),
 		},
-		Scale:  slices.Repeat([]uint8{wire.IdentityScale}, classes),
-		Offset: slices.Repeat([]int8{int8(arg(s, "offset", 0))}, classes),
+		Declined: e.Sites[p.ID].Declined,
+		Scale:    slices.Repeat([]uint8{wire.IdentityScale}, classes),
+		Offset:   slices.Repeat([]int8{int8(arg(s, "offset", 0))}, classes),
 	}
 	for _, loss := range arg(s, "losses", []int{}) {
 		if loss < 0 {

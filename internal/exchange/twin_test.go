@@ -64,14 +64,14 @@ func (w *twin) submit(c twinClock, u exchange.Upload, withdrawn bool) (answer st
 	}
 	switch {
 	case answer != "":
-	case withdrawn:
-		answer = "withdrawn"
 	case c.stale(u.Generation):
 		answer = "stale"
 	case u.Generation > c.generation:
 		answer = "future_generation"
 	case supersededMs != 0:
 		answer = "superseded"
+	case withdrawn:
+		answer = "withdrawn"
 	default:
 		r := twinReceipt{u, uint64(len(w.versions) + 1), c.nowMs}
 		kept, _ := w.without(func(old twinReceipt) bool { return old.Site == u.Site || c.stale(old.Generation) })

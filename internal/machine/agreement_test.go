@@ -171,6 +171,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	case roll < 55:
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
 		return exchange.Command{RecordScore: &exchange.RecordScore{
+			Declined:     e.Sites[site.ID].Declined,
 			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{int8(rs.random.IntN(3))},
 			Losses: []uint32{800 + rs.random.Uint32N(200)}, Blind: make([]uint16, roll%2),
 			Predictions: &exchange.Predictions{

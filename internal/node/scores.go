@@ -84,7 +84,13 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 		return read(s)
 	}
 	err := n.after(b, read)
-	if err == nil && wanted {
+	// A fit that was not recorded is wanted again if a generation has just begun, or if another's made its command void.
+	const mostFits = 3
+	for fits := 0; err == nil && wanted; fits++ {
+		if fits == mostFits {
+			err = wire.Refuse(wire.Unavailable, "the score of revision %d could not be recorded", f.Revision)
+			break
+		}
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
 			err = n.current(readAgain)
@@ -112,10 +118,12 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var wanted bool
 	var refusal *wire.Refusal
 	var keptItems int
+	var declined uint32
 	n.Machine.View(func(s *exchange.State) {
 		wanted, refusal = s.WouldScore(&request)
 		if wanted {
 			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
+			declined = s.Exchanges[c.Exchange].Sites[c.ID].Declined
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
 		}
 	})
@@ -132,7 +140,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	n.fits.Add(1)
 
 	record := &exchange.RecordScore{
-		ScoreRequest: request, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
+		ScoreRequest: request, Declined: declined, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
 		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions,
 	}
 	return n.command(exchange.Command{RecordScore: record})

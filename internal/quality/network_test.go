@@ -124,7 +124,8 @@ func (n *network) score(name string, m qualitytest.Model) {
 		ScoreRequest: exchange.ScoreRequest{
 			By: by, ValidationSerial: e.Validation.Serial, Revision: n.revisions[name], Generation: e.Generation, Digest: content.Digest(),
 		},
-		Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses, Blind: fit.Blind,
+		Declined: e.Sites[by.ID].Declined,
+		Scale:    fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses, Blind: fit.Blind,
 		Predictions: Summarise(n.revisions[name], content, e.Validation.Labels, &fit.Calibration, e.KeptItems(by.ID)),
 	}})
 }

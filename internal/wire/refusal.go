@@ -45,9 +45,13 @@ const (
 
 	WrongValidationSet Reason = "wrong_validation_set"
 	FixedModel         Reason = "fixed_model"
+	Leap               Reason = "leap"
 )
 
 const tryElsewhere = "send the same request to another node"
+
+// asideWait is long, because what it waits for takes a person.
+const asideWait = time.Minute
 
 var reasons = map[Reason]struct {
 	status int
@@ -57,7 +61,7 @@ var reasons = map[Reason]struct {
 	Stale:            {409, 0, "train on the current consensus, then submit a new model"},
 	Superseded:       {409, 0, "drop this upload: the later revision stands"},
 	Conflict:         {409, 0, "use a new revision for new content"},
-	Withdrawn:        {403, 0, "ask the operator why the site was withdrawn"},
+	Withdrawn:        {403, asideWait, "ask the operator why the site was withdrawn"},
 	TooOld:           {410, 0, "rely on your own record, or ask about something newer"},
 	FutureGeneration: {409, time.Second, "check the model's generation, then send it again"},
 	NotReceived:      {404, time.Millisecond, "send the upload"},
@@ -83,8 +87,13 @@ var reasons = map[Reason]struct {
 	Unavailable:      {503, 200 * time.Millisecond, tryElsewhere},
 
 	WrongValidationSet: {409, 0, "drop these predictions and send the model's uploads; ask the operator for the current validation items"},
-	FixedModel:         {403, 0, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
+	FixedModel:         {403, asideWait, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
+	Leap:               {409, asideWait, "use a revision that is not above the limit"},
 }
+
+// SetsAside is true of the reasons that hold until the operator or the site changes something. They are not final, since
+// a copy of the upload may be accepted after that. But trying again soon, or elsewhere, is pointless.
+func (r Reason) SetsAside() bool { return r == Withdrawn || r == FixedModel || r == Leap }
 
 // Reasons lists them all.
 func Reasons() []Reason { return slices.Sorted(maps.Keys(reasons)) }
@@ -145,4 +154,10 @@ func IsRefusal(err error, reason Reason) bool {
 func IsFinal(err error) bool {
 	r := AsRefusal(err)
 	return r != nil && r.Final
+}
+
+// IsDecided says whether err's chain has a refusal that is final, or sets the request aside.
+func IsDecided(err error) bool {
+	r := AsRefusal(err)
+	return r != nil && (r.Final || r.Reason.SetsAside())
 }

@@ -206,7 +206,8 @@ def test_a_model_that_does_not_learn_ages_out_unless_it_is_declared_fixed(ageing
     assert "The operator does not accept fixed models" in clinic.once(ok=False)
     with logitx.Site(clinic.credentials) as site:
         site.submit(site.new_model(site.generation(), fixed=True), 0, logits=np.zeros((ITEMS, 3)))
-        assert [getattr(answer, "reason", None) for answer in site.flush()] == ["fixed_model"]
+        with pytest.raises(logitx.SetAsideError, match="fixed_model"):
+            site.flush(timeout_s=120)
 
     clinic.edit("site.toml", "fixed = true", "")
     assert "is stale" in clinic.once(ok=False)

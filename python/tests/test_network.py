@@ -71,7 +71,9 @@ def test_a_withdrawn_site_is_told_and_can_try_again(cluster: Cluster, exchange: 
     cluster.run("site", "withdraw", "clinic", "--exchange", exchange)
     with logitx.Site(file) as site:
         model = submit(site, 1, [0])
-        assert outcomes(drain(site)) == [(0, "withdrawn")]
+        with pytest.raises(logitx.SetAsideError, match="withdrawn"):
+            site.flush(timeout_s=120)
+        assert site.pending == 1
         cluster.run("site", "withdraw", "clinic", "--exchange", exchange, "--undo")
         submit(site, 1, [0], model)
         assert outcomes(drain(site)) == [(0, 1)]

@@ -23,10 +23,10 @@ func (s *shard) checkAnswers() {
 	}
 }
 
-// checkRefusal returns whether the refusal is final and justified.
+// checkRefusal returns whether the refusal decides the upload, and is justified.
 func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	reason := a.Outcome.Reason()
-	if !a.Outcome.Final() && reason != wire.NotReceived && reason != wire.OverQuota {
+	if !a.Outcome.Decided() && reason != wire.NotReceived && reason != wire.OverQuota {
 		return false
 	}
 	if reason != wire.TooOld {

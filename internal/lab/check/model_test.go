@@ -161,14 +161,14 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 	switch {
 	case answer != nil:
 		return answer
-	case m.withdrawn[u.Site] && !m.buggy("admits a withdrawn site"), m.buggy("withdraws for nothing"):
-		return refused(wire.Withdrawn)
 	case m.pastBound(u.Generation) && !m.buggy("accepts a stale upload"), m.pastBound(u.Generation-1) && m.buggy("refuses the bound"):
 		return refused(wire.Stale)
 	case u.Generation > m.generation && !m.buggy("accepts the future"):
 		return refused(wire.FutureGeneration)
 	case superseded && !m.buggy("accepts an older revision"), m.buggy("supersedes for nothing"):
 		return refused(wire.Superseded)
+	case m.withdrawn[u.Site] && !m.buggy("admits a withdrawn site"), m.buggy("withdraws for nothing"):
+		return refused(wire.Withdrawn)
 	case m.buggy("conflicts with nothing"):
 		return refused(wire.Conflict)
 	case lookup:

@@ -67,7 +67,7 @@ func (s *shard) checkRead(r *history.Read) {
 		if !released && !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {
 			s.violate(ruleEarlier, "version %d was too old %v, less than %v after it was the newest", r.Asked, when(r.Call), kept)
 		}
-	case r.Outcome.Final():
+	case r.Outcome.Decided():
 		s.violate(ruleJustified, "a read %v was refused as %v", when(r.Call), r.Outcome)
 	}
 }

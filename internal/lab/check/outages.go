@@ -81,7 +81,7 @@ func covered(spans []span, c *history.Call) bool {
 // checkRead checks a call that no node can answer without hearing from a majority.
 func (o *outages) checkRead(f *findings, what string, c *history.Call) {
 	switch {
-	case c.Outcome != history.OK && !c.Outcome.Final():
+	case c.Outcome != history.OK && !c.Outcome.Decided():
 	case covered(o.cutOff[c.Node], c):
 		f.violate(ruleCutOffRefuses, "%s was answered %v by a node that was cut off", what, when(*c))
 	case covered(o.noMajority, c):

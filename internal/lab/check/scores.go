@@ -92,7 +92,7 @@ func (c *run) gatherModels() {
 		for i := range sendings {
 			s := &sendings[i]
 			scored := s.Outcome == history.OK && s.ScoredRevision == s.Revision
-			unanswered := s.Outcome != history.OK && !s.Outcome.Final()
+			unanswered := s.Outcome != history.OK && !s.Outcome.Decided()
 			if m.first == nil && (scored || unanswered || c.mayLapseBeforeAnswer(s)) {
 				m.first = &s.Call
 			}
@@ -144,7 +144,7 @@ func (c *run) crowdedOut(models []*scoredModel, t time.Duration) bool {
 
 // checkScoreAnswer requires a reason for each refusal, and for each model that had to inherit.
 func (c *run) checkScoreAnswer(f *findings, s *history.Score) {
-	if s.Outcome.Final() {
+	if s.Outcome.Decided() {
 		stale := s.Outcome.Reason() == wire.Stale && c.pastBound(s.Generation, c.clock.atMost(s.Done))
 		withdrawn := s.Outcome.Reason() == wire.Withdrawn && c.mayBeWithdrawn(s.Site, s.Done)
 		if !stale && !withdrawn {

@@ -40,12 +40,12 @@ func (m *model) scoreOf(site uint32, revision uint64) *modelScore {
 // score returns the revision whose score the model has.
 func (m *model) score(model history.Model) (uint64, error) {
 	switch {
-	case m.withdrawn[model.Site]:
-		return 0, wire.Refuse(wire.Withdrawn, "")
 	case m.pastBound(model.Generation) || m.buggy("refuses good predictions"):
 		return 0, wire.Refuse(wire.Stale, "")
 	case model.Generation > m.generation:
 		return 0, wire.Refuse(wire.FutureGeneration, "")
+	case m.withdrawn[model.Site]:
+		return 0, wire.Refuse(wire.Withdrawn, "")
 	}
 	lately := 0
 	for _, s := range m.scores {

@@ -91,7 +91,7 @@ func (s *shard) gatherAttempts(u *upload) {
 		if u.first == nil && !a.Lookup {
 			u.first = &a.Call
 		}
-		if a.Outcome.Final() && a.Outcome.Reason() != wire.TooOld && u.denial == nil {
+		if a.Outcome.Decided() && a.Outcome.Reason() != wire.TooOld && u.denial == nil {
 			u.denial = a
 		}
 		if a.Outcome != history.OK {

@@ -16,7 +16,7 @@ const (
 	OK
 )
 
-// outcomes names each Outcome. The refusals from firstRetryable to lastRetryable are not final.
+// outcomes names each Outcome. The refusals from firstRetryable to lastRetryable decide nothing.
 // A position is a code in recorded files, so a new reason goes at the end.
 var outcomes = []wire.Reason{
 	"unknown", "ok",
@@ -25,7 +25,7 @@ var outcomes = []wire.Reason{
 	wire.UnknownExchange, wire.NoVersion, wire.NotFound, wire.Exists, wire.BadToken, wire.Forbidden, wire.WrongValidationSet,
 	wire.FutureGeneration, wire.NotReceived, wire.BadChecksum, wire.CutStream,
 	wire.Overloaded, wire.NoQuorum, wire.CatchingUp, wire.DiskFull, wire.Unavailable, wire.OverQuota,
-	wire.FixedModel,
+	wire.FixedModel, wire.Leap,
 }
 
 var firstRetryable, lastRetryable = Refused(wire.FutureGeneration), Refused(wire.OverQuota)
@@ -39,7 +39,11 @@ func (o Outcome) Reason() wire.Reason { return outcomes[o] }
 func (o Outcome) String() string { return string(outcomes[o]) }
 
 // Final is true for a refusal after which sending the same again is pointless.
-func (o Outcome) Final() bool { return o > OK && (o < firstRetryable || o > lastRetryable) }
+func (o Outcome) Final() bool { return o.Decided() && !o.Reason().SetsAside() }
+
+// Decided is true for a refusal that is final, or holds until somebody changes something. No load ever makes such
+// a change, so the checker holds both kinds to the same rules.
+func (o Outcome) Decided() bool { return o > OK && (o < firstRetryable || o > lastRetryable) }
 
 // End is what a fate says of a receipt.
 type End uint8

@@ -95,9 +95,9 @@ func (c caller) askFate(ctx context.Context, route client.Route, r receipt) erro
 	return err
 }
 
-// unanswered returns err unless it is a final refusal, which is an answer for the checker to judge.
+// unanswered returns err unless it is a refusal that is final or sets the request aside, which is an answer for the checker to judge.
 func unanswered(err error) error {
-	if wire.IsFinal(err) {
+	if wire.IsDecided(err) {
 		return nil
 	}
 	return err

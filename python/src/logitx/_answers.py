@@ -36,6 +36,9 @@ class Refusal:
 
 Answer = Receipt | Refusal
 
+SET_ASIDE = ("withdrawn", "fixed_model", "leap")
+"""The reasons that are not final, and yet hold until somebody changes something."""
+
 
 @dataclass(frozen=True)
 class Fate:

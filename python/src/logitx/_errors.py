@@ -49,8 +49,23 @@ class ProxyError(SetupError):
     """The proxy will not let the client through."""
 
 
+class SetAsideError(SetupError):
+    """Uploads wait in the spool, because the site is `withdrawn` or its `fixed_model` is forbidden, as `reason` says.
+
+    They count if the operator changes that in time. Otherwise they end as `stale` or `superseded`.
+    """
+
+    def __init__(self, problem: Mapping[str, Any]) -> None:
+        super().__init__(problem)
+        self.reason: str = problem["reason"]
+        self._explanation = f"{problem['detail']}; {problem['next']}"
+
+    def __str__(self) -> str:
+        return f"uploads are set aside as {self.reason}: {self._explanation}"
+
+
 class RefusedError(LogitxError):
-    """The cluster said no to a request, for good; `reason` is one of those in docs/api.md."""
+    """The cluster said no to a request, and waiting will not help; `reason` is one of those in docs/api.md."""
 
     def __init__(self, problem: Mapping[str, Any]) -> None:
         super().__init__(problem)

@@ -12,7 +12,7 @@ from typing import Any
 
 from . import _revisions as revisions
 from ._advice import Adviser
-from ._answers import parse_standing
+from ._answers import SET_ASIDE, parse_standing
 from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
@@ -57,6 +57,8 @@ class Sender:
         self._adviser = adviser
         self._inherited_in: dict[int, int] = {}
         """For each model that was not scored because it came too soon, the generation in which that was."""
+        self._barred: set[int] = set()
+        """The models whose scores were set aside. They are offered again once any upload may go."""
         self._backlog = Backlog(spool.database)
         self._must_ask_about_losses = self._backlog.has_receipts()
         """True until the first attempt to learn the site's standing has ended, if there are receipts to lose."""
@@ -113,6 +115,7 @@ class Sender:
         self._lanes.watch()
         if time.monotonic() - self._trimmed_at > _TRIM_S:
             self._backlog.trim()
+            self._spool.reconsider()
             self._trimmed_at = time.monotonic()
         models = self._backlog.models()
         age_s = time.monotonic() - self._standing_at
@@ -218,6 +221,8 @@ class Sender:
                 answers.append((upload, _NOT_IN_SPOOL))
             else:
                 not_received.append(upload)
+        if not_received:
+            self._barred.clear()
         self._backlog.save(answers, not_received)
         self._saved.set()
         return not_received
@@ -236,7 +241,7 @@ class Sender:
             return False
         generation = self._standing["generation"]
         self._inherited_in = {earlier: when for earlier, when in self._inherited_in.items() if when >= generation}
-        if source["id"] in self._inherited_in:
+        if source["id"] in self._inherited_in or source["id"] in self._barred:
             return False
         self._send_validation(source)
         return True
@@ -259,6 +264,9 @@ class Sender:
         try:
             answer = self._link.put(f"/revisions/{revision}/validation", content, {"set": model["validation_set"]})
         except RefusedError as error:
+            if error.reason in SET_ASIDE:
+                self._barred.add(model["id"])
+                return
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
             return
