@@ -7,7 +7,7 @@ import (
 // PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
 // A backup leaves out the content of those that had ended, and a withdrawal releases that of its site.
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
-	now, floor := e.state.ClockMs, e.state.versionFloor()
+	now, floor := e.state.ClockMs, e.state.contentFloor()
 	return func(t *Trail, r *Receipt) bool {
 		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
 	}
@@ -31,6 +31,22 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		p.trails = append(p.trails, t)
 	}
 	return p, nil
+}
+
+// Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever a history began.
+func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
+	rows, err := atVersion(a, p.trails, number-1)
+	for _, r := range rows {
+		if r == nil {
+			continue
+		}
+		// Every version adds or ends a receipt.
+		before = max(before, r.Version)
+		if r.Fate != Live && r.End < number {
+			before = max(before, r.End)
+		}
+	}
+	return before, err
 }
 
 // Version rebuilds a version.
