@@ -134,6 +134,24 @@ func seeOff(socket net.Conn, farewell []byte) {
 	}
 }
 
+// skipToNearEnd discards the rest of a body if that has arrived, or nearly. Its sender has then finished, and may send its
+// next request on the connection, which must therefore not be closed. A longer rest must stay off the link.
+func (b *patientBody) skipToNearEnd() {
+	const (
+		wait     = 100 * time.Millisecond
+		maxBytes = 1 << 20
+	)
+	if b.over {
+		return
+	}
+	_ = b.rc.SetReadDeadline(time.Now().Add(wait))
+	_, err := io.CopyN(io.Discard, b.r.Body, maxBytes)
+	b.over = err == io.EOF
+	if b.over {
+		_ = b.rc.SetReadDeadline(time.Time{}) // as in Read
+	}
+}
+
 // abandon lets a response that has begun end at once, though more of the body may be on its way.
 func (b *patientBody) abandon() {
 	if b.over {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -127,6 +128,61 @@ func TestACutOffNodeEndsTheRequestsThatItHasBegun(t *testing.T) {
 	}
 	if err != io.EOF || last.Refusal == nil || last.Refusal.Reason != wire.NoQuorum {
 		t.Errorf("it ended with %v, after %+v", err, last)
+	}
+}
+
+// A response's headers have long said that the connection may be kept by the time that a cut ends it.
+func TestACutOffNodeAnswersTheNextRequestOnAKeptConnection(t *testing.T) {
+	t.Run("the end of the body has arrived", func(t *testing.T) { reuseAfterACut(t, false) })
+	t.Run("the end of the body is on a slow link", func(t *testing.T) {
+		if knownbug.Expect(t, "KNOWN-A15", "the next request had no answer") {
+			return
+		}
+		reuseAfterACut(t, true)
+	})
+}
+
+func reuseAfterACut(t *testing.T, endIsLate bool) {
+	c := cluster.StartTest(t, cluster.Options{Nodes: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	site := newUploadRig(t, c.Admin(), "x").site
+	need(0, c.WaitSound(ctx))
+	conn := shakeHands(t, site, need(net.Dial("tcp", strings.TrimPrefix(site.Addresses[0], "https://"))))
+	chunk := func(revision uint64) string {
+		f := frame(0, revision, rigShape, 0, wire.Plain)
+		return fmt.Sprintf("%x\r\n%s\r\n", len(f), f)
+	}
+	need(fmt.Fprintf(conn, "POST /v1/exchanges/x/uploads HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n%s", site.Token, chunk(1)))
+	replies := bufio.NewReader(conn)
+	resp := need(http.ReadResponse(replies, nil))
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		t.Fatal(resp.Status)
+	}
+	need(c.Begin(ctx, cluster.Fault{Do: cluster.Kill, Target: cluster.Several(2, 3)}))
+	admin := need(client.New(c.Admin(), client.Options{}))
+	defer admin.Close()
+	for admin.CallAt(ctx, 0, http.MethodGet, "/readyz", nil, nil) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+
+	early, late := chunk(2)+chunk(3)+"0\r\n\r\n", ""
+	if endIsLate {
+		early, late = chunk(2), chunk(3)+"0\r\n\r\n"
+	}
+	need(io.WriteString(conn, early))
+	if answers := need(io.ReadAll(resp.Body)); !strings.Contains(string(answers), string(wire.NoQuorum)) {
+		t.Fatalf("the answers are %s", answers)
+	}
+	_, _ = io.WriteString(conn, late+"GET /readyz HTTP/1.1\r\nHost: x\r\n\r\n")
+	next, err := http.ReadResponse(replies, nil)
+	if err != nil {
+		t.Fatal("the next request had no answer:", err)
+	}
+	defer next.Body.Close()
+	if next.StatusCode != http.StatusServiceUnavailable {
+		t.Error("the next request was answered", next.Status)
 	}
 }
 

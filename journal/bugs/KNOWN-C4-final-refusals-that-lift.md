@@ -12,6 +12,6 @@ The Go uploader hands such an upload back to its caller with the refusal, warns,
 
 **Cost.** The protocol has changed: `final` for two reasons, a new reason, and the order of the rules. `flush` no longer returns a `Refusal` for these. What a site submits while it is withdrawn counts if it is admitted again before that is stale. The spool has a new column.
 
-**Test.** `TestAnUploadThatWasFinallyRefusedIsNeverAccepted`, `TestAnUploadThatIsSetAsideHoldsUpNoOther` and python/tests/test_set_aside.py.
+**Test.** `TestAnUploadThatWasFinallyRefusedIsNeverAccepted`, `TestAnUploadThatIsSetAsideHoldsUpNoOther`, python/tests/test_set_aside.py, and for the agent `test_uploads_that_are_set_aside_are_told_of_and_count_later`.
 These older tests expected the old answers, and now require the new ones: `test_a_withdrawn_site_is_told_and_can_try_again`, the agent's test of a fixed model, `test_positives_cap_and_withdrawal`,
 the order of rules in the exchange's twin and in the checker's model, the transcript `revisions`, and the black-box probe of the last revision.

@@ -8,8 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
+from steps import submit
 from test_agent import SHARDS, Clinic, make_clinic
 
+import logitx
 from lab import agents
 from lab.cluster import Cluster, wait_for
 
@@ -104,6 +106,22 @@ def test_a_site_that_is_admitted_again_uploads_again(cluster: Cluster, tmp_path:
         assert "has withdrawn this site" in clinic.once(ok=False)
     cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, "--undo")
     printed = clinic.once()
+    assert [len(clinic.version(shard).receipts) for shard in range(SHARDS)] == [1] * SHARDS, printed
+
+
+def test_uploads_that_are_set_aside_are_told_of_and_count_later(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange)
+    with logitx.Site(clinic.credentials) as site:  # as if the withdrawal had come in the middle of a pass
+        submit(site, 1, [0], site.new_model(site.generation()))
+    assert "set aside as withdrawn" in clinic.once(ok=False)
+    status = agents.command(tmp_path, "status", ok=False)
+    assert "set aside as withdrawn" in status
+    assert "safe on this disk: 1 upload" in status
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, "--undo")
+    printed = clinic.once()
+    assert "set aside" not in printed + agents.command(tmp_path, "status")
     assert [len(clinic.version(shard).receipts) for shard in range(SHARDS)] == [1] * SHARDS, printed
 
 
