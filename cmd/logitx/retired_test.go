@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/transport"
+	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/peer"
@@ -162,4 +163,124 @@ func TestARetiredMachineIsToldWhyItIsShutOut(t *testing.T) {
 	says("is not a member")
 	d.run(fmt.Sprintf("node add node3 %s,%s --dir . --timeout 2m", self.Public, self.Peer))
 	says("file is of a machine that has been removed or replaced")
+}
+
+// readsTheState says whether the holder of a file, calling itself name, can fetch node1's whole state.
+func (d desk) readsTheState(cfg *config.Node, name string) bool {
+	// node1 has heard of every change once it has answered a read.
+	await(d.T, "node1 to answer", func() bool {
+		return d.client("admin.json").CallAt(d.Context(), 0, http.MethodGet, "/v1/exchanges", nil, nil) == nil
+	})
+	tlsConfig := must(cfg.PeerTLS())
+	tlsConfig.NextProtos, tlsConfig.VerifyConnection = nil, nil // a thief need not care whose cluster it is
+	network := must(peer.Listen(name, "127.0.0.1:0", tlsConfig, nil))
+	defer network.Close()
+	calls := transport.New(roster.Address{Name: name, Peer: cfg.Self().Peer}, network)
+	defer calls.Close()
+	var stolen *exchange.State
+	store := must(state.Open(vfs.Default, d.TempDir(), slog.New(slog.DiscardHandler)))
+	defer store.Close()
+	_ = calls.Fetch(roster.Address{Name: "node1", Peer: cfg.Nodes[0].Peer}, []byte("{}"), func(_ []byte, rows io.Reader) (err error) {
+		stolen, _, err = store.Restore(rows)
+		return err
+	})
+	return stolen != nil
+}
+
+func TestARemovedNodeCannotSpellItsNameAnotherWay(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGTERM)
+	stolen := d.setAside()
+	await(t, "a member's file to read the state", func() bool { return d.readsTheState(stolen, "node3") })
+	d.run("node remove node3 --timeout 2m")
+	for _, name := range []string{"node3", "NODE3", "node3."} {
+		if d.readsTheState(stolen, name) {
+			t.Errorf("calling itself %q, the removed node has read the whole state", name)
+		}
+	}
+}
+
+func TestARemovedNodesFileStaysEndedAfterARestore(t *testing.T) {
+	old := newDesk(t)
+	nodes := old.foundThree()
+	stolen := old.setAside()
+	old.run("node remove node3 --timeout 2m")
+	old.run("backup monday")
+	for _, node := range nodes {
+		end(node, syscall.SIGTERM)
+	}
+	d := anotherDesk(t)
+	host := stolen.Nodes[0].Public + "," + stolen.Nodes[0].Peer
+	d.run(fmt.Sprintf("restore --dir . --data-dir {name} --authority %s --backup %s %s", old.file("authority.json"), old.file("monday"), host))
+	d.run("create --config node1.json --backup " + old.file("monday"))
+	d.serve(1)
+	d.run("status --wait --timeout 2m")
+	if d.readsTheState(stolen, "node3") {
+		t.Error("the file that was ended before the backup has read the restored cluster's state")
+	}
+}
+
+// node4 joined after node1 went down, so the override on node1 knows nothing of it.
+func TestRemovingANodeThatAnOverrideForgotEndsItsFile(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	end(nodes[0], syscall.SIGKILL)
+	end(d.place("add", 4), syscall.SIGKILL)
+	stolen := must(config.Load(d.file("node4.json")))
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.serve(1)
+	await(t, "the override", func() bool { _, _, err := d.try("node override node1 --confirm"); return err == nil })
+	d.run("node remove node2 --timeout 2m")
+	d.run("node remove node3 --timeout 2m")
+	d.run("node remove node4 --timeout 2m", "was not a member")
+	if d.readsTheState(stolen, "node4") {
+		t.Error("after `node remove node4`, its file reads the whole state")
+	}
+}
+
+func TestALeavingNodeIsHeardByOneThatMissedItsRemoval(t *testing.T) {
+	d := newDesk(t)
+	a, hosts := must(local.Addresses(4)), ""
+	for i, zone := range []string{"n", "e", "s"} {
+		hosts += fmt.Sprintf(" %s,%s@%s", a[i].Public, a[i].Peer, zone)
+	}
+	d.run("init --dir . --data-dir {name}" + hosts)
+	for node := 1; node <= 3; node++ {
+		d.run(fmt.Sprintf("create --config node%d.json", node))
+	}
+	nodes := []*local.Process{d.serve(1), d.serve(2), d.serve(3)}
+	d.run("status --wait --timeout 2m")
+	d.run(fmt.Sprintf("node add node4 %s,%s@s --dir . --data-dir {name} --timeout 2m", a[3].Public, a[3].Peer))
+	end(nodes[1], syscall.SIGKILL)
+	d.run("node remove node3 --timeout 2m") // it stays a voter, since node4 has not been started
+	d.serve(2)
+	admin := d.client("admin.json")
+	await(t, "node2 to serve", func() bool { return admin.CallAt(t.Context(), 1, http.MethodGet, "/v1/audit-log", nil, nil) == nil })
+	end(nodes[0], syscall.SIGKILL)
+	d.run("exchange create y --classes a,b --shards 1 --items-per-shard 5 --timeout 30s")
+}
+
+func TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	admin := d.client("admin.json")
+	d.write("before.json", d.read("admin.json"))
+	override := func(line string) {
+		await(t, "the override", func() bool { _, _, err := d.try("node override --confirm " + line); return err == nil })
+	}
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	override("node1")
+	d.run("node remove node2 --timeout 2m")
+	d.run("node remove node3 --timeout 2m")
+	end(nodes[0], syscall.SIGKILL)
+	d.serve(2)
+	override("node2 --credentials before.json")
+	d.serve(1)
+	serves := func(node int) bool {
+		return admin.CallAt(t.Context(), node, http.MethodGet, "/v1/audit-log", nil, nil) == nil
+	}
+	await(t, "node2 to stop", func() bool { return strings.Contains(d.read("node2.log"), "does not accept its override") })
+	await(t, "node1 alone to serve", func() bool { return serves(0) && !serves(1) })
 }

@@ -35,7 +35,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if len(r.PathValue("name")) > maxNameBytes {
 		return wire.Refuse(wire.Malformed, "a node's name has at most %d characters", maxNameBytes)
 	}
-	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}})
+	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true})
 }
 
 func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {

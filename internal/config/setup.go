@@ -235,7 +235,7 @@ func (a authority) node(name string, nodes []Address, edits []func(*Node)) (*Nod
 }
 
 func (a authority) certify(n *Node) (err error) {
-	if n.Peer, err = a.Authority.Peer(n.Name, n.Succession); err != nil {
+	if n.Peer, err = a.Authority.Peer(n.Cluster, n.Name, n.Succession); err != nil {
 		return err
 	}
 	// The loopback names let a health check or a tunnel on the machine itself verify the node.

@@ -23,9 +23,16 @@ func (n *Node) PeerTLS() (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		// A restored cluster has the old one's authority and names. This keeps a survivor of that one out.
+		// A restored cluster has the old one's authority and names. The protocol's name turns a survivor of that one
+		// away before any work is done, and the certificate keeps out whoever has one of its files.
 		NextProtos: []string{"logitx/" + n.Cluster},
-		RootCAs:    roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !pki.IsPeerOf(state.PeerCertificates[0], n.Cluster) {
+				return fmt.Errorf("the certificate is not that of a node of cluster %s", n.Cluster)
+			}
+			return nil
+		},
+		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.get(), nil },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.get(), nil },
 	}, nil

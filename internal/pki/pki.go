@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -61,13 +62,18 @@ func NewAuthority(cluster string) (Authority, error) {
 }
 
 // Peer issues the certificate by which other nodes know this one, as a client and as a server.
-// The succession tells it from the certificates of earlier machines of that name.
-func (a Authority) Peer(node string, succession uint64) (Pair, error) {
+// The cluster and the succession tell it from the certificates of other machines of that name.
+func (a Authority) Peer(cluster, node string, succession uint64) (Pair, error) {
 	return a.issue(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: node, SerialNumber: strconv.FormatUint(succession, 10)},
+		Subject:     pkix.Name{OrganizationalUnit: []string{cluster}, CommonName: node, SerialNumber: strconv.FormatUint(succession, 10)},
 		DNSNames:    []string{node},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})
+}
+
+// IsPeerOf says whether Peer made a certificate for this cluster.
+func IsPeerOf(c *x509.Certificate, cluster string) bool {
+	return slices.Contains(c.Subject.OrganizationalUnit, cluster)
 }
 
 // Succession is the number that Peer put into a certificate, or 0 if it has none.

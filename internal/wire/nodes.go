@@ -35,7 +35,7 @@ type Zone struct {
 
 // Retirements answers a change of nodes.
 type Retirements struct {
-	// Retired has the names of machines that were removed or replaced, or are leaving. A certificate for such
+	// Retired has the names of machines that were removed or replaced. A certificate for such
 	// a name counts only if its succession is at least this number, so a new machine is given exactly that.
 	Retired map[string]uint64 `json:"retired"`
 }

@@ -142,10 +142,10 @@ func TestNoZoneLosesAPayloadOrItsVoteWhileMachinesComeAndGo(t *testing.T) {
 		}
 		for step := range 300 {
 			some := w.m.Members[random.IntN(len(w.m.Members))]
-			change := Change{Remove, Member{Name: some.Name}}
+			change := Change{Verb: Remove, Node: Member{Name: some.Name}}
 			switch roll := random.IntN(20); {
 			case roll == 0:
-				change = Change{Add, node(fmt.Sprint("new", step), some.Zone)}
+				change = Change{Verb: Add, Node: node(fmt.Sprint("new", step), some.Zone)}
 				fallthrough
 			case roll == 1:
 				if next, err := change.Apply(w.m); err == nil {
@@ -177,7 +177,7 @@ func TestNoZoneLosesAPayloadOrItsVoteWhileMachinesComeAndGo(t *testing.T) {
 func TestAddingAMachineMovesOnlyItsShare(t *testing.T) {
 	m := zoned(3, 12)
 	for _, zone := range m.Zones() {
-		m, _ = Change{Add, node("new-"+zone, zone)}.Apply(m)
+		m, _ = Change{Verb: Add, Node: node("new-"+zone, zone)}.Apply(m)
 	}
 	first, _ := m.Named("new-a")
 	for _, member := range m.Members {
@@ -192,11 +192,11 @@ func TestChangesThatZonesRefuse(t *testing.T) {
 		Change
 		*Membership
 	}{
-		"no zone":      {Change{Add, node("new", "")}, zoned(3, 3)},
-		"a new zone":   {Change{Add, node("new", "d")}, zoned(3, 3)},
-		"the last":     {Change{Remove, Member{Name: "node2"}}, zoned(3, 4)},
-		"another zone": {Change{Replace, node("node1", "b")}, zoned(3, 3)},
-		"no zones":     {Change{Add, node("new", "a")}, Found([]Member{node("node1", "")})},
+		"no zone":      {Change{Verb: Add, Node: node("new", "")}, zoned(3, 3)},
+		"a new zone":   {Change{Verb: Add, Node: node("new", "d")}, zoned(3, 3)},
+		"the last":     {Change{Verb: Remove, Node: Member{Name: "node2"}}, zoned(3, 4)},
+		"another zone": {Change{Verb: Replace, Node: node("node1", "b")}, zoned(3, 3)},
+		"no zones":     {Change{Verb: Add, Node: node("new", "a")}, Found([]Member{node("node1", "")})},
 	} {
 		if _, err := refused.Apply(refused.Membership); err == nil || refused.Done(refused.Membership) {
 			t.Errorf("%s: not refused", why)

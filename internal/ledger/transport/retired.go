@@ -13,10 +13,15 @@ import (
 // maxRetiredBytes is as much as a retired machine may send up to the end of its first report.
 const maxRetiredBytes = 256 << 10
 
+// retiredFor is how long a retired machine's connection lasts. The next is judged anew, since the machine may have a new
+// certificate by then, or an override may have given its retirement up.
+const retiredFor = 2 * time.Second
+
 // correctRetired serves a machine that has been removed or replaced. It must learn of that, or it would take itself
 // for a member that is cut off, and accept an override. The answer goes back on its own connection, because any
 // address that it gives may be a member's.
 func (t *Transport) correctRetired(lane string, c net.Conn) {
+	defer time.AfterFunc(retiredFor, func() { _ = c.Close() }).Stop()
 	r := &pulsingReader{conn: c}
 	if lane == controlLane {
 		report, ok := firstReport(r)
