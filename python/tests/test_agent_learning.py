@@ -106,3 +106,23 @@ def test_the_consensus_is_used_only_if_it_helps_or_the_site_lacks_the_class(is_r
     again = head.Fitter(own[~held_out], labels[~held_out], consensus, single_label=False)
     candidates = [again.fit(d, np.array([lesson.worth] * 2 + [3000])) for d in (100, 10, 1, 0.1)]
     assert any(np.allclose(candidate.weights, lesson.shared.weights) for candidate in candidates)
+
+
+def test_a_site_with_many_cases_does_not_take_a_worse_consensus_for_a_lucky_gain() -> None:
+    """The consensus is a little worse than the site's own model, and differs by chance from round to round."""
+    rng = np.random.default_rng(0)
+    truth = rng.normal(size=(10, 3))
+    own, reference = (rng.normal(size=(n, 10)).astype(np.float32) for n in (800, 500))
+    labels = (rng.logistic(size=(800, 3)) < own @ truth).astype(float)
+    held_out = np.arange(800) < 100
+    gains = []
+    for _ in range(40):
+        consensus = head.Consensus(np.ones((1, 3), bool), 10, single_label=False)
+        taught = truth + rng.normal(size=truth.shape) / 4
+        consensus.add(0, reference, (1 / (1 + np.exp(-reference @ taught))).astype(np.float32))
+        lesson, judge = learner.learn(own, labels, held_out, consensus, EXCHANGE)
+        if lesson.worth:
+            shared, alone = (h.logits(judge.features) for h in (lesson.shared, lesson.alone))
+            each = (np.logaddexp(0, alone) - np.logaddexp(0, shared) - judge.labels * (alone - shared)).sum(axis=1)
+            gains.append(each.mean() / (each.std(ddof=1) / np.sqrt(len(each))))
+    assert min(gains, default=np.inf) > 1, "a gain within its standard error was believed"

@@ -25,6 +25,8 @@ _WORTHS = (3000.0, 300.0, 30.0)
 """How many of the site's own cases the consensus may count as. Counting it as none is tried as well."""
 FEWEST_CASES = 3
 """Both to learn from and to hold out."""
+MANY_HELD_OUT = 50
+"""From this many on, a site has a fair model of its own, and enough cases to tell a real gain from a lucky one."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,16 @@ class HeldOut:
     def loss(self, head: Head) -> float:
         return mean_loss(head.logits(self.features), self.labels, single_label=self.single_label)
 
+    def is_surely_better(self, head: Head, other: Head) -> bool:
+        """Whether its gain is above that gain's standard error."""
+        rows = zip(head.logits(self.features), other.logits(self.features), self.labels, strict=True)
+        gains = [
+            mean_loss(theirs[None], labels[None], single_label=self.single_label)
+            - mean_loss(ours[None], labels[None], single_label=self.single_label)
+            for ours, theirs, labels in rows
+        ]
+        return bool(np.mean(gains) > np.std(gains, ddof=1) / np.sqrt(len(gains)))
+
     def marks(self, head: Head) -> dict[str, Any]:
         auroc = mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
         return {"loss": self.loss(head), "auroc": auroc}
@@ -82,6 +94,9 @@ def learn(
         light = min(decay, 1.0)
         recipes.update({(light, worth): fitter.fit(light, worths(worth)) for worth in _WORTHS})
     best = min(recipes, key=lambda recipe: judge.loss(recipes[recipe]))
+    # Of many rounds some win by luck, and a lucky head would then be kept for triage.
+    if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
+        best = decay, 0.0
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
     has_cases = np.nansum(labels, axis=0) > 0
