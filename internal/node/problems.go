@@ -48,6 +48,10 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.State == wire.NodeSound && !n.Voter && n.Zone == "" {
 		add(gradeOut, "%s is new, and has no vote yet.", n.Name)
 	}
+	if len(n.NotInFile) > 0 {
+		add(gradeComplete, "%s is the only voter, and gives %s no vote until its own file names them. "+
+			"Copy %[1]s.json from the set-up directory to its host again; it needs no restart.", n.Name, strings.Join(n.NotInFile, " and "))
+	}
 	if n.DiskFull {
 		add(gradeAnswers, "%s has a nearly full disk (%d MB free) and stores no new uploads.", n.Name, n.FreeBytes>>20)
 	}
@@ -75,7 +79,7 @@ func problemsOf(n wire.NodeStatus) []problem {
 	}
 	if n.UnreadablePayloads > 0 {
 		add(gradeReliable, "%s cannot read %d uploads from its disk, in %s. It keeps trying, and fetches other copies. "+
-			"If this lasts, there may be none, and every node that reboots then stays out of sync. To end that, stop %[1]s, "+
+			"If this lasts, there may be none, and their shards have no labels. To end that, stop %[1]s, "+
 			"put in place of each such file a copy made with `ddrescue`, and start it: what is still bad is declared lost, and sites send it again.",
 			n.Name, n.UnreadablePayloads, strings.Join(n.UnreadableFiles, ", "))
 	}
