@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import json
 import os
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +19,7 @@ from test_agent import ITEMS, Clinic, make_clinic
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
-from logitx._agent import cases, export, items, models, settings
+from logitx._agent import cases, export, items, learner, models, settings
 from logitx._agent.head import Head
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import Preprocess
@@ -257,3 +259,21 @@ def test_an_exported_file_that_is_not_the_kept_model_is_mended(cluster: Cluster,
     files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels ^ misread)
     clinic.once()
     assert accuracy(file, paths, labels) > 0.9
+
+
+def test_outputs_that_an_earlier_release_saved_are_discarded_and_its_heads_kept(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """Such a release kept both under what is now the network's identity, and may have decoded the files wrongly."""
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    [x] = settings.load(tmp_path / "site.toml").exchanges
+    earlier_key = models.fingerprint(models.digest_files(x.model), None, None, x.preprocess)
+    with closing(sqlite3.connect(x.state / "outputs.sqlite")) as db, db:
+        db.execute("UPDATE notes SET value = ? WHERE name = 'network'", (json.dumps(earlier_key),))
+        db.execute("UPDATE outputs SET output = zeroblob(length(output))")
+    assert "triage" in learner.load_heads(x.state / "heads.npz", models.fingerprint(earlier_key, ("c0", "c1", "c2")))
+    clinic.once()
+    assert agents.record(clinic.credentials)["lesson"]["alone"]["auroc"] > 0.95
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95

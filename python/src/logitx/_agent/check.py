@@ -13,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import models, trainers
+from . import items, models, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain, need
@@ -153,6 +153,8 @@ class _Trial:
         context, settings = self._context, self._settings
         if not self._paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
+        if not settings.model.function:
+            items.check_alike(self._paths, settings.preprocess)
         network.run(self._paths[:1])  # the first item is always slow
         began = time.monotonic()
         rows = network.run(self._paths)

@@ -1,0 +1,101 @@
+"""A DICOM image as a viewer shows it. The sections that are named here are those of the standard's part 3.
+
+Greys go through the standard's formulas here, because pydicom scales its windows to the stored range, inverts them
+after a negative slope, and wraps the index into a table of 8-bit entries.
+"""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .._values import Doubles
+from .problems import need
+
+_WORD = 2**16
+
+
+def read(path: Path) -> Doubles:
+    """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
+    pydicom = need("pydicom", "dicom", f"Reading {path}")
+    dataset = pydicom.dcmread(path)
+    if int(dataset.get("NumberOfFrames") or 1) > 1:
+        raise ValueError("it has several frames")
+    stored = dataset.pixel_array
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        colours = pydicom.pixels.apply_color_lut(stored, dataset)
+        return np.asarray(colours / np.iinfo(colours.dtype).max)
+    if dataset.SamplesPerPixel > 1:
+        return np.asarray(stored / (2**dataset.BitsStored - 1))
+    grey = _of_interest(dataset, *_rescaled(dataset, stored.astype(np.float64)))
+    # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
+    is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
+    return 1 - grey if is_inverse else grey
+
+
+def _rescaled(dataset: Any, stored: Doubles) -> tuple[Doubles, float, float]:
+    """The modality's values, and the lowest and highest that there could be (C.11.1)."""
+    lowest = -(2 ** (dataset.BitsStored - 1)) if dataset.PixelRepresentation else 0
+    tags = _group(dataset, "PixelValueTransformationSequence")
+    if tags.get("ModalityLUTSequence"):
+        values, highest = _looked_up(dataset, tags.ModalityLUTSequence[0], stored, lowest)
+        return values, 0, highest
+    slope, intercept = _first(tags, "RescaleSlope", 1.0), _first(tags, "RescaleIntercept", 0.0)
+    if not slope:
+        raise ValueError("its RescaleSlope is 0")
+    ends = [end * slope + intercept for end in (lowest, lowest + 2**dataset.BitsStored - 1)]
+    return stored * slope + intercept, min(ends), max(ends)
+
+
+def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -> Doubles:
+    """Applies the first table or the first window, and with neither shows the whole range (C.11.2)."""
+    tags = _group(dataset, "FrameVOILUTSequence")
+    if tags.get("VOILUTSequence"):
+        entries, white = _looked_up(dataset, tags.VOILUTSequence[0], values, lowest)
+        return entries / white
+    centre, width = _first(tags, "WindowCenter", np.nan), _first(tags, "WindowWidth", np.nan)
+    if np.isnan(centre + width):
+        return (values - lowest) / (highest - lowest)
+    function = str(tags.get("VOILUTFunction") or "LINEAR").upper()
+    if function == "LINEAR" and width == 1:
+        return (values > centre - 0.5).astype(np.float64)
+    if function == "LINEAR" and width > 1:
+        return np.clip((values - (centre - 0.5)) / (width - 1) + 0.5, 0, 1)
+    if function == "LINEAR_EXACT" and width > 0:
+        return np.clip((values - centre) / width + 0.5, 0, 1)
+    if function == "SIGMOID" and width > 0:
+        return np.asarray(1 + np.tanh(2 * (values - centre) / width)) / 2  # 1 / (1 + exp(-4 x)) would overflow
+    raise ValueError(f"it has a {function} window of width {width:g}")
+
+
+def _looked_up(dataset: Any, table: Any, values: Doubles, lowest: float) -> tuple[Doubles, int]:
+    """The entries for these values, and the highest that an entry can be. No value can be below `lowest`."""
+    count, first, bits = table.LUTDescriptor
+    count = count % _WORD or _WORD
+    if lowest < 0 and first >= _WORD // 2:  # it is signed if the values are, whichever way it was read
+        first -= _WORD
+    if isinstance(table.LUTData, bytes):
+        words = np.frombuffer(table.LUTData, ">u2" if dataset.original_encoding[1] is False else "<u2")
+    else:
+        words = np.ravel(table.LUTData)
+    # Entries of 8 bits may each have a word, or be packed two to a word.
+    entries = words.astype("<u2").view(np.uint8) if bits == 8 and len(words) < count else words
+    if len(entries) < count or entries[:count].max() >= 2**bits:
+        raise ValueError("its table of greys does not match its description")
+    places = np.clip(np.rint(values - first), 0, count - 1).astype(np.intp)
+    return entries[places].astype(np.float64), 2**bits - 1
+
+
+def _group(dataset: Any, name: str) -> Any:
+    """An enhanced image keeps in functional groups the tags that any other has at its top (C.7.6.16)."""
+    for groups in ("PerFrameFunctionalGroupsSequence", "SharedFunctionalGroupsSequence"):
+        if dataset.get(groups) and (found := dataset.get(groups)[0].get(name)):
+            return found[0]
+    return dataset
+
+
+def _first(tags: Any, name: str, default: float) -> float:
+    value = tags.get(name)
+    return default if value is None or value == "" else float(np.ravel(value)[0])
