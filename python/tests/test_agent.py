@@ -498,3 +498,21 @@ def test_a_worse_backbone_does_not_replace_the_triage_model(clinic: Clinic) -> N
     (folder / "triage.onnx").unlink()
     clinic.once()
     assert (folder / "triage.onnx").read_bytes() != good
+
+
+def test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    reference, rng = tmp_path / "reference", np.random.default_rng(0)
+    for number in range(200, 240):
+        files.write_png(reference / f"validation/{number}.png", rng.random((4, 4)))
+    np.save(tmp_path / "labels.npy", rng.integers(2, size=(40, 3)).astype(np.uint8))
+    cluster.run("manifest", "add-validation", reference, "validation", "--set", "initial")
+    labels = "--validation-labels", tmp_path / "labels.npy"
+    cluster.run("exchange", "replace-validation", clinic.exchange, "--set", "initial", *labels)
+    cluster.run("manifest", "pin", reference, "--exchange", clinic.exchange)
+    clinic.once()
+    with logitx.Site(clinic.credentials) as site:
+        assert site.standing().scored_revision == clinic.version(0).receipts[0].revision

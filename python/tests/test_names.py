@@ -81,3 +81,20 @@ def test_coarse_labels_take_two_bits_fewer_and_are_not_given_to_a_fine_reader(cl
             received.append(link.bytes()[1] - before)
     assert 8 * (received[1] - received[0]) / logits[0].size > 1.8
     assert 0.24 < np.abs(logits[0] - logits[1]).max() < 0.26
+
+
+@pytest.mark.parametrize("filler", [0.0, 99.0])
+def test_the_column_of_a_class_that_a_model_abstains_from_may_hold_any_numbers(
+    cluster: Cluster, tmp_path: Path, filler: float
+) -> None:
+    """Shard 0 has NaN in that column, and shard 1 the filler."""
+    file = cluster.enrol(cluster.exchange("--single-label"), tmp_path / "clinic.json")
+    with logitx.Site(file) as site:
+        model = site.new_model(1, positives=[40, 40, 0])
+        for shard, value in enumerate((np.nan, filler)):
+            site.submit(model, shard, logits=np.tile([-1.0, -4.0, value], (20, 1)))
+        first, second = site.flush()
+        site.submit(model, 2, probabilities=np.tile([0.9, 0.1, filler], (20, 1)))
+    assert isinstance(first, logitx.Receipt)
+    assert isinstance(second, logitx.Receipt)
+    assert first.digest == second.digest

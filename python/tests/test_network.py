@@ -2,11 +2,13 @@
 
 import itertools
 import signal
+import threading
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import httpx
+import numpy as np
 import pytest
 from steps import assert_holds, drain, outcomes, submit
 
@@ -118,3 +120,32 @@ def test_each_node_is_paused_in_turn(tmp_path: Path) -> None:
                     assert_holds(site, 0, seed=round_, number=round_)
                 finally:
                     cluster.signal(node, signal.SIGCONT)
+
+
+def test_the_sender_goes_on_after_one_thread_could_not_be_started(file: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """That is what a box does for a moment when it is short of memory, or at its limit of tasks."""
+    start, failures = threading.Thread.start, [RuntimeError("can't start new thread")]
+
+    def fail_once(thread: threading.Thread) -> None:
+        if thread.name == "logitx-lane" and failures:
+            raise failures.pop()
+        start(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", fail_once)
+    with logitx.Site(file) as site:
+        site.submit(site.new_model(1), 0, logits=np.zeros((20, 3)))
+        deadline = time.monotonic() + 60
+        while site.pending and time.monotonic() < deadline:
+            with suppress(RuntimeError):
+                site.flush(1)
+        assert not site.pending
+
+
+@pytest.mark.parametrize("variable", ["SSL_CERT_FILE", "REQUESTS_CA_BUNDLE"])
+def test_authorities_that_are_named_for_other_programs_are_not_trusted(
+    file: Path, proxy: Proxy, monkeypatch: pytest.MonkeyPatch, variable: str
+) -> None:
+    monkeypatch.delenv("LOGITX_CA_BUNDLE")
+    monkeypatch.setenv(variable, str(proxy.bundle))
+    with logitx.Reader(file) as reader, pytest.raises(logitx.TrustError):
+        reader.generation()

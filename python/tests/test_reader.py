@@ -2,6 +2,7 @@
 
 import pickle
 import shutil
+import threading
 import time
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from steps import drain, submit
 
 import logitx
 from lab.cluster import Cluster, Link
-from lab.proxy import Proxy
+from lab.proxy import Forward, Proxy
 
 
 def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path, link: Link) -> None:
@@ -108,3 +109,57 @@ def test_a_clinic_s_part_of_the_reference_set(
             site.reference(whole)
         with pytest.raises(RuntimeError, match="is pinned"):
             cluster.run("manifest", "pin", whole, "--exchange", exchange)
+
+
+def upload_logit(site: logitx.Site, logit: float) -> None:
+    site.submit(site.new_model(1), 0, logits=np.full((20, 3), logit))
+    [answer] = site.flush()
+    assert isinstance(answer, logitx.Receipt)
+
+
+def test_a_slow_refresh_does_not_put_the_cached_labels_back(file: Path, proxy: Proxy) -> None:
+    """Two readers share a spool, as threads and processes may. The answer to the first one is held up on the way."""
+    is_held, may_go = threading.Event(), threading.Event()
+
+    def hold_the_first(request: httpx.Request, forward: Forward) -> httpx.Response:
+        response = forward()
+        if request.url.path.endswith("/labels") and not is_held.is_set():
+            is_held.set()
+            may_go.wait(30)
+        return response
+
+    with logitx.Site(file) as site, logitx.Reader(file) as slow:
+        upload_logit(site, -3)
+        proxy.meddle = hold_the_first
+        refreshing = threading.Thread(target=slow.refresh, args=([0],))
+        refreshing.start()
+        assert is_held.wait(30)
+        upload_logit(site, 3)
+        before = site.labels([0])[0, 0]
+        may_go.set()
+        refreshing.join()
+        after = site.labels([0], refresh=False)[0, 0]
+    assert before == pytest.approx(0.953, abs=0.001)
+    assert after == before
+
+
+def test_a_late_answer_that_a_shard_has_no_version_does_not_drop_its_labels(file: Path, proxy: Proxy) -> None:
+    is_held, may_go = threading.Event(), threading.Event()
+
+    def hold(request: httpx.Request, forward: Forward) -> httpx.Response:
+        response = forward()
+        if request.url.path.endswith("/shards") and response.json()["versions"][0] == 0:
+            is_held.set()
+            may_go.wait(30)
+        return response
+
+    with logitx.Site(file) as site, logitx.Reader(file) as slow:
+        proxy.meddle = hold
+        refreshing = threading.Thread(target=slow.refresh, args=([0],))
+        refreshing.start()
+        assert is_held.wait(30)
+        upload_logit(site, 3)
+        site.refresh([0])
+        may_go.set()
+        refreshing.join()
+        assert site.labels([0], refresh=False)[0, 0] == pytest.approx(0.953, abs=0.001)

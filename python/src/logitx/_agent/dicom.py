@@ -66,7 +66,7 @@ def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -
     if function == "LINEAR_EXACT" and width > 0:
         return np.clip((values - centre) / width + 0.5, 0, 1)
     if function == "SIGMOID" and width > 0:
-        return np.asarray(1 + np.tanh(2 * (values - centre) / width)) / 2  # 1 / (1 + exp(-4 x)) would overflow
+        return np.asarray((1 + np.tanh(2 * (values - centre) / width)) / 2)  # 1 / (1 + exp(-4 x)) would overflow
     raise ValueError(f"it has a {function} window of width {width:g}")
 
 

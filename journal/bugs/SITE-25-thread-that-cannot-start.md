@@ -1,0 +1,11 @@
+# SITE-25. One thread that cannot be started stops the sender until the program is restarted
+
+State: fixed.
+
+**How it showed.** After one injected failure to start a thread, an upload stayed pending for ever.
+
+**Cause.** A lane was counted as open before its thread had started, and the sender waited for it to end.
+
+**Fix.** A lane counts only once it has started. The same goes for the thread that checks on an overdue node.
+
+**Test.** `test_the_sender_goes_on_after_one_thread_could_not_be_started`, in python/tests/test_network.py.
