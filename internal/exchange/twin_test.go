@@ -64,14 +64,14 @@ func (w *twin) submit(c twinClock, u exchange.Upload, withdrawn bool) (answer st
 	}
 	switch {
 	case answer != "":
-	case withdrawn:
-		answer = "withdrawn"
 	case c.stale(u.Generation):
 		answer = "stale"
 	case u.Generation > c.generation:
 		answer = "future_generation"
 	case supersededMs != 0:
 		answer = "superseded"
+	case withdrawn:
+		answer = "withdrawn"
 	default:
 		r := twinReceipt{u, uint64(len(w.versions) + 1), c.nowMs}
 		kept, _ := w.without(func(old twinReceipt) bool { return old.Site == u.Site || c.stale(old.Generation) })
@@ -144,7 +144,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 			}
 		case roll < 97:
 			withdrawn[site] = rng.IntN(4) == 0
-			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site]}}
+			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site], Erase: withdrawn[site]}}
 			h.apply(h.act("x", exchange.Act{Amend: amend}))
 			for i := range twins {
 				leaves := func(r twinReceipt) bool { return r.Site == site && withdrawn[site] }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -79,3 +80,26 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 		}
 	}
 }
+
+// The state's own hash would come to the slot only within a pass, which takes 17 minutes at full size.
+func TestANodeServesNoListInWhichABitHasFlipped(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 2, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	c.Machine.View(func(s *exchange.State) {
+		e, _ := s.Exchange(crowdExchange)
+		for r := range e.LiveRows(0) {
+			flipRevision(r)
+		}
+	})
+	for _, q := range []node.Query{{List: true}, {List: true, Labels: wire.ExactLabels}, {List: true, Number: 1}} {
+		if _, err := c.read(q); !wire.IsRefusal(err, wire.Unavailable) {
+			t.Errorf("a read of %+v gave %v", q, err)
+		}
+	}
+}
+
+// Bad memory takes no lock.
+//
+//go:norace
+//go:noinline
+func flipRevision(r *exchange.Receipt) { r.Revision ^= 4 }
