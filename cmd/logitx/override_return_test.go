@@ -235,5 +235,5 @@ func TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride(t *testing.T) {
 	d.serve(1)
 	d.overrideAt(1)
 	d.upload(site, 0, 2, 1)
-	d.run("node salvage --config node3.json", before.ID, after.ID)
+	d.run("node salvage --config node3.json", before.ID, after.ID, "0 acts")
 }

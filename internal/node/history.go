@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	historyClockWait = 2 * time.Second
 	// historySpread is the range of the random step that numbers a history if the clock is further behind than that.
 	historySpread = 1 << 10
+	// forkStep is the most by which a fork raises the history. That leaves the other log room for 2^34 versions of a shard,
+	// and keeps a clock that is days ahead from blocking every override and restore until the others have caught up with it.
+	forkStep = 1 << 12
 )
 
 func (n *Node) history() (number uint32, provisional bool) {
@@ -38,17 +42,17 @@ func (n *Node) keepHistory(ctx context.Context) {
 		fork, rival := n.Ledger.Forks()
 		switch history, provisional := n.history(); {
 		case provisional:
-			n.beginHistory(ctx, history, "at the first start after the restore")
+			n.beginHistory(ctx, history, math.MaxUint32, "at the first start after the restore")
 		case rival >= history && rival != 0:
-			n.beginHistory(ctx, history, "because another override had been made in the same second")
-		case fork != 0 && n.beginHistory(ctx, history, "because the ledger of a node differed"):
+			n.beginHistory(ctx, history, history+forkStep, "because another override had been made in the same second")
+		case fork != 0 && n.beginHistory(ctx, history, history+forkStep, "because the ledger of a node differed"):
 			n.Ledger.ForkAnnounced(fork)
 		}
 	})
 }
 
 // beginHistory says whether a later history than after has begun, at this node's request or another's.
-func (n *Node) beginHistory(ctx context.Context, after uint32, why string) bool {
+func (n *Node) beginHistory(ctx context.Context, after, highest uint32, why string) bool {
 	// The history is that of the next second, and begins only then, so that no later request can get the same number.
 	now := n.WallClock().UTC()
 	c := exchange.BeginHistory{After: after, Time: now.Truncate(time.Second).Add(time.Second), Why: why}
@@ -62,6 +66,7 @@ func (n *Node) beginHistory(ctx context.Context, after uint32, why string) bool 
 		c.History = after + 1 + rand.Uint32N(historySpread)
 		n.Log.Warn("this node's clock does not fit the history, and cannot number the next one", "clock", now, "history", after)
 	}
+	c.History = min(c.History, highest)
 	if !pace.Sleep(ctx, c.Time.Sub(now)) {
 		return false
 	}

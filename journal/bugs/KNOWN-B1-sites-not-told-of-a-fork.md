@@ -6,8 +6,10 @@ State: fixed.
 
 **Cause.** Outvoting wrote nothing to the ledger.
 
-**Fix.** A node that has a majority, and finds a peer's log to differ, commits a new history. A leader outvotes the peer only after that commit, so the news cannot die with the nodes that found the fork: until then the peer keeps running, and the next leader finds it again. A founder that stops itself, because the cluster has gone on without it, sends one last report to say that the logs differ. If that report is lost and no other node has noticed, sites are not told, and the guide says to ask them.
+**Fix.** A node that has a majority, and finds a peer's log to differ, commits a new history. A leader outvotes the peer only after that commit, so the news cannot die with the nodes that found the fork: until then the peer keeps running, and the next leader finds it again. A founder that stops itself, because the cluster has gone on without it, answers no more clients, but tells each node that it hears that the logs differ. It stops for good once it has been outvoted, or after 3 s. If none of that gets through, sites are not told, and the guide says to ask them.
 
 **Cost.** Outvoting takes up to a second longer. The ledger has a new command, `BeginHistory`.
 
 **Test.** `TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted` and `TestANodeIsNotOutvotedBeforeSitesCanLearnOfItsFork`.
+
+**Independent check.** It found that such a founder said nothing in half of the runs, when it had only one last report to send (`TestAFounderThatStopsHasToldTheClusterOfItsFork`). It also pointed out that a clock which was days ahead at a fork would have blocked every later override, so a fork now raises the history by at most 4,096.

@@ -15,3 +15,5 @@ One case cannot be fixed on the node. If the founder gets back both its disk and
 **Test.** `TestAFounderGivesNoSecondVoteUntilItsFileNamesTheNewcomer` and `TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoined`. `TestTheSurvivorOfAnOverrideServesAgainAfterAReboot` had to change, because it demanded the unsafe behaviour. It now demands that the plan and `status` give the warning, removes the dead nodes, and then demands all that it did before. The planted bug that it used to catch is now the right behaviour, and the opposite is planted.
 
 The lab's `AddNode` now names the new node in the others' files, as `logitx node add` does. `TestAWipedNodeWhoseFileNamesNoOtherMemberRejoins` therefore puts the founder's first file back before the wipe, and demands what it did before.
+
+**Independent check.** It found that with zones the dead nodes cannot be removed at once. The plan and the guide now say to start a node of another zone.

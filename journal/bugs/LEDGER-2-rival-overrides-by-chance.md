@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Which override is the later one is judged by the clocks of the two nodes, since they knew nothing of each other.
 
 **Test.** `TestOfTwoRivalOverridesTheLaterOneGoesOn`, which plays eight rounds.
+
+**Independent check.** It found that the survivor of the earlier rival ignored a left-behind node that told it of the later one, and served its old history. It now takes that word from a member of any lineage (`TestTheSurvivorOfAnEarlierOverrideStopsWhenANodeLeftBehindTellsItOfALaterOne`).

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** At a gap it goes on from the latest version below it, which it finds from the receipts that began or ended there.
 
 **Test.** `TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride`.
+
+**Independent check.** It found that the losing override was itself listed among the acts to repeat, which it no longer is.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It compares with every node that it hears.
 
 **Test.** `TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog`.
+
+**Independent check.** It found that a left-behind node could be overridden beside a node without a vote that had the whole log of the later history. Any node whose log has reached that override now counts (`TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverride`).

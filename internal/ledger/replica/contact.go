@@ -4,6 +4,8 @@ package replica
 const (
 	// stallTicks without a commit, with entries waiting, mean that a majority cannot write.
 	stallTicks = 50
+	// unsettledTicks mean the same of entries that are committed and not settled, which can take two syncs.
+	unsettledTicks = 2 * stallTicks
 	// lagTicks is how far the machine may be behind the leader before the node refuses.
 	lagTicks = 60
 )
@@ -13,7 +15,7 @@ const (
 type contact struct {
 	// at is the last tick from which a word of this node's reached a serving leader and came back.
 	at int64
-	// target is a commit index that the leader had at targetAt, until the machine reaches it; then 0.
+	// target is an index that the leader had settled at targetAt, until the machine reaches it; then 0.
 	target   uint64
 	targetAt int64
 	// caughtUp says whether the machine has reached a target since contact was last lost.
@@ -54,19 +56,20 @@ func (r *Replica) ackedAt(name string) int64 {
 }
 
 func (r *Replica) serves() bool {
-	return r.established() && r.now-r.quorumAt() < quorumTicks && r.now-r.leading.progressAt < stallTicks
+	progresses := r.now-r.leading.progressAt < stallTicks && r.now-r.settling.progressAt < unsettledTicks
+	return r.established() && r.now-r.quorumAt() < quorumTicks && progresses
 }
 
-func (r *Replica) noteContact(report *Report) {
+func (r *Replica) noteContact(report *Report, settled uint64) {
 	if report.Serves && r.echoesThisProcess(report) {
-		r.touch(int64(report.Echo-r.process), report.Commit.Index)
+		r.touch(int64(report.Echo-r.process), settled)
 	}
 }
 
 func (r *Replica) tickContact() {
 	r.drain()
 	if r.serves() {
-		r.touch(r.quorumAt(), r.log.commit)
+		r.touch(r.quorumAt(), r.settling.Settled)
 	}
 	if !r.inContact() {
 		r.contact.caughtUp, r.contact.target = false, 0
@@ -74,11 +77,11 @@ func (r *Replica) tickContact() {
 	r.checkSound()
 }
 
-func (r *Replica) touch(at int64, commit uint64) {
+func (r *Replica) touch(at int64, settled uint64) {
 	c := &r.contact
 	c.at = max(c.at, at)
 	if c.target == 0 {
-		c.target, c.targetAt = commit, r.now
+		c.target, c.targetAt = settled, r.now
 		r.noteCaughtUp()
 	}
 }

@@ -185,3 +185,16 @@ func TestANodeThatIsRejoiningAfterAnOverrideIsNotTakenForAFork(t *testing.T) {
 		t.Errorf("they count %d and %d mismatches, and the old node takes part: %v", rejoining.Mismatches(), old.Mismatches(), old.member())
 	}
 }
+
+// Node a overrode, and is lost. Node b has all of a's log, but no vote: it is in a's zone, or was still fetching uploads.
+func TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverride(t *testing.T) {
+	r := startWith("c", 2, Divergence{})
+	waitOutTheStart(r)
+	next := trio.Override("a", roster.Remains{History: 10}, at(1, 2), 0)
+	r.Receive(trio.Members[1].Address(), Message{Lineage: next.Lineage, Report: &Report{
+		Answer: fence.Answer{Term: 3, Last: at(3, 1000), Commit: at(3, 1000)}, Trust: fence.Sound, Epoch: next.Epoch, Membership: next, Process: 7,
+	}})
+	if plan, err := r.PlanOverride(); err == nil {
+		t.Errorf("b answers with 1000 entries of the later history, and c would go on: %.130s", plan)
+	}
+}

@@ -461,3 +461,27 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets(t *testing
 		t.Fatal(err)
 	}
 }
+
+func TestAFounderThatStopsHasToldTheClusterOfItsFork(t *testing.T) {
+	eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
+		disk, witness := founder.disk.clone(), founder.witness
+		others := []*node{w.add("b"), w.add("c")}
+		w.settle(10 * time.Second)
+		founder.kill()
+		heal := w.isolate(founder)
+		w.awaitAnswers(5*time.Second, others...)
+		restart(others...)
+		w.awaitAnswers(5*time.Second, others...)
+		w.divergent = true
+		founder.disk, founder.witness = disk, witness
+		founder.start()
+		w.awaitAnswers(5*time.Second, founder)
+		w.run(w.upTo(time.Second))
+		heal()
+		w.awaitOutvoted(founder)
+		w.run(3 * time.Second)
+		if !slices.ContainsFunc(others, func(n *node) bool { return n.process.replica.Mismatches() > 0 }) {
+			w.fail("fork", "the founder gave receipts alone and has stopped, and no other node knows of the fork")
+		}
+	})
+}

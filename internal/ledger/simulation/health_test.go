@@ -77,3 +77,15 @@ func TestOldHeartbeatsOnANarrowLinkDoNotHoldUpTheElection(t *testing.T) {
 		})
 	}
 }
+
+// To wait until a majority has saved a commit is no lag of this node's.
+func TestAMajorityWithVerySlowDisksKeepsAnswering(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		others[0].kill()
+		others[1].syncTime = 1800 * ms
+		w.run(10 * time.Second)
+		if w.runUntil(30*time.Second, func() bool { return !leader.ready() }) {
+			w.fail("slow", "the leader refuses, though it commits: %s", leader.process.replica.Status().Why)
+		}
+	})
+}

@@ -370,3 +370,40 @@ func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
 		}
 	})
 }
+
+// overrideIn waits until the node accepts an override that begins a history.
+func (n *node) overrideIn(history uint32) {
+	accepted := func() (ok bool) {
+		n.process.do(func() { ok = n.process.replica.Override(make([]byte, 8), roster.Remains{History: history}) == nil })
+		return ok
+	}
+	n.w.run(3 * time.Second)
+	if !n.w.runUntil(10*time.Second, accepted) {
+		n.w.stuck("no override")
+	}
+	n.w.runUntil(5*time.Second, n.ready)
+}
+
+func TestTheSurvivorOfAnEarlierOverrideStopsWhenANodeLeftBehindTellsItOfALaterOne(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+		w.divergent = true
+		b, c := others[0], others[1]
+		c.kill()
+		w.awaitAnswers(time.Second, a, b)
+		b.kill()
+		a.overrideIn(10)
+		a.kill()
+		c.start()
+		c.overrideIn(20)
+		b.start()
+		if !w.runUntil(5*time.Second, func() bool { return b.disk.divergence.Stranded }) {
+			w.stuck("b is not stranded")
+		}
+		c.kill()
+		a.start()
+		w.run(3 * time.Second)
+		if w.runUntil(5*time.Second, a.ready) {
+			w.fail("old history", "%s answers in history 10, beside a node that knows of history 20", a.Name)
+		}
+	})
+}
