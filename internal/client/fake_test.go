@@ -18,6 +18,8 @@ var testShape = wire.Shape{Classes: 2, Items: 50}
 
 // fakeCluster is three nodes that share their receipts, and misbehave as a test tells them to.
 type fakeCluster struct {
+	// moreNodes are added to the usual three.
+	moreNodes int
 	// onRequest may refuse a request, or hold it up.
 	onRequest func(node int, r *http.Request) *wire.Refusal
 	// onFrame may refuse a frame before it counts; afterFrame runs between its counting and its answer.
@@ -43,7 +45,7 @@ type seenFrame struct {
 func (c *fakeCluster) start(t *testing.T) *Client {
 	c.receipts = map[uint64]*wire.Receipt{}
 	credentials := wire.Credentials{Token: "token"}
-	for node := range 3 {
+	for node := range 3 + c.moreNodes {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serve(node, w, r) }))
 		t.Cleanup(server.Close)
 		credentials.Addresses = append(credentials.Addresses, server.URL)

@@ -14,12 +14,19 @@ import (
 func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Context, node int) error) error {
 	c := s.uploaders[0].c
 	last, _ := s.lastAnswer()
-	route := c.Route(last, NoNode)
+	nodes := []int{last}
+	if oneOfEachZone := c.layout.Load().holders(0, last); len(oneOfEachZone) > 1 {
+		nodes = append(nodes, oneOfEachZone[1:]...) // the other nodes of its own zone may have failed with it
+	}
+	route := c.route(nodes, last, NoNode)
 	first, began := route.nodes[0], time.Now()
 	connecting := silence + 2*s.path.RTT + s.path.Time(handshakeBytes)
 	sending := silence + s.path.RTT + s.path.Time(bytes)
 	var connectedAt atomic.Pointer[time.Time]
 	route.firstWaits = []time.Duration{min(connecting, sending, route.patience)}
+	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
+		route.firstWaits = append(route.firstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.patience))
+	}
 	route.firstOverdueAt = func() time.Time {
 		at := began.Add(connecting)
 		if connected := connectedAt.Load(); connected != nil {

@@ -62,3 +62,24 @@ func TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience(t *testing.T) {
 		})
 	}
 }
+
+// Two of five are a minority. So is one dead node beside a frozen one.
+func TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience(t *testing.T) {
+	t.Parallel()
+	cluster := &fakeCluster{moreNodes: 2, onRequest: func(node int, _ *http.Request) *wire.Refusal {
+		if node == 1 || node == 2 {
+			<-t.Context().Done()
+		}
+		return nil
+	}}
+	c := cluster.start(t)
+	c.patience = time.Hour
+	site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: 1, Path: Path{RTT: 100 * time.Millisecond}}, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := site.Precede(ctx, 1000, func(ctx context.Context, node int) error {
+		return c.CallAt(ctx, node, http.MethodPut, "/score", nil, nil)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

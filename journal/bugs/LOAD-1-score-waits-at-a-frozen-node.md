@@ -9,8 +9,9 @@ It asked no other node, and had its answer from the leader 11.4 s later.
 Each score also began at the site's home node, even when its uploads had left that. The Python client already watches its scores with small questions.
 
 **Fix.** `Stripes.Precede` sends a score to the node that last answered the site, and to a second as soon as the first has been silent for a second more than the link explains.
-That alone left 3.7 s, since the uploads' handshake came after the second score. On a long path the two now overlap. `bench` and torture name the site that waited longest.
+That alone left 3.7 s, since the uploads' handshake came after the second score. On a long path the two now overlap. An independent check found that a second frozen node of five still cost the whole patience, so each node of a minority now has a short wait, and other zones are asked first.
+`bench` and torture name the site that waited longest.
 
 **Cost.** A score that is held up by lost packets is sometimes sent twice.
 
-**Test.** `TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience`. The workload then had gaps of 2.4, 2.0 and 2.5 s with the seeds 1 to 3, with the definition of a gap unchanged.
+**Test.** `TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience` and `TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience`. The workload then had gaps of 2.4, 2.0 and 2.5 s with the seeds 1 to 3, with the definition of a gap unchanged.
