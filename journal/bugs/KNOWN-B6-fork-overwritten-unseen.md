@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince`, `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode` and `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets`. `TestSlowDiskSetsNoPaceAndLosesTheLead` passes unchanged. `TestAnAncestryTellsForksFromPrefixes` demanded that every prefix be accepted. It now demands that of each prefix within the ancestry, and the opposite of each older one.
 
 **Independent check.** It found that with syncs of over 1.5 s a leader took the wait for its majority for its own lag, and refused. A node now measures its lag against what is settled (`TestAMajorityWithVerySlowDisksKeepsAnswering`). A snapshot is also no longer taken for settled, since a restarted leader may have replayed entries that are not.
+
+It also found that the tests of forks passed with the wait taken out, because the simulation's syncs were quicker than its looks. `TestNoReceiptIsGivenBeforeAMajorityHasSavedItsCommit` has slower disks, and that mistake is now among the planted bugs.
