@@ -20,6 +20,7 @@ import (
 //
 // An override begins a new history and may give receipts up, which the rules for the clients' record do not allow. So a
 // disaster strikes the healed cluster after that record has been judged, and is held to what the override's plan says.
+// Onlookers judge what clients are told across it.
 type Disaster string
 
 const (
@@ -63,8 +64,12 @@ type recovery struct {
 func (p *play) judgeDisaster(c *cluster.Cluster) {
 	s, o := &p.stage, &p.outcome
 	o.Disaster = p.Disaster
-	if lost := s.playDisaster(p.Seed, p.Disaster); lost != nil {
+	lost, mistold := s.playDisaster(p.Seed, p.Disaster)
+	if lost != nil {
 		o.violate("override", "plan-is-true", "%v", lost)
+	}
+	if mistold != nil {
+		o.violate("override", "numbers-rise", "%v", mistold)
 	}
 	for _, what := range s.broken {
 		o.violate("override", "recovers", "%s", what)
@@ -87,12 +92,12 @@ func (p *play) judgeDisaster(c *cluster.Cluster) {
 }
 
 // playDisaster plays one on a cluster in which every node is whole. It adds to s.broken whatever does not come about,
-// and returns the evidence if more was lost than the plan said.
-func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost error) {
+// and returns the evidence if more was lost than the plan said, or if a client was told a wrong version.
+func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost, mistold error) {
 	admin, err := client.New(s.cluster.Admin(), client.Options{})
 	if err != nil {
 		s.fail(err)
-		return nil
+		return nil, nil
 	}
 	defer admin.Close()
 	r := &recovery{stage: s, d: dice{rand.New(rand.NewPCG(seed, recoveryStream))}, admin: admin}
@@ -103,9 +108,16 @@ func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost error) {
 		return status.Healthy && !slices.ContainsFunc(status.Nodes, func(n wire.NodeStatus) bool { return !whole(n) })
 	}))
 	if r.failed() {
-		return nil
+		return nil, nil
 	}
 
+	watchers := new(onlookers)
+	s.fail(watchers.enrol(s.ctx, admin))
+	if r.failed() {
+		return nil, nil
+	}
+	stopWatching := watchers.watch(s.ctx)
+	r.step("onlookers get a receipt before the disaster", watchers.awaitReceipt)
 	stopUploading := uploads.keepUploading(s.ctx)
 	pace.Sleep(s.ctx, r.d.between(100*time.Millisecond, time.Second))
 	if disaster == Divergence {
@@ -114,14 +126,18 @@ func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost error) {
 		r.loseMajority()
 	}
 	plan := r.override()
+	overridden := time.Now()
 	stopUploading()
 	r.bringBack()
+	r.step("onlookers get a receipt after the override", watchers.awaitReceipt)
+	stopWatching()
+	mistold = judgeSightings(watchers.sightings, overridden)
 	r.step("uploads get receipts after the override", func(ctx context.Context) error { return uploads.addKept(ctx, uploadsBeforeDisaster) })
 	r.step("the recovered cluster goes on", func(ctx context.Context) error { return s.canary.goesOn(ctx, s.cluster.Admin()) })
 	if r.failed() {
-		return nil
+		return nil, mistold
 	}
-	return r.checkLosses(plan, uploads)
+	return r.checkLosses(plan, uploads), mistold
 }
 
 func (r *recovery) failed() bool { return r.broken != nil || r.disproved != nil || r.err != nil }
