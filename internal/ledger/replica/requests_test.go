@@ -68,3 +68,18 @@ func TestProposalsDoNotPileUpWhileTheLogIsOverfull(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposalThatWaitsForItsCommitIsNotAppendedAgain(t *testing.T) {
+	r := overfullLeader(t)
+	r.Applied(r.log.processed)
+	before := r.log.lastIndex()
+	r.Propose([]byte("command"))
+	for range 3 * reproposeTicks { // in which its write is not reported, so that nothing commits
+		r.Flush()
+		r.now++
+		r.tickRequests()
+	}
+	if appended := r.log.lastIndex() - before; appended != 1 {
+		t.Errorf("one proposal was appended %d times", appended)
+	}
+}
