@@ -121,6 +121,30 @@ func resumesBesideABadSector(t *testing.T, store string) {
 		}
 		l.must(l.WaitSound(l.ctx))
 	}
+	l.awaitSetAside(1, store)
 	l.readAll(1)
 	l.readAll(2)
+}
+
+// The last copy cannot be read, and its node restarts meanwhile. The disk's error passes, so nothing may be lost.
+func TestARestartDoesNotGiveUpTheLastCopyOfAnUploadThatCannotBeReadJustNow(t *testing.T) {
+	l := startLabWith(t, cluster.Options{Nodes: 3, AllFaults: true, ScrubEvery: quickScrub, SegmentBytes: 1})
+	id := l.receiptOf(1, l.newFrame())
+	holder, others, failing := l.loseAllButAnUnreadableCopy(3, id)
+	for _, node := range others {
+		l.must(l.WaitNode(l.ctx, node, lacksOne))
+	}
+	l.must(l.begin(cluster.Kill, holder).End())
+	l.receiptOf(holder, l.newFrame())
+	// A node that reboots becomes sound only by a round of inquiry, which has either declared the loss or heard of the copy.
+	rebooted, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.Kill, Target: fmt.Sprint(others[0]), Reboot: true})
+	l.must(err)
+	l.must(rebooted.End())
+	l.receiptOf(others[0], l.newFrame())
+	if fate := l.statusOf(others[0], id); fate.Fate != "live" {
+		t.Fatalf("the upload is %s, although its copy on node %d is intact", fate.Fate, holder)
+	}
+	l.must(failing.End())
+	l.readAll(others[0])
+	l.awaitHealthy()
 }

@@ -7,7 +7,7 @@ import (
 
 // A check comes to a slot only once in a pass, which at full size takes 17 minutes. A wrong value would be served for so
 // long, and a shard's generation is overwritten much sooner, without a trace. So each slot, and each shard's number and
-// generation, also have a seal. Whoever reads them for a version, or changes them, tests it first.
+// generation, also have a seal. Whoever reads them for a version or a verdict, or changes them, tests it first.
 //
 // Seals are no part of the state: they are neither saved nor hashed.
 
@@ -16,7 +16,7 @@ func (s *State) CheckIntact() *wire.Refusal {
 	if !s.isSpoilt() {
 		return nil
 	}
-	return wire.Refuse(wire.Unavailable, "this node's state has changed in its memory, so it answers no more reads")
+	return wire.Refuse(wire.Unavailable, "this node's state has changed in its memory, so it answers nothing more")
 }
 
 func (s *State) isSpoilt() bool { return s.spoilt.Load() != 0 }

@@ -166,7 +166,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	case roll < 41:
 		return exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: 1, Inquiry: s.LastInquiry, Payloads: rs.digests()}}
 	case roll < 45:
-		amendment := wire.Amendment{Withdraw: new(roll == 41), Erase: roll == 41, QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
+		amendment := wire.Amendment{Withdraw: new(roll == 41), Erase: roll == 41 && revision%2 == 0, QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
 		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
 	case roll < 55:
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}

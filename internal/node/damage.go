@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -35,6 +38,33 @@ func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
 	own.FailingIn = damage.FailingIn
 	own.SetAsideIn = damage.SetAsideIn
 	own.SetAsideBytes = damage.SetAsideBytes
+}
+
+// outgrowUnscanned sets aside the files of payloads that could not be read at the start, once nothing in them can be needed.
+// A barrier is passed only after the node's readmission, and no copy that it claimed before that counts in a later entry.
+func (n *Node) outgrowUnscanned(ctx context.Context) {
+	var index uint64
+	for n.Payloads.HasUnscanned() && pace.Sleep(ctx, time.Second) {
+		if index == 0 {
+			if _, err := n.Barrier(); err == nil {
+				index = n.Machine.Mark().Index
+			}
+		} else if n.Machine.HasAll(index) {
+			n.Payloads.SetAsideUnscanned()
+		}
+	}
+}
+
+const spoiltAdvice = "its state has changed in its memory, so it answers no client. Test its memory, and restart it"
+
+// reportSpoiltState logs, once, that the state has changed in memory.
+func (n *Node) reportSpoiltState(ctx context.Context) {
+	for pace.Sleep(ctx, time.Second) {
+		if n.checkIntact() != nil {
+			n.Log.Error("this node has stalled", "why", spoiltAdvice)
+			return
+		}
+	}
 }
 
 // setAsideNotes says where damaged files are. They are no trouble to the cluster, which has replaced what they held.

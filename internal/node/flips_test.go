@@ -103,3 +103,46 @@ func TestANodeServesNoListInWhichABitHasFlipped(t *testing.T) {
 //go:norace
 //go:noinline
 func flipRevision(r *exchange.Receipt) { r.Revision ^= 4 }
+
+//go:norace
+//go:noinline
+func flipVersion(r *exchange.Receipt) { r.Version ^= 4 }
+
+//go:norace
+//go:noinline
+func flipDigest(r *exchange.Receipt) { r.Digest[0] ^= 4 }
+
+// A retry gets the same receipt from any node, or is told to ask again.
+func TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped(t *testing.T) {
+	for name, flip := range map[string]func(*exchange.Receipt){"version": flipVersion, "digest": flipDigest} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
+			send := func() answer {
+				answers, u := make(answerChannel, 1), new(node.Upload)
+				u.Init(c.sites[0], c.shape.Classes, wire.Frame{Revision: 1, Content: c.contentOf(7)}, answers)
+				c.Submit(u)
+				return <-answers
+			}
+			first := send()
+			c.Machine.View(func(s *exchange.State) {
+				e, _ := s.Exchange(crowdExchange)
+				for r := range e.LiveRows(0) {
+					flip(r)
+				}
+			})
+			check := func(when string) {
+				if a := send(); a.refusal == nil && a.version != first.version || a.refusal != nil && a.refusal.Final {
+					t.Errorf("%s, the retry of version %d got version %d, refusal %v", when, first.version, a.version, a.refusal)
+				}
+			}
+			check("before any read")
+			if _, err := c.read(node.Query{List: true}); !wire.IsRefusal(err, wire.Unavailable) {
+				t.Fatal(err)
+			}
+			check("once the node knows that it is spoilt")
+			if status := c.Status(t.Context()); status.Healthy {
+				t.Errorf("the node refuses every read, and status says %q", status.Summary)
+			}
+		})
+	}
+}

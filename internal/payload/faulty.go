@@ -67,6 +67,9 @@ func (s *Store) UnreadableFiles() (paths []string) {
 			paths = append(paths, s.path(g.mark, segmentKind))
 		}
 	}
+	for _, mark := range s.unscanned.all() {
+		paths = append(paths, s.path(mark, segmentKind))
+	}
 	slices.Sort(paths)
 	return paths
 }

@@ -138,6 +138,21 @@ func (s *Store) SetAside() error {
 	return s.Reset()
 }
 
+// SetAsideUnopened is for a store in dir that cannot be read. The next Open finds that its database has gone, and gives ErrDamaged.
+func SetAsideUnopened(fs vfs.FS, dir string, log *slog.Logger) error {
+	names, err := fs.List(dir)
+	if err != nil {
+		return integrity.Unreadable(err)
+	}
+	s := &Store{fs: fs, dir: dir, log: log}
+	for _, name := range names {
+		if strings.HasPrefix(name, dbPrefix) {
+			err = errors.Join(err, s.setAside(name))
+		}
+	}
+	return err
+}
+
 func (s *Store) setAside(name string) error {
 	path, err := integrity.SetAside(s.fs, s.dir, name)
 	if errors.Is(err, iofs.ErrNotExist) {

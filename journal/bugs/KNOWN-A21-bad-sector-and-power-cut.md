@@ -7,12 +7,17 @@ Nothing but an operator ended the wait. A bad sector in its saved state, or in a
 
 **Cause.** A node never takes an unreadable file for a damaged one, since the error may pass, and so it did not start.
 
-**Fix.** After those 30 s the node asks its peers whether a majority of the voters is running without it, on disks that are not known to be lost. If so, it opens its stores once more,
-and reads a few bad sectors as zeros: up to 16 in its payloads, and 16 in its other files. That is what the guide had the operator do with `ddrescue`. The stores find damage, and the fence treats the disk like any that has forgotten something.
+**Fix.** After those 30 s the node asks its peers whether a majority of the voters is running without it, on disks that are not known to be lost. If so, it opens its stores once more, and does without what it cannot read.
+A log with a few bad sectors, or a state, is set aside, and the node answers the roll call as a lost disk. A file of payloads is kept and tried again, and meanwhile the node says of no payload that it lacks it.
+That file is set aside once the node has all that it needs without it.
 The question keeps an error that strikes several nodes at once, and then passes, from costing a majority its logs. A sole voter has nobody to ask, and gives nothing up.
 A disk that fails as a whole still needs the operator, as a node that does not come back after a power cut does.
 
 **Cost.** The cluster still waits for 30 s. There is a new service between peers, `ledger/spare/1`.
 
 **Test.** `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesLog`, `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesOtherStores`,
-`TestANodeCanBeSparedOnlyWhileAMajorityOfTheOthersHasItsDisks` and `TestARescueReadsOnlyAFewBadSectorsAsZerosAndOnlyUntilItEnds`.
+`TestANodeCanBeSparedOnlyWhileAMajorityOfTheOthersHasItsDisks` and the two below.
+
+**An independent attack** broke the first fix, which read bad sectors as zeros. An intact last copy of an upload was then declared lost and its file reclaimed
+(`TestARestartDoesNotGiveUpTheLastCopyOfAnUploadThatCannotBeReadJustNow`), and a log whose end was unreadable passed for one with a torn write
+(`TestARescuedLogThatHasForgottenSyncedEntriesIsLost`). That fix was replaced by the one above.

@@ -7,10 +7,12 @@ over the state the hashes agreed. A bit that flipped in a slot was found, but on
 
 **Cause.** Only the state's hash looked at those values, and a shard changes far more often than a pass comes round.
 
-**Fix.** Each slot, and each shard's number and generation, have a checksum in memory. It is tested whenever they are read for a version or changed.
-A node that finds one wrong refuses that read and all later ones, and spoils its next hash, so that its peers outvote it. No hash of a sound node changes.
+**Fix.** Each slot, and each shard's number and generation, have a checksum in memory. It is tested whenever they are read for a version or a verdict, or changed.
+A node that finds one wrong refuses that read or upload and all later ones, says so in `status`, and spoils its next hash, so that its peers outvote it. No hash of a sound node changes.
 The other parts of the state, such as the sites' names and the calibrations, are still covered only by the passes.
 
 **Cost.** Each slot takes four more bytes of memory, which is 10 MB at full size. A read of a whole list computes a checksum for each of its receipts. That cost was not measured.
 
 **Test.** `TestAWrongVersionThatWasServedIsFoundEvenOnceItIsOverwritten`, `TestAShardInWhichABitHasFlippedGivesNoWrongList` and `TestANodeServesNoListInWhichABitHasFlipped`.
+
+**An independent attack** showed that the first fix covered only reads: a retry still got a wrong receipt, and `status` said nothing. Both are mended, and tested by `TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped`.

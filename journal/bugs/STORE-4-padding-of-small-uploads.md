@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** Each commit is padded to 4,096 bytes, but the rules for compaction compared only the sizes of records.
 
 **Fix.** A disk that is short of room also compacts a file that is more than half padding, and seals an open one for that purpose. On a disk with room the padding stays,
-so there such uploads still take more than they are charged.
+so there such uploads still take more than they are charged, and the reference says so. That space is taken back before any upload is refused for want of it.
 
 **Cost.** Such uploads are copied once more when space is tight.
 

@@ -11,7 +11,8 @@ import (
 // Most of the log on a disk is not needed: spare segments, and entries that the machine has. A bad sector there must not
 // keep the node from starting, because after a power cut the other nodes may be waiting for it. So a start reads around
 // sectors that fail, and goes on if what it has read proves that nothing in them is needed. Otherwise it fails, and
-// changes nothing: a node that guessed could tell the others that it has promised less than it has.
+// changes nothing: a node that guessed could tell the others that it has promised less than it has. Only a rescue
+// goes on, and the node then tells them that its disk is lost.
 
 const (
 	pageBytes = 4096
