@@ -134,7 +134,7 @@ func (r role) rotateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := r.amend(c, ctx, *exchange, args[0], wire.Amendment{TokenHash: hash}); err != nil {
+		if err := r.amend(c, client.AsRequest(ctx, hash), *exchange, args[0], wire.Amendment{TokenHash: hash}); err != nil {
 			discardIfRefused(err, pending)
 			return err
 		}

@@ -249,12 +249,12 @@ func (d desk) uploadAt(site *client.Client, node int, shard uint32, revision uin
 	return answer.Receipt, nil
 }
 
-// insist repeats a call at one node until it is answered for good.
+// insist repeats a call at one node until it is answered for good, or set aside.
 func insist[T any](d desk, call func() (T, error)) (v T, err error) {
 	d.Helper()
 	await(d.T, "a final answer", func() bool {
 		v, err = call()
-		return err == nil || wire.AsRefusal(err) != nil && wire.AsRefusal(err).Final
+		return err == nil || wire.IsDecided(err)
 	})
 	return v, err
 }

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -31,6 +33,7 @@ type delayedWay struct {
 	target   string
 	heldFrom int32
 	stalled  atomic.Bool
+	holds    atomic.Bool
 	released chan struct{}
 	answered chan struct{}
 }
@@ -89,6 +92,7 @@ func (r *delayedWay) carry(caller net.Conn, stalls bool) {
 			turn++
 		}
 		if stalls && turn >= r.heldFrom {
+			r.holds.Store(true)
 			<-r.released
 			_, _ = node.Write(buf[:n])
 			_, _ = io.Copy(node, caller)
@@ -132,6 +136,24 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 			t.Errorf("the token that was replaced works again, and the one that replaced it gives: %v", current)
 		}
 	})
+	t.Run("a rotation that timed out", func(t *testing.T) {
+		d := setUp(t)
+		direct := d.read("admin.json")
+		delay := delayAdmin(d, 3)
+		admin := must(config.LoadCredentials(d.file("admin.json")))
+		admin.Addresses = admin.Addresses[:1]
+		ensure(config.WriteJSON(d.file("admin.json"), admin))
+		stuck := d.start("site rotate mercy --exchange x --out leaked.json", "rotate.log")
+		await(t, "the request to be held", delay.holds.Load)
+		end(stuck, syscall.SIGKILL)
+		d.write("admin.json", direct)
+		d.run("site rotate mercy --exchange x --out leaked.json")
+		d.run("site rotate mercy --exchange x --out mercy.json")
+		delay.release()
+		if tryToken(t.Context(), d.file("leaked.json")) == nil {
+			t.Error("the token that was replaced works again")
+		}
+	})
 	t.Run("a withdrawal", func(t *testing.T) {
 		d := setUp(t)
 		delay := delayAdmin(d, 2) // after the handshake
@@ -166,4 +188,20 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 			t.Errorf("after a node was added, the cluster has %d members", members)
 		}
 	})
+}
+
+func TestALateCopyOfARefusedRemovalRemovesNothing(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	admin := d.client("admin.json")
+	copyOfRequest := client.AsRequest(t.Context(), wire.HashToken("one request"))
+	end(nodes[1], syscall.SIGKILL)
+	if err := admin.RemoveNode(copyOfRequest, "node3"); !wire.IsRefusal(err, wire.Unsafe) {
+		t.Fatal("beside a dead node, the removal gave", err)
+	}
+	d.serve(2)
+	d.run("status --wait --timeout 2m")
+	if err := admin.RemoveNode(copyOfRequest, "node3"); !wire.IsRefusal(err, wire.Unsafe) {
+		t.Error("the operator was told that node3 cannot be removed, and a late copy gave", err)
+	}
 }

@@ -48,6 +48,7 @@ func TestGrowReplaceAndShrinkUnderUploads(t *testing.T) {
 	d.dev("--nodes 1")
 	senders, nodes := d.senders(), map[int]*local.Process{}
 	d.fails("node remove node1", "only voter")
+	d.fails("node remove \xff", "lower-case letters")
 	for _, size := range []int{3, 5} {
 		during(d, senders, func() {
 			nodes[size-1], nodes[size] = d.place("add", size-1), d.place("add", size)

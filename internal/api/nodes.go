@@ -31,9 +31,8 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 }
 
 func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	const maxNameBytes = 63
-	if len(r.PathValue("name")) > maxNameBytes {
-		return wire.Refuse(wire.Malformed, "a node's name has at most %d characters", maxNameBytes)
+	if err := config.CheckName(r.PathValue("name")); err != nil {
+		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
 	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true})
 }

@@ -172,11 +172,19 @@ func CheckFounders(nodes []Address) error {
 // Check says what is wrong with the name or the addresses, if anything.
 func (a Address) Check() error { return checkAddresses([]Address{a}) }
 
+// CheckName says what is wrong with a node's name, if anything.
+func CheckName(name string) error {
+	if !nodeName.MatchString(name) || name == "admin" || name == "authority" {
+		return fmt.Errorf("node name %q must be lower-case letters, digits and dashes, start with a letter, and be neither admin nor authority", name)
+	}
+	return nil
+}
+
 func checkAddresses(nodes []Address) error {
 	seen := map[string]bool{}
 	for _, a := range nodes {
-		if !nodeName.MatchString(a.Name) || a.Name == "admin" || a.Name == "authority" {
-			return fmt.Errorf("node name %q must be lower-case letters, digits and dashes, start with a letter, and be neither admin nor authority", a.Name)
+		if err := CheckName(a.Name); err != nil {
+			return err
 		}
 		if host, port, err := net.SplitHostPort(a.Peer); err != nil || host == "" || port == "" {
 			return fmt.Errorf("the peer address of %s must be host:port, not %q", a.Name, a.Peer)

@@ -150,7 +150,7 @@ func Introduce(dir string, newcomer Address, others []Address) error {
 	return nil
 }
 
-// EditNodes changes the file of every node of the cluster that is in dir, and returns how many there are.
+// EditNodes changes the file of every node of the cluster that is in dir under the name that Init gave it, and returns how many there are.
 // It also spends the files, which are about to be copied over ones that are spent.
 func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
 	entries, err := os.ReadDir(dir)
@@ -163,8 +163,8 @@ func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
 			continue
 		}
 		n, err := readNode(path)
-		if err != nil || n.Cluster != cluster {
-			continue // the directory has other files too
+		if err != nil || n.Cluster != cluster || path != NodeFile(dir, n.Name) {
+			continue // the directory has other files too, and a host's node.json must keep its owner
 		}
 		edit(n)
 		n.MayCreate, n.Restore = false, nil

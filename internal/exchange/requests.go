@@ -37,7 +37,7 @@ func (s *State) answerAgain(id uint64) (refusal *wire.Refusal, decided bool) {
 	}
 	// A change of nodes is made after its request has been noted, so a further copy goes on to make it.
 	if first.Node != "" && slices.ContainsFunc(s.Requests[i+1:], func(r Request) bool { return r.Node == first.Node }) {
-		return wire.Refuse(wire.Unsafe, "another change of %s has been asked for since this one", first.Node), true
+		return wire.Refuse(wire.Unsafe, "this change of %s has been refused already, or another has been asked for since", first.Node), true
 	}
 	return nil, true
 }

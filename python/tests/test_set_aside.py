@@ -39,6 +39,22 @@ def test_a_forbidden_fixed_model_holds_up_no_other(cluster: Cluster, exchange: s
         assert outcomes(drain(site)) == [(0, 1)]
 
 
+def test_a_replaced_upload_waits_with_its_successor(cluster: Cluster, exchange: str, file: Path) -> None:
+    cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
+    cluster.run("site", "withdraw", "clinic", "--exchange", exchange)
+    for seed, fixed in ((1, False), (2, True)):  # the second run cannot know that the first has sent nothing
+        with logitx.Site(file) as site:
+            submit(site, seed, [0], site.new_model(1, fixed=fixed))
+            with pytest.raises(logitx.SetAsideError, match="withdrawn"):
+                site.flush(timeout_s=120)
+    cluster.run("site", "withdraw", "clinic", "--exchange", exchange, "--undo")
+    with logitx.Site(file) as site:
+        with pytest.raises(logitx.SetAsideError, match="fixed_model"):
+            site.flush(timeout_s=120)
+        cluster.run("exchange", "set", exchange, "--forbid-fixed-models=false")
+        assert outcomes(drain(site)) == [(0, "superseded"), (0, 1)]
+
+
 def test_a_model_whose_score_was_set_aside_is_scored_before_its_uploads(cluster: Cluster, tmp_path: Path) -> None:
     labels = np.arange(120).reshape(40, 3) % 2
     np.save(tmp_path / "labels.npy", labels.astype(np.uint8))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import logging
 import math
 import random
@@ -221,8 +222,12 @@ class Sender:
                 answers.append((upload, answer))
             elif answer["reason"] != "not_received":
                 raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)
-            elif upload.bodiless:
+            elif not upload.bodiless:
+                not_received.append(upload)
+            elif (successor := self._backlog.successor(upload)) is None:
                 answers.append((upload, _NOT_IN_SPOOL))
+            elif successor["aside"]:  # a delayed copy could count until the successor does, so it waits with that
+                answers.append((upload, json.loads(successor["aside"])))
             else:
                 not_received.append(upload)
         if not_received:
