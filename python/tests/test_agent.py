@@ -516,3 +516,14 @@ def test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads
     clinic.once()
     with logitx.Site(clinic.credentials) as site:
         assert site.standing().scored_revision == clinic.version(0).receipts[0].revision
+
+
+def test_an_update_that_finds_more_of_a_models_files_does_not_make_it_new(ageing: Clinic) -> None:
+    ageing.once()
+    ageing.pass_generations(5)
+    [generation] = agents.record(ageing.credentials)["dates"].values()
+    earlier = {"dates": {"the digest of fewer files": generation}}
+    (ageing.folder / "clinic.json.agent/record.json").write_text(json.dumps(earlier))
+    assert "is stale" in ageing.once(ok=False)
+    ageing.edit("triage.py", "-1.0", "-2.0")
+    ageing.once()

@@ -298,3 +298,14 @@ def test_one_forged_archive_does_not_keep_its_shard_away_once_the_server_is_hone
         (folder / "0000002.zip").write_bytes(genuine)
         printed = clinic.once()
     assert "a receipt for 3 of 3 shards" in printed
+
+
+@pytest.mark.parametrize("location", ["http://xn--/", "http://xn--a.example/"])
+def test_a_redirect_to_a_malformed_host_does_not_stop_the_shards_that_are_here(
+    cluster: Cluster, tmp_path: Path, location: str
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    answer = f"HTTP/1.1 302 Found\r\nLocation: {location}\r\nConnection: close\r\n\r\n".encode()
+    with hostile_server(clinic, lambda caller: caller.sendall(answer)):
+        done = subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path, capture_output=True, text=True)
+    assert clinic.listed()["receipts"] == 2, done.stdout

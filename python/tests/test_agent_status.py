@@ -5,13 +5,17 @@ from __future__ import annotations
 import json
 import subprocess
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from test_agent import SHARDS, Clinic, make_clinic
+from test_lost import lose_every_payload
 
 from lab import agents
 from lab.cluster import Cluster, wait_for
+from lab.proxy import Proxy
+from logitx._agent import agent, settings
 
 AGEING = "--generation", "1ms", "--staleness-bound", 3
 
@@ -114,3 +118,41 @@ def test_a_class_that_check_announces_is_heard_though_positives_leaves_it_out(cl
     assert "positives under [model] lacks c2" in clinic.once(ok=False)
     clinic.edit("site.toml", "c0 = 40", "c0 = 40, c2 = 0")
     assert "answers for c0, and not for c1, c2" in agents.command(tmp_path, "check")
+
+
+def test_lost_uploads_that_are_not_yet_sent_again_do_not_count_as_receipts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The link fails just as the agent asks which uploads the cluster has lost."""
+    monkeypatch.setattr(agent, "_ONCE_STALLED_S", 2.0)
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        clinic = make_clinic(cluster, tmp_path / "clinic")
+        clinic.once()
+        lose_every_payload(cluster, clinic.credentials, SHARDS)
+        with closing(Proxy(cluster.credentials["ca"], tmp_path / "proxy.pem")) as proxy:
+            proxy.meddle = lambda request, forward: None if request.url.path.endswith("/lost") else forward()
+            monkeypatch.setenv("https_proxy", proxy.url)
+            monkeypatch.setenv("LOGITX_CA_BUNDLE", str(proxy.bundle))
+            with agent.Agent(settings.load(clinic.folder / "site.toml")).opened() as opened:
+                assert not opened.once()
+            proxy.meddle = lambda _, forward: forward()
+            assert agents.record(clinic.credentials)["pending"] == SHARDS
+            clinic.once()
+            assert [len(clinic.version(shard).receipts) for shard in range(SHARDS)] == [1] * SHARDS
+
+
+def test_a_model_that_went_stale_during_a_training_is_still_stale_when_it_ends(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = make_trainer(cluster, tmp_path, *AGEING)
+    clinic.once()
+    (tmp_path / "train.sh").write_text("touch training; while [ ! -e go ]; do sleep 0.05; done\n")
+    process = subprocess.Popen([agents.PROGRAM, "run", "--once"], cwd=tmp_path, stdout=subprocess.PIPE, text=True)
+    try:
+        wait_for("the training", (tmp_path / "training").exists)
+        clinic.pass_generations(5)
+        wait_for("the model to be called stale", lambda: agents.record(clinic.credentials)["age_problem"])
+    finally:
+        (tmp_path / "go").touch()
+        printed = process.communicate()[0]
+    assert "is stale" in printed

@@ -277,3 +277,21 @@ def test_outputs_that_an_earlier_release_saved_are_discarded_and_its_heads_kept(
     clinic.once()
     assert agents.record(clinic.credentials)["lesson"]["alone"]["auroc"] > 0.95
     assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
+
+
+def test_what_a_withdrawn_site_taught_does_not_stay_without_a_word(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    paths, _ = write_cases(tmp_path)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init("--receive-only")
+    liar = cluster.enrol(clinic.exchange, tmp_path / "liar/liar.json", "site", "--kind", "hospital")
+    with logitx.Site(liar) as site:
+        site.submit(site.new_model(1, classes=["c1"]), 1, logits=np.full((ITEMS, 1), 6.0))
+        site.flush()
+    clinic.once()
+    cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+    printed = clinic.once()
+    assert f"was wrong, delete {tmp_path / 'triage.onnx'}" in printed
+    (tmp_path / "triage.onnx").unlink()
+    clinic.once()
+    assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()

@@ -50,6 +50,7 @@ class Context:
         self.described: dict[str, Any] = client._credentials.description
         """The exchange, as the coordinator last described it."""
         self._outputs: Outputs | None = None
+        self._asked_at = time.monotonic()
 
     def close(self) -> None:
         if self._outputs:
@@ -89,6 +90,14 @@ class Context:
         if error is None:
             self.record.contact_at = time.time()
         self._choose_step()
+        self._asked_at = time.monotonic()
+
+    def contact_again(self, after_s: float = _RECENT_S) -> bool:
+        """Work can take hours, and the generation moves on meanwhile. Returns whether it was time to ask."""
+        is_time = time.monotonic() - self._asked_at > after_s
+        if is_time:
+            self.contact()
+        return is_time
 
     @property
     def online(self) -> bool:

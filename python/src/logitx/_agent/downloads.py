@@ -20,7 +20,7 @@ from typing import Any
 import httpx
 
 from .._disk import make_folder
-from .._errors import UnreachableError
+from .._errors import LogitxError, UnreachableError
 from .archives import DamagedError
 from .problems import ProblemError, size
 from .room import NoRoomError, Room
@@ -155,7 +155,9 @@ class Downloader:
         except NoRoomError:
             path.unlink()  # it would take the room that the shards which are here need
             raise
-        except (httpx.HTTPError, httpx.InvalidURL) as error:
+        except (LogitxError, OSError):
+            raise
+        except Exception as error:  # httpx lets errors of other kinds through, as for a redirect to a malformed name
             self._piece_bytes = _PIECE_BYTES
             raise UnreachableError(f"cannot fetch {self.url_of(name)}: {error or type(error).__name__}") from error
 
