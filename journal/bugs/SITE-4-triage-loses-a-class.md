@@ -10,6 +10,6 @@ State: fixed.
 
 **Cost.** A better model can wait for as long as those sites are away.
 
-**Test.** `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away`, in python/tests/test_agent_triage.py.
+**Test.** `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away` and `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, in python/tests/test_agent_triage.py.
 
 **An independent check** found that a class is also kept if its only teacher was withdrawn for lying, until another site teaches it. The coordinator tells a site nothing of the others' standing or receipts, so the agent cannot tell that from an absence. `status` now names such a class and says that deleting the file drops it, and the operator's guide says when to ask for that (`test_what_a_withdrawn_site_taught_does_not_stay_without_a_word`).

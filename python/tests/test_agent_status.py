@@ -73,7 +73,7 @@ def test_models_that_go_stale_while_a_training_hangs_are_reported(cluster: Clust
         wait_for("the training", (tmp_path / "training").exists)
         for clinic in clinics:
             clinic.pass_generations(5)
-        wait_for("both to be called stale", lambda: all("is stale" in told for told in problems(tmp_path)), 60)
+        wait_for("both to be called stale", lambda: all("is stale" in told for told in problems(tmp_path)))
 
 
 def test_status_fails_for_an_agent_that_should_be_running(cluster: Cluster, tmp_path: Path) -> None:
@@ -91,6 +91,16 @@ def test_status_fails_for_an_agent_that_should_be_running(cluster: Cluster, tmp_
     record = {**agents.record(clinic.credentials), "turn_at": time.time() - 2 * 86400}
     (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
     assert "last took a turn 2 days ago" in agents.command(tmp_path, "status", ok=False)
+
+
+def test_status_fails_for_an_agent_that_has_got_nowhere_for_a_day(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    record = {**agents.record(clinic.credentials), "moved_at": time.time() - 2 * 86400}
+    (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
+    with closing(agent.lock_of(settings.load(tmp_path / "site.toml").exchanges[0])) as lock:
+        assert lock.take()  # as a running agent has it
+        assert "got nowhere" in agents.command(tmp_path, "status", ok=False)
 
 
 def test_check_does_not_call_a_withdrawn_site_ready(cluster: Cluster, tmp_path: Path) -> None:

@@ -148,6 +148,40 @@ def test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_awa
     assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
 
 
+def test_a_softmax_keeps_a_class_while_the_consensus_lacks_it(cluster: Cluster, tmp_path: Path) -> None:
+    """The three classes are images that are bright in one of three bands. The clinic has a few cases of two."""
+    rng = np.random.default_rng(0)
+
+    def write(folder: str, kinds: NDArray[np.int64]) -> list[Path]:
+        bands = (np.arange(8)[:, None] // 3 == kind for kind in kinds)
+        return [
+            files.write_png(tmp_path / f"{folder}/{n:03}.png", (rng.random((8, 8)) + band) / 2)
+            for n, band in enumerate(bands)
+        ]
+
+    exchange, kinds = cluster.exchange("--single-label", shards=1, items=300), np.arange(300) % 3
+    reference = write("reference", kinds)
+    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 300, "--match", "*.png")
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
+    cluster.enrol(exchange, tmp_path / "clinic.json")
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    own = np.arange(40) % 2
+    paths, labels = write("own", own), np.eye(3, dtype=int)[own]
+    misread = np.arange(40) % 3 == 0  # at first, so that the consensus is worth having and the second head is better
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], np.eye(3, dtype=int)[own ^ misread])
+    agents.command(tmp_path, "init", "--receive-only")
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "h/hospital.json", "site", "--kind", "hospital")) as site:
+        site.submit(site.new_model(1), 0, logits=np.eye(3)[kinds] * 3)
+        site.flush()
+        agents.command(tmp_path, "run", "--once")
+        assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
+        site.submit(site.new_model(1, positives=[9, 9, 0]), 0, logits=np.eye(3)[kinds] * 9)
+        site.flush()
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], labels)
+    assert "lacks c2, so an earlier one stays" in agents.command(tmp_path, "run", "--once")
+    assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
+
+
 TWO_LEARNERS = """
 [[exchange]]
 credentials = "a/clinic.json"

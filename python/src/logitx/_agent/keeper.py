@@ -54,6 +54,7 @@ def choose(
                 heads = {}
             is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
             old_logits = heads["triage"].logits(judge.features) if heads else old.logits(paths, context.on_progress)
+    del old  # it is as large in memory as the backbone, and so is the trial of a new one
 
     new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
     triage, known = lesson.triage, lesson.known
