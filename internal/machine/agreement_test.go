@@ -166,11 +166,12 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	case roll < 41:
 		return exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: 1, Inquiry: s.LastInquiry, Payloads: rs.digests()}}
 	case roll < 45:
-		amendment := wire.Amendment{Withdraw: new(roll == 41), QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
+		amendment := wire.Amendment{Withdraw: new(roll == 41), Erase: roll == 41, QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
 		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
 	case roll < 55:
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
 		return exchange.Command{RecordScore: &exchange.RecordScore{
+			Declined:     e.Sites[site.ID].Declined,
 			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{int8(rs.random.IntN(3))},
 			Losses: []uint32{800 + rs.random.Uint32N(200)}, Blind: make([]uint16, roll%2),
 			Predictions: &exchange.Predictions{
