@@ -227,7 +227,7 @@ def test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_bein
     with hostile_server(clinic, trickle(how, is_over)):
         turn = threading.Thread(target=take_a_turn)
         turn.start()
-        turn.join(90)  # the quickest of these servers would take 180 s
+        turn.join(90)
         receipts = clinic.listed()["receipts"]
         is_over.set()
         turn.join()
@@ -298,3 +298,14 @@ def test_one_forged_archive_does_not_keep_its_shard_away_once_the_server_is_hone
         (folder / "0000002.zip").write_bytes(genuine)
         printed = clinic.once()
     assert "a receipt for 3 of 3 shards" in printed
+
+
+@pytest.mark.parametrize("location", ["http://xn--/", "http://xn--a.example/"])
+def test_a_redirect_to_a_malformed_host_does_not_stop_the_shards_that_are_here(
+    cluster: Cluster, tmp_path: Path, location: str
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    answer = f"HTTP/1.1 302 Found\r\nLocation: {location}\r\nConnection: close\r\n\r\n".encode()
+    with hostile_server(clinic, lambda caller: caller.sendall(answer)):
+        done = subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path, capture_output=True, text=True)
+    assert clinic.listed()["receipts"] == 2, done.stdout
