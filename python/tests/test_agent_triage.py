@@ -148,6 +148,40 @@ def test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_awa
     assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
 
 
+def test_a_softmax_keeps_a_class_while_the_consensus_lacks_it(cluster: Cluster, tmp_path: Path) -> None:
+    """The three classes are images that are bright in one of three bands. The clinic has a few cases of two."""
+    rng = np.random.default_rng(0)
+
+    def write(folder: str, kinds: NDArray[np.int64]) -> list[Path]:
+        bands = (np.arange(8)[:, None] // 3 == kind for kind in kinds)
+        return [
+            files.write_png(tmp_path / f"{folder}/{n:03}.png", (rng.random((8, 8)) + band) / 2)
+            for n, band in enumerate(bands)
+        ]
+
+    exchange, kinds = cluster.exchange("--single-label", shards=1, items=300), np.arange(300) % 3
+    reference = write("reference", kinds)
+    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 300, "--match", "*.png")
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
+    cluster.enrol(exchange, tmp_path / "clinic.json")
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    own = np.arange(40) % 2
+    paths, labels = write("own", own), np.eye(3, dtype=int)[own]
+    misread = np.arange(40) % 3 == 0  # at first, so that the consensus is worth having and the second head is better
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], np.eye(3, dtype=int)[own ^ misread])
+    agents.command(tmp_path, "init", "--receive-only")
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "h/hospital.json", "site", "--kind", "hospital")) as site:
+        site.submit(site.new_model(1), 0, logits=np.eye(3)[kinds] * 3)
+        site.flush()
+        agents.command(tmp_path, "run", "--once")
+        assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
+        site.submit(site.new_model(1, positives=[9, 9, 0]), 0, logits=np.eye(3)[kinds] * 9)
+        site.flush()
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], labels)
+    assert "lacks c2, so an earlier one stays" in agents.command(tmp_path, "run", "--once")
+    assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
+
+
 TWO_LEARNERS = """
 [[exchange]]
 credentials = "a/clinic.json"
@@ -277,3 +311,21 @@ def test_outputs_that_an_earlier_release_saved_are_discarded_and_its_heads_kept(
     clinic.once()
     assert agents.record(clinic.credentials)["lesson"]["alone"]["auroc"] > 0.95
     assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
+
+
+def test_what_a_withdrawn_site_taught_does_not_stay_without_a_word(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    paths, _ = write_cases(tmp_path)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init("--receive-only")
+    liar = cluster.enrol(clinic.exchange, tmp_path / "liar/liar.json", "site", "--kind", "hospital")
+    with logitx.Site(liar) as site:
+        site.submit(site.new_model(1, classes=["c1"]), 1, logits=np.full((ITEMS, 1), 6.0))
+        site.flush()
+    clinic.once()
+    cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+    printed = clinic.once()
+    assert f"was wrong, delete {tmp_path / 'triage.onnx'}" in printed
+    (tmp_path / "triage.onnx").unlink()
+    clinic.once()
+    assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
