@@ -17,7 +17,7 @@ const (
 	historyClockWait = 2 * time.Second
 	// historySpread is the range of the random step that numbers a history if the clock is further behind than that.
 	historySpread = 1 << 10
-	// forkStep is the most by which a fork raises the history. That leaves the other log room for 2^34 versions of a shard,
+	// forkStep is the most by which a fork raises the history. That leaves the other log room for 2^33 versions of a shard,
 	// and keeps a clock that is days ahead from blocking every override and restore until the others have caught up with it.
 	forkStep = 1 << 12
 )
@@ -44,12 +44,16 @@ func (n *Node) keepHistory(ctx context.Context) {
 		case provisional:
 			n.beginHistory(ctx, history, math.MaxUint32, "at the first start after the restore")
 		case rival >= history && rival != 0:
-			n.beginHistory(ctx, history, history+forkStep, "because another override had been made in the same second")
-		case fork != 0 && n.beginHistory(ctx, history, history+forkStep, "because the ledger of a node differed"):
+			n.beginHistory(ctx, history, afterFork(history), "because another override had been made in the same second")
+		case fork != 0 && n.beginHistory(ctx, history, afterFork(history), "because the ledger of a node differed"):
 			n.Ledger.ForkAnnounced(fork)
 		}
 	})
 }
+
+// afterFork is the highest history that may follow another at a fork. It is random, since the other log may have met
+// a fork of its own, and sites must still see a change.
+func afterFork(history uint32) uint32 { return history + forkStep - rand.Uint32N(forkStep/2) }
 
 // beginHistory says whether a later history than after has begun, at this node's request or another's.
 func (n *Node) beginHistory(ctx context.Context, after, highest uint32, why string) bool {

@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted` and `TestANodeIsNotOutvotedBeforeSitesCanLearnOfItsFork`.
 
-**Independent check.** It found that such a founder said nothing in half of the runs, when it had only one last report to send (`TestAFounderThatStopsHasToldTheClusterOfItsFork`). It also pointed out that a clock which was days ahead at a fork would have blocked every later override, so a fork now raises the history by at most 4,096.
+**Independent check.** It found that such a founder said nothing in half of the runs, when it had only one last report to send (`TestAFounderThatStopsHasToldTheClusterOfItsFork`). It also pointed out that a clock which was days ahead at a fork would have blocked every later override, so a fork now raises the history by at most 4,096. The step is random, in case the other log has met a fork of its own. Sites then see a change all the same, but it may be a fall.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Reports have a new field, and rejoining takes one more round trip.
 
 **Test.** `TestANodeFromAnotherForkKeepsItsLedgerIfItWasDownDuringAnOverride`. The helper `discardsFor` of the older unit tests now puts the result of that comparison in the leader's report; what they demand is unchanged.
+
+**Independent check.** It found nothing, and saw the test fail with the fix taken out.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The log follows a restored snapshot even if Raft ignores it, as it always did at a start. A snapshot holds only committed entries, so it is right whoever leads.
 
 **Test.** `TestALaggardCatchesUpThoughTheLeadMovesDuringEachSnapshot`. The case with 2.5 million uploads has not been run again with this fix.
+
+**Independent check.** It read the fix against votes, stale acknowledgements, the fence and overrides, and found nothing.

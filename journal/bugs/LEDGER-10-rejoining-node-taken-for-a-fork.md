@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A node with an empty disk remembers an override like any other. Logs are not compared with a node that knows itself to be overridden; the leader of the new history still compares them before anything is discarded.
 
 **Test.** `TestANodeThatIsRejoiningAfterAnOverrideIsNotTakenForAFork` and `TestRandomFaultsWithOverrides`.
+
+**Independent check.** It read the fix, ran 500 new seeds with overrides, and found nothing.

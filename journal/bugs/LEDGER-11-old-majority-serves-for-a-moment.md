@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** If a member is down, and the only nodes that could lead have just started, the cluster resumes up to a second later.
 
 **Test.** `TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe`.
+
+**Independent check.** It read the fix, ran 500 new seeds with overrides, and found nothing.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** `ledger/DIVERGED` and the reports between nodes have new fields. If the survivor is lost just after an override, the old nodes that have heard of it need another override, where they used to go on by themselves.
 
 **Test.** `TestNodesThatAnOverrideLeftBehindStayOutAfterARestart`, `TestNodesFromBeforeAnOverrideAnswerItsRebootedSurvivorAndDoNotServe` and `TestANodeThatAnOverrideLeftBehindCanBeOverriddenInTurn`.
+
+**Independent check.** It found one more way for an old history to serve, which is described under LEDGER-2.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The log now follows every restored snapshot, and an override is refused while one is arriving.
 
 **Test.** `TestAnOverrideIsNotWrittenBehindTheMachine` and `TestAnOverrideIsRefusedWhileASnapshotArrives`.
+
+**Independent check.** It read the fix against votes, stale acknowledgements, the fence and overrides, and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The node forgets its peers and takes a new ticket when it changes lineage. No node changes lineage or discards its ledger while a snapshot is arriving.
 
 **Test.** `TestANodeWithoutALogTakesNothingFromOneOverrideIntoAnother` and `TestRandomFaultsWithOverrides`.
+
+**Independent check.** It read the fix, ran 500 new seeds with overrides, and found nothing.

@@ -11,3 +11,7 @@ State: fixed.
 **Cost.** A shutdown can take 1.5 s longer, within the same limit of 3 s. Reports have a new field.
 
 **Test.** `TestACleanRebootBesideANodeThatLosesLargePacketsIsNoOutage` and `TestASlowNodeHoldsTheMarkerIfNoOtherOffers`.
+
+**Independent check.** It found nothing, and saw the test fail with the fix taken out.
+
+The case that first showed it was run again: four reboots beside a node that loses large packets, with the healthy offer 0.3 s late. The longest gap after a start was 2.1 s.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** The first start after a restore takes up to a second longer. The ledger has a new command, `BeginHistory`, and the state a new field.
 
 **Test.** `TestRestoringTwiceFromOneSetUpDirectoryUsesNoReceiptIDAgain`.
+
+**Independent check.** It restored twice from one set-up directory, and once into zones, and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It proposes them again as soon as it adopts the snapshot.
 
 **Test.** `TestAProposalThatASnapshotCoversIsAnsweredAtOnce`.
+
+**Independent check.** It found nothing, and saw the test fail with the fix taken out.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The later node is changed only once the doubt has begun, and is given the hash that its row would have led to, so both nodes always differ at the same check. The helper `desk.status` asks again until a node answers, for as long as any other wait in these tests. What the tests demand of the answer has not changed.
 
 **Test.** The two tests themselves. Without `c.Meta.Hashes.State++` in `newDivergedZones`, the first fails every time as it did in CI.
+
+**Independent check.** It found the changed tests as strict as before.
