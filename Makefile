@@ -6,7 +6,7 @@ STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen
-NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs
+NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
@@ -55,9 +55,9 @@ test-go-computing:
 test-floods:
 	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
 
-# This test times reads on links that it keeps full, so it too runs alone.
+# These time reads and receipts on bad links, so they too run alone.
 test-narrow:
-	go test -timeout 14m -run '$(NARROW)' ./internal/lab/torture
+	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/health ./internal/lab/torture
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
