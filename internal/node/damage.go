@@ -41,7 +41,8 @@ func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
 }
 
 // outgrowUnscanned sets aside the files of payloads that could not be read at the start, once nothing in them can be needed.
-// A barrier is passed only after the node's readmission, and no copy that it claimed before that counts in a later entry.
+// No entry after the barrier can count on them: a readmission voids the node's earlier claims, and without one, those
+// claims are older than any record may be, since the start has been failing for 30 s.
 func (n *Node) outgrowUnscanned(ctx context.Context) {
 	var index uint64
 	for n.Payloads.HasUnscanned() && pace.Sleep(ctx, time.Second) {

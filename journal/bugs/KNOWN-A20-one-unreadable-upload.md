@@ -16,3 +16,5 @@ While a member is silent, the wait remains, since that member may have a good co
 **Test.** `TestOneUploadThatNoNodeCanReadDoesNotStopEveryShardAfterReboots`, with and without zones, and `TestAWipedNodeGetsItsVoteBesideAnUploadThatNoNodeCanRead`.
 An old test, `TestStatusNamesTheUnreadableFileThatKeepsRebootedNodesOutOfSync`, waited for `status` to say that the two nodes were catching up, which is the hang itself.
 It is now `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload`, and waits for it to say that they lack the upload. Its other checks are unchanged.
+
+**An independent attack** read every use of the two indexes, and found no copy that is given up on the new one.

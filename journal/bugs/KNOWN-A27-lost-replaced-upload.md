@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A declaration takes the payload out of its window. So when such a read finds a payload missing, the node looks in the windows of the receipts that it needs, and only in those. If one is not there, it says `too_old`.
 
 **Test.** `TestWhatNeedsAReplacedUploadThatIsLostIsRefusedForGood` and `TestWhatNeedsAReplacedUploadThatMayTurnUpIsRefusedForNow`.
+
+**An independent attack** read the fix for a wrong `too_old`, and found none.

@@ -15,3 +15,5 @@ The reads go through the page cache. A copy that is good there and bad on the di
 **Cost.** The plan reads every live upload, and `--confirm` reads them again. By arithmetic that is about 14 minutes each at full size, at 3,000 reads a second. The peers' service `payloads/inquiry` went from format 1 to 2.
 
 **Test.** `TestAnOverrideLosesNoMoreThanItsPlanSaysWhenACopyHasRotted`, `TestAnOverridesPlanCountsNoCopyThatAPeerHasNotRead` and `TestAnOverridesPlanDoesNotCountOnACopyThatCannotBeRead`.
+
+**An independent attack** ran a survey of 125 s through the API, and found nothing.

@@ -20,3 +20,5 @@ That cost was not measured. The peers' service `labels` went from format 3 to 4.
 **Test.** `TestABitThatFlipsInCachedLabelsIsFound` and `TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound` flip a bit in each field that a node keeps, and compare its answers with a peer's.
 `TestSumsInWhichABitHasFlippedGiveNoWrongLabels` does so for every number in some sums.
 The tests of the saved files went with those files, as did the step of `TestRunningAgreesWithNaiveTwin` that saved and loaded the sums. Two planted bugs in the saved files gave way to two in the checksums.
+
+**An independent attack** read each use of the cache, and found nothing.

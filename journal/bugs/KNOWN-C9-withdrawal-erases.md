@@ -15,3 +15,5 @@ and the guides ask for that where room or privacy is the aim. An erasure and a r
 **Test.** `TestAVersionThatWasJustReadCanBeRecomputedAfterAWithdrawal`, and the black-box probe of withdrawals, which now checks both kinds.
 The tests that relied on the release now ask for it, and check what they did before: `quota_test.go` and `withdrawal_test.go` in `cmd/logitx`, `wedged_test.go` in `copies`,
 `setWithdrawn` in `node`, `agreement_test.go` in `machine`, and `twin_test.go`, `version_test.go` and the transcript `withdrawal-frees-space` in `exchange`. So do the two load generators and the drills in `greed.py`.
+
+**An independent attack** found only that no random test made a plain withdrawal. The machine's random script now makes both kinds; torture still always erases.

@@ -11,3 +11,5 @@ them before it closed the ledger, which alone ends the stream. An export that wa
 **Fix.** `Restore` gives the lock up whenever it waits for bytes. The old rows stay in use until the new ones take their place.
 
 **Test.** `TestANodeThatIsTakingASnapshotStopsWhenItIsTold` and `TestNobodyWaitsForTheStoreWhileASnapshotArrives`.
+
+**An independent attack** read what can run while the lock is free, and found nothing.

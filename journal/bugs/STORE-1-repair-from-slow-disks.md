@@ -11,3 +11,5 @@ which at full size would have reached Go's fatal limit of 10,000 within an hour.
 for peers are under way at once, and a request that gets no turn within 1.5 s is dropped.
 
 **Test.** `TestARepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers` and `TestPeersThatAskAgainAndAgainLeaveFewThreadsAtADiskThatHangs`.
+
+**An independent attack** read the fix, and found nothing.

@@ -11,3 +11,5 @@ survive the loss of any one node. When another node was stopped, no receipt came
 That needs no upload, so it works in an idle cluster, and it ends by itself once the folder is mended.
 
 **Test.** `TestStatusDoesNotCountOnANodeThatCannotCreateFilesOfPayloads`.
+
+**An independent attack** read the fix, and found nothing.

@@ -13,3 +13,5 @@ to brake uploads, or has lately refused one. The administrator's exports and bac
 **Cost.** On a nearly full disk, a reader's export that outlasts the window may fail, and must be started again. The peers' service `payloads/pin` went from format 1 to 2.
 
 **Test.** `TestOneReaderWhoExportsSlowlyDoesNotStopTheUploads` and `TestAPeerThatIsShortOfRoomKeepsOnlyWhatIsFirmlyPinned`.
+
+**An independent attack** read the fix, and found nothing.

@@ -12,3 +12,5 @@ so there such uploads still take more than they are charged, and the reference s
 **Cost.** Such uploads are copied once more when space is tight.
 
 **Test.** `TestAFullDiskGivesBackThePaddingAfterSmallUploads`.
+
+**An independent attack** read the fix, and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The memory is cleared. Sums are also no longer saved on the disk at all: see [KNOWN-C1](KNOWN-C1-kept-labels-change.md).
 
 **Test.** `TestSavedSumsHoldNoValuesOfAnUploadThatIsNotInThem`, which now looks at the sums in memory.
+
+**An independent attack** read the fix, and found nothing.
