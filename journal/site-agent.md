@@ -54,6 +54,8 @@ So an old model counts for one staleness bound, and never again. A fixed model i
 
 ## What it costs
 
+These figures are from before each export was tried, which [adds a little](bugs/SITE-12-backbone-replaced-in-a-round.md).
+
 `python -m lab.agent_cost` in `python/`: 100 shards of 500 JPEGs of 224 pixels and 7 kB, 14 classes, 2,000 validation items and 250 cases. The backbone has MobileNet's layers and 1,024 features, with random weights.
 The agent had two cores of an AMD EPYC server and used the coarse step. This is one run. Other work overloaded the machine during the first turn, so that wall time is an upper bound for these cores.
 

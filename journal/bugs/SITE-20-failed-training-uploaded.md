@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** After a failed training, a model that is put there by hand also waits for a training to succeed.
 
 **Test.** `test_what_a_failed_training_leaves_behind_is_not_uploaded_as_a_new_model` and `test_what_a_training_that_was_cut_short_leaves_behind_is_not_uploaded`, in python/tests/test_agent_models.py.
+
+**An independent check** found that a training could outlive its agent, and write a checkpoint after the next one had succeeded. The agent now ends the command's whole group of processes. In case it is killed, the command also inherits a lock, and no other training begins while that is held (`test_a_training_that_outlives_its_agent_has_no_checkpoint_uploaded`).

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** One more small request in each turn.
 
 **Test.** `test_a_site_that_is_admitted_again_uploads_again`, in python/tests/test_agent_status.py.
+
+**An independent check** found that, with zones, the first upload of a pass could get its receipt after the others had been withdrawn. The agent now asks about the receipt that came first, and one more at random, which is a second request (`test_a_withdrawal_is_noticed_though_the_first_upload_got_its_receipt_after_it`).

@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away` and `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, in python/tests/test_agent_triage.py.
 
-**An independent check** found that a class is also kept if its only teacher was withdrawn for lying, until another site teaches it. The coordinator tells a site nothing of the others' standing or receipts, so the agent cannot tell that from an absence. `status` now names such a class and says that deleting the file drops it, and the operator's guide says when to ask for that (`test_what_a_withdrawn_site_taught_does_not_stay_without_a_word`).
+**An independent check** found that a class was also kept if its only teacher had been withdrawn for lying. That is [SITE-37](SITE-37-what-a-withdrawn-site-taught.md).

@@ -13,3 +13,4 @@ State: fixed.
 **Test.** `test_status_says_that_the_model_is_stale_also_while_the_training_runs` and `test_models_that_go_stale_while_a_training_hangs_are_reported`, in python/tests/test_agent_status.py.
 
 **An independent check** found that the end of a long training judged the age again by the generation from before it, and so erased the problem. The turn now has one generation, which is brought up to date during and after long work (`test_a_model_that_went_stale_during_a_training_is_still_stale_when_it_ends`).
+It also found that a refused question was repeated every few seconds, which it no longer is.

@@ -161,3 +161,9 @@ def test_cases_that_are_recorded_otherwise_than_the_reference_items_are_reported
     with (tmp_path / "site.toml").open("a") as file:
         print(setting, file=file)
     agents.command(tmp_path, "run", "--once")
+
+
+def test_leads_that_are_only_spelt_otherwise_are_accepted(tmp_path: Path) -> None:
+    paths = [files.write_ecg(tmp_path / f"{name}.hea", np.zeros(3), np.random.default_rng(0)) for name in "ab"]
+    paths[1].write_text(paths[1].read_text().replace(" I\n", " DI\n").replace(" II\n", " DII\n"))
+    items.check_alike(paths, Preprocess())

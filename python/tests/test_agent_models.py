@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import fcntl
 import signal
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import onnx
 import pytest
-from test_agent import SHARDS, make_clinic
+from test_agent import SHARDS, Clinic, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
@@ -219,3 +220,44 @@ def test_what_a_training_that_was_cut_short_leaves_behind_is_not_uploaded(cluste
     (tmp_path / "train.sh").write_text("sed -i s/9.0/2.0/ triage.py\n")
     clinic.once()
     assert clinic.logit(0) == 2.0
+
+
+WRITES_LATE = """
+if [ -e training ]; then exit 0; fi
+sh -c 'touch training; while [ ! -e go ]; do sleep 0.05; done; sed -i s/-1.0/9.0/ triage.py'
+exit 0
+"""
+
+
+def is_training(clinic: Clinic) -> bool:
+    with (clinic.folder / "clinic.json.agent/training.lock").open() as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_a_training_that_outlives_its_agent_has_no_checkpoint_uploaded(
+    cluster: Cluster, tmp_path: Path, end: int
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "train.sh").write_text(WRITES_LATE)
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    try:
+        with agents.running(tmp_path) as process:
+            wait_for("the training", (tmp_path / "training").exists)
+            process.send_signal(end)
+            process.wait()
+        if end == signal.SIGTERM:
+            wait_for("the training to be ended with its agent", lambda: not is_training(clinic))
+            clinic.once()
+        else:
+            assert "an earlier agent started is still running" in clinic.once(ok=False)
+    finally:
+        (tmp_path / "go").touch()
+    wait_for("the training to end", lambda: not is_training(clinic))
+    (tmp_path / "train.sh").write_text("exit 3\n")
+    clinic.once(ok=False)
+    assert clinic.listed()["receipts"] == (SHARDS if end == signal.SIGTERM else 0)

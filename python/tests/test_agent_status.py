@@ -184,3 +184,24 @@ def test_a_model_that_went_stale_during_a_training_is_still_stale_when_it_ends(
         (tmp_path / "go").touch()
         printed = process.communicate()[0]
     assert "is stale" in printed
+
+
+def test_a_withdrawal_is_noticed_though_the_first_upload_got_its_receipt_after_it(tmp_path: Path) -> None:
+    """Shard 1 is spooled first, but its owners are down, so only shard 2 has a receipt to lose."""
+    with closing(Cluster(tmp_path / "cluster", 6, "--zones", 3)) as cluster:
+        cluster.healthy_leader()
+        clinic = make_clinic(cluster, tmp_path / "clinic")
+        (clinic.folder / "reference/logitx-manifest/0000000.sha256").unlink()
+        for node in ("node4", "node5"):
+            cluster.kill(node)
+        with agents.running(clinic.folder):
+            wait_for("a receipt", lambda: agents.record(clinic.credentials).get("receipts"))
+        for node in ("node4", "node5"):
+            cluster.restart(node)
+        cluster.healthy_leader()
+        cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange)
+        cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, "--undo")
+        with logitx.Site(clinic.credentials) as site:  # as the agent's sender does while the turn begins
+            site.flush(120)
+        printed = clinic.once()
+        assert [len(clinic.version(shard).receipts) for shard in (1, 2)] == [1, 1], printed

@@ -313,19 +313,54 @@ def test_outputs_that_an_earlier_release_saved_are_discarded_and_its_heads_kept(
     assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
 
 
-def test_what_a_withdrawn_site_taught_does_not_stay_without_a_word(cluster: Cluster, tmp_path: Path) -> None:
-    clinic = make_clinic(cluster, tmp_path)
-    paths, _ = write_cases(tmp_path)
-    files.write_backbone(tmp_path / "backbone.onnx", "dense")
-    clinic.init("--receive-only")
-    liar = cluster.enrol(clinic.exchange, tmp_path / "liar/liar.json", "site", "--kind", "hospital")
-    with logitx.Site(liar) as site:
-        site.submit(site.new_model(1, classes=["c1"]), 1, logits=np.full((ITEMS, 1), 6.0))
+def learn_from_a_liar(cluster: Cluster, folder: Path) -> tuple[Clinic, list[Path]]:
+    """The liar alone teaches c1, and is then withdrawn."""
+    paths, _ = write_cases(folder)
+    clinic = make_learner(cluster, folder, "--generation", "1ms", "--staleness-bound", 3)
+    with logitx.Site(cluster.enrol(clinic.exchange, folder / "liar/liar.json", "site", "--kind", "hospital")) as site:
+        site.submit(site.new_model(site.generation(), classes=["c1"]), 1, logits=np.full((ITEMS, 1), 6.0))
         site.flush()
     clinic.once()
+    assert triage(folder / "triage.onnx", paths)[:, 1].mean() > 0.9
     cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
-    printed = clinic.once()
-    assert f"was wrong, delete {tmp_path / 'triage.onnx'}" in printed
+    return clinic, paths
+
+
+def let_the_bound_pass_on_the_liars_shard(clinic: Clinic) -> None:
+    with logitx.Site(clinic.cluster.enrol(clinic.exchange, clinic.folder / "other/other.json")) as other:
+        while (generation := other.generation()) < 8:
+            other.submit(other.new_model(generation, classes=["c2"]), 1, logits=np.zeros((ITEMS, 1)))
+            other.flush()
+
+
+def test_what_a_withdrawn_site_taught_leaves_the_triage_model(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, paths = learn_from_a_liar(cluster, tmp_path)
+    clinic.once()
+    assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+@pytest.mark.xfail(strict=True, reason="SITE-37: a clinic that was away cannot tell a withdrawal from an expiry")
+def test_what_a_withdrawn_site_taught_leaves_though_the_clinic_was_away(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, paths = learn_from_a_liar(cluster, tmp_path)
+    let_the_bound_pass_on_the_liars_shard(clinic)
+    clinic.once()
+    assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+def test_what_a_withdrawn_site_taught_does_not_stay_without_a_word(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, paths = learn_from_a_liar(cluster, tmp_path)
+    let_the_bound_pass_on_the_liars_shard(clinic)
+    assert f"was wrong, delete {tmp_path / 'triage.onnx'}" in clinic.once()
     (tmp_path / "triage.onnx").unlink()
     clinic.once()
     assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+def test_an_exported_file_that_is_damaged_is_mended_before_a_round_is_due(cluster: Cluster, tmp_path: Path) -> None:
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    (tmp_path / "triage.onnx").write_bytes(b"junk")
+    with agents.running(tmp_path):
+        wait_for("a triage model", lambda: (tmp_path / "triage.onnx").read_bytes() != b"junk")
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95

@@ -29,7 +29,7 @@ class Case:
     labels: tuple[float, ...]
     """1 or 0 for each of the exchange's classes, or NaN where the table does not say."""
     held_out: bool
-    """It follows from the name of the patient or the file alone, so it stays the same as the table grows."""
+    """It follows from the name of the patient or the file. It changes only if another file comes to share that name."""
 
 
 def labels_of(cases: list[Case]) -> Doubles:

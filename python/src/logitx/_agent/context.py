@@ -85,12 +85,14 @@ class Context:
 
     def contact(self) -> None:
         """Learns the exchange's generation and settings. Offline, the last ones known stand."""
-        self.described, error = self.client._describe(OFFLINE_S)
+        try:
+            self.described, error = self.client._describe(OFFLINE_S)
+        finally:
+            self._asked_at = time.monotonic()
         self.record.offline = str(error or "")
         if error is None:
             self.record.contact_at = time.time()
         self._choose_step()
-        self._asked_at = time.monotonic()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
         """Work can take hours, and the generation moves on meanwhile. Returns whether it was time to ask."""

@@ -41,8 +41,12 @@ def choose(
     lesson: Lesson,
     judge: HeldOut,
     heads: Mapping[str, Head],
+    discredited: NDArray[np.bool_],
 ) -> tuple[dict[str, Head], dict[str, Any]]:
-    """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it."""
+    """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
+
+    A file that has learnt one of the `discredited` classes is replaced in any case, by one that is without it.
+    """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
     heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
@@ -73,9 +77,12 @@ def choose(
             )
 
     # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile.
-    lacking = old_known & ~known
+    lacking = old_known & ~known & ~discredited
     can_carry_over = bool(heads) and not x.single_label
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
+    if (old_known & discredited).any():
+        is_kept = True
+        lacking &= can_carry_over
     facts: dict[str, Any] = {
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
