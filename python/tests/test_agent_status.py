@@ -8,15 +8,17 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import httpx
+import numpy as np
 import pytest
 from steps import submit
-from test_agent import SHARDS, Clinic, make_clinic
+from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 from test_lost import lose_every_payload
 
 import logitx
 from lab import agents
 from lab.cluster import Cluster, wait_for
-from lab.proxy import Proxy
+from lab.proxy import Forward, Proxy
 from logitx._agent import agent, settings
 
 AGEING = "--generation", "1ms", "--staleness-bound", 3
@@ -137,6 +139,28 @@ def test_uploads_that_are_set_aside_are_told_of_and_count_later(cluster: Cluster
     printed = clinic.once()
     assert "set aside" not in printed + agents.command(tmp_path, "status")
     assert [len(clinic.version(shard).receipts) for shard in range(SHARDS)] == [1] * SHARDS, printed
+
+
+def test_uploads_that_are_set_aside_are_asked_about_once_a_turn(cluster: Cluster, tmp_path: Path, proxy: Proxy) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange)
+    with logitx.Site(clinic.credentials) as site:
+        site.submit(site.new_model(1), 0, logits=np.zeros((ITEMS, 3)))
+        with pytest.raises(logitx.SetAsideError):
+            site.flush(120)
+    paths: list[str] = []
+
+    def note(request: httpx.Request, forward: Forward) -> httpx.Response:
+        paths.append(request.url.path)
+        return forward()
+
+    with agents.running(tmp_path):
+        wait_for("the end of the turn", lambda: agents.record(clinic.credentials).get("turn_at"))
+        proxy.meddle = note
+        time.sleep(5)  # for questions that must not come
+    assert sum(path.endswith("/lookups") for path in paths) <= 3
+    cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, "--undo")
+    assert "a receipt for 3 of 3 shards" in clinic.once()
 
 
 def test_a_class_that_check_announces_is_heard_though_positives_leaves_it_out(cluster: Cluster, tmp_path: Path) -> None:

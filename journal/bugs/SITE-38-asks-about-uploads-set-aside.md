@@ -1,0 +1,11 @@
+# SITE-38. An agent whose uploads are set aside asks about them twice a second
+
+State: fixed.
+
+**How it showed.** A withdrawn site with an upload in its spool sent a lookup, and wrote to its disk, every half second for as long as it rested. It came with the fix of KNOWN-C4, and was never released.
+
+**Cause.** The agent takes in answers by `flush`, which now has such uploads looked up again at each call.
+
+**Fix.** While all that is pending is set aside, the agent has it looked up once, at the end of each turn, and waits for that answer.
+
+**Test.** `test_uploads_that_are_set_aside_are_asked_about_once_a_turn`, in python/tests/test_agent_status.py.
