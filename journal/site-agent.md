@@ -90,3 +90,9 @@ No kill had to meet a pending upload, and "no worse" for a hospital allowed 0.01
 
 The test passed its one run in this form, in 135 s on a busy machine, and the agent needed no change. All 370 uploads had receipts, and neither hospital model lost anything.
 It still does not show that a pass resumes under the same revision after a kill.
+
+## After the fixes of SITE-1 to SITE-38
+
+Each has its file in [bugs/](bugs/). An independent check then ran the agent beside three nodes, and beside six in three zones, through 42 rounds of kills and 47 of pauses, and ended it 50 times.
+The spool's receipts equalled the cluster's, 6,198 reads had the right values, and no version went back. Lost uploads were sent again. An agent that was updated from 33f31e5 sent what it had spooled,
+and kept its record and its exported model. The guide for clinics led from a fresh wheel to receipts. Real systemd, Windows, compressed DICOM and real power cuts were not tried.

@@ -21,3 +21,5 @@ What remains cannot be fixed. If the note is lost, a restore whose clock says T 
 **Cost.** `authority.json` and the request and answer of an override each have a new field.
 
 **Test.** `TestARestoreRefusesAClockThatIsBehindAnEarlierRestore` and `TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind`.
+
+**An independent check** read the fix for late answers, old credentials and old spools, and found nothing. The test fails with the fix taken out.

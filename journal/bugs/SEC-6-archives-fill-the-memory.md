@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** See there.
 
 **Test.** `test_a_small_answer_of_the_web_server_cannot_fill_the_memory`, in python/tests/test_agent_archives.py.
+
+**An independent check** tried 4,000 mutated zip files and 174 odd answers, and found only the malformed redirect that SITE-14 describes.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Settings that share a `reference` folder must be changed, even if both exchanges have the same items. The exported file's metadata has one more entry.
 
 **Test.** `test_two_exchanges_do_not_export_to_one_file`, in python/tests/test_agent_triage.py.
+
+**An independent check** read the fix, and found nothing.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Each round loads the backbone up to twice more, which takes memory, and runs it on up to 64 cases. In one run of `python -m lab.agent_cost`, beside other work, the first turn took 225 MB where it had taken 212, and a later round 17 s where it had taken 11. A site whose export fails its trial uploads nothing in that turn.
 
 **Test.** `test_a_backbone_that_is_replaced_during_a_turn_is_not_exported_with_the_old_ones_head`, `test_an_export_that_differs_from_its_head_does_not_replace_the_last` and `test_an_exported_file_that_is_not_the_kept_model_is_mended`, in python/tests/test_agent_triage.py.
+
+**An independent check** found nothing. The first test passes with either the look at the file or the trial alone, and the others fail without the trial.

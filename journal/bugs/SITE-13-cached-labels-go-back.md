@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A refresh reads the cache before it asks the cluster. It never overwrites a higher number, or drops a version, that was stored after that. A restore can still put numbers back.
 
 **Test.** `test_a_slow_refresh_does_not_put_the_cached_labels_back` and `test_a_late_answer_that_a_shard_has_no_version_does_not_drop_its_labels`, in python/tests/test_reader.py.
+
+**An independent check** read the fix, and found nothing.

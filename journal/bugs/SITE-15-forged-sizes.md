@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Each item is unpacked twice. A shard that is really above 200 MB and 20 times the size of the first must come on a drive.
 
 **Test.** `test_a_server_that_claims_a_huge_archive_is_not_taken_for_a_full_disk`, `test_an_endless_archive_is_cut_off` and `test_one_forged_archive_does_not_keep_its_shard_away_once_the_server_is_honest`, in python/tests/test_agent_archives.py.
+
+**An independent check** tried 4,000 mutated zip files and 174 odd answers, and found only the malformed redirect that SITE-14 describes.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Reordering the classes costs a new pass.
 
 **Test.** `test_reordering_classes_does_not_swap_a_data_frames_columns`, in python/tests/test_agent_models.py.
+
+**An independent check** read the fix, and found nothing.

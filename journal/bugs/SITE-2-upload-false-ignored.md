@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Any mistake in the settings pauses the agent until it is put right. The file is read several times a second.
 
 **Test.** `test_a_running_agent_stops_uploading_once_the_settings_say_upload_false`, `test_upload_false_holds_in_the_middle_of_a_turn` and `test_upload_false_holds_back_what_is_already_spooled`, in python/tests/test_agent_privacy.py.
+
+**An independent check** saved the setting in the middle of `run --once`, and found nothing. The tests fail with the fix taken out.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The default is `None`. A name that the caller gives is passed on, and the cluster judges it.
 
 **Test.** `test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads`, in python/tests/test_agent.py.
+
+**An independent check** read the fix, and found nothing.

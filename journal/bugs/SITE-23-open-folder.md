@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It is made for its owner alone, and an agent that starts closes one that was left open.
 
 **Test.** `test_the_agents_files_are_for_their_owner_alone`, in python/tests/test_agent_privacy.py.
+
+**An independent check** followed the guide, and found both folders closed to others.

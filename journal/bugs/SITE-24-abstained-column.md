@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Such a shard that is submitted again for the same model, after an update of the client, has other values, and gets `conflict`. Its first upload stands.
 
 **Test.** `test_the_column_of_a_class_that_a_model_abstains_from_may_hold_any_numbers`, in python/tests/test_names.py.
+
+**An independent check** read the fix, and found nothing.

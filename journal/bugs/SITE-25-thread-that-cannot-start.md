@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A lane counts only once it has started. The same goes for the thread that checks on an overdue node.
 
 **Test.** `test_the_sender_goes_on_after_one_thread_could_not_be_started`, in python/tests/test_network.py.
+
+**An independent check** read the fix, and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The function has a process of its own (SITE-1). Its exit is a failure of the model, and the agent never catches its own.
 
 **Test.** `test_sigterm_stops_an_agent_that_is_loading_its_model` and `test_a_model_that_calls_exit_does_not_pass_for_a_finished_turn`, in python/tests/test_agent_models.py.
+
+**An independent check** read the fix, and found nothing.

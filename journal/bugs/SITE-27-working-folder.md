@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The function's process runs in the settings' folder, as a training command does. Units that are already installed need no change.
 
 **Test.** `test_a_function_finds_its_weights_when_the_service_runs_it`, in python/tests/test_agent_models.py.
+
+**An independent check** read the fix, and found nothing.

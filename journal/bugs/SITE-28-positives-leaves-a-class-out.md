@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Settings that left a class out on purpose must give it a 0.
 
 **Test.** `test_a_class_that_check_announces_is_heard_though_positives_leaves_it_out`, in python/tests/test_agent_status.py.
+
+**An independent check** read the fix, and found nothing.

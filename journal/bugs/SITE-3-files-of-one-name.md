@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** While a model of another backbone stays, each round runs it on all the held-out cases.
 
 **Test.** `test_corrected_labels_reach_the_triage_model_whatever_the_files_are_called`, `test_files_of_one_name_fall_on_both_sides_without_a_column_of_patients` and `test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss`, in python/tests/test_agent_triage.py.
+
+**An independent check** updated an agent whose files shared a name, and found nothing. The first test passes with either of the two defences alone.

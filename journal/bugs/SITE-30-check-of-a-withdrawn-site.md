@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It asks, and reports a withdrawal as a problem.
 
 **Test.** `test_check_does_not_call_a_withdrawn_site_ready`, in python/tests/test_agent_status.py.
+
+**An independent check** read the fix, and found nothing.

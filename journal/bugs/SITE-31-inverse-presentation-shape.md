@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** Either inverts it, and both together invert it once.
 
 **Test.** `test_an_inverse_presentation_shape_inverts_an_image_once`, in python/tests/test_agent_items.py.
+
+**An independent check** updated an agent that had such images, and saw its inverted model replaced.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It is `pydicom>=3.0.1`.
 
 **Test.** `test_no_pydicom_is_allowed_that_downloads_files_when_it_is_imported`, in python/tests/test_agent_items.py, which reads the requirement.
+
+**An independent check** read the fix, and found nothing.

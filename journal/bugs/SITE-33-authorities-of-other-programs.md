@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A site behind such a proxy must set `LOGITX_CA_BUNDLE`. Until then it gets an error that says so, and its spool waits.
 
 **Test.** `test_authorities_that_are_named_for_other_programs_are_not_trusted`, in python/tests/test_network.py.
+
+**An independent check** read the fix, and found nothing.

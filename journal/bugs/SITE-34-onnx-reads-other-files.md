@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A model whose weights have another name needs a line in the settings, which the message gives. An ONNX file is read once more when it is loaded.
 
 **Test.** `test_an_onnx_file_cannot_take_another_file_for_its_weights`, in python/tests/test_agent_models.py.
+
+**An independent check** read the fix, and found nothing.

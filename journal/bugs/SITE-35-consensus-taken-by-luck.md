@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A large site goes without a gain that is too small for it to measure. The hospital's ECG model in that test used to gain 0.002 in AUROC.
 
 **Test.** `test_a_site_with_many_cases_does_not_take_a_worse_consensus_for_a_lucky_gain`, in python/tests/test_agent_learning.py. The network's test is unchanged, and passed 5 of 5 runs side by side, in each of which both of the hospital's models scored as they do alone.
+
+**An independent check** read the fix, and found nothing.

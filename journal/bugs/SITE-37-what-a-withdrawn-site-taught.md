@@ -11,3 +11,5 @@ State: partly fixed.
 **Cost.** A round reads one version or a few, if the site lacks a class. A teacher's upload that the cluster has lost looks like a withdrawal, so the class is then gone until that is sent again.
 
 **Test.** `test_what_a_withdrawn_site_taught_leaves_the_triage_model` and `test_what_a_withdrawn_site_taught_does_not_stay_without_a_word` pass. `test_what_a_withdrawn_site_taught_leaves_though_the_clinic_was_away` is expected to fail. All are in python/tests/test_agent_triage.py.
+
+**An independent check** showed the bug, and saw its test of the fix pass.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A server that hands over to another host, as some file services do, no longer works, and the message says so. Neither does one that compresses unasked.
 
 **Test.** `test_an_answer_of_two_kilobytes_does_not_take_a_gigabyte_of_memory`, `test_the_body_of_a_redirect_is_not_kept_in_memory`, `test_a_redirect_is_followed_only_on_the_same_server` and `test_a_forged_archive_cannot_fill_the_memory`, in python/tests/test_agent_archives.py.
+
+**An independent check** tried 4,000 mutated zip files and 174 odd answers, and found only the malformed redirect that SITE-14 describes.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The agent sets `ORT_DISABLE_TELEMETRY` before anything loads the runtime, and its functions and training commands inherit that. It also calls the runtime's own switch, which is the one for Windows; that was not tried there. The tests set the variable too.
 
 **Test.** `test_the_agent_calls_nobody_but_the_nodes_and_the_archives`, in python/tests/test_agent_privacy.py.
+
+**An independent check** read the fix, and found nothing.

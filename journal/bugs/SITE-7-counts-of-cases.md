@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A site with one case of a class has the voice of its cap in that class, as any site has that keeps its counts private. Its quality weight still applies.
 
 **Test.** `test_the_guides_clinic_does_not_publish_how_many_cases_it_has`, in python/tests/test_agent_privacy.py.
+
+**An independent check** found nothing. The test fails with the fix taken out.

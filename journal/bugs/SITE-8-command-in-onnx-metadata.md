@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** `init` accepts only the known steps of preprocessing, with plain values, and only printable names for classes. The settings also bound the size, channels and rate of an item. Settings that an earlier `init` wrote are not changed, so look for a `command` in any that came from a stranger's model. The memory that the network itself takes is still its author's choice. See also SITE-34.
 
 **Test.** `test_an_onnx_file_cannot_write_a_command_into_the_settings` and `test_other_hostile_metadata_is_refused_in_words`, in python/tests/test_agent_privacy.py.
+
+**An independent check** found nothing. The test fails with the fix taken out.
