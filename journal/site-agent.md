@@ -54,6 +54,8 @@ So an old model counts for one staleness bound, and never again. A fixed model i
 
 ## What it costs
 
+These figures are from before each export was tried, which [adds a little](bugs/SITE-12-backbone-replaced-in-a-round.md).
+
 `python -m lab.agent_cost` in `python/`: 100 shards of 500 JPEGs of 224 pixels and 7 kB, 14 classes, 2,000 validation items and 250 cases. The backbone has MobileNet's layers and 1,024 features, with random weights.
 The agent had two cores of an AMD EPYC server and used the coarse step. This is one run. Other work overloaded the machine during the first turn, so that wall time is an upper bound for these cores.
 
@@ -88,3 +90,9 @@ No kill had to meet a pending upload, and "no worse" for a hospital allowed 0.01
 
 The test passed its one run in this form, in 135 s on a busy machine, and the agent needed no change. All 370 uploads had receipts, and neither hospital model lost anything.
 It still does not show that a pass resumes under the same revision after a kill.
+
+## After the fixes of SITE-1 to SITE-38
+
+Each has its file in [bugs/](bugs/). An independent check then ran the agent beside three nodes, and beside six in three zones, through 42 rounds of kills and 47 of pauses, and ended it 50 times.
+The spool's receipts equalled the cluster's, 6,198 reads had the right values, and no version went back. Lost uploads were sent again. An agent that was updated from 33f31e5 sent what it had spooled,
+and kept its record and its exported model. The guide for clinics led from a fresh wheel to receipts. Real systemd, Windows, compressed DICOM and real power cuts were not tried.
