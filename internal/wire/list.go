@@ -5,10 +5,9 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"slices"
-
-	"github.com/lanternway/logitx/internal/seal"
 )
 
 // A Change sets or empties one place of a list. A site's place is its number in the order of enrolment, from 0.
@@ -118,12 +117,19 @@ func (l *SharedList) Bytes() int {
 }
 
 // Checksum covers all of the list's memory. It is for whoever keeps the list, to find out that a bit has flipped.
-func (l *SharedList) Checksum() seal.Sum {
-	s := seal.Of(0, l.digest[:]).With(l.number, uint64(l.receipts), uint64(l.lineBytes))
+func (l *SharedList) Checksum() uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	numbers := make([]byte, 0, 16*(blockPlaces+1)) // enough for those of one block
+	numbers = le.AppendUint64(le.AppendUint64(le.AppendUint64(numbers, l.number), uint64(l.receipts)), uint64(l.lineBytes))
+	sum := crc32.Checksum(append(numbers, l.digest[:]...), table)
 	for _, b := range l.blocks {
-		s = seal.Of(seal.Of(s, b.entries), b.lines).With(uint64(b.index), b.changedIn)
+		numbers = le.AppendUint64(le.AppendUint32(numbers[:0], b.index), b.changedIn)
+		for _, e := range b.entries {
+			numbers = le.AppendUint32(le.AppendUint32(le.AppendUint64(numbers, e.version), e.place), e.end)
+		}
+		sum = crc32.Update(crc32.Update(sum, table, numbers), table, b.lines)
 	}
-	return s
+	return sum
 }
 
 // Receipts yields the whole list in order.
