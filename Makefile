@@ -7,12 +7,13 @@ STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
 NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
+OPEN_STALLS := TestOpenStall
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods test-narrow lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods test-narrow test-open-stalls lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -26,7 +27,7 @@ study: bin/logitx .venv/installed-examples
 
 # The two suites in Python mostly wait for clusters, so they run side by side.
 test: set-up-tests
-	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods test-narrow
+	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods test-narrow test-open-stalls
 	@$(MAKE) --no-print-directory --jobs 2 test-python test-examples
 
 # An install writes gigabytes, and a node's syncs would wait behind them. So all of it is on the disk before any test starts.
@@ -44,7 +45,7 @@ test-go:
 
 # Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
 test-go-timed:
-	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
+	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)|$(OPEN_STALLS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
 
 # These only compute, so they take whatever processor time the others leave.
 test-go-computing:
@@ -58,6 +59,10 @@ test-floods:
 # These time reads and receipts on bad links, so they too run alone.
 test-narrow:
 	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/health ./internal/lab/torture
+
+# These show the open breaches of time limits, and must still break no rule of safety. Some overload the machine on purpose.
+test-open-stalls:
+	go test -timeout 25m -parallel $(CLUSTERS_AT_ONCE) -run '$(OPEN_STALLS)' ./internal/lab/torture
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy

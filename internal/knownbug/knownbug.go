@@ -57,6 +57,8 @@ func objection(output string, failed bool, symptom string, mayPass bool) string 
 	switch {
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return "it met a data race"
+	case !failed && !strings.Contains(output, "--- "):
+		return "it did not run"
 	case failed && !strings.Contains(output, symptom):
 		return "it failed without saying \"" + symptom + "\""
 	case !failed && !mayPass && strings.Contains(output, "--- PASS"):

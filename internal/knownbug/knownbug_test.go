@@ -18,6 +18,7 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 		{name: "another failure", output: "--- FAIL: no port is free", failed: true},
 		{name: "another failure of a rare bug", output: "--- FAIL: no port is free", failed: true, mayPass: true},
 		{name: "a race beside the symptom", output: "WARNING: DATA RACE\nthe symptom", failed: true},
+		{name: "no test at all", output: "PASS", mayPass: true},
 		{name: "a pass", output: "--- PASS"},
 		{name: "a pass of a rare bug", output: "--- PASS", mayPass: true, accepted: true},
 	} {

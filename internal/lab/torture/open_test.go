@@ -1,0 +1,117 @@
+package torture
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/knownbug"
+	"github.com/lanternway/logitx/internal/lab/bench"
+	"github.com/lanternway/logitx/internal/lab/check"
+	"github.com/lanternway/logitx/internal/lab/cluster"
+	"github.com/lanternway/logitx/internal/lab/workload"
+)
+
+// These tests show the open breaches of the time limits. Each shows only now and then, so each may pass. None may break
+// a rule of safety. The Makefile runs them apart from all other tests.
+
+const (
+	gapLimit    = 3 * time.Second
+	missedLimit = "a time limit was missed"
+)
+
+// judgeLimits fails with missedLimit only if nothing worse has happened.
+func judgeLimits(t *testing.T, violations []check.Violation) {
+	t.Helper()
+	timed := []string{"gap", "cut-off-does-not-hang", "survives", "resumes"}
+	if slices.ContainsFunc(violations, func(v check.Violation) bool { return !slices.Contains(timed, v.Rule) }) {
+		t.Fatalf("more than a time limit was broken: %+v", violations)
+	}
+	if len(violations) > 0 {
+		t.Fatalf("%s: %+v", missedLimit, violations)
+	}
+}
+
+func playWithinLimits(t *testing.T, bug string, s Schedule) {
+	t.Parallel()
+	if knownbug.ExpectSometimes(t, bug, missedLimit) {
+		return
+	}
+	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir(), MaxGap: gapLimit})
+	if err != nil {
+		t.Fatal(err)
+	}
+	judgeLimits(t, o.Violations)
+}
+
+func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(*workload.Workload)) {
+	if knownbug.ExpectSometimes(t, bug, missedLimit) {
+		return
+	}
+	w, err := workload.Load(filepath.Join("..", "..", "..", "workloads", file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(w)
+	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale})
+	if err != nil {
+		t.Fatal(err)
+	}
+	judgeLimits(t, r.Violations)
+	if float64(r.LongestGapS) > gapLimit.Seconds() {
+		t.Fatalf("%s: %s waited %.1f s", missedLimit, r.LongestGapSite, r.LongestGapS)
+	}
+}
+
+// threeNodes has the workload of a seed that draws three nodes, with other faults.
+func threeNodes(faults ...cluster.Fault) Schedule {
+	from := NewSchedule(330109013)
+	return Schedule{Seed: from.Seed, Name: Random, Workload: from.Workload, KeepLogBytes: from.KeepLogBytes, Lists: from.Lists, Faults: faults}
+}
+
+func TestOpenStallOfAPowerCutBehindNarrowLinks(t *testing.T) {
+	playWithinLimits(t, "STALL-7", NewSchedule(330108601))
+}
+
+func TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets(t *testing.T) {
+	playWithinLimits(t, "STALL-9", NewSchedule(330109013))
+}
+
+func TestOpenStallOfANarrowLinkThatEveryReceiptNeeds(t *testing.T) {
+	playWithinLimits(t, "STALL-10", NewSchedule(940041))
+}
+
+func TestOpenStallOfANarrowLinkBesideAStarvedNode(t *testing.T) {
+	playWithinLimits(t, "STALL-10", NewSchedule(6100170))
+}
+
+func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
+	var pauses []cluster.Fault
+	for at, i := time.Second, 0; at < 13*time.Second; i++ {
+		pause := 400*time.Millisecond + time.Duration(i%5)*100*time.Millisecond
+		pauses = append(pauses, cluster.Fault{At: at, For: pause, Do: cluster.Pause, Target: cluster.Leader})
+		at += pause + 20*time.Millisecond
+	}
+	playWithinLimits(t, "OUT-4", threeNodes(pauses...))
+}
+
+func TestOpenStallOfAStarvedNodeThatIsCutOff(t *testing.T) {
+	playWithinLimits(t, "OUT-5", threeNodes(
+		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Starve, Target: "1", Cores: 0.03},
+		cluster.Fault{At: 3 * time.Second, For: 10 * time.Second, Do: cluster.Isolate, Target: "1"},
+	))
+}
+
+func TestOpenStallOfASatelliteSiteThroughTwoFreezes(t *testing.T) {
+	t.Parallel()
+	runWithinLimits(t, "KNOWN-A9", "two-frozen.toml", 1, func(*workload.Workload) {})
+}
+
+func TestOpenStallOfCrowdedShards(t *testing.T) {
+	runWithinLimits(t, "LOAD-2", "crowd.toml", 1, func(w *workload.Workload) { w.Duration = 15 * time.Second })
+}
+
+func TestOpenStallOfAFailureUnderOverload(t *testing.T) {
+	runWithinLimits(t, "KNOWN-A10", "overload-failover.toml", 0.16, func(w *workload.Workload) { w.Cluster.DiskMBPerS = 40 })
+}
