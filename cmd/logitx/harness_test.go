@@ -24,7 +24,9 @@ import (
 const asLogitx = "LOGITX_TEST_AS_COMMAND"
 
 func TestMain(m *testing.M) {
-	if os.Getenv(asLogitx) != "" {
+	// Package knownbug also starts this binary, as a test, and with the same environment.
+	asTest := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test.")
+	if os.Getenv(asLogitx) != "" && !asTest {
 		main()
 		return
 	}
