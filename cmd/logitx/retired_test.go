@@ -284,3 +284,28 @@ func TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride(t *t
 	await(t, "node2 to stop", func() bool { return strings.Contains(d.read("node2.log"), "does not accept its override") })
 	await(t, "node1 alone to serve", func() bool { return serves(0) && !serves(1) })
 }
+
+// The survivor's disk is from before a replacement, and its file from after it.
+func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	end(nodes[0], syscall.SIGTERM)
+	ensure(os.CopyFS(d.file("yesterday"), os.DirFS(d.file("node1"))))
+	nodes[0] = d.serve(1)
+	d.run("status --wait --timeout 2m")
+	end(d.place("replace", 3), syscall.SIGKILL)
+	end(nodes[0], syscall.SIGKILL)
+	ensure(os.RemoveAll(d.file("node1")))
+	ensure(os.Rename(d.file("yesterday"), d.file("node1")))
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	if !strings.Contains(d.read("node1.json"), "retired") {
+		t.Fatal("the replacement is not noted in the file of node1")
+	}
+	d.serve(1)
+	await(t, "the override", func() bool { _, _, err := d.try("node override node1 --confirm"); return err == nil })
+	if d.readsTheState(stolen, "node3") {
+		t.Error("the replaced machine's file reads the whole state, though node1's file says that it has ended")
+	}
+}

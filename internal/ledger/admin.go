@@ -105,7 +105,9 @@ func (l *Ledger) Unapplied() (commands [][]byte) {
 // It returns once the override is committed and applied;
 // the node answers again when it has fetched the payloads that it lacks, or they have been declared lost.
 func (l *Ledger) Override(ctx context.Context, command []byte, found roster.Remains) error {
-	before := l.KnownMembership().Lineage
+	known := l.KnownMembership()
+	before := known.Lineage
+	found.Retired = known.RetiredWith(l.cfg.Retired)
 	err := ErrClosed
 	l.step(func(r *replica.Replica) {
 		if err = r.Override(command, found); err != nil {

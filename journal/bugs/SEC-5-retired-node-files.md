@@ -14,7 +14,7 @@ An independent check found three ways round the first fix, which are closed. A c
 A restored cluster keeps the authority and took the old files, so the certificate now names its cluster. And no command could end the file of a node whose joining an override had given up, which `node remove` now does.
 It also found two faults that the fix had caused. A member that was leaving its zone was noted in the files too early, and its connection was never judged again, so a live majority could stop. It is now noted only once it has gone, and a retired machine's connection ends after 2 s.
 And a cluster served beside a removed machine's override for ever, since it ignored that machine. It now answers, and that machine stops for good.
-An override still gives up a removal that its node had not heard of, as it does every later act; its help says to repeat those.
+An override still gives up a removal that neither its node's disk nor its file knows of (SEC-11), as it does every later act; its help says to repeat those.
 
 What no node can do is refuse a machine of whose removal it has had no word, from a member or from its file. Nor do sites check whether a certificate has ended. docs/security.md says both.
 

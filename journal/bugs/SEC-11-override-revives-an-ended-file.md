@@ -1,0 +1,11 @@
+# SEC-11. An override revived the file of a machine that had been replaced
+
+State: fixed.
+
+**How it showed.** An independent check of SEC-5's fix overrode at a node whose disk was from before `node replace`, and whose file was from after it. The replaced machine's file then read the whole state again.
+
+**Cause.** A retirement in a node's file counts only until the node's membership has passed its number, and an override passes every number.
+
+**Fix.** An override copies the retirements of the survivor's file into the new membership.
+
+**Test.** `TestAnOverrideDoesNotReviveAnEndedFile`.
