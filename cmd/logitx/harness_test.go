@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,7 +25,8 @@ import (
 const asLogitx = "LOGITX_TEST_AS_COMMAND"
 
 func TestMain(m *testing.M) {
-	if os.Getenv(asLogitx) != "" {
+	// The body of a test that is expected to fail also runs in a process of its own, which is no command.
+	if os.Getenv(asLogitx) != "" && !slices.Contains(os.Args, "-test.v") {
 		main()
 		return
 	}

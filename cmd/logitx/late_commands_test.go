@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -203,5 +205,32 @@ func TestALateCopyOfARefusedRemovalRemovesNothing(t *testing.T) {
 	d.run("status --wait --timeout 2m")
 	if err := admin.RemoveNode(copyOfRequest, "node3"); !wire.IsRefusal(err, wire.Unsafe) {
 		t.Error("the operator was told that node3 cannot be removed, and a late copy gave", err)
+	}
+}
+
+func TestACommandThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectSometimes(t, "RULE-3", "is withdrawn again") {
+		return
+	}
+	d := anotherDesk(t)
+	d.dev("--nodes 1")
+	d.run(smallExchange)
+	d.run("site add mercy --exchange x --out mercy.json")
+	direct := d.read("admin.json")
+	delay := delayAdmin(d, 2)
+	admin := must(config.LoadCredentials(d.file("admin.json")))
+	admin.Addresses = admin.Addresses[:1]
+	ensure(config.WriteJSON(d.file("admin.json"), admin))
+	stuck := d.start("site withdraw mercy --exchange x", "withdraw.log")
+	await(t, "the request to be held", delay.holds.Load)
+	time.Sleep(time.Second) // the handshake's last message is held first, and the request follows it
+	end(stuck, syscall.SIGKILL)
+	d.write("admin.json", direct)
+	d.run("site withdraw mercy --exchange x")
+	d.run("site withdraw mercy --exchange x --undo")
+	delay.release()
+	if listedSite(d, "mercy").Withdrawn {
+		t.Error("the site is withdrawn again")
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/transport"
@@ -283,4 +284,30 @@ func TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride(t *t
 	}
 	await(t, "node2 to stop", func() bool { return strings.Contains(d.read("node2.log"), "does not accept its override") })
 	await(t, "node1 alone to serve", func() bool { return serves(0) && !serves(1) })
+}
+
+// The survivor has a disk from before the removal, and the file from after it.
+func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "SEC-5", "file reads the whole state") {
+		return
+	}
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	end(nodes[0], syscall.SIGKILL)
+	ensure(os.CopyFS(d.file("older"), os.DirFS(d.file("node1"))))
+	first := d.serve(1)
+	d.run("status --wait --timeout 2m")
+	d.run("node remove node3 --timeout 2m")
+	for _, node := range []*local.Process{first, nodes[1], nodes[2]} {
+		end(node, syscall.SIGKILL)
+	}
+	ensure(os.RemoveAll(d.file("node1")))
+	ensure(os.Rename(d.file("older"), d.file("node1")))
+	d.serve(1)
+	await(t, "the override", func() bool { _, _, err := d.try("node override node1 --confirm"); return err == nil })
+	if within(10*time.Second, func() bool { return d.readsTheState(stolen, "node3") }) {
+		t.Error("the removed machine's file reads the whole state, though node1's file says that it has ended")
+	}
 }

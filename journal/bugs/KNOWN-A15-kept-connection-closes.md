@@ -15,3 +15,5 @@ To announce a close in every response would cost each request a handshake. The r
 **Cost.** A response that a cut ends can end 0.1 s later. Its last line is not delayed.
 
 **Test.** `TestACutOffNodeAnswersTheNextRequestOnAKeptConnection`. Its second case, of a slow link, is expected to fail.
+
+An independent check read the fix and found nothing more.

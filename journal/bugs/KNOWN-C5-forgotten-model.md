@@ -12,3 +12,5 @@ With a bounded memory the cluster cannot tell a forgotten model from a new one w
 **Cost.** The answer has a new field, and the spool a new column.
 
 **Test.** `test_a_model_that_has_a_receipt_is_not_refused_after_a_thousand_raised_ones`.
+
+An independent check read the fix and found nothing.

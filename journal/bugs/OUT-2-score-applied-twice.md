@@ -14,3 +14,5 @@ A node whose command was void, or that finds room again before it answers, fits 
 **Cost.** The command and the site's row each have a new field.
 
 **Test.** `TestAScoreThatWasDeclinedIsNotRecordedByASecondCopy`. Four older tests that build this command now name the count, as a node does.
+
+An independent check read the fix and found nothing.

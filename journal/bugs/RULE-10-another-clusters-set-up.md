@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** The status has a new field, `cluster`.
 
 **Test.** `TestANodeIsNotAddedFromAnotherClustersSetUpDirectory`.
+
+An independent check read the fix and found nothing.

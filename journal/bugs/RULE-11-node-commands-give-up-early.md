@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** They repeat that request until a node answers or the time is over.
 
 **Test.** `TestCommandsAboutNodesKeepTryingForTheirTimeout`.
+
+An independent check read the fix and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A parent command parses no flags, and fails on anything but a request for help.
 
 **Test.** `TestAFlagBeforeASubcommandDoesNotTurnItIntoHelpThatSucceeds`.
+
+An independent check tried 13 placements of flags, and found none that succeeds without doing its work or being asked for help.

@@ -1,6 +1,6 @@
 # RULE-3. A late copy of an administrator's command undid later ones, and could bring back a replaced token
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** The first connection of a `site rotate` stalled, so the command went to another address and succeeded. After a second rotation the first copy arrived, and the replaced token worked again.
 A withdrawal that had been undone came back in the same way.
@@ -13,7 +13,8 @@ Numbers last for 15 minutes of the ledger's clock, while a node waits at most 5 
 
 An independent check found two gaps, which are closed. A change of nodes that the ledger refused could still be made by a late copy, so the refusal is now noted before it is given.
 A rotation that had timed out was a new request when repeated, so its number now follows from the token that waits in the `.pending` file.
-Any other command that ends with no answer may still take effect for a few minutes, and says that it may have.
+Any other command that ends with no answer may still take effect for a few minutes, and says that it may have. That can be after its repeat and a contrary command.
+`TestACommandThatWasGivenUpUndoesNoLaterOne` shows that, and is expected to fail.
 
 **Cost.** There is a new header, two new fields in an act, and one in the state. A change of nodes that has nothing to do now takes an entry of the ledger.
 

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A rule of the ledger has changed, so an older log with such an entry would replay differently.
 
 **Test.** `TestEnrollingASiteAgainAsSomethingElseDoesNotReportSuccess`.
+
+An independent check read the fix and found nothing.

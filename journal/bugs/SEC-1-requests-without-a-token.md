@@ -12,3 +12,5 @@ One turn for the whole port bounds the total however many connections there are.
 **Cost.** A health check on a kept connection takes a millisecond longer, and under such a flood it waits its turn, for about a second.
 
 **Test.** `TestAStrangersRequestsCannotStopTheOthers`, which confines itself and its nodes to two cores.
+
+An independent check read the fix, ran no flood, and found nothing.

@@ -10,3 +10,5 @@ State: fixed.
 Such a user can still keep the node from starting, which says why.
 
 **Test.** `TestANodeDoesNotWriteItsMarkerThroughALinkThatSomebodyHasPlanted`.
+
+An independent check tried it under umask 000, and found nothing.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** After 16 rows the search bisects by revision, since a site's versions on a shard rise with its revisions.
 
 **Test.** `TestASiteThatAsksAboutItsOldestReceiptCannotStopTheOthers`, on two cores. `TestSearchFindsEveryVersionOfALongTrail` checks the answers.
+
+An independent check read the bisection and found nothing; it did not run the flood.

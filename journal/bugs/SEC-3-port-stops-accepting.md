@@ -10,3 +10,5 @@ State: fixed.
 
 **Test.** `TestAStrangerCannotKeepThePortFromAcceptingConnections`, on two cores. `TestNewcomersPauseUntilEvictedConnectionsHaveEnded` required the pause in `Accept`.
 It now requires none there, and the same pause at the newcomer's first read. The other floods keep their limits on memory and time.
+
+An independent check read the fix, ran no flood, and found nothing.

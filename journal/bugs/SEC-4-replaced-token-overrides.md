@@ -16,3 +16,5 @@ A node that is cut off still shows the old token its status, activity, metrics a
 
 **Test.** `TestAReplacedAdministratorsTokenCannotTakeTheClusterOver`. `TestOverrideAfterTwoOfThreeDisksAreLost` now also tries a missing file and another node's.
 The tests and the torture that call the route directly now send the proof, and are otherwise unchanged.
+
+An independent check tried a renewed file that had not been copied out, and found nothing.

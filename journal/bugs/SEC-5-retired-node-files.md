@@ -1,6 +1,6 @@
 # SEC-5. A removed or replaced node's file still read everything, and could make the other nodes discard their ledgers
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** After `node remove`, the holder of the node's file fetched the whole state and an upload from the peer port. Forged reports of an override then made both remaining nodes discard their ledgers.
 
@@ -15,6 +15,7 @@ A restored cluster keeps the authority and took the old files, so the certificat
 It also found two faults that the fix had caused. A member that was leaving its zone was noted in the files too early, and its connection was never judged again, so a live majority could stop. It is now noted only once it has gone, and a retired machine's connection ends after 2 s.
 And a cluster served beside a removed machine's override for ever, since it ignored that machine. It now answers, and that machine stops for good.
 An override still gives up a removal that its node had not heard of, as it does every later act; its help says to repeat those.
+The old file works again until then, even if the survivor's own file says that it has ended. `TestAnOverrideDoesNotReviveAnEndedFile` shows that, and is expected to fail.
 
 What no node can do is refuse a machine of whose removal it has had no word, from a member or from its file. Nor do sites check whether a certificate has ended. docs/security.md says both.
 

@@ -12,3 +12,5 @@ A frame that needs the general decoder now waits for its site's one turn at it, 
 **Cost.** A client that packs with back-references or stored blocks is limited in the same way. Neither of ours does so for ordinary predictions.
 
 **Test.** `TestRevokingASiteEndsItsOpenUploadRequests` and `TestASiteThatSendsCostlyFramesCannotStopTheOthers`.
+
+An independent check read the fix and found nothing.

@@ -12,3 +12,5 @@ In TLS 1.2, too, half of the key exchange comes after the first write.
 **Cost.** While handshakes are queueing, one of those kinds waits in the queue more than once.
 
 **Test.** `TestHandshakesTakeTurnsEvenIfTheCallerMustSayHelloAgain` and `TestTheSecondHalfOfAnOlderHandshakeTakesATurn`.
+
+An independent check looked for turns that leak, and found none.

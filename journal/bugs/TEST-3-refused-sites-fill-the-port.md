@@ -11,3 +11,5 @@ and the port has room for 850. The race detector slowed the callers enough to st
 **Fix.** Once the refusal is flushed, the connection is taken from net/http and from TLS, and the wait and the discarding of the body happen on the bare socket. That costs and is charged 12 KiB.
 
 **Test.** The same test, which now also requires that the metrics count no closed connection, and runs with the floods, without the race detector.
+
+An independent check read the fix and found nothing.
