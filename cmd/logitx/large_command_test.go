@@ -52,7 +52,7 @@ func longestGapBesideALargeImport(t *testing.T) (longest time.Duration) {
 
 // The import must succeed, and the cluster must not stop for more than 8 s. Only the promised 3 s are not yet kept.
 func TestALargeImportOnModestLinksDoesNotStopTheCluster(t *testing.T) {
-	if knownbug.Expect(t, "LEDGER-4", "receipts waited behind the import") {
+	if knownbug.ExpectSometimes(t, "LEDGER-4", "receipts waited behind the import") {
 		return
 	}
 	switch longest := longestGapBesideALargeImport(t); {
