@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,8 +24,9 @@ import (
 const asLogitx = "LOGITX_TEST_AS_COMMAND"
 
 func TestMain(m *testing.M) {
-	// The body of a test that is expected to fail also runs in a process of its own, which is no command.
-	if os.Getenv(asLogitx) != "" && !slices.Contains(os.Args, "-test.v") {
+	// Package knownbug also starts this binary, as a test, and with the same environment.
+	asTest := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test.")
+	if os.Getenv(asLogitx) != "" && !asTest {
 		main()
 		return
 	}
