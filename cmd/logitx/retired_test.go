@@ -286,8 +286,9 @@ func TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride(t *t
 }
 
 // The survivor's disk is from before a replacement, and its file from after it.
-func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
-	d := newDesk(t)
+func TestAnOverrideDoesNotReviveAReplacedMachinesFile(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
 	nodes := d.foundThree()
 	stolen := d.setAside()
 	end(nodes[0], syscall.SIGTERM)
@@ -307,5 +308,28 @@ func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
 	await(t, "the override", func() bool { _, _, err := d.try("node override node1 --confirm"); return err == nil })
 	if d.readsTheState(stolen, "node3") {
 		t.Error("the replaced machine's file reads the whole state, though node1's file says that it has ended")
+	}
+}
+
+// The survivor has a disk from before the removal, and the file from after it.
+func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	end(nodes[0], syscall.SIGKILL)
+	ensure(os.CopyFS(d.file("older"), os.DirFS(d.file("node1"))))
+	first := d.serve(1)
+	d.run("status --wait --timeout 2m")
+	d.run("node remove node3 --timeout 2m")
+	for _, node := range []*local.Process{first, nodes[1], nodes[2]} {
+		end(node, syscall.SIGKILL)
+	}
+	ensure(os.RemoveAll(d.file("node1")))
+	ensure(os.Rename(d.file("older"), d.file("node1")))
+	d.serve(1)
+	await(t, "the override", func() bool { _, _, err := d.try("node override node1 --confirm"); return err == nil })
+	if within(10*time.Second, func() bool { return d.readsTheState(stolen, "node3") }) {
+		t.Error("the removed machine's file reads the whole state, though node1's file says that it has ended")
 	}
 }

@@ -8,4 +8,4 @@ State: fixed.
 
 **Fix.** An override copies the retirements of the survivor's file into the new membership.
 
-**Test.** `TestAnOverrideDoesNotReviveAnEndedFile`.
+**Test.** `TestAnOverrideDoesNotReviveAnEndedFile` and `TestAnOverrideDoesNotReviveAReplacedMachinesFile`.

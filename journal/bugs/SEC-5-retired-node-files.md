@@ -1,6 +1,6 @@
 # SEC-5. A removed or replaced node's file still read everything, and could make the other nodes discard their ledgers
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** After `node remove`, the holder of the node's file fetched the whole state and an upload from the peer port. Forged reports of an override then made both remaining nodes discard their ledgers.
 
