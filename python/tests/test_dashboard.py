@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from datetime import datetime
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
-from steps import drain, submit
+from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster, wait_for
@@ -307,6 +308,38 @@ def test_a_site_is_listed_for_as_long_as_its_fault_lasts(page: Page, cluster: Cl
         refused.shards = [7]
         network.train([refused])
         expect(findings.filter(has_text="Being refused")).to_have_count(0)
+
+
+@pytest.mark.xfail(strict=True, reason="RULE-8")
+def test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused(
+    page: Page, cluster: Cluster, exchange: str, file: Path
+) -> None:
+    with logitx.Site(file) as site:
+        model = submit(site, 1, [0], site.new_model(1, fixed=True))
+        assert outcomes(drain(site)) == [(0, 1)]
+        cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
+        time.sleep(3)  # the page counts in whole seconds whether a refusal came after the last receipt
+        submit(site, 1, [1], model)
+        with pytest.raises(logitx.SetAsideError, match="fixed"):
+            site.flush(timeout_s=60)
+    open_exchange(page, cluster, exchange)
+    expect(page.locator("#attention-answer")).to_contain_text("Being refused", timeout=15_000)
+
+
+@pytest.mark.xfail(strict=True, reason="RULE-9")
+def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(
+    page: Page, cluster: Cluster, tmp_path: Path
+) -> None:
+    members = make_members(3, 0)
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        network.train(members)
+        labels = "--validation-labels", tmp_path / "labels.npy"
+        cluster.run("exchange", "replace-validation", network.name, "--set", "spring", *labels)
+        with logitx.Site(tmp_path / "sites" / f"{members[0].name}.json") as site:
+            assert site.standing().weights[0].quality_weight >= 8, "its frozen score keeps its weight"
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#site-table")).to_contain_text(members[0].name)
+        expect(page.locator("#attention-list")).not_to_contain_text("little or nothing", timeout=5_000)
 
 
 def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cluster: Cluster, tmp_path: Path) -> None:

@@ -1,0 +1,164 @@
+package quality
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
+	"github.com/lanternway/logitx/internal/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// inheritHonest has the hospitals of publishHonest upload the very same predictions again, under an inherited score.
+func inheritHonest(n *network, hospitals int) {
+	for i := range hospitals {
+		n.inherit(fmt.Sprint("h", i), n.Honest(uint64(i), 0.5+0.05*float64(i)))
+	}
+}
+
+func replaceValidation(n *network) {
+	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+}
+
+// docs/quality.md: "The warning goes once the site's faulty uploads have been replaced or have expired, and not before".
+func TestAWarningStaysWhileTheUploadsThatEarnedItAreLive(t *testing.T) {
+	if knownbug.Expect(t, "RULE-1", "has gone") {
+		return
+	}
+	task := usualTask()
+	honest := task.Honest(50, 0.6)
+	for event, happen := range map[string]func(*network){
+		"the liar has one more model scored": func(n *network) { n.score("hospital", honest) },
+		"the other hospitals have new models scored": func(n *network) {
+			for i := range 5 {
+				n.score(fmt.Sprint("h", i), n.Honest(uint64(i), 0.5+0.05*float64(i)))
+			}
+		},
+		"the other hospitals inherit their scores": func(n *network) { inheritHonest(n, 5) },
+		"the validation set is replaced":           replaceValidation,
+	} {
+		for fault, lie := range map[string]qualitytest.Model{
+			"planted findings":       task.Planting(honest),
+			"one class out of order": task.InFirstClass(task.Shuffled(honest), honest),
+		} {
+			t.Run(event+"/"+fault, func(t *testing.T) {
+				n := newNetwork(t, task)
+				n.publishHonest(5, 8)
+				n.publish("hospital", qualitytest.OnShards(honest, lie))
+				n.wait(promised)
+				earned := n.warnings()["hospital"]
+				if len(earned) == 0 {
+					t.Fatal("the set-up is wrong: the liar was never named")
+				}
+
+				happen(n)
+				n.wait(promised + idleInterval)
+				if len(n.warnings()["hospital"]) == 0 {
+					live := n.exchange().Sites[n.site("hospital").ID].Live
+					t.Errorf("the warning %v has gone, and all %d faulty uploads are still live", earned, live)
+				}
+			})
+		}
+	}
+}
+
+// docs/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the
+// time nearly always inherits its score. The subtests in which the others do not inherit pass, and are the control.
+func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T) {
+	task := usualTask()
+	honest := task.Honest(50, 0.6)
+	swapped := func(shard int) []byte {
+		values := honest(shard)
+		return slices.Concat(values[task.Items:2*task.Items], values[:task.Items], values[2*task.Items:])
+	}
+	for fault, lie := range map[string]qualitytest.Model{
+		"planted findings":       task.Planting(honest),
+		"two classes swapped":    swapped,
+		"one class out of order": task.InFirstClass(task.Shuffled(honest), honest),
+		"shifted by one logit":   qualitytest.Shifted(honest, 1),
+	} {
+		for _, inherit := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/inherit=%t", fault, inherit), func(t *testing.T) {
+				if inherit && knownbug.Expect(t, "RULE-2", "is not named") {
+					return
+				}
+				n := newNetwork(t, task)
+				n.publishHonest(7, 8)
+				if inherit {
+					inheritHonest(n, 7)
+				}
+				n.publish("hospital", qualitytest.OnShards(honest, lie))
+				n.wait(promised + 2*idleInterval)
+				if got := n.warnings(); len(got["hospital"]) == 0 {
+					t.Errorf("the faulty hospital is not named after a minute: %v", got)
+				}
+			})
+		}
+	}
+}
+
+// docs/api.md, of a request for a score: "A positives code of 0 says that the model abstains from the class [...];
+// any other code says only that it answers."
+func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testing.T) {
+	if knownbug.Expect(t, "RULE-6", "the same labels have") {
+		return
+	}
+	measured := func(code byte) float64 {
+		n := newNetwork(t, usualTask())
+		score := func(name string, m qualitytest.Model) {
+			by, e := n.site(name), n.exchange()
+			content := wire.NewContent(e.Generation, bytes.Repeat([]byte{code}, n.Classes), m(qualitytest.Validation))
+			fit := scoring.Fit(e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
+			n.apply(exchange.Command{RecordScore: &exchange.RecordScore{
+				ScoreRequest: exchange.ScoreRequest{
+					By: by, ValidationSerial: e.Validation.Serial, Revision: 1, Generation: e.Generation, Digest: content.Digest(),
+				},
+				Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses, Blind: fit.Blind,
+				Predictions: Summarise(1, content, e.Validation.Labels, &fit.Calibration, e.KeptItems(by.ID)),
+			}})
+			n.revisions[name] = 1
+			n.upload(name, m, 0, 1) // the uploads, and so the labels, are the same whatever the code
+		}
+		for i := range 8 {
+			score(fmt.Sprint("h", i), n.Honest(0, 1)) // one vendor's model
+		}
+		for i := range uint64(16) {
+			score(fmt.Sprint("c", i), n.Honest(100+i, 1))
+		}
+		n.wait(promised)
+		return *n.exchange().DescribeQuality().ValidationAUROC
+	}
+	asUploaded, withOne := measured(wire.UndeclaredPositives), measured(1)
+	if math.Abs(asUploaded-withOne) > 0.001 {
+		t.Errorf("the same labels have an AUROC of %.3f, or of %.3f if the models were scored with the code 1", asUploaded, withOne)
+	}
+}
+
+// docs/quality.md gives class_yielded when "at least half of the hospitals that answer a class yield it", and
+// docs/consensus.md has a frozen score go on yielding.
+func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.T) {
+	if knownbug.Expect(t, "RULE-7", "No weight has changed") {
+		return
+	}
+	n := newNetwork(t, usualTask())
+	n.publishEach("c", 8, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
+	n.publishEach("h-blind", 3, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })
+	n.abstention = true
+	n.publishEach("h-abstains", 5, func(i uint64) qualitytest.Model { return n.Honest(10+i, 0.6) })
+	before := n.exchange().DescribeQuality().Classes[0]
+	if !slices.Contains(before.WarningKinds, wire.WarnClassYielded) {
+		t.Fatalf("the set-up is wrong: %+v", before)
+	}
+
+	replaceValidation(n)
+	after := n.exchange().DescribeQuality().Classes[0]
+	if !slices.Contains(after.WarningKinds, wire.WarnClassYielded) {
+		t.Errorf("%d of %d hospitals yielded the class. No weight has changed, and now it is %d of %d, with no warning",
+			before.YieldingHospitals, before.Hospitals, after.YieldingHospitals, after.Hospitals)
+	}
+}

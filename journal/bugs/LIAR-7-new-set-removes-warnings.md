@@ -1,0 +1,9 @@
+# LIAR-7. Replacing the validation set removed warnings about uploads that still counted
+
+State: open.
+
+**How it showed.** A hospital with two swapped classes lost its warning, with every faulty upload live and its weight frozen.
+
+**Cause.** The replacement clears all validation predictions, so the next look had no basis, and took that for innocence.
+
+**Test.** `test_a_warning_outlasts_the_replacement_of_the_validation_set`.

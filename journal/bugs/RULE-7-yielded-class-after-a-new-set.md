@@ -1,0 +1,9 @@
+# RULE-7. Replacing the validation set could remove the warning `class_yielded`
+
+State: open.
+
+**How it showed.** Five hospitals abstained from a class and three yielded it. After `exchange replace-validation` no weight had changed, but 3 of 3 had become 3 of 8, and the warning had gone.
+
+**Cause.** A frozen score had lost its abstentions, and counted as answering every class.
+
+**Test.** `TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced`.
