@@ -105,9 +105,6 @@ func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T)
 // docs/api.md, of a request for a score: "A positives code of 0 says that the model abstains from the class [...];
 // any other code says only that it answers."
 func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testing.T) {
-	if knownbug.Expect(t, "RULE-6", "the same labels have") {
-		return
-	}
 	measured := func(code byte) float64 {
 		n := newNetwork(t, usualTask())
 		score := func(name string, m qualitytest.Model) {
@@ -142,9 +139,6 @@ func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testi
 // docs/quality.md gives class_yielded when "at least half of the hospitals that answer a class yield it", and
 // docs/consensus.md has a frozen score go on yielding.
 func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.T) {
-	if knownbug.Expect(t, "RULE-7", "No weight has changed") {
-		return
-	}
 	n := newNetwork(t, usualTask())
 	n.publishEach("c", 8, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
 	n.publishEach("h-blind", 3, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })

@@ -310,7 +310,6 @@ def test_a_site_is_listed_for_as_long_as_its_fault_lasts(page: Page, cluster: Cl
         expect(findings.filter(has_text="Being refused")).to_have_count(0)
 
 
-@pytest.mark.xfail(strict=True, reason="RULE-8")
 def test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused(
     page: Page, cluster: Cluster, exchange: str, file: Path
 ) -> None:
@@ -326,7 +325,6 @@ def test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused(
     expect(page.locator("#attention-answer")).to_contain_text("Being refused", timeout=15_000)
 
 
-@pytest.mark.xfail(strict=True, reason="RULE-9")
 def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(
     page: Page, cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -340,6 +338,7 @@ def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(
         open_exchange(page, cluster, network.name)
         expect(page.locator("#site-table")).to_contain_text(members[0].name)
         expect(page.locator("#attention-list")).not_to_contain_text("little or nothing", timeout=5_000)
+        expect(page.locator("#attention-list")).to_contain_text("Score will lapse")
 
 
 def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cluster: Cluster, tmp_path: Path) -> None:
