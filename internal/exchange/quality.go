@@ -32,6 +32,30 @@ type Fault struct {
 	InOneClass bool `json:",omitempty"`
 	// Class is set for that, and for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
 	Class, Thousandths uint32
+	// FirstRevision and LastRevision span the models that have shown a fault since the site was last clear.
+	// The warning stands while any upload of theirs is live, unless the named upload is acquitted.
+	FirstRevision, LastRevision uint64 `json:",omitempty"`
+	// Basis is package quality's number for the kind of comparison that found the fault.
+	Basis uint8 `json:",omitempty"`
+	// OnEarlierSet is true once the validation set has been replaced, and with it all predictions that the fault was found with.
+	OnEarlierSet bool `json:",omitempty"`
+}
+
+// HasSuspectUploads says whether a site has a live upload from one of the models that have shown a fault.
+func (e *Exchange) HasSuspectUploads(site uint32, f *Fault) bool {
+	for tried := range e.Shards {
+		shard := (f.Shard + tried) % e.Shards // the named upload is the likeliest
+		seat, live := e.liveSeat(site, shard)
+		if !live {
+			continue
+		}
+		r := e.shards[shard].receipt(seat)
+		corrected := f.Kind == wire.WarnOffset && r.Calibration != 0
+		if f.FirstRevision <= r.Revision && r.Revision <= f.LastRevision && !corrected {
+			return true
+		}
+	}
+	return false
 }
 
 // Accuses says whether the site itself is warned about.
@@ -130,13 +154,15 @@ func (e *Exchange) forgetQualityOf(id uint32) {
 }
 
 // forgetValidationQuality is for when the validation set is replaced. Predictions for the old set are of no use, and
-// figures from two sets cannot be compared. Faults of uploads stand until the uploads have been looked at again.
+// figures from two sets cannot be compared. Faults of uploads stand, since the uploads keep their weights.
 func (e *Exchange) forgetValidationQuality() {
 	e.voidQualityReports()
 	e.setTrend(Trend{})
 	for id, site := range e.Sites {
 		e.setPredictions(uint32(id), nil)
-		e.setFindings(uint32(id), Findings{Fault: site.Findings.Fault})
+		fault := site.Findings.Fault
+		fault.OnEarlierSet = fault.Accuses()
+		e.setFindings(uint32(id), Findings{Fault: fault})
 	}
 }
 

@@ -27,9 +27,6 @@ func replaceValidation(n *network) {
 
 // docs/quality.md: "The warning goes once the site's faulty uploads have been replaced or have expired, and not before".
 func TestAWarningStaysWhileTheUploadsThatEarnedItAreLive(t *testing.T) {
-	if knownbug.Expect(t, "RULE-1", "has gone") {
-		return
-	}
 	task := usualTask()
 	honest := task.Honest(50, 0.6)
 	for event, happen := range map[string]func(*network){
@@ -38,6 +35,11 @@ func TestAWarningStaysWhileTheUploadsThatEarnedItAreLive(t *testing.T) {
 			for i := range 5 {
 				n.score(fmt.Sprint("h", i), n.Honest(uint64(i), 0.5+0.05*float64(i)))
 			}
+		},
+		"the liar replaces the named shard from its next model": func(n *network) {
+			shard := int(n.exchange().Sites[n.site("hospital").ID].Findings.Fault.Shard)
+			n.score("hospital", honest)
+			n.upload("hospital", honest, shard, shard+1)
 		},
 		"the other hospitals inherit their scores": func(n *network) { inheritHonest(n, 5) },
 		"the validation set is replaced":           replaceValidation,
@@ -60,11 +62,51 @@ func TestAWarningStaysWhileTheUploadsThatEarnedItAreLive(t *testing.T) {
 				n.wait(promised + idleInterval)
 				if len(n.warnings()["hospital"]) == 0 {
 					live := n.exchange().Sites[n.site("hospital").ID].Live
-					t.Errorf("the warning %v has gone, and all %d faulty uploads are still live", earned, live)
+					t.Errorf("the warning %v has gone, and the site has %d uploads live", earned, live)
+				}
+
+				n.publish("hospital", honest)
+				n.wait(promised + idleInterval)
+				if got := n.warnings()["hospital"]; len(got) > 0 {
+					t.Errorf("the warning %v has outlasted the faulty uploads", got)
 				}
 			})
 		}
 	}
+}
+
+func TestAWarningStaysForASecondFaultyModel(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	honest := n.Honest(50, 0.6)
+	lie := qualitytest.OnShards(honest, n.InFirstClass(n.Shuffled(honest), honest))
+	n.score("hospital", lie)
+	n.upload("hospital", lie, 0, 1)
+	n.want(warnings{"hospital": disagrees})
+
+	n.score("hospital", lie)
+	n.upload("hospital", lie, 1, n.Shards)
+	n.wait(promised)
+	n.score("hospital", honest)
+	n.upload("hospital", honest, 0, 1) // nothing is left of the model that was named
+	n.wait(idleInterval)
+	n.want(warnings{"hospital": disagrees})
+}
+
+func TestPredictionsForANewValidationSetDoNotClearOldUploads(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	honest := n.Honest(50, 0.6)
+	lie := n.InFirstClass(n.Shuffled(honest), honest)
+	n.publish("hospital", qualitytest.OnShards(honest, lie))
+	n.want(warnings{"hospital": disagrees})
+
+	replaceValidation(n)
+	n.publishHonest(5, 0)
+	n.revisions["hospital"]-- // the same revision, whose uploads keep the weights that honest predictions earned
+	n.score("hospital", lie)
+	n.wait(idleInterval)
+	n.want(warnings{"hospital": disagrees})
 }
 
 // docs/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the

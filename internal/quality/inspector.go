@@ -237,7 +237,10 @@ func (w *watch) note(t *task, now time.Time) {
 	faultChanged := findings.Fault != t.known
 	moved := math.Abs(t.verdict.ratio-float64(findings.DisagreementThousandths)/1000) > ratioStep
 	if faultChanged || t.verdict.ratio != 0 && moved && now.Sub(seen.ratioRecordedAt) >= ratioInterval {
-		findings.DisagreementThousandths = thousandths(t.verdict.ratio)
+		// A warning that has only been upheld keeps the figure that it was given with.
+		if t.verdict.ratio != 0 || !findings.Fault.Accuses() || !sameUpload(findings.Fault, t.known) {
+			findings.DisagreementThousandths = thousandths(t.verdict.ratio)
+		}
 		seen.ratioRecordedAt = now
 		w.changed[t.site] = findings
 	}

@@ -195,7 +195,6 @@ def test_the_operator_sees_that_one_clinic_has_inverted_a_class(cluster: Cluster
 
 
 @pytest.mark.parametrize("fault", ["swap", "against-the-truth"])
-@pytest.mark.xfail(strict=True, reason="LIAR-2: a later score removes the warning")
 def test_a_warning_stays_while_the_faulty_uploads_do(cluster: Cluster, tmp_path: Path, fault: str) -> None:
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
@@ -210,7 +209,6 @@ def test_a_warning_stays_while_the_faulty_uploads_do(cluster: Cluster, tmp_path:
     assert not cleared, f"the warning has gone, with {SHARDS - 1} of {SHARDS} faulty uploads still live: {words}"
 
 
-@pytest.mark.xfail(strict=True, reason="LIAR-7: a new validation set removes the warning")
 def test_a_warning_outlasts_the_replacement_of_the_validation_set(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
