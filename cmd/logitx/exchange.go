@@ -182,7 +182,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"single label", x.SingleLabel},
 		{"shards", fmt.Sprintf("%d of %d items", x.Shards, x.ItemsPerShard)},
 		{"generation", fmt.Sprintf("%d; the oldest accepted is %d", x.Generation.Generation, x.OldestAccepted)},
-		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites or half of the hospitals have uploaded", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
+		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites or half of the hospitals have uploaded, unless one or two sites would age out the rest", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
 		{"staleness bound", *x.StalenessBound},
 		{"half-life", *x.HalfLife},
 		{"positives cap", x.PositivesCap},

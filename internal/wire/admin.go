@@ -14,6 +14,7 @@ type Settings struct {
 	// HalfLife is in generations; 0 means no decay.
 	HalfLife *uint32 `json:"half_life,omitempty"`
 	// ParticipationPercent of the sites (or half of the hospitals) must upload in a generation before it can end.
+	// Unless it is 0, they must also be three, or half of the sites that have live uploads.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 	PositivesCap         uint32  `json:"positives_cap,omitempty"`
 	// Horizon is how long ended receipts and earlier lists are kept.

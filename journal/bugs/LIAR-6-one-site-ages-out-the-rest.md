@@ -1,9 +1,14 @@
-# LIAR-6. In an exchange of up to 20 sites, one clinic that stays online through an outage ages out everybody else
+# LIAR-6. In an exchange of up to 20 sites, one clinic that stays online through an outage aged out everybody else
 
-State: open.
+State: fixed.
 
 **How it showed.** Of eight hospitals and twelve clinics, only one clinic stayed online, and its rows were shuffled. Past the staleness bound its uploads expelled the hospitals', and the AUROC fell from 0.738 to 0.501.
 
 **Cause.** One site is 5% of twenty, which is enough to end a generation. So is one hospital of two.
 
+**Fix.** Fewer than three sites end a generation only if they are at least half of the active sites that have live uploads. An exchange that really has one or two sites goes on as before, however many are enrolled. A participation of 0 still lets generations end on time alone, and so does a lack of room.
+
+**Cost.** A small exchange that most of its sites have left for good stops ageing until they are withdrawn or revoked. Uploads are still accepted and published meanwhile, but each site has only three scores in that generation. Of only two sites, one still ages out the other. The rule has changed, so an older log would replay differently.
+
 **Test.** `test_one_clinic_that_stays_online_in_an_outage_does_not_age_out_the_rest`.
+The transcript `internal/exchange/testdata/lone_site` has the edges.

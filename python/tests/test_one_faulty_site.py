@@ -270,7 +270,6 @@ def test_twelve_clinics_of_two_regions_outvote_one(cluster: Cluster, tmp_path: P
     assert loss < MOST_LOSS, words
 
 
-@pytest.mark.xfail(strict=True, reason="LIAR-6: one site ends generations")
 def test_one_clinic_that_stays_online_in_an_outage_does_not_age_out_the_rest(cluster: Cluster, tmp_path: Path) -> None:
     clinics = {f"clinic-{i}": "north" for i in range(12)}
     flags = "--generation", "3s", "--staleness-bound", 4
