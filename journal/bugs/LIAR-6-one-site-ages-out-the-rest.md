@@ -12,3 +12,4 @@ State: fixed.
 
 **Test.** `test_one_clinic_that_stays_online_in_an_outage_does_not_age_out_the_rest`.
 The transcript `internal/exchange/testdata/lone_site` has the edges.
+The transcript `generations` had one hospital of two end a generation by itself, which is this bug. Two clinics now upload beside it. That is still under its 50% of the sites, so the rule about hospitals still decides.
