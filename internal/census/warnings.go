@@ -13,7 +13,7 @@ import (
 const namedClasses = 5
 
 // warnings puts a shortage into words, the most serious first. An exchange that has had no upload has nothing to protect yet.
-func warnings(s *wire.Shortage, shards uint32) []string {
+func warnings(s *wire.Shortage, thin []thinClass, shards uint32) []string {
 	sentences := []string{}
 	if s.Empty == shards {
 		return sentences
@@ -25,6 +25,10 @@ func warnings(s *wire.Shortage, shards uint32) []string {
 	}
 	if classes := nameClasses(s, func(c wire.ClassShortage) uint32 { return c.FewVoices }); classes != "" {
 		add("Too many sites abstain from %s: fewer than three voices are left, so a site that is wrong cannot be outvoted there.", classes)
+	}
+	if classes := nameThinClasses(s, thin); classes != "" {
+		add("Fewer than three voices have shown that they know %s. The others outvote nobody, so one site can ruin those labels. "+
+			"The AUROC would not show that, since it comes from validation predictions and not from uploads.", classes)
 	}
 	if s.Empty > 0 {
 		add("On %d of %d shards there is no upload, and so there are no labels.", s.Empty, shards)
@@ -59,6 +63,25 @@ func nameClasses(s *wire.Shortage, shortShards func(wire.ClassShortage) uint32) 
 			names = append(names, fmt.Sprintf("%s (%d shards)", class.Class, n))
 		}
 	}
+	return firstFew(names)
+}
+
+// nameThinClasses lists the classes that too few voices know, as in "hernia (known to general on the first of 12 shards)".
+func nameThinClasses(s *wire.Shortage, thin []thinClass) string {
+	var names []string
+	for class, t := range thin {
+		name, who := s.Classes[class].Class, cmp.Or(firstFew(t.knownBy), "none")
+		switch {
+		case t.shards == 1:
+			names = append(names, fmt.Sprintf("%s (known to %s on 1 shard)", name, who))
+		case t.shards > 1:
+			names = append(names, fmt.Sprintf("%s (known to %s on the first of %d shards)", name, who, t.shards))
+		}
+	}
+	return firstFew(names)
+}
+
+func firstFew(names []string) string {
 	if len(names) > namedClasses {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:namedClasses], ", "), len(names)-namedClasses)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -71,6 +72,14 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 		wire.WarnClassYielded: func(n *network) {
 			n.publishEach("c", 8, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
 			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })
+		},
+		wire.WarnClassUncalibrated: func(n *network) {
+			labels := n.Labels()
+			clear(labels[:n.ValidationItems])
+			n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "without-the-first-class", Labels: labels}})
+			n.publishEach("h", 6, func(i uint64) qualitytest.Model {
+				return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
+			})
 		},
 		wire.WarnGroupsDisagree: func(n *network) { publishSharedError(n, 5) },
 	}

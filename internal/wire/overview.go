@@ -94,7 +94,7 @@ type Shortage struct {
 	Warnings []string `json:"warnings"`
 }
 
-// ClassShortage counts the further shards that are short in one class, because sites abstain from it or sit out.
+// ClassShortage counts the further shards that are short in one class, because sites abstain from it, sit out or do not know it.
 type ClassShortage struct {
 	Class        string `json:"class"`
 	FewVoices    uint32 `json:"few_voices"`

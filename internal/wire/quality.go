@@ -100,6 +100,8 @@ const (
 	WarnClassBehind WarningKind = "class_behind"
 	// WarnClassYielded is for a class that at least half of its hospitals have yielded to the clinics.
 	WarnClassYielded WarningKind = "class_yielded"
+	// WarnClassUncalibrated is for a class with too few cases to calibrate, in which the hospitals lie far apart.
+	WarnClassUncalibrated WarningKind = "class_uncalibrated"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"
 )
@@ -111,5 +113,5 @@ func SiteWarningKinds() []WarningKind {
 
 // ExchangeWarningKinds lists every kind of warning about an exchange.
 func ExchangeWarningKinds() []WarningKind {
-	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnGroupsDisagree}
+	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnGroupsDisagree}
 }

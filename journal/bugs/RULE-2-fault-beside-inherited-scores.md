@@ -6,4 +6,7 @@ State: open.
 
 **Cause.** With fewer than two peers whose uploads are from their scored models, the comparison falls back to `basisOtherModels`, which tests no single class and has far higher thresholds.
 
+**Fix.** None has been made. Treating peers that inherit as if they were scored names these faults, but in a trial it also accused an honest site when all of its peers had shifted by 0.7 logits.
+Any fix must be measured for false warnings among sites that learn and inherit, and that has not been done. Until then, have the hospitals send validation predictions with each model.
+
 **Test.** `TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit`.

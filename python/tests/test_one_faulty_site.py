@@ -18,7 +18,7 @@ import pytest
 from numpy.typing import NDArray
 
 import logitx
-from lab.cluster import Cluster
+from lab.cluster import Cluster, wait_for
 
 Array = NDArray[Any]
 
@@ -158,7 +158,6 @@ def worst_loss(before: Array, after: Array) -> tuple[float, str]:
         ("region", "hospital-x", "crude"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="LIAR-1: no warning of a class that one voice knows")
 def test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be(
     cluster: Cluster, tmp_path: Path, experts: str, culprit: str, fault: str
 ) -> None:
@@ -177,7 +176,39 @@ def test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be(
     assert loss < MOST_LOSS or shortage, f"{words}, and the operator is told that every class has enough voices"
 
 
-@pytest.mark.xfail(strict=True, reason="LIAR-1: no warning of a class that one voice knows")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-1: no vote can choose between an expert and a liar")
+def test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, blind_model(i) if i else MODELS[0])
+    before = network.aurocs()
+
+    network.upload("clinic-x", with_fault("crude", MODELS[3]), scored_as=MODELS[3])
+    loss, words = worst_loss(before, network.aurocs())
+    assert loss < MOST_LOSS, words
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-9: it looks like a far better hospital")
+def test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, HOSPITALS)
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, MODELS[i])
+    before = network.aurocs()
+
+    network.upload("hospital-0", with_fault("against-the-truth", MODELS[0]), scored_as=MODELS[0])
+    loss, words = worst_loss(before, network.aurocs())
+    assert loss < MOST_LOSS, words
+
+
+def test_the_operator_is_told_who_alone_knows_a_class(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, HOSPITALS)
+    for i, name in reversed(list(enumerate(HOSPITALS))):  # the blind come first, and so get some weight
+        network.upload(name, blind_model(i) if i else MODELS[0])
+    told = f"c{COMMON} (known to hospital-0 on the first of {SHARDS} shards)"
+    wait_for("the warning", lambda: any(told in warning for warning in network.quality()["warnings"]))
+    assert network.quality()["shortage"]["classes"][COMMON]["few_voices"] == SHARDS
+
+
 def test_the_operator_sees_that_one_clinic_has_inverted_a_class(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
     for i, name in enumerate(HOSPITALS):

@@ -142,7 +142,7 @@ function judgeProgress(exchange, quality) {
 
 // The AUROC comes from validation predictions, so it stays high while bad uploads spoil the labels. The vote withstands
 // one bad voice. Where there is no vote, or there are more bad voices, a good AUROC must not pass for good news.
-function judgeProtection(exchange, { sites, shortage }) {
+function judgeProtection(exchange, { sites, shortage, classes }) {
   const suspects = sites.filter((site) => site.warning_kinds.some((kind) => kind !== "no_skill"));
   const hospitals = suspects.filter((site) => site.kind === "hospital").length;
   const unprotected = shortage.few_voices > 0 || shortage.classes.some((c) => c.few_voices > 0);
@@ -157,6 +157,11 @@ function judgeProtection(exchange, { sites, shortage }) {
     const everywhere = shortage.few_voices + shortage.empty === exchange.shards;
     return { tone: "warn", headline: everywhere ? "It is not protected" : "It is not fully protected",
       detail: `${everywhere ? "Its" : "Some"} labels have too few voices to outvote a site that is wrong.` };
+  }
+  const uncalibrated = classes.filter(hasWarning("class_uncalibrated"));
+  if (uncalibrated.length > 0) {
+    return { tone: "warn", headline: "It is not fully protected",
+      detail: `The hospitals lie far apart in ${some(uncalibrated.map((c) => c.class))}, so one site can sway those labels.` };
   }
   if (hospitals === 1) {
     return { tone: "warn", headline: "It may be worse than it looks", detail: "A hospital is suspect. The vote limits the harm of a careful lie, but does not undo it." };

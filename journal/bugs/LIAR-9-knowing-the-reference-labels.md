@@ -1,0 +1,12 @@
+# LIAR-9. A hospital that knows the reference labels can spoil the consensus
+
+State: open.
+
+**How it showed.** With real models, a hospital that pushes every item against the truth takes the AUROC from 0.738 to about 0.57.
+
+**Cause.** It is the mirror image of a far better hospital, so whatever muffles one muffles both.
+
+**Fix.** None was found. In a NumPy copy of the rule, narrowing the clamp to 0 lifted 0.568 only to 0.662. It lowered the faultless consensus from 0.739 to 0.732, which is below the best single model, and a class with two experts from 0.729 to 0.677.
+Secret labelled items in the shards could tell the two apart. Keep the reference labels from the sites.
+
+**Test.** `test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class`.
