@@ -70,7 +70,7 @@ func nameClasses(s *wire.Shortage, shortShards func(wire.ClassShortage) uint32) 
 func nameThinClasses(s *wire.Shortage, thin []thinClass) string {
 	var names []string
 	for class, t := range thin {
-		name, who := s.Classes[class].Class, cmp.Or(firstFew(t.knownBy), "none")
+		name, who := s.Classes[class].Class, firstFew(t.knownBy)
 		switch {
 		case t.shards == 1:
 			names = append(names, fmt.Sprintf("%s (known to %s on 1 shard)", name, who))
