@@ -7,5 +7,7 @@ State: partly fixed.
 **Cause.** Each failure costs the site a wait, a handshake and a lookup, one after the other. In the Python client each request also found out for itself that a node was frozen.
 
 **Fix.** The Python client asks a node that has been silent last for 15 s. On a long path it sends a few overdue uploads to the next node in place of a lookup.
+On the abandoned work from which this comes, three trials of two freezes in a row then gave 1.1, 2.8 and 3.6 s. It has not been timed since. The Go client is unchanged, and waited 3.2 s in one run of `workloads/two-frozen.toml`.
+Such a site needs 1.9 s to notice silence, 1.4 s to connect, and 1.9 s to notice again. So two faults fit in 3 s only if it keeps a connection to a spare node, which has not been built.
 
-**Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row.
+**Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row. `TestOpenStallOfASatelliteSiteThroughTwoFreezes` is expected to fail at times.

@@ -9,6 +9,6 @@ State: fixed.
 **Fix.** While the probes still queue, the limit moves by 4 to 6% a round, by whether any receipt takes over 0.45 s. Payloads are not pushed to a node that says that it is out of sync,
 and the Go client sends nothing new behind an overdue upload.
 
-**Cost.** On such a link uploads lose about a third of their rate to the reads. The probes carry one more figure.
+**Cost.** On such a link uploads lose about a third of their rate to the reads. The probes carry one more figure. It may also be why seed 940041 now fails at times (STALL-10).
 
 **Test.** `TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs`, which `make test` runs alone, and the two seeds.

@@ -221,12 +221,18 @@ def test_the_consensus_is_seen_to_improve_and_then_to_fall(page: Page, cluster: 
         train_until(3, "It is holding steady")
         train_until(1, "Yes, it is improving")
         expect(page.locator("#consensus-answer")).to_contain_text(re.compile(r"up from 0\.\d+ in generation"))
-        figures = json.loads(cluster.run("exchange", "quality", network.name, "--json"))["classes"][1]
-        both = [figures["validation_auroc"], figures["best_site_auroc"]]
-        row = page.locator("#classes tbody tr", has_text="edema").locator("td").all_inner_texts()
-        assert [float(cell) for cell in row[1:3]] == pytest.approx(both, abs=0.003)
         page.locator("#classes").get_by_role("button", name="edema").click()
-        expect(page.locator("#trend .key")).to_contain_text(f"Consensus {row[1]}Best single site {row[2]}")
+
+        def shows_the_figures() -> bool:
+            """The page is up to 2 s behind the cluster, whose figures can still change after the last training."""
+            figures = json.loads(cluster.run("exchange", "quality", network.name, "--json"))["classes"][1]
+            both = [figures["validation_auroc"], figures["best_site_auroc"]]
+            row = page.locator("#classes tbody tr", has_text="edema").locator("td").all_inner_texts()
+            key = page.locator("#trend .key").text_content() or ""
+            is_right = [float(cell) for cell in row[1:3]] == pytest.approx(both, abs=0.003)
+            return is_right and f"Consensus {row[1]}Best single site {row[2]}" in key
+
+        wait_for("the table and the chart to show the cluster's figures", shows_the_figures, timeout_s=30)
         train_until(3, "No, it got worse")
 
 
