@@ -82,13 +82,15 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 			return faults, c.Err
 		}
 		play := scenes[names[i]]
-		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes} {
+		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes, pairScenes} {
 			if play == nil {
 				play = more[names[i]]
 			}
 		}
 		if _, err := os.Stat(c.path(0, ".disk")); play == nil && err == nil {
-			play = spaceScenes[names[i]]
+			if play = spaceScenes[names[i]]; play == nil {
+				play = powerScenes[names[i]]
+			}
 		}
 		if play == nil {
 			return faults, fmt.Errorf("there is no fault named %q, or it needs -disk", names[i])

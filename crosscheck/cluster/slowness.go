@@ -222,7 +222,7 @@ func (s *scene) saturated(wait time.Duration) slowness {
 	}
 }
 
-// saturatedRelay loses disks while all are saturated, so that some copies may have been deferred. It loses each as soon as the status allows.
+// saturatedRelay loses disks while all are saturated. It loses each as soon as the status allows.
 func (s *scene) saturatedRelay() {
 	s.saturated(120*time.Millisecond)(s.all(), func() {
 		for _, zone := range s.zones {

@@ -49,7 +49,10 @@ func (s *shard) number(version int) int {
 }
 
 // A withdrawal may hold from asked until undone, and must from done until undoing.
-type withdrawal struct{ asked, done, undoing, undone float64 }
+type withdrawal struct {
+	asked, done, undoing, undone float64
+	erases                       bool
+}
 
 // A history is all that the record shows of one exchange.
 type history struct {
@@ -147,7 +150,7 @@ func (h *history) noteWithdrawal(op *record.Op) {
 	}
 	switch op.Kind {
 	case record.Withdraw:
-		h.withdrawals[op.Site] = &withdrawal{op.Start, end, never, never}
+		h.withdrawals[op.Site] = &withdrawal{op.Start, end, never, never, op.Erase}
 	case record.Readmit:
 		h.withdrawals[op.Site].undoing, h.withdrawals[op.Site].undone = op.Start, end
 	}

@@ -71,7 +71,6 @@ func Judge(r *record.Record) *Verdict {
 		}
 	}
 	v.noteResent(ops)
-	v.noteDeferred(ops)
 	v.checkTokens(ops)
 	v.checkGaps(byExchange[record.Pulse])
 	for _, fault := range r.Faults {

@@ -54,15 +54,6 @@ func (v *Verdict) noteResent(ops []*record.Op) {
 	v.Notes = append(v.Notes, fmt.Sprintf("%d requests were resent after a kept connection closed, %d of them to a cut-off node", len(all), len(cutOff)))
 }
 
-// noteDeferred says whether the disks were ever so busy that nodes put copies off.
-func (v *Verdict) noteDeferred(ops []*record.Op) {
-	most := 0
-	for _, op := range ops {
-		most = max(most, op.Deferred)
-	}
-	v.Notes = append(v.Notes, fmt.Sprintf("the status showed at most %d deferred copies", most))
-}
-
 // noteRate says how heavy the load really was.
 func (h *history) noteRate() {
 	seconds, fates := make([]int, int(h.record.End-h.record.Begin)+1), map[string]int{}

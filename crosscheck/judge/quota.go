@@ -48,10 +48,10 @@ func (h *history) surelyPast(shard, number int, spanS, t float64) bool {
 	return float64(wholeGenerations)*h.x.PeriodS > spanS+retentionSlackS
 }
 
-// mayBeReleased says whether a withdrawal of its site can have ended the keeping of a receipt's content by t.
+// mayBeReleased says whether an erasure of its site can have ended the keeping of a receipt's content by t.
 func (h *history) mayBeReleased(r *receipt, t float64) bool {
 	w := h.withdrawals[r.Site]
-	return w != nil && w.asked < t && r.end != 0 && r.sent < w.done
+	return w != nil && w.erases && w.asked < t && r.end != 0 && r.sent < w.done
 }
 
 // listsReleased says whether that is so for any receipt of a version.

@@ -30,17 +30,15 @@ func (l *Load) playStatus(ctx context.Context, node int) {
 			Survives         int
 			Summary          []string
 			Nodes            []struct {
-				Address  string
-				Full     bool `json:"disk_full"`
-				Lost     int  `json:"lost_payloads"`
-				Slow     string
-				Deferred int `json:"deferred_payloads"`
+				Address string
+				Full    bool `json:"disk_full"`
+				Lost    int  `json:"lost_payloads"`
+				Slow    string
 			}
 		}
 		err := l.admin.JSON(node, "GET", "/v1/status", nil, &status)
 		op.Serving, op.Healthy, op.Survives, op.Detail = status.Serving, status.Healthy, status.Survives, strings.Join(status.Summary, " ")
 		for _, n := range status.Nodes {
-			op.Deferred += n.Deferred
 			if n.Slow != "" {
 				op.Slow = append(op.Slow, slices.Index(l.admin.Addresses, n.Address))
 			}
@@ -118,7 +116,7 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 	}
 }
 
-// playWithdrawals withdraws and erases every other site once, and soon admits it again. If the withdrawal took several
+// playWithdrawals withdraws every other site once, erases half of those, and soon admits each again. If the withdrawal took several
 // tries it stays, because an earlier try might still take effect after the undoing.
 func (l *Load) playWithdrawals(ctx context.Context) {
 	for site := 1; site < l.options.Sites && rest(ctx, 2*l.options.Period); site += 2 {
@@ -129,11 +127,11 @@ func (l *Load) playWithdrawals(ctx context.Context) {
 }
 
 func (l *Load) withdraw(ctx context.Context, kind string, site int) (tries int) {
-	op := &record.Op{Kind: kind, Node: -1, Start: record.Now(), Upload: record.Upload{Site: site}}
+	op := &record.Op{Kind: kind, Node: -1, Start: record.Now(), Upload: record.Upload{Site: site}, Erase: kind == record.Withdraw && site%4 == 1}
 	path := api.Path(l.Record.Exchanges[record.Busy].Name, "/sites/%s", record.SiteName(site))
 	l.finish(op, l.admin.Insist(ctx, site/2, func(node int) error {
 		tries++
-		return l.admin.JSON(node, "PATCH", path, api.Object{"withdraw": kind == record.Withdraw, "erase": kind == record.Withdraw}, nil)
+		return l.admin.JSON(node, "PATCH", path, api.Object{"withdraw": kind == record.Withdraw, "erase": op.Erase}, nil)
 	}))
 	return tries
 }

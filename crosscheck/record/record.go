@@ -87,7 +87,7 @@ type Op struct {
 	Survives    int    `json:",omitempty"`
 	Full        []int  `json:",omitempty"` // the nodes whose disks the status says are full
 	Slow        []int  `json:",omitempty"` // the nodes that the status calls slow
-	Deferred    int    `json:",omitempty"` // copies that the status says have been put off
+	Erase       bool   `json:",omitempty"` // the withdrawal also releases the site's content
 	Lost        int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
