@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
@@ -347,4 +348,62 @@ func (o *overrider) recover() {
 		what += fmt.Sprintf("\n%s, lineage %x, term %d, leader %q, voter %v: %s", n.Name, n.process.replica.Known().Lineage, s.Term, s.Leader, s.Voter, s.Why)
 	}
 	w.fail("stuck", "%s", what)
+}
+
+// The nodes that return are a majority by their own ledgers. The survivor runs, but takes a moment to call them again.
+func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, survivor *node, others []*node) {
+		w.divergent = true
+		for _, n := range others {
+			n.kill()
+		}
+		w.run(3 * time.Second)
+		survivor.process.do(func() { _ = survivor.process.replica.Override([]byte("a new history"), roster.Remains{}) })
+		w.run(time.Second)
+		for _, n := range others {
+			w.way(survivor, n).clogged = w.now + 700*ms
+			n.start()
+		}
+		servesOldHistory := func(n *node) bool { return n.ready() && n.process.replica.Known().Lineage == 0 }
+		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(others, servesOldHistory) }) {
+			w.fail("old history", "the nodes serve what the override has given up")
+		}
+	})
+}
+
+// overrideIn waits until the node accepts an override that begins a history.
+func (n *node) overrideIn(history uint32) {
+	accepted := func() (ok bool) {
+		n.process.do(func() { ok = n.process.replica.Override(make([]byte, 8), roster.Remains{History: history}) == nil })
+		return ok
+	}
+	n.w.run(3 * time.Second)
+	if !n.w.runUntil(10*time.Second, accepted) {
+		n.w.stuck("no override")
+	}
+	n.w.runUntil(5*time.Second, n.ready)
+}
+
+func TestTheSurvivorOfAnEarlierOverrideStopsWhenANodeLeftBehindTellsItOfALaterOne(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+		w.divergent = true
+		b, c := others[0], others[1]
+		c.kill()
+		w.awaitAnswers(time.Second, a, b)
+		b.kill()
+		a.overrideIn(10)
+		a.kill()
+		c.start()
+		c.overrideIn(20)
+		b.start()
+		if !w.runUntil(5*time.Second, func() bool { return b.disk.divergence.Stranded }) {
+			w.stuck("b is not stranded")
+		}
+		c.kill()
+		a.start()
+		w.run(3 * time.Second)
+		if w.runUntil(5*time.Second, a.ready) {
+			w.fail("old history", "%s answers in history 10, beside a node that knows of history 20", a.Name)
+		}
+	})
 }
