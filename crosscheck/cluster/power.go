@@ -22,11 +22,10 @@ var powerScenes = map[string]func(*scene){
 
 // cutPower ends nodes, and takes away their memory and all that their file systems had not written.
 func (c *Cluster) cutPower(nodes []int) {
-	c.signal(nodes, syscall.SIGSTOP)
+	c.kill(nodes) // first, or a node may see its disk fail
 	for _, n := range nodes {
 		c.keep(abandon(c.path(n, "")))
 	}
-	c.kill(nodes)
 	for _, n := range nodes {
 		c.keep(syscall.Unmount(c.path(n, ""), 0))
 		c.keep(run("mount", "-o", "loop", c.path(n, ".disk"), c.path(n, "")))
