@@ -1,4 +1,4 @@
-"""Python sites that run as processes of their own and write down what they are told, and readers that watch every node."""
+"""Python sites that run as processes and write down what they are told, and readers that watch every node."""
 
 import json
 import random
@@ -132,7 +132,7 @@ class Watch:
             status, body = self.rig.get(node, f"{X}/shards/0?list=true")
             if status == 200:
                 meaning = json.dumps([body["receipts"], body["labels"]])
-                self.reads.append((began, time.time(), node, body["version"], meaning))
+                self.reads.append((began, time.time(), node, body["number"], meaning))
 
     def finish(self):
         self.done.set()
@@ -143,7 +143,7 @@ class Watch:
             meanings[number].add(meaning)
             if any(end < began and seen > number for _, end, _, seen, _ in self.reads):
                 fallen.append((round(began, 2), f"node{node + 1}", number))
-        self.rig.expect(all(len(m) == 1 for m in meanings.values()), "a version number has one meaning", len(meanings))
+        self.rig.expect({len(m) for m in meanings.values()} == {1}, "a version number has one meaning", len(meanings))
         return fallen
 
 

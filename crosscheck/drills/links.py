@@ -35,7 +35,7 @@ class Link:
         self.writers = set()
         ports = [asyncio.run_coroutine_threadsafe(self.listen(port), Link.loop).result() for port in rig.ports]
         content = json.loads(credentials.read_text())
-        credentials.write_text(json.dumps(content | {"addresses": [f"127.0.0.1:{port}" for port in ports]}))
+        credentials.write_text(json.dumps(content | {"addresses": [f"https://127.0.0.1:{port}" for port in ports]}))
 
     async def listen(self, port):
         async def carry(reader, writer):
@@ -132,7 +132,7 @@ def storm(rig):
         links[k].cut(down=True)
 
     def numbers():
-        return [rig.ask(f"{X}/shards/{shard}").get("version", 0) for shard in range(shards)]
+        return [rig.ask(f"{X}/shards/{shard}").get("number", 0) for shard in range(shards)]
 
     with ThreadPoolExecutor(clinics) as pool:
         list(pool.map(begin, range(clinics)))

@@ -71,7 +71,7 @@ def offline(rig):
         refused.append(raises(logitx.BadInputError, lambda: site.submit(model, 1, probabilities=flat(2))))
         rig.expect(all(refused) and site.pending == 0, "Y1 bad input raises, and spools nothing")
     version, told = reader.version(0), rig.ask(f"{X}/shards/0?list=true")
-    same = [r.id for r in version.receipts] == [r["id"] for r in told["receipts"]] and version.number == told["version"]
+    same = [r.id for r in version.receipts] == [r["id"] for r in told["receipts"]] and version.number == told["number"]
     rig.expect(
         same and np.allclose(version.probabilities, 1 / (1 + np.exp(-1))), "Y9 a version has its labels and list"
     )
@@ -109,7 +109,7 @@ def restored(rig):
             site.flush()
 
     def heard():
-        version = rig.ask(f"{X}/shards/5")["version"]
+        version = rig.ask(f"{X}/shards/5")["number"]
         return version, rig.ask(f"{X}/receipts/x:5:{version}:b/content")[-1] / 8
 
     send(1)
