@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import onnx
+import onnxruntime
 from PIL import Image
 
 from rig import NODES, await_true
@@ -66,8 +67,7 @@ class Box:
         return [receipt["revision"] for receipts in lists for receipt in receipts if receipt["site"] == self.name]
 
 
-def clinic(rig):
-    random = np.random.default_rng(6)
+def publish(rig, random):
     reference = rig.folder / "reference"
     draw(reference, SHARDS * ITEMS, random)
     rig.exchange("x", 2, SHARDS, ITEMS)
@@ -77,6 +77,12 @@ def clinic(rig):
     ):
         subprocess.run([rig.binary, "manifest", *words], check=True, capture_output=True)
     rig.command("manifest", "pin", reference, "--exchange", "x")
+    return reference
+
+
+def clinic(rig):
+    random = np.random.default_rng(6)
+    reference = publish(rig, random)
     turns(rig)
     damaged(rig, reference)
     guide(rig, random)
@@ -125,19 +131,61 @@ def damaged(rig, reference):
     rig.expect(box.run("run", "--once") == 0 and len(box.listed()) == SHARDS, "N2 damaged items are fetched again")
 
 
-def guide(rig, random):
+def equip(box, random):
+    """Gives a clinic a backbone whose features are the pixels, and labelled cases."""
     helper, real = onnx.helper, onnx.TensorProto.FLOAT
-    ends = [
-        [helper.make_tensor_value_info(name, real, shape)]
-        for name, shape in (("in", ["n", 1, SIDE, SIDE]), ("out", ["n", SIDE**2]))
-    ]
+    shapes = (("in", ["n", 1, SIDE, SIDE]), ("out", ["n", SIDE**2]))
+    ends = [[helper.make_tensor_value_info(name, real, shape)] for name, shape in shapes]
     graph = helper.make_graph([helper.make_node("Flatten", ["in"], ["out"])], "backbone", *ends)
-    backbone = helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)], ir_version=8)
+    onnx.save(
+        helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)], ir_version=8),
+        box.folder / "backbone.onnx",
+    )
+    rows = [f"images/{i:04}.png,{i},{a},{b}\n" for i, (a, b) in enumerate(draw(box.folder / "images", 240, random))]
+    (box.folder / "cases.csv").write_text("file,patient,c0,c1\n" + "".join(rows))
+    return box
+
+
+def learner(rig):
+    """A clinic learns alone, and then beside three hospitals whose labels are the opposite of the truth."""
+    random = np.random.default_rng(8)
+    reference = publish(rig, random)
+    box = equip(Box(rig, "learner"), random)
+    box.run("init", "--archives", rig.folder / "archives")
+    settings = box.folder / "site.toml"
+    settings.write_text('every = "1s"\n' + settings.read_text())
+    pixels = np.array([np.asarray(Image.open(path)) for path in sorted(reference.glob("*.png"))])
+    truth = pixels[:, 0, :2] > 127
+
+    def accuracy():
+        status = box.run("run", "--once")
+        session = onnxruntime.InferenceSession(box.folder / "triage.onnx")
+        (logits,) = session.run(["logits"], {session.get_inputs()[0].name: pixels[:, None].astype(np.float32) / 255})
+        return status, float(((logits > 0) == truth).mean())
+
+    alone = accuracy()
+    for k in range(3):
+        rig.upload(rig.site(f"h{k}", "x", "hospital"), dict(enumerate(np.split(4 - 8.0 * truth, SHARDS))))
+    misled = accuracy()
+    rig.expect(
+        alone[0] == misled[0] == 0 and misled[1] >= alone[1] - 0.02 > 0.7,
+        "N4 a bad consensus does not spoil the export",
+        (alone, misled),
+    )
+
+    tight = Box(rig, "tight").function(settings='archives = "../archives"\ndisk = "1MB"\n')
+    status = tight.run("run", "--once")
+    used = sum(path.stat().st_size for path in tight.folder.rglob("*") if path.is_file())
+    rig.expect(
+        used <= 1e6,
+        "N6 the agent keeps within its disk",
+        f"{used} bytes, status {status}, {len(tight.listed())} shards",
+    )
+
+
+def guide(rig, random):
     for name, flags in (("learner", []), ("quiet", ["--receive-only"])):
-        box = Box(rig, name)
-        onnx.save(backbone, box.folder / "backbone.onnx")
-        rows = [f"images/{i:04}.png,{i},{a},{b}\n" for i, (a, b) in enumerate(draw(box.folder / "images", 240, random))]
-        (box.folder / "cases.csv").write_text("file,patient,c0,c1\n" + "".join(rows))
+        box = equip(Box(rig, name), random)
         trace = box.folder / "trace"
         steps = [box.run("init", "--archives", rig.folder / "archives", *flags), box.run("check")]
         steps.append(

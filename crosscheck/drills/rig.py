@@ -39,12 +39,14 @@ def free_ports(count):
 
 
 class Rig:
-    """Three `logitx serve` processes. Everything that it starts or mounts ends with it."""
+    """Three `logitx serve` processes, or six in three zones. Everything that it starts or mounts ends with it."""
 
-    def __init__(self, binary, folder, disk=None):
+    def __init__(self, binary, folder, disk=None, zones=False):
         self.binary = str(Path(binary).resolve())
         self.folder = Path(folder).resolve()
         self.disk = disk
+        self.zones = ["--zones", "3"] if zones else []
+        self.nodes = range(6) if zones else NODES
         self.processes = {}
         self.broken = []
         self.counts = Counter()
@@ -53,18 +55,20 @@ class Rig:
     def __enter__(self):
         self.folder.mkdir(parents=True)
         memory = self.cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        ports = free_ports(2 * len(NODES))
-        self.ports = ports[: len(NODES)]
-        self.peer_ports = ports[len(NODES) :]
-        hosts = [f"127.0.0.1:{self.ports[n]},127.0.0.1:{self.peer_ports[n]}" for n in NODES]
+        ports = free_ports(2 * len(self.nodes))
+        self.ports = ports[: len(self.nodes)]
+        self.peer_ports = ports[len(self.nodes) :]
+        hosts = [f"127.0.0.1:{self.ports[n]},127.0.0.1:{self.peer_ports[n]}" for n in self.nodes]
         data = self.folder / "{name}" / "data"
         subprocess.run(
-            [self.binary, "init", "--dir", self.folder, "--data-dir", data, *hosts], check=True, capture_output=True
+            [self.binary, "init", "--dir", self.folder, "--data-dir", data, *self.zones, *hosts],
+            check=True,
+            capture_output=True,
         )
         self.admin = json.loads((self.folder / "admin.json").read_text())
         self.tls = ssl.create_default_context(cadata=self.admin["ca"])
         self.unused_configs = {}
-        for node in NODES:
+        for node in self.nodes:
             self.data(node).parent.mkdir()
             self.cleanup.callback(shutil.rmtree, self.data(node).parent)
             if self.disk:
@@ -74,7 +78,7 @@ class Rig:
             self.unused_configs[node] = config
             self.create(node)
         self.cleanup.callback(lambda: self.stop(list(self.processes)))
-        self.start(NODES)
+        self.start(self.nodes)
         self.await_health()
         return self
 
