@@ -87,20 +87,22 @@ def flipped(rig):
 
 
 def scrub(rig):
-    """Payloads rot on the disk while the page cache has them whole. A node's scrub begins when it starts."""
-    rig.exchange("x", 14, 16, 500)
+    """Payloads rot on the disk while the page cache has them whole. The file is new, so this can take ten minutes."""
+    rig.exchange("x", 14, 800, 10_000)
     random = np.random.default_rng(9)
-    rig.upload(rig.site("a", "x"), {shard: random.normal(size=(500, 14)) * 3 for shard in range(16)})
+    rig.upload(rig.site("a", "x"), {s: random.normal(size=(10_000, 14)).astype(np.float32) * 3 for s in range(800)}, 90)
     rig.await_health()
     rig.stop([2], signal.SIGTERM)
-    segment = max(rig.data(2).glob("payloads/*.seg2"), key=lambda path: len(path.read_bytes().rstrip(b"\0")))
+    finished = [index.with_suffix(".seg2") for index in rig.data(2).glob("payloads/*.idx2")]
+    segment = max(finished, key=lambda path: len(path.read_bytes().rstrip(b"\0")))
     whole = segment.read_bytes()
     with rig.data(2).parent.with_suffix(".disk").open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
         at = disk.find(whole[8192:8256])
         disk[at] ^= 4
-    rig.expect(at > 0 and segment.read_bytes() == whole, "the drill spoilt the disk, and not the cache")
+        only = at > 0 and disk.find(whole[8192:8256]) < 0
+    rig.expect(only and segment.read_bytes() == whole, "the drill spoilt the disk, and not the cache", len(whole))
     rig.start([2])
-    rig.expect_within(60, "M4 the scrub finds it, with no read", lambda: any((rig.data(2) / "damaged").glob("*")))
+    rig.expect_within(660, "M4 the scrub finds it, with no read", lambda: any((rig.data(2) / "damaged").glob("*")))
     rig.await_health()
     rig.expect(rig.command("verify", check=False).returncode == 0, "every shard passes verify")
 
