@@ -4,11 +4,13 @@ import asyncio
 import json
 import random
 import signal
+import subprocess
+import sys
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import logitx
 import numpy as np
@@ -18,6 +20,7 @@ from restless import turmoil
 from rig import NODES, RESUME_S, Bystander, await_true
 
 BYTES_PER_S, DELAY_S, PIECE = 32_000, 0.3, 1400
+STORM_SHARDS = 8
 
 
 class Link:
@@ -113,46 +116,65 @@ def far_failover(rig):
         )
 
 
+def play_clinics(files):
+    """Submits for each clinic, flushes once a line is typed, and prints the answers."""
+    with ExitStack() as stack, ThreadPoolExecutor(len(files)) as pool:
+        sites = [stack.enter_context(logitx.Site(file)) for file in files]
+        for site in sites:
+            model = site.new_model(generation=1)
+            for shard in range(STORM_SHARDS):
+                site.submit(model, shard, logits=np.random.default_rng().normal(size=(500, 14)) * 3)
+        print(flush=True)
+        input()
+        for answers in pool.map(lambda site: site.flush(timeout_s=75), sites):
+            print(*[getattr(answer, "id", "refused") for answer in answers])
+
+
 def storm(rig):
     """Two hundred clinics lose their links in mid-upload, and return together just as the leader is killed."""
-    clinics, shards = 200, 8
+    clinics, shards, programs = 200, STORM_SHARDS, 20
     rig.exchange("x", 14, shards, 500)
     with ThreadPoolExecutor(4) as pool:
         files = list(pool.map(lambda k: rig.enrol(f"c{k}", "x"), range(clinics)))
     links = [Link(rig, file) for file in files]
-    sites = [rig.cleanup.enter_context(logitx.Site(file)) for file in files]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    players = [subprocess.Popen([sys.executable, __file__, *files[k::programs]], **pipes) for k in range(programs)]
+    for player in players:
+        rig.cleanup.callback(player.kill)
 
-    def begin(k):
-        model = sites[k].new_model(generation=1)
-        for shard in range(shards):
-            sites[k].submit(model, shard, logits=np.random.default_rng([k, shard]).normal(size=(500, 14)) * 3)
-        limit = time.monotonic() + 60
-        while links[k].sent < 20_000 and time.monotonic() < limit:
-            time.sleep(0.2)
-        links[k].cut(down=True)
+    def all_cut():
+        for link in links:
+            if link.sent > 20_000 and not link.down:
+                link.cut(down=True)
+        return all(link.down for link in links)
 
     def numbers():
-        return [rig.ask(f"{X}/shards/{shard}").get("number", 0) for shard in range(shards)]
+        return [rig.ask(f"{X}/shards/{shard}?labels=none").get("number", 0) for shard in range(shards)]
 
-    with ThreadPoolExecutor(clinics) as pool:
-        list(pool.map(begin, range(clinics)))
-        time.sleep(2)
-        rig.expect(0 < sum(numbers()) < clinics * shards, "the drill cut uploads short", sum(numbers()))
-        bystander = Bystander(rig)
-        for link in links:
-            link.down = False
-        flushes = [pool.submit(site.flush, timeout_s=150) for site in sites]
-        before, leader = sum(numbers()), rig.leader()
-        await_true(lambda: sum(numbers()) > before + 50, 60)
-        rig.stop([leader])
-        answers = [answer for flush in flushes for answer in flush.result()]
-    told = sorted(answer.id for answer in answers if isinstance(answer, logitx.Receipt))
+    await_true(all_cut, 40)
+    for player in players:
+        player.stdout.readline()
+    time.sleep(2)
+    before, leader = sum(numbers()), rig.leader()
+    rig.expect(0 < before < clinics * shards, "the drill cut uploads short", before)
+    bystander = Bystander(rig)
+    for link in links:
+        link.down = False
+    for player in players:
+        print(file=player.stdin, flush=True)
+    await_true(lambda: sum(numbers()) > before + 50, 30)
+    rig.stop([leader])
+    told = sorted(answer for player in players for answer in player.stdout.read().split())
     listed = sorted(r["id"] for shard in range(shards) for r in rig.ask(f"{X}/shards/{shard}?list=true")["receipts"])
     rig.expect(
-        len(answers) == clinics * shards and told == listed,
+        len(told) == clinics * shards and told == listed,
         "B12 each upload has one receipt, which is listed",
         len(told),
     )
     rig.expect(numbers() == [clinics] * shards, "B12 each made one version", numbers())
     bystander.finish(majority_stood=True)
     rig.expect(rig.command("verify", check=False).returncode == 0, "every shard passes verify")
+
+
+if __name__ == "__main__":
+    play_clinics(sys.argv[1:])
