@@ -3,18 +3,19 @@
 It was made with `crosscheck/`, from the documents and the binary, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
 Fixes were still arriving, so each run names its commit.
 
-**14 runs recorded 11.8 million operations and 1.15 million receipts under 406 faults, and 25 different drills were played. No receipt was lost or doubled, and no version, list, label or score was wrong.**
+**16 runs recorded 16.8 million operations and 1.64 million receipts under 449 faults, and 25 different drills were played. No receipt was lost or doubled, and no version, list, label or score was wrong.**
 Promises of progress were broken, as follows. Causes are inferred from the nodes' logs.
 
 ## Broken promises
 
-### OUT-7. While one node reboots beside a narrow one, the healthy node calls itself slow and gives up the lead
+### OUT-7. While one node reboots beside a slow one, the healthy node calls itself slow and gives up the lead
 
 **It is new, and breaks D19, D17 and F3.** Of three nodes, one had 1 Mbit/s to its peers, and another rebooted cleanly. The healthy node then heard only the narrow one, and logged "this node is slow".
 It was elected once the rebooted node was back, and 0.54 s later logged "giving up the lead: this node is slow, and could not hand over". The verdict ended 0.06 s after that.
 The rebooted node won the next election before it was sound, and handed the lead back a second later. Receipts stopped for 3.23 s from its start, and 86 requests were refused past the limit.
 
-It showed in one of two reboots beside a narrow node (run e07), and in none beside a node that loses its large packets. The cores were 96 to 100% busy.
+It showed in one of two reboots beside a narrow node (run e07). The same chain showed with zones, in one of three reboots beside a zone that loses its large packets (e09), where the gap was 3.48 s and 283 requests were refused late.
+The cores were 96 to 100% busy both times.
 The fourth check saw the same wrong verdict, but it cost nothing then. A node that hears only one peer cannot tell whose link is narrow, so it should give no such verdict.
 
 ### OUT-8. A rebooted node becomes sound seconds late beside a peer with a narrow link
@@ -27,12 +28,12 @@ Our guess is that the repair waits for the narrow peer, which is slow but not si
 
 | id | what it was | now |
 | --- | --- | --- |
-| OUT-1 | A clean reboot beside a half-deaf node stopped the cluster. | It did not show in its four forced scenes (o1), nor in e07 or e08. |
+| OUT-1 | A clean reboot beside a half-deaf node stopped the cluster. | It did not show in its four forced scenes (o1), nor in e07, e08 or e09. But see OUT-7. |
 | OUT-2 | A score that was declined was recorded. | It did not show, but it has no command, and showed only once in 20,773 scores before. |
 | OUT-3 | A power cut beside a dead node stops a running majority. | **It still shows** (o3), and breaks B8. With the markers on a second device, the cluster resumed within 1.4 s of each of 15 such starts. |
 | OUT-4 | A leader that is paused again and again keeps the lead. | It did not show (o4, e07). It was rare before. |
 | OUT-5 | A starved node that is cut off refuses late. | **It still shows** (o4), and breaks D13. With 3 ms in every 100, 1,150 refusals were late, the slowest at 5.57 s against 8.6 s before. None lacked a reason. |
-| OUT-6 | Gaps behind a narrow link, and a late return beside a half-deaf peer. | The late return did not show in three such reboots (o6b), but see OUT-8. The run for the gaps (o6a) was not judged in time. |
+| OUT-6 | Gaps behind a narrow link, and a late return beside a half-deaf peer. | The late return did not show in three such reboots (o6b), but see OUT-8. Behind the narrow link the gaps were 0.85 s and 0.91 s, against 3.5 s before (o6a). |
 
 ### Promises that the fixes have changed
 
@@ -56,7 +57,7 @@ A withdrawal [releases content and space at once](bugs/KNOWN-C9-withdrawal-erase
 
 Run e10 (full and saturated disks under the checker's load, on three nodes) was planned, and there was no time for it. Overrides and restores under load were made only on three nodes, with Python sites; with zones they followed the load.
 We did not use separate machines, jumps of the wall clock, long lists, unreadable sectors or the full size. The disks were in memory, so the second sync of each receipt cost little. The slow links of sites were a proxy that loses no packets.
-Of the 36 promises that the fourth check left out, 33 were checked, many of them in part.
+Of the 36 promises that the fourth check left out, 33 were checked, many of them in part. A20, which it did check, was left out this time.
 
 ## Every run
 
@@ -75,11 +76,11 @@ Eight cores were shared by two runs and a drill at a time, and at first also by 
 | e06 | 7b6a64b | `-compressible -rate 500 -seed 9106 -nodes 6 -zones 3` | 1,834,147 | 182,132 | 60 | 2.37 s | 89% | held |
 | e07 | 7b6a64b | `-compressible -rate 600 -seed 9107 -faults reboot-by-large,reboot-by-large,restart-by-large,reboot-by-narrow,stutter,stutter,flap,flap,long-pause,chase` | 998,612 | 100,994 | 81 | 1.55 s | 89% | **OUT-7** |
 | e08 | 7b6a64b | `-compressible -rate 400 -seed 9108 -nodes 5 -disk 2G -faults power,power-all-wipe,power-all-wipe,power-storm,reboot-by-large,large/dead,all-saturated` | 765,322 | 84,928 | 25 | 1.42 s | 85% | held |
-| e09 | d3bcd15 | `-compressible -rate 400 -seed 9109 -nodes 6 -zones 3 -faults reboot-by-large,deposit-by-large,stutter,clean-reboot-by-dead,large-then-cut,narrow-by-dead` | | | | |  | not finished in time, so not judged |
+| e09 | d3bcd15 | `-compressible -rate 400 -seed 9109 -nodes 6 -zones 3 -faults reboot-by-large,deposit-by-large,stutter,clean-reboot-by-dead,large-then-cut,narrow-by-dead` | 687,924 | 58,228 | 32 | 1.34 s | 93% | **OUT-7** |
 | o1 | 270ae32 | `-rate 200 -seed 8117 -faults deposit-by-large,deposit-by-large,deposit-by-large,deposit-by-large,deposit-by-dead` | 345,068 | 26,619 | 15 | 1.42 s |  | held |
 | o3 | 270ae32 | `-rate 100 -seed 8118 -faults power-by-dead` | 41,539 | 963 | 3 | 0.28 s |  | **OUT-3** |
 | o4 | 7b6a64b | `-compressible -rate 1500 -disk 1500M -seed 8106 -faults starved-then-cut,tenth-then-cut,hung-then-cut,trap-wipe,trap-wipe,flap` | 811,515 | 97,770 | 22 | 1.17 s | 88% | **OUT-5** |
-| o6a | c9f05f1 | `-compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 8105 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut,narrow-by-dead` | | | | | 92% | not finished in time, so not judged |
+| o6a | c9f05f1 | `-compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 8105 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut,narrow-by-dead` | 4,254,936 | 427,328 | 11 | 2.37 s | 92% | held |
 | o6b | 7b6a64b | `-compressible -rate 500 -seed 8104 -nodes 5 -faults claims-narrow,claims-large,claims-large-in,claims-large-out,claims-starved` | 1,376,284 | 137,823 | 35 | 1.29 s | 84% | **OUT-8** |
 
 The drills are in the order in which they were played. One was played again only after it had itself been changed.
@@ -160,12 +161,12 @@ The drills are in the order in which they were played. One was played again only
 | D11 | every version has a cause, and fates match the replay | held |
 | D12 | drills `lost` and `all_lost` | held |
 | D13 | timed requests at cut-off nodes | **broken: OUT-5** |
-| D14 | gaps in each of 12 shards; drill `far_failover` | held, but OUT-7 |
+| D14 | gaps in each of 12 shards; drill `far_failover` | held beside dead, paused and cut-off nodes; see OUT-7 |
 | D15 | the traps, with empty and old disks | held |
 | D16 | the traps, with empty and old disks | held |
 | D17 | scenes with slow nodes | **broken: OUT-7, OUT-8** |
-| D18 | runs with zones | held |
-| D19 | status beside a slow minority; the logs of run e07 | **broken: OUT-7** |
+| D18 | runs with zones | held, but OUT-7 |
+| D19 | status beside a slow minority; the logs of runs e07 and e09 | **broken: OUT-7** |
 | D20 | every answer after a receipt | held |
 | D21 | throttled disks and narrow links under load | held in part |
 | D22 | saturated disks, each wiped when `status` allows (e08) | held; copies are no longer deferred |
