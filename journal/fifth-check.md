@@ -62,7 +62,7 @@ Of the 36 promises that the fourth check left out, 33 were checked, many of them
 ## Every run
 
 The runs were chosen beforehand, and are `bin/crosscheck local -dir DIR` with these flags. Those named `o` are the commands of the fourth check's findings. Only e01 and e03 were made again, after the mistake in the checker was mended.
-Eight cores were shared by two runs and a drill at a time, and at first also by other work. Only the load of o6a had them to itself. "Busy" is their mean use during the load, where it was recorded. The longest gap leaves out times with no majority.
+Eight cores were shared by two runs and a drill at a time, and at first also by other work. Only the load of o6a had them to itself. "Busy" is their mean use during the load, where it was recorded. The longest gap leaves out times with no majority and the returns from them, and so the stops of OUT-3 and OUT-7.
 
 | run | commit | flags | operations | receipts | faults | longest gap | busy | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
