@@ -23,3 +23,5 @@ What remains cannot be fixed. If the note is lost, a restore whose clock says T 
 **Test.** `TestARestoreRefusesAClockThatIsBehindAnEarlierRestore` and `TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind`.
 
 **An independent check** read the fix for late answers, old credentials and old spools, and found nothing. The test fails with the fix taken out.
+
+**What remains** is shown by `TestVersionsDoNotFallAfterARestoreBehindAHistoryThatWasNotNoted`, which is expected to fail.

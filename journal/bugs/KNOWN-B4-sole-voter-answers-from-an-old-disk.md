@@ -17,3 +17,5 @@ One case cannot be fixed on the node. If the founder gets back both its disk and
 The lab's `AddNode` now names the new node in the others' files, as `logitx node add` does. `TestAWipedNodeWhoseFileNamesNoOtherMemberRejoins` therefore puts the founder's first file back before the wipe, and demands what it did before.
 
 **Independent check.** It found that with zones the dead nodes cannot be removed at once. The plan and the guide now say to start a node of another zone.
+
+**What remains** is shown by `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 State: open.
 
-**How it showed.** In the fifth check, one node of three had 1 Mbit/s and another rebooted. The third called itself slow, won the election and gave the lead up again. Receipts stopped for 3.2 s, in 1 of 2 such reboots.
+**How it showed.** In the fifth check, one node of three had 1 Mbit/s and another rebooted. The third called itself slow, won the election and gave the lead up again. Receipts stopped for 3.2 s, in 1 of 2 such reboots. With zones, beside a zone that lost its large packets, they stopped for 3.5 s.
 
 **Cause.** By the logs, its only peer was the narrow one, so its probes to a majority were late.
 

@@ -25,3 +25,5 @@ A node that is removed and added again must be given its new file, and says so. 
 `TestARemovedNodeCannotSpellItsNameAnotherWay`, `TestARemovedNodesFileStaysEndedAfterARestore`, `TestRemovingANodeThatAnOverrideForgotEndsItsFile`,
 `TestALeavingNodeIsHeardByOneThatMissedItsRemoval` and `TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride`.
 `TestReplaceAtANewAddress` now gives the new machine a certificate with its number, as `node replace` does, and is otherwise unchanged.
+
+**What remains** is shown by `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode`, which is expected to fail.

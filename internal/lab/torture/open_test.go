@@ -90,6 +90,10 @@ func TestOpenStallOfANarrowLinkBesideAStarvedNode(t *testing.T) {
 	playWithinLimits(t, "STALL-10", NewSchedule(6100170))
 }
 
+func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
+	playWithinLimits(t, "STALL-11", NewSchedule(7400110))
+}
+
 func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
 	var pauses []cluster.Fault
 	for at, i := time.Second, 0; at < 13*time.Second; i++ {
