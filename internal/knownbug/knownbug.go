@@ -57,7 +57,7 @@ func objection(output string, failed bool, symptom string, mayPass bool) string 
 	switch {
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return "it met a data race"
-	case !failed && !strings.Contains(output, "--- "):
+	case !failed && !strings.Contains(output, "--- PASS") && !strings.Contains(output, "--- SKIP"):
 		return "it did not run"
 	case failed && !strings.Contains(output, symptom):
 		return "it failed without saying \"" + symptom + "\""

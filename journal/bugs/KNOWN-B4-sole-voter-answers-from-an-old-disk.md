@@ -19,3 +19,5 @@ The lab's `AddNode` now names the new node in the others' files, as `logitx node
 **Independent check.** It found that with zones the dead nodes cannot be removed at once. The plan and the guide now say to start a node of another zone.
 
 **What remains** is shown by `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, which is expected to fail.
+
+The ledger's test harnesses now tell every running node's file of a new node. That is a little kinder than the product, in which only a sole voter reads its file again.

@@ -6,6 +6,6 @@ State: fixed.
 
 **Cause.** A retirement in a node's file counts only until the node's membership has passed its number, and an override passes every number.
 
-**Fix.** An override copies the retirements of the survivor's file into the new membership.
+**Fix.** An override copies the retirements of the survivor's file into the new membership. It goes by the file as it was at the node's start, so one that was copied out since then counts only after a restart.
 
 **Test.** `TestAnOverrideDoesNotReviveAnEndedFile` and `TestAnOverrideDoesNotReviveAReplacedMachinesFile`.

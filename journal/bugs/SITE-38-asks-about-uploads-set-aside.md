@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** While all that is pending is set aside, the agent has it looked up once, at the end of each turn, and waits for that answer.
 
 **Test.** `test_uploads_that_are_set_aside_are_asked_about_once_a_turn`, in python/tests/test_agent_status.py.
+
+**An independent check** read the fix. While the site is offline, or until its next turn, `status` counts uploads that are set aside as waiting, and may not say why they wait.

@@ -18,8 +18,8 @@ the placing of voters in large zones, longer deferring, smaller saved sums, and 
 | what it saw | where it stands |
 | --- | --- |
 | Seeds 940041, 330108601 and 220106007 missed a time limit at times. | STALL-10, STALL-7 and STALL-3. |
-| Seed 7400110 failed four runs in ten, with gaps of up to 9 s, while starved nodes deferred copies. Seed 8100003 failed once in twenty. | SEEDS_A |
-| Seed 1007500046 sometimes gave too few receipts on full disks, also at 33f31e5. | SEEDS_B |
+| Seed 7400110 failed four runs in ten, with gaps of up to 9 s, while starved nodes deferred copies. Seed 8100003 failed once in twenty. | The first still fails, as STALL-11. The second passed 4 runs of 4. |
+| Seed 1007500046 sometimes gave too few receipts on full disks, also at 33f31e5. | It passed 4 runs of 4, and its cause was not looked for. |
 | A site on a satellite link waited 3.4 to 3.6 s through two faults in a row. | KNOWN-A9. |
 | With a node killed under overload, sites waited up to 6 s, and 20,000 sites up to 56 s. | KNOWN-A10. |
 | Crowded shards stopped receipts, and a port full of open streams turned sites away. | LOAD-2. |

@@ -25,10 +25,11 @@ const (
 	missedLimit = "a time limit was missed"
 )
 
-// judgeLimits fails with missedLimit only if nothing worse has happened.
-func judgeLimits(t *testing.T, violations []check.Violation) {
+// judgeLimits fails with missedLimit only if nothing worse has happened. A claim of status counts as a time limit, since
+// its challenge has 20 s. The cluster must resume once the faults are lifted, unless that rule is among alsoTimed.
+func judgeLimits(t *testing.T, violations []check.Violation, alsoTimed ...string) {
 	t.Helper()
-	timed := []string{"gap", "cut-off-does-not-hang", "survives", "resumes"}
+	timed := append(alsoTimed, "gap", "cut-off-does-not-hang", "survives")
 	if slices.ContainsFunc(violations, func(v check.Violation) bool { return !slices.Contains(timed, v.Rule) }) {
 		t.Fatalf("more than a time limit was broken: %+v", violations)
 	}
@@ -62,7 +63,7 @@ func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, r.Violations)
+	judgeLimits(t, r.Violations, "resumes") // an overload may outlast the run
 	if float64(r.LongestGapS) > gapLimit.Seconds() {
 		t.Fatalf("%s: %s waited %.1f s", missedLimit, r.LongestGapSite, r.LongestGapS)
 	}
