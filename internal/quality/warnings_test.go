@@ -81,6 +81,15 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 				return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
 			})
 		},
+		wire.WarnGenerationHeld: func(n *network) {
+			n.publishHonest(5, 0)
+			n.nextGeneration()
+			*n.exchange().ParticipationPercent = 5
+			n.publishHonest(2, 0)
+			for range 4 {
+				n.apply(exchange.Command{Step: &exchange.Step{FromMs: n.state.ClockMs, StepMs: 1000}})
+			}
+		},
 		wire.WarnGroupsDisagree: func(n *network) { publishSharedError(n, 5) },
 	}
 	for _, kind := range slices.Concat(wire.SiteWarningKinds(), wire.ExchangeWarningKinds()) {

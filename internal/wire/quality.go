@@ -104,6 +104,8 @@ const (
 	WarnClassUncalibrated WarningKind = "class_uncalibrated"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"
+	// WarnGenerationHeld is for a generation that does not end, because one or two sites would age out the rest.
+	WarnGenerationHeld WarningKind = "generation_held"
 )
 
 // SiteWarningKinds lists every kind of warning about a site.
@@ -113,5 +115,5 @@ func SiteWarningKinds() []WarningKind {
 
 // ExchangeWarningKinds lists every kind of warning about an exchange.
 func ExchangeWarningKinds() []WarningKind {
-	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnGroupsDisagree}
+	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnGroupsDisagree, WarnGenerationHeld}
 }

@@ -7,6 +7,7 @@ State: fixed.
 **Cause.** One site is 5% of twenty, which is enough to end a generation. So is one hospital of two.
 
 **Fix.** Fewer than three sites end a generation only if they are at least half of the active sites that have live uploads. An exchange that really has one or two sites goes on as before, however many are enrolled. A participation of 0 still lets generations end on time alone, and so does a lack of room.
+An independent check pointed out that a generation which waits said so nowhere, so there is now the warning `generation_held`. It also named a limit: three clinics of one region are enough to end generations among up to 60 sites, and they are one voice, so a broken one among them is not outvoted (LIAR-5). A higher `--participation` prevents that.
 
 **Cost.** A small exchange that most of its sites have left for good stops ageing until they are withdrawn or revoked. Uploads are still accepted and published meanwhile, but each site has only three scores in that generation. Of only two sites, one still ages out the other. The rule has changed, so an older log would replay differently.
 
