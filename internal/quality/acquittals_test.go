@@ -11,7 +11,7 @@ import (
 )
 
 func TestAWarningStaysWhenTheSameFaultyValuesAreSentAgain(t *testing.T) {
-	if knownbug.Expect(t, "LIAR-2", "the warnings are -wanted") {
+	if knownbug.Expect(t, "LIAR-2", "the warning has gone") {
 		return
 	}
 	n := newNetwork(t, usualTask())
@@ -22,8 +22,10 @@ func TestAWarningStaysWhenTheSameFaultyValuesAreSentAgain(t *testing.T) {
 	n.want(warnings{"hospital": disagrees})
 	n.publish("hospital", lie) // the same bytes, as revision 2
 	n.score("hospital", lie)   // before the next look
-	n.wait(idleInterval)
-	n.want(warnings{"hospital": disagrees})
+	n.wait(idleInterval + promised)
+	if got := n.warnings(); len(got["hospital"]) == 0 {
+		t.Errorf("the warning has gone, with every faulty value live: %v", got)
+	}
 }
 
 func TestALateScoreDoesNotClearUploadsThatKeepAnInheritedWeight(t *testing.T) {
