@@ -7,6 +7,7 @@ STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
 NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
+HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced
 OPEN_STALLS := TestOpenStall
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
@@ -45,7 +46,7 @@ test-go:
 
 # Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
 test-go-timed:
-	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)|$(OPEN_STALLS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
+	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)|$(HELD_UP)|$(OPEN_STALLS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
 
 # These only compute, so they take whatever processor time the others leave.
 test-go-computing:
@@ -56,9 +57,10 @@ test-go-computing:
 test-floods:
 	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
 
-# These time reads and receipts on bad links, so they too run alone.
+# These time reads and receipts on bad links, so they too run alone. So does one that must be done within 3 s of holding up its node.
 test-narrow:
 	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/health ./internal/lab/torture
+	go test -race -run '$(HELD_UP)' ./internal/node
 
 # These show the open breaches of time limits, and must still break no rule of safety. Some overload the machine on purpose.
 test-open-stalls:

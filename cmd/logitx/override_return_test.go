@@ -224,7 +224,10 @@ func TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride(t *testing.T) {
 	nodes := d.foundThree()
 	d.run("site add other --exchange xray --out other.json")
 	site, other := d.client("site.json"), d.client("other.json")
+	end(nodes[1], syscall.SIGKILL) // so that both of the nodes that are overridden at have the first upload's content
 	d.upload(site, 0, 1, 1)
+	nodes[1] = d.serve(2)
+	d.run("status --wait --timeout 2m")
 	end(nodes[0], syscall.SIGKILL)
 	before := d.upload(site, 2, 0, 1)
 	end(nodes[1], syscall.SIGKILL)

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride`.
 
 **Independent check.** It found that the losing override was itself listed among the acts to repeat, which it no longer is.
+
+The test failed once by chance, when its first upload had not reached the node that it then overrides at. It now stops the third node during that upload.
