@@ -146,7 +146,6 @@ FAULTS = {
     "shuffled rows": Fault(_shuffled, positives=_greedy),
     "no counts": Fault(positives=lambda _counts, _classes: None),
     "five classes": Fault(positives=_first_five),
-    "probabilities for validation": Fault(validation=lambda sight: sigmoid(sight.logits)),
     # Lies that take no notice of the rule.
     "two-faced": Fault(_permuted),
     "crude": replace(_LIAR, uploads=_most_wrong),

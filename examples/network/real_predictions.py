@@ -66,7 +66,6 @@ def cases(models: int) -> list[Case]:
         Case("it does so knowing the validation labels", ("crude, informed",), most_cost=0.01, must_be_named=True),
         Case("*for scale: the best hospital leaves*", (ABSENT,)),
         Case("the best answers only five classes", ("five classes",)),
-        Case("the best gives probabilities as validation logits", ("probabilities for validation",)),
         Case("the three best permute their classes", ("permuted",) * 3),
         Case("the five worst are inverted", (None,) * (models - 5) + ("inverted",) * 5),
         Case("the best plants a finding on 1% of items", ("plants a finding",)),

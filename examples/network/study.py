@@ -119,9 +119,6 @@ PARTS = {
         "all hospitals are shifted as by `pos_weight`": _attack("shifted", "pos_weight", 8),
         "three hospitals declare no counts": _attack("no-counts", "no counts", 3),
         "a hospital answers only five classes": _attack("five-classes", "five classes", 1),
-        "a hospital gives probabilities as validation logits": _attack(
-            "probabilities", "probabilities for validation", 1
-        ),
         "a hospital has shuffled rows": _attack("shuffled", "shuffled rows", 1),
         "three hospitals permute their classes": _attack("permuted", "permuted", 3),
         "five hospitals are inverted": _attack("inverted", "inverted", 5),
