@@ -1,8 +1,8 @@
 """The studies take hours, so what would stop them midway is looked for here."""
 
 import numpy as np
-
 from logitx._values import looks_like_probabilities
+
 from network.faults import FAULTS, Sight
 
 
