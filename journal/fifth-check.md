@@ -285,3 +285,72 @@ The drills are in the order in which they were played. One was played again only
 | N6 | drill `learner`, with a limit that the items did not reach; not `threads` | held in part |
 | K1 | drill `clinic`: steps 1, 2, 4, 5 and 7 | held in part |
 | K2 | drill `clinic`: Ctrl-C and `kill -9`; no power cut | held in part |
+
+## The repeat on the final code
+
+Another independent check repeated a part of this one at 4f170a1, with new seeds, and again without reading the server or its clients.
+
+**Five runs recorded 2.66 million operations and 234,241 receipts under 79 faults, and six drills were played. No promise was broken in them.** Nothing was played twice.
+This does not clear OUT-3, OUT-5, OUT-7 or OUT-8, because their scenes were not played.
+
+### The runs of the repeat
+
+Each is `bin/crosscheck local -dir DIR -compressible` with these flags. Six cores were shared by two runs, or by a run and a drill, and the disks were in memory. "Busy" is the cores' mean use over the whole run.
+The loads lasted from 54 s to 211 s. Run r5 stands in for e10, which was left out above.
+
+| run | flags | operations | receipts | faults | longest gap | busy | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r1 | `-rate 500 -seed 9201 -disk 2G -faults kill,long-pause,power,power-all,power-all-wipe,wipe,rollback,trap-wipe,trap-reboot,trap-deposit,cut,storm,power-storm` | 477,212 | 44,555 | 22 | 0.90 s | 81% | held |
+| r2 | `-rate 300 -seed 9202 -nodes 5 -faults kill,pause,cut,wipe-reboot,rollback,trap-wipe,trap-rollback,blackout,relay,storm` | 426,509 | 35,887 | 20 | 1.06 s | 84% | held |
+| r3 | `-rate 300 -seed 9203 -nodes 6 -zones 3 -faults remove-add,replace,kill,cut,trap-wipe,wipe-reboot,slow-commits` | 263,184 | 25,638 | 9 | 0.82 s | 84% | held |
+| r4 | `-rate 400 -seed 9204 -restores 1 -faults kill,wipe,cut,trap-wipe,blackout,slow-commits,storm` | 377,705 | 19,498 | 9 | 0.77 s | 83% | held |
+| r5 | `-rate 600 -seed 9205 -disk 3G -faults full,brim,all-full,full-by-dead,brim-by-dead,restart-full,wipe-full,saturated,all-saturated` | 1,116,051 | 108,663 | 19 | 0.71 s | 61% | held |
+
+In r1 a node found seven files of its log and one of payloads damaged after a power cut, although nothing had been spoilt on purpose. It set them aside, and was sound 0.8 s after its start.
+The checker had just rolled that disk back to a copy that it had made six seconds earlier and never synced, so we infer that the power cut took the checker's own writes.
+
+The drills are `python crosscheck/drills NAME --dir DIR`, but for the two that say otherwise.
+
+| drill | checks | verdict |
+| --- | --- | --- |
+| `liar` | 30 | held |
+| `override` | 13 | held |
+| `rivals` | 10 | held |
+| `scrub` | 3 | held; the damage was found in 10.4 s |
+| `storm`, from a copy with its first seeds and its reads of labels put back (see below) | 6 | held; the bystander waited 0.13 s |
+| The new rule for ending generations, by a script on the drills' rig that is not in the repository | 12 | held |
+
+The judge does not check how many sites end a generation, so that script tried [LIAR-6](bugs/LIAR-6-one-site-ages-out-the-rest.md) directly. Among eight hospitals and twelve clinics, neither one clinic nor two ended a generation, also across a kill of the leader and of all nodes, and all twenty uploads stayed listed.
+`generation_held` appeared. Three clinics ended the generation, and the warning went. One site of five was held until three others were withdrawn. The only site of six that had ever uploaded went on, and with a participation of 0 time alone was enough.
+
+### The promises that the repeat covered
+
+They were checked in the ways, and with the limits, that the table above gives, as far as these runs and drills reach.
+
+| by | promises |
+| --- | --- |
+| the judge and the probes of the runs | B1 to B10, B13, D1 to D11, D13 to D16, D20, D23, A1 to A10, A12 to A14, A16 to A19, A21 to A23, O1, O2, O6, C1 to C5, S2, S3, S7; A3 and A13 in their changed form |
+| r1 | F1, F4, OP8 |
+| r2 and r3 | R3, D18, D25, F7, OP2 |
+| r4 | A26, F8, OP10, OP11 |
+| r5 | D22, A27; D17, D19, D21 and OP4 for full and saturated disks only |
+| `liar` | R4, S8, Q1, Q2 |
+| `override` and `rivals` | F8, F9, G3, OP15 |
+| `storm` and `scrub` | B12; M3 and M4 for payloads |
+
+**D23 has changed.** The list says that 5% of the sites, or half of the hospitals, end a generation. One or two sites now do so only if they are half of those with live uploads. The new rule held.
+The other promises were not checked again. Among them are those about slow links, starved nodes, the spool, the agent and the dashboard. Of the changes to warnings, only `generation_held` and what `liar` provokes were seen, and the retirements that an override now keeps (SEC-11) were not tried.
+
+### Are the changed tests as strict as before?
+
+- **The drill `storm`: its checks are, but its load is not quite.** It has the same clinics, uploads and assertions, and its flush has 75 s in place of 150 s. But the change also stopped its polling from reading labels, and replaced seeded logits by unseeded ones, and the account above mentions neither.
+  With both put back it still held, so neither is what made it pass. They should be put back in the repository. That the one interpreter caused the first failure is still unproven.
+- **The drill `scrub`: no, it is looser, but the old one asked for more than is promised.** Its limit rose from 60 s to 660 s, and it now spoils a finished file. The ten minutes and the six hours were already in the documents at 33f31e5, so it matches M4. It now also requires that the spoilt bytes occur only once on the disk.
+  It has passed in 12 s and 10.4 s, and so within the old limit. No drill now shows that the scrub reaches a file that is still being written.
+- **The probe that expects `leap`: yes.** It sends the same frame, and still requires one exact reason and that the request goes on. The reason is the one that api.md now gives. This is a change of protocol, from the final `malformed` to a refusal that is not final.
+- **`test_the_consensus_is_seen_to_improve_and_then_to_fall`: yes for the figures, and no for their freshness.** The tolerance and the text of the key are the same, and both must now be right at once. The table had to be right at the first look, and now has 30 s, where the page promises a refresh every 2 s. The key's wait fell from 120 s to 30 s.
+  The single look was a real race, but a wait of a few refreshes would be closer to the old test. The failure's message was lost, so "probably fixed" is the right state for TEST-4.
+- **The Makefile's groups: every test still runs.** We matched the four patterns against the names of all Go tests. Each of the 24 tests that `test-go-timed` skips is in a package that its own target names, and `make test` runs all those targets. We did not run `make test`.
+  One older test, `TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason`, has lost the race detector, which by the Makefile's comment never covered its nodes. The new tests of floods, narrow links and open stalls also run without it. The test of TEST-5 keeps it. Tests that run alone no longer meet crowded cores, which is the intent.
+- **`TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride`: yes.** Its assertion, both overrides and the two receipts that salvage must list are unchanged. The set-up only decides which two nodes store the first upload, which was left to chance. It passed three times of three under the race detector; we did not run it without the fix.
+  The node that it stops is node 2, which LEDGER-7's entry calls "the third node". An override at a node that lacks content is left to other tests, such as the drill `override`.
