@@ -354,3 +354,5 @@ The other promises were not checked again. Among them are those about slow links
   One older test, `TestANodeWithAnEmptyDiskRefusesEverySiteWithAReason`, has lost the race detector, which by the Makefile's comment never covered its nodes. The new tests of floods, narrow links and open stalls also run without it. The test of TEST-5 keeps it. Tests that run alone no longer meet crowded cores, which is the intent.
 - **`TestSalvageListsTheReceiptsFromBeforeADisksOwnOverride`: yes.** Its assertion, both overrides and the two receipts that salvage must list are unchanged. The set-up only decides which two nodes store the first upload, which was left to chance. It passed three times of three under the race detector; we did not run it without the fix.
   The node that it stops is node 2, which LEDGER-7's entry calls "the third node". An override at a node that lacks content is left to other tests, such as the drill `override`.
+
+The seeds and the reads of labels have since been put back into `storm`, and it held in one more run. The dashboard's test now allows 10 s.

@@ -116,14 +116,15 @@ def far_failover(rig):
         )
 
 
-def play_clinics(files):
+def play_clinics(first, step, files):
     """Submits for each clinic, flushes once a line is typed, and prints the answers."""
     with ExitStack() as stack, ThreadPoolExecutor(len(files)) as pool:
         sites = [stack.enter_context(logitx.Site(file)) for file in files]
-        for site in sites:
+        for k, site in enumerate(sites):
             model = site.new_model(generation=1)
             for shard in range(STORM_SHARDS):
-                site.submit(model, shard, logits=np.random.default_rng().normal(size=(500, 14)) * 3)
+                draws = np.random.default_rng([first + k * step, shard])
+                site.submit(model, shard, logits=draws.normal(size=(500, 14)) * 3)
         print(flush=True)
         input()
         for answers in pool.map(lambda site: site.flush(timeout_s=75), sites):
@@ -138,7 +139,8 @@ def storm(rig):
         files = list(pool.map(lambda k: rig.enrol(f"c{k}", "x"), range(clinics)))
     links = [Link(rig, file) for file in files]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    players = [subprocess.Popen([sys.executable, __file__, *files[k::programs]], **pipes) for k in range(programs)]
+    commands = [[sys.executable, __file__, str(k), str(programs), *files[k::programs]] for k in range(programs)]
+    players = [subprocess.Popen(command, **pipes) for command in commands]
     for player in players:
         rig.cleanup.callback(player.kill)
 
@@ -149,7 +151,7 @@ def storm(rig):
         return all(link.down for link in links)
 
     def numbers():
-        return [rig.ask(f"{X}/shards/{shard}?labels=none").get("number", 0) for shard in range(shards)]
+        return [rig.ask(f"{X}/shards/{shard}").get("number", 0) for shard in range(shards)]
 
     await_true(all_cut, 40)
     for player in players:
@@ -177,4 +179,4 @@ def storm(rig):
 
 
 if __name__ == "__main__":
-    play_clinics(sys.argv[1:])
+    play_clinics(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:])

@@ -34,7 +34,7 @@ func TestARecordCarriesTheStampUnderWhichItsPayloadsWereSaved(t *testing.T) {
 	}
 }
 
-// A refusal is final, so a node may give one only from a state that holds all that was committed before it was asked.
+// A refusal ends an upload or sets it aside, so a node may give one only from a state that holds all that was committed before it was asked.
 func TestALaggingNodeDoesNotRefuseWhatAnotherHasReceipted(t *testing.T) {
 	nodes := startCluster(t, 3)
 	leader := nodes[0]

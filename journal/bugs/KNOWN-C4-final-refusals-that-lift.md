@@ -16,3 +16,6 @@ An independent check found that an upload which had been replaced in the spool w
 **Test.** `TestAnUploadThatWasFinallyRefusedIsNeverAccepted`, `TestAnUploadThatIsSetAsideHoldsUpNoOther`, python/tests/test_set_aside.py, and for the agent `test_uploads_that_are_set_aside_are_told_of_and_count_later`.
 These older tests expected the old answers, and now require the new ones: `test_a_withdrawn_site_is_told_and_can_try_again`, the agent's test of a fixed model, `test_positives_cap_and_withdrawal`,
 `TestEnrolment`, whose helper now also stops at a refusal that sets aside, the order of rules in the exchange's twin and in the checker's model, the transcript `revisions`, and the black-box probe of the last revision.
+
+`make planted-bugs` then showed that `TestALaggingNodeDoesNotRefuseWhatAnotherHasReceipted` had stopped catching its bug, because it sent again after a refusal that is no longer final.
+It now takes a refusal that sets an upload aside for the answer, as it did before this fix.

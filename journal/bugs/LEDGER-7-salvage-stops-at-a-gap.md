@@ -12,4 +12,4 @@ State: fixed.
 
 **Independent check.** It found that the losing override was itself listed among the acts to repeat, which it no longer is.
 
-The test failed once by chance, when its first upload had not reached the node that it then overrides at. It now stops the third node during that upload.
+The test failed once by chance, when its first upload had not reached the node that it then overrides at. It now stops node 2 during that upload.

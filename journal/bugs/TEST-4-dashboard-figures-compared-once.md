@@ -6,6 +6,6 @@ State: probably fixed.
 
 **Cause.** By reading only: the page is refreshed every 2 s, and the test compared it once with `exchange quality`, just after a training that may still have been changing the figures.
 
-**Fix.** The test waits until the table and the chart show the cluster's figures, with the same tolerance.
+**Fix.** The test waits until the table and the chart show the cluster's figures, with the same tolerance. It allows 10 s for that, where it had allowed none.
 
 **Test.** The same one.

@@ -232,7 +232,7 @@ def test_the_consensus_is_seen_to_improve_and_then_to_fall(page: Page, cluster: 
             is_right = [float(cell) for cell in row[1:3]] == pytest.approx(both, abs=0.003)
             return is_right and f"Consensus {row[1]}Best single site {row[2]}" in key
 
-        wait_for("the table and the chart to show the cluster's figures", shows_the_figures, timeout_s=30)
+        wait_for("the table and the chart to show the cluster's figures", shows_the_figures, timeout_s=10)
         train_until(3, "No, it got worse")
 
 
