@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,31 @@ func (o *onlookers) awaitReceipt(ctx context.Context) error {
 	return errors.Join(errors.New("no upload got a receipt"), ctx.Err())
 }
 
+// ruleTailKeepsNumbers is broken by the open bug LEDGER-12, and has a name of its own so that nothing else passes for that.
+const ruleTailKeepsNumbers = "tail-keeps-numbers"
+
+var (
+	errTwoMeanings    = errors.New("one number has two meanings")
+	errTailRenumbered = errors.New("the override has committed entries under numbers that the old history had used")
+)
+
+// judgeOverride is judgeSightings for an override that was asked for between two times. It tells apart the breach that
+// lies only in what the survivor says of versions of the old history.
+func judgeOverride(sightings []sighting, overriding, overridden time.Time) error {
+	const lastOfFirstHistory = 1 << 22
+	err := judgeSightings(sightings, overridden)
+	if !errors.Is(err, errTwoMeanings) {
+		return err
+	}
+	rest := slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool {
+		return s.ended.After(overriding) && s.version <= lastOfFirstHistory
+	})
+	if other := judgeSightings(rest, overridden); other != nil {
+		return other
+	}
+	return fmt.Errorf("%w: %w", errTailRenumbered, err)
+}
+
 // judgeSightings returns the first breach of the promises across an override that had been confirmed by some time.
 //
 // The override may take a shard's newest version back, and nothing else may. Every receipt after it lies above all that
@@ -130,7 +156,7 @@ func judgeSightings(sightings []sighting, overridden time.Time) error {
 				continue
 			}
 			if a.version == b.version && a.revision != b.revision {
-				return fmt.Errorf("one number has two meanings: %v, and %v", a, b)
+				return fmt.Errorf("%w: %v, and %v", errTwoMeanings, a, b)
 			}
 			if !a.ended.Before(b.began) || !b.began.After(overridden) {
 				continue

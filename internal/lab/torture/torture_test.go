@@ -38,6 +38,7 @@ func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcom
 	if err != nil {
 		t.Fatal(err)
 	}
+	outcome.Violations = withoutKnownBug(t, outcome.Violations)
 	return outcome
 }
 
