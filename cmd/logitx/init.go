@@ -69,7 +69,8 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		if _, err := os.Lstat(adminFile); err == nil {
 			return fmt.Errorf("%s already holds a cluster's set-up; choose another directory", *dir)
 		}
-		admin, err := found(*dir, nodes, edit)
+		inMemory := false
+		admin, err := found(*dir, nodes, edit, func(n *config.Node) { inMemory = inMemory || n.WitnessDir == "" })
 		if err != nil {
 			return err
 		}
@@ -87,6 +88,10 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		}
 		cmd.Printf("On each host, run %q once, and then start \"logitx serve\". Then, here:\n", create)
 		cmd.Printf("  export LOGITX_CREDENTIALS=%s\n  logitx status --wait\n", adminFile)
+		if inMemory && len(nodes) > 1 {
+			cmd.Println("The rollback markers will be in memory. While one node is dead, a crash or power cut of another can then stop the cluster\n" +
+				"until the first is back. To avoid that, keep them on a second device: give --marker-dir, or set witness_dir in each file.")
+		}
 		return nil
 	}
 }

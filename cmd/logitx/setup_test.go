@@ -82,3 +82,21 @@ func TestSetUpByHand(t *testing.T) {
 		}
 	}
 }
+
+// An operator must learn of OUT-3 before it happens.
+func TestTheSetUpAndDoctorWarnOfMarkersInMemory(t *testing.T) {
+	const warning = "second device"
+	d := newDesk(t)
+	d.run("init --dir memory a b c", warning)
+	for _, safe := range []string{"init --dir device --marker-dir /mnt/marker a b c", "init --dir alone a"} {
+		if said := d.run(safe); strings.Contains(said, warning) {
+			t.Errorf("%s warns: %s", safe, said)
+		}
+	}
+	d.dev("--nodes 3")
+	d.run("doctor", warning, "3 of 3")
+	d.withSite()
+	if said := d.run("doctor --credentials site.json", "3 of 3"); strings.Contains(said, "marker") {
+		t.Errorf("a site is told of the markers: %s", said)
+	}
+}

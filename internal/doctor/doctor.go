@@ -3,6 +3,7 @@ package doctor
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -26,6 +27,7 @@ const (
 	Node       Step = "node"
 	Token      Step = "token"
 	Link       Step = "link"
+	Marker     Step = "marker"
 )
 
 // Finding is what one step showed.
@@ -74,7 +76,9 @@ func Examine(ctx context.Context, credentials wire.Credentials, o Options) ([]Re
 			if v.reach(ctx) && v.ready(ctx) && v.token(ctx) {
 				measuring.Lock() // the nodes share the site's one link
 				defer measuring.Unlock()
-				v.link(ctx)
+				if v.link(ctx) && credentials.Role == wire.RoleAdmin {
+					v.marker(ctx)
+				}
 			}
 			reports[i] = Report{address, v.findings}
 		})
@@ -135,4 +139,20 @@ func (v *visit) link(ctx context.Context) bool {
 		return v.stranger(large)
 	}
 	return v.pass(Link, "a round trip takes %v, and sending %d kB takes %v", trip, probeBytes>>10, large.took.Round(100*time.Microsecond))
+}
+
+// marker warns of a node that a power cut would keep from voting beside a dead one. The node can be used in any case.
+func (v *visit) marker(ctx context.Context) {
+	var status wire.Status
+	if a := v.ask(ctx, http.MethodGet, "/v1/status", ""); a.status != http.StatusOK || json.Unmarshal(a.body, &status) != nil {
+		v.pass(Marker, "the node did not say where it keeps its rollback marker")
+		return
+	}
+	for _, n := range status.Nodes {
+		if n.Name == status.Node && n.RollbackMarker == wire.MarkerInMemory && len(status.Nodes) > 1 {
+			v.findings = append(v.findings, Finding{Step: Marker, OK: true,
+				Says: "its rollback marker is in memory, so if it crashes or loses power while another node is dead, the cluster may stop until that one is back",
+				Next: "keep the marker on a second device, as docs/operations.md says, and remove a dead node early"})
+		}
+	}
 }
