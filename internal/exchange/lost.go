@@ -149,7 +149,7 @@ func (s *State) declareLost(c *DeclareLost) []wire.ReceiptID {
 		lost = append(lost, e.loseReceipts(gone, c.Time)...)
 		// A node would otherwise wait for these payloads, and not be in sync, until their windows closed.
 		// A receipt that had ended before keeps its status.
-		e.releaseEarly(func(p Payload) bool { return gone[p.Digest] }, s.KeptUntilMs())
+		e.releaseEarly(func(p Payload) bool { return gone[p.Digest] }, s.KeptUntilMs(), 0)
 	}
 	if len(lost) > 0 {
 		s.LostReceipts += uint64(len(lost))

@@ -47,6 +47,9 @@ type Profile struct {
 	// ReleasedBeforeS divides the site's receipts at its last erasure. Those with an earlier AcceptedAtS have no
 	// payload retention. To make that exact, a receipt from later in the erasure's own second is dated the next.
 	ReleasedBeforeS uint32 `json:",omitempty"`
+	// ErasedWindowsBeforeMs says that the site has no payload in the windows that close earlier, although their saved rows
+	// may still name some. Nothing more is added to those windows, and to save them all again could take gigabytes.
+	ErasedWindowsBeforeMs uint64 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`
 
