@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -45,6 +46,12 @@ type keptCalibration struct {
 	// uses counts the scores and slots that name it. It follows from those, so it is not saved.
 	uses uint32
 	row  CalibrationRow
+	// seal covers the id and the map, which never change.
+	seal seal.Sum
+}
+
+func calibrationChecksum(id wire.CalibrationID, c *wire.Calibration) seal.Sum {
+	return seal.Of(seal.Of(0, c.Scale), c.Offset).With(uint64(id), uint64(c.ID))
 }
 
 // findCalibration is nil for the identity, and for an id that is not kept.
@@ -70,6 +77,7 @@ func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 // Calibration is nil for the identity, and for an id that is not kept. The result may be used outside the state's lock.
 func (e *Exchange) Calibration(id wire.CalibrationID) *wire.Calibration {
 	if kept := e.findCalibration(id); kept != nil {
+		e.state.expect(kept.seal, calibrationChecksum(kept.id, kept.row.Calibration))
 		return kept.row.Calibration
 	}
 	return nil
@@ -107,7 +115,8 @@ func (e *Exchange) internCalibration(site uint32, scale []uint8, offset []int8) 
 
 // addCalibration expects an id above all that are kept.
 func (e *Exchange) addCalibration(row CalibrationRow) {
-	e.calibrations = append(e.calibrations, keptCalibration{id: row.Calibration.ID, row: row})
+	id := row.Calibration.ID
+	e.calibrations = append(e.calibrations, keptCalibration{id: id, row: row, seal: calibrationChecksum(id, row.Calibration)})
 	e.Sites[row.Site].Calibrations++
 }
 

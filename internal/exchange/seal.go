@@ -6,8 +6,8 @@ import (
 )
 
 // A check comes to a slot only once in a pass, which at full size takes 17 minutes. A wrong value would be served for so
-// long, and a shard's generation is overwritten much sooner, without a trace. So each slot, and each shard's number and
-// generation, also have a seal. Whoever reads them for a version or a verdict, or changes them, tests it first.
+// long, and a shard's generation is overwritten much sooner, without a trace. So each slot, each calibration, and each shard's
+// number and generation, also have a seal. Whoever reads them for a version or a verdict, or changes them, tests it first.
 //
 // Seals are no part of the state: they are neither saved nor hashed.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/bitflip"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -72,5 +73,30 @@ func TestAShardInWhichABitHasFlippedGivesNoWrongList(t *testing.T) {
 	}
 	if refusal := right.CheckIntact(); refusal != nil {
 		t.Error(refusal)
+	}
+}
+
+// Labels that are blended with a wrong calibration are kept with a checksum that matches them, so nothing later notices.
+func TestACalibrationInWhichABitHasFlippedIsNotUsedForLabels(t *testing.T) {
+	s := hashedState(3, 1)
+	e := s.Exchanges[0]
+	id := e.internCalibration(0, []uint8{12, 12}, []int8{1, 1})
+	e.useCalibration(id)
+	e.Calibration(id).Offset[0] ^= 64
+	v := Version{List: []wire.Listed{{Calibration: id}}}
+	if e.FindCalibrations(&v) == nil && s.CheckIntact() == nil {
+		t.Errorf("a version is blended with the offset %d in place of 1, and nothing has noticed", v.Calibrations[0].Offset[0])
+	}
+}
+
+func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
+	if knownbug.Expect(t, "KNOWN-C2", "nothing has noticed") {
+		return
+	}
+	s := hashedState(3, 1)
+	e := s.Exchanges[0]
+	e.Sites[1].Name = "site-5"
+	if name := e.Standing(1).Name; name != "site-1" && s.CheckIntact() == nil {
+		t.Errorf("site-1 is served as %s, and nothing has noticed", name)
 	}
 }

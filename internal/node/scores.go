@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -170,7 +171,7 @@ func (n *Node) findCalibrations(c Caller, v *exchange.Version) (err error) {
 		if refusal == nil {
 			refusal = e.FindCalibrations(v)
 		}
-		err = asError(refusal)
+		err = asError(cmp.Or(s.CheckIntact(), refusal))
 	})
 	return err
 }
