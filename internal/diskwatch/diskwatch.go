@@ -41,6 +41,7 @@ type Watcher struct {
 	// stores are the directories below dataDir in which the node must be able to create files.
 	stores []string
 	timer  timer
+	reads  timer
 	files  files
 	// probeFailure is nil if the last probe succeeded.
 	probeFailure atomic.Pointer[error]
@@ -52,6 +53,7 @@ type Watcher struct {
 func New(fs vfs.FS, dataDir string, stores ...string) *Watcher {
 	w := &Watcher{FS: fs, dataDir: dataDir, stores: stores}
 	w.timer.init(time.Now)
+	w.reads.init(time.Now)
 	w.files.init(fs, dataDir)
 	return w
 }

@@ -188,3 +188,29 @@ func BenchmarkTiming(b *testing.B) {
 		end()
 	}
 }
+
+func TestAReadThatHangsOnOneFileIsTrouble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const path = "/data/payloads/segment"
+		disk := vfs.NewMem()
+		must(t, disk.MkdirAll("/data/payloads", 0o700))
+		thawed := make(chan struct{})
+		defer close(thawed)
+		w := New(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == path {
+				<-thawed
+			}
+			return nil
+		})), "/data", "payloads")
+		go w.Run(t.Context())
+		create(t, w, path)
+		f, err := w.Open(path)
+		must(t, err)
+		go func() { _, _ = f.ReadAt(make([]byte, 4), 0) }()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if health := w.Health(); health.Trouble == "" {
+			t.Errorf("a read has hung for a minute, and the disk is said to be well: %+v", health)
+		}
+	})
+}

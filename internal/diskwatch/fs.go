@@ -80,14 +80,25 @@ func (w *Watcher) opened(name string, f vfs.File, err error) (vfs.File, error) {
 		return nil, err
 	}
 	w.files.remember(name)
-	return &timedFile{File: f, name: name, timer: &w.timer}, nil
+	return &timedFile{File: f, name: name, timer: &w.timer, reads: &w.reads}, nil
 }
 
-// timedFile times writes and syncs. Reads are too many to time, and a disk that hangs them hangs the probe as well.
+// timedFile times reads, writes and syncs. A read can hang on one bad sector while the probe still passes.
 type timedFile struct {
 	vfs.File
 	name  string
 	timer *timer
+	reads *timer
+}
+
+func (f *timedFile) Read(b []byte) (int, error) {
+	defer f.reads.begin("read", f.name)()
+	return f.File.Read(b)
+}
+
+func (f *timedFile) ReadAt(b []byte, offset int64) (int, error) {
+	defer f.reads.begin("read", f.name)()
+	return f.File.ReadAt(b, offset)
 }
 
 func (f *timedFile) Write(b []byte) (int, error) {

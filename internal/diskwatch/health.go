@@ -25,6 +25,10 @@ func (w *Watcher) Health() Health {
 		health.Trouble = fmt.Sprintf("%v; check the owner and the mode of that directory", *forbidden)
 		return health
 	}
+	// A slow read holds up no receipt, so it is not a wait. But the node cannot be counted on for what it cannot read.
+	if read, _ := w.reads.worst(); read.took > oldest.took {
+		oldest = read
+	}
 	switch failure := w.probeFailure.Load(); {
 	case oldest.took >= SlowAfter:
 		health.Trouble = fmt.Sprintf("the disk of %s has not finished a %s of %s after %.0f s",
@@ -52,7 +56,7 @@ type operation struct {
 	took       time.Duration
 }
 
-// timer knows which operations are in progress. A node writes in batches, so there are far fewer of them than uploads.
+// timer knows which operations are in progress.
 type timer struct {
 	now func() time.Time
 
