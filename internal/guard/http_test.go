@@ -1,0 +1,48 @@
+package guard
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestASurplusConnectionCannotHideAHeaderBehindTinyRequests(t *testing.T) {
+	const tiny, many = "GET / HTTP/1.1\r\nHost: x\r\n\r\n", 200
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { Vouch(r.Context(), wire.Digest{1}) }))
+	s.Listener = Limit(s.Listener, Limits{Connections: 100, Bytes: 1 << 30})
+	Attach(s.Config)
+	s.Start()
+	defer s.Close()
+
+	// answers sends many requests at once, and counts their answers.
+	answers := func() (n int) {
+		c, err := net.Dial("tcp", s.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
+		_, _ = io.WriteString(c, strings.Repeat(tiny, many))
+		for r := bufio.NewReader(c); n < many; n++ {
+			if _, err := http.ReadResponse(r, nil); err != nil {
+				break
+			}
+		}
+		return n
+	}
+	for range protectedPerToken {
+		if n := answers(); n != many {
+			t.Fatalf("a protected connection got %d answers of %d", n, many)
+		}
+	}
+	if hidden := answers() * framingBytes; hidden > receivedStep {
+		t.Errorf("a surplus connection was let off %d bytes, and can hold a header of that size for nothing", hidden)
+	}
+}

@@ -1,0 +1,13 @@
+# KNOWN-S3. A token's surplus connections can hide large headers
+
+State: fixed.
+
+**How it showed.** By reasoning only. Beyond the 16 connections that a token protects, its holder could send hundreds of tiny requests and then most of a large header, and so take several times the port's 80 MiB.
+
+**Cause.** What a connection has sent ahead is estimated, by taking each request's size and 64 bytes from what it has sent in all. A tiny request takes less than that, and the errors added up.
+
+**Fix.** Such a connection ends after 32 requests, so the error stays below the 2 KiB step in which bytes are charged.
+
+**Cost.** A caller that keeps more than 16 connections to a node with one token makes a handshake for every 32 requests on the others.
+
+**Test.** `TestASurplusConnectionCannotHideAHeaderBehindTinyRequests`.
