@@ -13,3 +13,4 @@ State: fixed.
 **Test.** `test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_being_uploaded` and `test_a_server_that_trickles_over_tls_is_given_up_with_no_turn_to_end`, in python/tests/test_agent_archives.py.
 
 **An independent check** found that a redirect to a malformed host name raised an error that ended the whole turn. Any error of the HTTP client now ends only that download (`test_a_redirect_to_a_malformed_host_does_not_stop_the_shards_that_are_here`).
+A second check found that the first test had been given 90 s in place of its original 20, and so would pass a long overrun. It has 20 s again.

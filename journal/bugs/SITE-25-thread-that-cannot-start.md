@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `test_the_sender_goes_on_after_one_thread_could_not_be_started`, in python/tests/test_network.py.
 
-**An independent check** read the fix, and found nothing.
+**An independent check** read the fix, and found nothing. A second found that the test had been given 60 s in place of its original 15, and it has 15 s again.

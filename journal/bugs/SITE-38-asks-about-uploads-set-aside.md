@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `test_uploads_that_are_set_aside_are_asked_about_once_a_turn`, in python/tests/test_agent_status.py.
 
-**An independent check** read the fix. While the site is offline, or until its next turn, `status` counts uploads that are set aside as waiting, and may not say why they wait.
+**An independent check** showed that one waiting upload beside them brought the questions back. The agent now asks only at the end of a turn, whatever else is pending (`test_uploads_that_are_set_aside_are_not_asked_about_twice_a_second_beside_one_that_waits`). While the site is offline, or until its next turn, `status` counts uploads that are set aside as waiting, and may not say why they wait.

@@ -482,6 +482,13 @@ def test_a_damaged_record_does_not_make_a_stale_model_new(ageing: Clinic) -> Non
     assert "is stale" in ageing.once(ok=False)
 
 
+def test_a_deleted_record_does_not_make_a_stale_model_new(ageing: Clinic) -> None:
+    ageing.once()
+    ageing.pass_generations(5)
+    (ageing.folder / "clinic.json.agent/record.json").unlink()
+    assert "is stale" in ageing.once(ok=False)
+
+
 def test_a_worse_backbone_does_not_replace_the_triage_model(clinic: Clinic) -> None:
     rng, folder = np.random.default_rng(3), clinic.folder
     labels = rng.integers(2, size=(60, 1))
@@ -528,3 +535,16 @@ def test_an_update_that_finds_more_of_a_models_files_does_not_make_it_new(ageing
     assert "is stale" in ageing.once(ok=False)
     ageing.edit("triage.py", "-1.0", "-2.0")
     ageing.once()
+
+
+def test_a_class_that_is_not_to_be_uploaded_does_not_leave_the_site(cluster: Cluster, tmp_path: Path) -> None:
+    """The agent says: "Give a count for each of the model's classes, with 0 for one that is not to be uploaded"."""
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("site.toml", "[model]", "[model]\npositives = { c0 = 40, c2 = 0 }")
+    digests = []
+    for _ in range(2):
+        clinic.once()
+        with logitx.Site(clinic.credentials) as site:
+            digests.append([r.digest for r in site.receipts() if r.shard == 0][-1])
+        clinic.edit("triage.py", "/ 20", "/ 20 + 1")  # it changes only c2
+    assert digests[0] == digests[1], "what was sent depends on the predictions for c2"

@@ -227,7 +227,7 @@ def test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_bein
     with hostile_server(clinic, trickle(how, is_over)):
         turn = threading.Thread(target=take_a_turn)
         turn.start()
-        turn.join(90)
+        turn.join(20)
         receipts = clinic.listed()["receipts"]
         is_over.set()
         turn.join()

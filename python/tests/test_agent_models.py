@@ -128,6 +128,14 @@ def test_reordering_classes_does_not_swap_a_data_frames_columns(cluster: Cluster
     assert "its columns are ['c0', 'c2']" in clinic.once(ok=False)
 
 
+def test_a_data_frame_with_other_names_is_not_read_by_position(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "triage.py").write_text(
+        "import pandas\ndef predict(paths):\n    return pandas.DataFrame({'C0': [2.0] * len(paths), 'C2': -3.0})"
+    )
+    assert "its columns are ['C0', 'C2']" in clinic.once(ok=False)
+
+
 def test_sigterm_stops_an_agent_that_is_loading_its_model(cluster: Cluster, tmp_path: Path) -> None:
     clinic = make_clinic(cluster, tmp_path)
     clinic.edit("triage.py", "def predict", "Path('loading').touch()\n__import__('time').sleep(3)\ndef predict")

@@ -229,3 +229,57 @@ def test_a_withdrawal_is_noticed_though_the_first_upload_got_its_receipt_after_i
             site.flush(120)
         printed = clinic.once()
         assert [len(clinic.version(shard).receipts) for shard in (1, 2)] == [1, 1], printed
+
+
+def test_status_calls_a_stale_model_stale_as_soon_as_a_turn_has_heard_the_generation(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """An agent that is killed for lack of memory in each turn, and that systemd starts again, never gets further."""
+    clinic = make_clinic(cluster, tmp_path, *AGEING)
+    clinic.set('every = "2h"')
+    clinic.edit(
+        "triage.py",
+        "from pathlib import Path",
+        "from pathlib import Path\nimport os, time\n"
+        "if os.path.exists('slow'): Path('loading').touch(); time.sleep(600)",
+    )
+    clinic.once()
+    clinic.pass_generations(8)
+    (tmp_path / "slow").touch()
+    began = time.time()
+    with agents.running(tmp_path):
+        wait_for("the model to be loading", (tmp_path / "loading").exists)
+        wait_for("the record", lambda: agents.record(clinic.credentials)["contact_at"] > began)
+        told = subprocess.run([agents.PROGRAM, "status"], cwd=tmp_path, capture_output=True, text=True)
+    assert told.returncode == 1, told.stdout
+
+
+def test_uploads_that_are_set_aside_are_not_asked_about_twice_a_second_beside_one_that_waits(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The operator forbade the clinic's fixed model, and it has another. Shard 1's owners are down."""
+    with closing(Cluster(tmp_path / "cluster", 6, "--zones", 3)) as cluster:
+        cluster.healthy_leader()
+        clinic = make_clinic(cluster, tmp_path / "clinic")
+        cluster.run("exchange", "set", clinic.exchange, "--forbid-fixed-models")
+        with logitx.Site(clinic.credentials) as site:
+            site.submit(site.new_model(1, fixed=True), 1, logits=np.zeros((ITEMS, 3)))
+            with pytest.raises(logitx.SetAsideError):
+                site.flush(120)
+        for node in ("node4", "node5"):
+            cluster.kill(node)
+        paths: list[str] = []
+
+        def note(request: httpx.Request, forward: Forward) -> httpx.Response:
+            paths.append(request.url.path)
+            return forward()
+
+        with closing(Proxy(cluster.credentials["ca"], tmp_path / "proxy.pem")) as proxy:
+            monkeypatch.setenv("https_proxy", proxy.url)
+            monkeypatch.setenv("LOGITX_CA_BUNDLE", str(proxy.bundle))
+            with agents.running(clinic.folder):
+                wait_for("the other receipts", lambda: agents.record(clinic.credentials).get("receipts") == SHARDS - 1)
+                time.sleep(10)
+                proxy.meddle = note
+                time.sleep(10)  # for questions that must not come
+        assert sum(path.endswith("/lookups") for path in paths) <= 5, paths

@@ -136,7 +136,7 @@ def test_the_sender_goes_on_after_one_thread_could_not_be_started(file: Path, mo
     monkeypatch.setattr(threading.Thread, "start", fail_once)
     with logitx.Site(file) as site:
         site.submit(site.new_model(1), 0, logits=np.zeros((20, 3)))
-        deadline = time.monotonic() + 60
+        deadline = time.monotonic() + 15
         while site.pending and time.monotonic() < deadline:
             with suppress(RuntimeError):
                 site.flush(1)

@@ -70,7 +70,7 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
         columns = list(getattr(output, "columns", ()))
         if set(columns) == set(classes):
             output = output[classes]
-        elif not set(columns).isdisjoint(classes):
+        elif any(isinstance(column, str) for column in columns):
             return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
         table = np.asarray(output, np.float32)
     except Exception as error:
