@@ -79,7 +79,7 @@ stand-in was right, so only `logitx torture` showed it.
 Five 2-core VMs ran `workloads/failover.toml` without its events, at 8 uploads a second a site, for 170 s, while they really lost power (one, then all five, later two
 together; the witness deleted each time), were split two against three both ways and one way, and one was destroyed and replaced by a new machine. `logitx check` passed:
 429,516 receipts, no miss, 64,805 versions recomputed. The longest gap, 7.2 s, began when all five lost power, for 3 s. The new machine was sound 3 s after its start.
-That was an early build; [the independent check](independent-check.md) repeated the like on the final one.
+That was an early build. [The independent check](independent-check.md) repeated the like at 3a01cb1 or before, and no later code has lost power on separate machines.
 
 ## A leader that keeps being stopped
 The independent check paused a leader for 0.3 to 0.7 s at a time, with 20 ms between. Its heartbeats kept it the lead, and there was no receipt for 3.9 s.

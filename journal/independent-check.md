@@ -344,7 +344,7 @@ two clean reboots beside a dead node, the trap and a pause. With markers on a de
 
 Eight of those commands and the seven drills were repeated at 09b9cfd, with the same seeds, each on an 8-core VM of its own.
 **They recorded 24.5 million operations under 344 faults, and broke no rule.** The runs across separate VMs, the short runs of `flap` and `trap-wipe`,
-and reboots and claims on five nodes were not repeated. Finding 18 is still open.
+and reboots and claims on five nodes were not repeated. Finding 18 was never traced, and went with HTTP/2.
 
 | run | operations | receipts | faults | longest gap | slowest refusal |
 | --- | --- | --- | --- | --- | --- |

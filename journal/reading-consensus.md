@@ -59,9 +59,9 @@ It fails with each of three planted ones: not setting the bar after an amendment
 ## Noticed and left
 
 - A request for a score takes the validation set before it reads its body. If an override gave up that set, and another was given the same serial, all before the body ended,
-  then that one model would be fitted to the wrong labels. We did not reproduce this.
+  then that one model would be fitted to the wrong labels. We did not reproduce this, and a later reading found that it [cannot happen](inventory.md).
 - Each hospital's score sets the bar again from every site, and so does each clinic's in an exchange with fewer than three scored hospitals. That is work for the ledger
-  in proportion to sites times classes. We did not measure it with many thousands of sites.
+  in proportion to sites times classes. That has since been [mended](minorities.md).
 
 ## What was not read
 

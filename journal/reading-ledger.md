@@ -108,9 +108,9 @@ Test: `TestAnAnnouncementThatIsOvertakenByTheStopStillCounts`.
 
 ## What is suspected, and has no test
 
-- A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched.
+- A node that is outvoted while it runs goes on looking after its ballast, which is a write to a disk that it promises to leave alone. No data is touched. That was true, and is [fixed](bugs/KNOWN-C12-outvoted-node-writes.md).
 - `diskwatch` and the check of the marker need stable inode numbers, which some network and FUSE file systems do not give.
-- A node whose log had forked unnoticed, and is no longer than an override's, still discards it if it was down during the override. The operations guide warns of that.
+- A node whose log had forked unnoticed, and is no longer than an override's, still discards it if it was down during the override. That was true, and is [fixed](bugs/KNOWN-B2-forked-node-discards-its-ledger.md).
 
 ## What was not read
 

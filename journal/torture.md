@@ -76,7 +76,7 @@ After lanes and the state's new layout, on one 32-core machine with `TMPDIR=/dev
 | 1c7eb2a | 200 | 60 |
 | dc661df | 200, from 269327865 | 80, from 1297514884 |
 | 4db530c | 200, from 911004079 | 60, from 1869102371 |
-| **5b4e251, the final code** | 200, from 343446120 | 60, from 1114135825 |
+| **5b4e251** | 200, from 343446120 | 60, from 1114135825 |
 
 On both of the last two, `failover.toml` had no violation or miss, and a longest gap of 1.38 s; nor had `storm.toml`. Torture's load is too light to have shown that a restart held back space.
 

@@ -21,8 +21,8 @@ func adminCommand() *cobra.Command {
 		Long: `Replace the administrator's token, in the cluster and in its credentials file. Every other copy ends at once.
 If the command is interrupted, repeat it: the new token waits in FILE.pending.
 
-A node that has not heard of this still shows its status and metrics to the old token, and nothing else. One with an
-empty disk goes by its file, so the nodes' files beside the credentials are changed too: copy them out.`,
+A node that has not heard of this still shows the old token its status, its metrics and the plan of an override.
+One with an empty disk goes by its file, so the nodes' files beside the credentials are changed too: copy them out.`,
 	}
 	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
 		path, next := credentialsFile(rotate), c.Credentials()

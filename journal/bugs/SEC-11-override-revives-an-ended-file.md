@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** An override copies the retirements of the survivor's file into the new membership. It goes by the file as it was at the node's start, so one that was copied out since then counts only after a restart.
 
 **Test.** `TestAnOverrideDoesNotReviveAnEndedFile` and `TestAnOverrideDoesNotReviveAReplacedMachinesFile`.
+
+**An independent check** read the fix, and saw both tests fail without it.

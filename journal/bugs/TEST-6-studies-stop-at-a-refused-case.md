@@ -6,6 +6,8 @@ State: fixed.
 
 **Cause.** The client has learnt to refuse that mistake since the studies were run.
 
-**Fix.** The case is removed from both, since no site can make the mistake any more. Its rows stay in the journal's tables. Neither study has been run in full since.
+**Fix.** The case is removed from both, since no site that uses the client can make the mistake any more. Its rows stay in the journal's tables. Neither study has been run in full since.
 
 **Test.** `test_no_fault_gives_validation_logits_that_the_client_refuses`.
+
+**An independent check** found that no demand was lost with the case, and saw the new test fail with the old faults.
