@@ -24,6 +24,7 @@ func TestACommandThatIsNotFullyUnderstoodIsRefused(t *testing.T) {
 	}
 	for name, command := range map[string]string{
 		"an unknown format":                 "\x09{}",
+		"a doubt about nothing":             string(exchange.InDoubt(1)),
 		"no command":                        asJSON + `{}`,
 		"an unknown command beside a known": asJSON + `{"Step":{"StepMs":1},"Leap":{}}`,
 		"an unknown field":                  asJSON + `{"Step":{"StepMs":1,"Twice":true}}`,

@@ -1,6 +1,9 @@
 package exchange
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T) {
 	s := hashedState(1, 1)
@@ -17,5 +20,31 @@ func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T
 	s.Found(Genesis{History: 9})
 	if !pastWindow() {
 		t.Error("the content is offered after a restore, whose backup lacks it")
+	}
+}
+
+func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
+	const old, earlierOverride, next = 7, 8, 9
+	s := hashedState(1, 1)
+	s.Apply(Command{BeginHistory: &BeginHistory{History: old}})
+	upload := func(revision uint64, prefixes ...[]byte) uint64 {
+		u := Upload{Revision: revision, Generation: s.Exchanges[0].Generation, Positives: []byte{1, 2}}
+		c, err := Decode(append(slices.Concat(prefixes...), Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{u}}}.Encode()...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s.Apply(c).Verdicts[0].Version
+	}
+	first := upload(3, InDoubt(next), InDoubt(earlierOverride))
+	second := upload(4, InDoubt(next))
+	s.Found(Genesis{History: next})
+	after := upload(5)
+	if first <= earlierOverride<<versionBits+1<<20 || second != first+1 || second > next<<versionBits || after != next<<versionBits+1 {
+		t.Errorf("the versions are %#x and %#x, and then %#x", first, second, after)
+	}
+	past, _ := s.Exchanges[0].Past(0)
+	replaced := Receipt{Fate: Replaced, Version: first, End: second, AcceptedAtS: s.clockS(), EndedAtS: s.clockS()}
+	if !past.pastWindow(&past.trails[0], &replaced) {
+		t.Error("the content of the first is offered, though the override has let it go")
 	}
 }

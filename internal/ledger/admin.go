@@ -102,15 +102,16 @@ func (l *Ledger) Unapplied() (commands [][]byte) {
 
 // Override is the last resort when a majority of the disks is lost for good: this node
 // goes on as the only voter. The command is applied before any that is proposed afterwards.
+// Each command of its log that is not known to be committed is applied before it, with the prefix inDoubt.
 // It returns once the override is committed and applied;
 // the node answers again when it has fetched the payloads that it lacks, or they have been declared lost.
-func (l *Ledger) Override(ctx context.Context, command []byte, found roster.Remains) error {
+func (l *Ledger) Override(ctx context.Context, inDoubt, command []byte, found roster.Remains) error {
 	known := l.KnownMembership()
 	before := known.Lineage
 	found.Retired = known.RetiredWith(l.cfg.Retired)
 	err := ErrClosed
 	l.step(func(r *replica.Replica) {
-		if err = r.Override(command, found); err != nil {
+		if err = r.Override(inDoubt, command, found); err != nil {
 			err = &Refusal{err}
 		}
 	})

@@ -149,7 +149,7 @@ func TestOverride(t *testing.T) {
 	if err != nil || !strings.Contains(loss, "did not answer") {
 		t.Fatal(loss, err)
 	}
-	c.must(survivor.Override(t.Context(), []byte("overridden"), roster.Remains{}))
+	c.must(survivor.Override(t.Context(), nil, []byte("overridden"), roster.Remains{}))
 	c.nodes[4].start()
 	c.settle()
 	ahead.start()

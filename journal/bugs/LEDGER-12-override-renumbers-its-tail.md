@@ -1,17 +1,23 @@
 # LEDGER-12. An override can give a second meaning to a version number of the old history
 
-State: open.
+State: fixed.
 
 **How it showed.** `TestADisasterEndsAsThePlanOfItsOverrideSays` failed in a whole run of the tests, by the new rule that judges clients across an override. The leader was cut off, and the other two gave version 4 of a shard to revision 11.
 They were then lost. After the override the old leader served version 4 with revision 10.
 
-**Cause.** An override commits all of the survivor's log, and begins the new history after it. The end of that log may never have been committed, and another leader may have put other entries in its place. It is applied under the old history's numbers.
+**Cause.** An override commits all of the survivor's log, and begins the new history after it. The end of that log may never have been committed, and another leader may have put other entries in its place. It was applied under the old history's numbers.
 By reading, this was so at 33f31e5 too.
 
-**Fix.** None has been tried, since it was found late. The survivor cannot tell which of the entries after its commit index were committed. It could give them all up, or begin the new history before them.
-Either way a few true receipts would be given up or renumbered, so the plan's count and the comparison with returning nodes must change with it.
-The same reading advises one write that replaces those entries by the membership, a rise of the history, their commands, and then the new beginning. Merely cutting them off would lose receipts and revocations, because the commit index lags.
+**Fix.** The override's one write now also puts a prefix before each command that is not known to be committed. Such a command does all that it did, but takes its version numbers and calibration ids
+from the 2^21 numbers just below the new history's, which no other history reaches. The entries keep their places and terms, so the fork, the plan's count and `Genesis` are as they were.
+An entry is known to be committed if the node's commit index or state covers it, if a peer has claimed the same log hash at or after it, or if the node was the only voter.
 
-**Test.** `TestAnOverrideGivesNoSecondMeaningToANumberOfTheOldHistory`, which is expected to fail. `logitx torture` reports it as `tail-keeps-numbers`, and fails.
-The Go tests that play a schedule with a disaster meet it now and then, so until it is fixed they log that one rule's breach and go on (`withoutKnownBug`). Their faults and seeds are unchanged. An independent reading found that the first form of that exception could hide other breaches.
-It now covers only a read after the override that conflicts with what was seen before it, as that reading proposed, and `TestNoOtherBreachPassesForARenumberedTail` holds it to that.
+Three other designs were rejected. Cutting the entries off loses receipts and revocations, because the commit index lags. Putting the new membership before them voids every record among them, since a record counts only in the epoch of its holders.
+And raising the history before them gives a site that they enrol another serial than its uploads carry, and puts receipts that they end above the floor below which content is known to be gone.
+
+**Cost.** Commands have a fourth format, which older data does not contain. A receipt that only the lost nodes knew to be committed is kept under a new id, which its site finds when it looks its receipts up again.
+If such a node returns after all, it keeps its ledger and waits for the operator, as one with later entries does, and `logitx node salvage` lists the old ids. Before, it rejoined by itself.
+
+**Test.** `TestAnOverrideGivesNoSecondMeaningToANumberOfTheOldHistory`, `TestAnOverrideMarksJustTheCommandsThatAreNotKnownToBeCommitted`, `TestAnOverrideKeepsTheNumbersThatASoleVoterHasGiven`,
+`TestANodeKeepsItsLedgerIfAnOverrideHasRenumberedWhatItCommitted` and `TestACommandInDoubtIsNumberedBetweenTheTwoHistories`. The simulation's runs with overrides have a new rule, "two meanings".
+Torture no longer excuses this breach, so `TestNoOtherBreachPassesForARenumberedTail` has gone with the excuse.

@@ -119,43 +119,17 @@ func (o *onlookers) awaitReceipt(ctx context.Context) error {
 	return errors.Join(errors.New("no upload got a receipt"), ctx.Err())
 }
 
-// ruleTailKeepsNumbers is broken by the open bug LEDGER-12, and has a name of its own so that nothing else passes for that.
-const ruleTailKeepsNumbers = "tail-keeps-numbers"
-
-var errTailRenumbered = errors.New("the override has committed entries under numbers that the old history had used")
-
-// judgeOverride is judgeSightings for an override that was asked for between two times. It tells apart one breach, if
-// there is no other: a version of the old history that is read with another list after the override than it had before.
-func judgeOverride(sightings []sighting, overriding, overridden time.Time) error {
-	const lastOfFirstHistory = 1 << 22
-	isOfTail := func(early, late sighting) bool {
-		return early.ended.Before(overriding) && late.ended.After(overriding) && !late.receipt && late.version <= lastOfFirstHistory
-	}
-	if other := firstBreach(sightings, overridden, func(a, b sighting) bool { return isOfTail(a, b) || isOfTail(b, a) }); other != nil {
-		return other
-	}
-	if err := judgeSightings(sightings, overridden); err != nil {
-		return fmt.Errorf("%w: %w", errTailRenumbered, err)
-	}
-	return nil
-}
-
 // judgeSightings returns the first breach of the promises across an override that had been confirmed by some time.
 //
 // The override may take a shard's newest version back, and nothing else may. Every receipt after it lies above all that
 // was seen before, and no number ever has two meanings.
 func judgeSightings(sightings []sighting, overridden time.Time) error {
-	return firstBreach(sightings, overridden, func(_, _ sighting) bool { return false })
-}
-
-// firstBreach passes over two meanings of one number where mayDiffer says so, and over nothing else.
-func firstBreach(sightings []sighting, overridden time.Time, mayDiffer func(a, b sighting) bool) error {
 	for _, a := range sightings {
 		for _, b := range sightings {
 			if a.shard != b.shard {
 				continue
 			}
-			if a.version == b.version && a.revision != b.revision && !mayDiffer(a, b) {
+			if a.version == b.version && a.revision != b.revision {
 				return fmt.Errorf("one number has two meanings: %v, and %v", a, b)
 			}
 			if !a.ended.Before(b.began) || !b.began.After(overridden) {

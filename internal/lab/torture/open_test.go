@@ -25,16 +25,6 @@ const (
 	missedLimit = "a time limit was missed"
 )
 
-// withoutKnownBug lets any schedule with a disaster meet LEDGER-12, which it does now and then. Remove it with that bug.
-func withoutKnownBug(t *testing.T, violations []check.Violation) []check.Violation {
-	return slices.DeleteFunc(violations, func(v check.Violation) bool {
-		if v.Rule == ruleTailKeepsNumbers {
-			t.Logf("failed as expected, for the open bug LEDGER-12: %v", v)
-		}
-		return v.Rule == ruleTailKeepsNumbers
-	})
-}
-
 // judgeLimits fails with missedLimit only if nothing worse has happened. A claim of status counts as a time limit, since
 // its challenge has 20 s. The cluster must resume once the faults are lifted, unless that rule is among alsoTimed.
 func judgeLimits(t *testing.T, violations []check.Violation, alsoTimed ...string) {
@@ -57,7 +47,7 @@ func playWithinLimits(t *testing.T, bug string, s Schedule) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, withoutKnownBug(t, o.Violations))
+	judgeLimits(t, o.Violations)
 }
 
 func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(*workload.Workload)) {

@@ -68,9 +68,7 @@ func (p *play) judgeDisaster(c *cluster.Cluster) {
 	if lost != nil {
 		o.violate("override", "plan-is-true", "%v", lost)
 	}
-	if errors.Is(mistold, errTailRenumbered) {
-		o.violate("override", ruleTailKeepsNumbers, "%v", mistold)
-	} else if mistold != nil {
+	if mistold != nil {
 		o.violate("override", "numbers-rise", "%v", mistold)
 	}
 	for _, what := range s.broken {
@@ -127,14 +125,13 @@ func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost, mistold erro
 	} else {
 		r.loseMajority()
 	}
-	overriding := time.Now()
 	plan := r.override()
 	overridden := time.Now()
 	stopUploading()
 	r.bringBack()
 	r.step("onlookers get a receipt after the override", watchers.awaitReceipt)
 	stopWatching()
-	mistold = judgeOverride(watchers.sightings, overriding, overridden)
+	mistold = judgeSightings(watchers.sightings, overridden)
 	r.step("uploads get receipts after the override", func(ctx context.Context) error { return uploads.addKept(ctx, uploadsBeforeDisaster) })
 	r.step("the recovered cluster goes on", func(ctx context.Context) error { return s.canary.goesOn(ctx, s.cluster.Admin()) })
 	if r.failed() {

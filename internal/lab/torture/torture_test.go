@@ -38,7 +38,6 @@ func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcom
 	if err != nil {
 		t.Fatal(err)
 	}
-	outcome.Violations = withoutKnownBug(t, outcome.Violations)
 	return outcome
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,7 +107,7 @@ func TestAnOverrideIsNotWrittenBehindTheMachine(t *testing.T) {
 
 	waitOutTheStart(r)
 	plan, _ := r.PlanOverride()
-	if r.Override([]byte("new history"), roster.Remains{}) != nil {
+	if r.Override(nil, []byte("new history"), roster.Remains{}) != nil {
 		return // to refuse is safe too
 	}
 	for _, w := range r.Output().Writes {
@@ -196,5 +197,75 @@ func TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverr
 	}})
 	if plan, err := r.PlanOverride(); err == nil {
 		t.Errorf("b answers with 1000 entries of the later history, and c would go on: %.130s", plan)
+	}
+}
+
+// overrideInDoubt carries out an override, and gives the indices of the commands that it has marked as in doubt.
+func overrideInDoubt(t *testing.T, r *Replica) (marked []uint64) {
+	t.Helper()
+	if err := r.Override([]byte("doubt"), []byte("new history"), roster.Remains{}); err != nil {
+		t.Fatal(err)
+	}
+	writes := r.Output().Writes
+	r.Saved(len(writes))
+	for _, e := range writes[len(writes)-1].Entries {
+		if _, _, command := CommandOf(e); strings.HasPrefix(string(command), "doubt") {
+			marked = append(marked, e.GetIndex())
+		}
+	}
+	r.Output()
+	return marked
+}
+
+func TestAnOverrideMarksJustTheCommandsThatAreNotKnownToBeCommitted(t *testing.T) {
+	tail := []*pb.Entry{commandAt(2, 3, 7), commandAt(2, 4, 7), commandAt(2, 5, 7)}
+	for name, c := range map[string]struct {
+		learn func(*Replica)
+		want  []uint64
+	}{
+		"alone":                    {func(*Replica) {}, []uint64{4, 5}},
+		"the machine is ahead":     {func(r *Replica) { r.Applied(4) }, []uint64{5}},
+		"a peer knows more":        {func(r *Replica) { tell(startWith("b", 4, Divergence{}, tail...), r) }, []uint64{5}},
+		"a peer has other entries": {func(r *Replica) { tell(startWith("b", 4, Divergence{}, tail[0], commandAt(2, 4, 8)), r) }, []uint64{4, 5}},
+	} {
+		r := startWith("a", 3, Divergence{}, tail...)
+		c.learn(r)
+		waitOutTheStart(r)
+		if got := overrideInDoubt(t, r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the entries %v are marked, want %v", name, got, c.want)
+		}
+	}
+}
+
+// A sole voter gives a receipt before its commit index is on its disk. After a power cut it waits for the dead node.
+func TestAnOverrideKeepsTheNumbersThatASoleVoterHasGiven(t *testing.T) {
+	alone := trio.Override("a", roster.Remains{}, at(1, 2), 0)
+	self, _ := alone.Named("a")
+	promotion := &pb.Entry{Term: new(uint64(2)), Index: new(uint64(4)), Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(alone.Promote("b"))}
+	disk := Genesis(alone, self.Replica, []byte("genesis"))
+	disk.Term = 2
+	disk.Entries = append(disk.Entries, commandAt(2, 3, 7), promotion, commandAt(2, 5, 7))
+	for last, want := range map[int][]uint64{3: nil, 5: {5}} {
+		disk := Disk{State: disk.State, Entries: disk.Entries[:last]}
+		r := New(Config{Self: self.Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}, disk, Origin(), fence.Lost)
+		waitOutTheStart(r)
+		if got := overrideInDoubt(t, r); !slices.Equal(got, want) {
+			t.Errorf("of %d entries, %v are marked, want %v", last, got, want)
+		}
+	}
+}
+
+func TestANodeKeepsItsLedgerIfAnOverrideHasRenumberedWhatItCommitted(t *testing.T) {
+	survivor := startWith("a", 2, Divergence{}, commandAt(2, 3, 7))
+	waitOutTheStart(survivor)
+	overrideInDoubt(t, survivor)
+	waitOutTheStart(survivor)
+	for commit, wantKept := range map[uint64]bool{2: false, 3: true} {
+		returning := startWith("b", commit, Divergence{}, commandAt(2, 3, 7))
+		tell(returning, survivor)
+		tell(survivor, returning)
+		if discards := returning.Output().ResetMachine; discards == wantKept || returning.stranded() != wantKept {
+			t.Errorf("having committed %d entries, the node discards its ledger: %v, and is stranded: %v", commit, discards, returning.stranded())
+		}
 	}
 }

@@ -182,7 +182,7 @@ func TestAllStopIfNoTwoStatesAgree(t *testing.T) {
 		if _, err := leader.process.replica.PlanOverride(); err != nil {
 			w.fail("diverged", "the operator cannot choose a node: %v", err)
 		}
-		leader.process.do(func() { _ = leader.process.replica.Override(make([]byte, 8), roster.Remains{}) })
+		leader.process.do(func() { _ = leader.process.replica.Override(inDoubt, make([]byte, 8), roster.Remains{}) })
 		w.awaitOutvoted(others[0])
 		w.awaitOutvoted(others[1])
 		w.wantServing(leader)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -18,11 +22,16 @@ import (
 // overrideStream is the stream of a seed's random numbers from which such a run is drawn.
 const overrideStream = 2
 
+// inDoubt goes before the commands that an override does not know to be committed.
+var inDoubt = exchange.InDoubt(1)
+
 // lineages is the oracle of a run with overrides. Its methods do nothing if it is nil.
 type lineages struct {
 	// logHashes has the log hash at each entry that any machine has applied, and applied the last such index of each lineage.
 	logHashes map[place]uint64
 	applied   map[uint64]uint64
+	// numbered has the log hash at each command that any machine has applied under the numbers of a lineage.
+	numbered map[place]uint64
 	// leaders has the process that led each term of each lineage.
 	leaders map[place]uint64
 	// previous has, for the log hash at each of those entries, the one at the entry before.
@@ -55,9 +64,16 @@ func (l *lineages) noteMessage(to *process, m replica.Message) {
 
 // checkApplied takes an entry just after the machine has. An override commits the whole log of its node, so an entry
 // counts for the lineage that the node follows, whichever membership is in force at it.
-func (l *lineages) checkApplied(p *process, previousHash uint64) {
+func (l *lineages) checkApplied(p *process, e *pb.Entry, previousHash uint64) {
 	if l == nil {
 		return
+	}
+	if _, _, command := replica.CommandOf(e); command != nil && !bytes.HasPrefix(command, inDoubt) {
+		at := place{p.mark.Membership.Lineage, e.GetIndex()}
+		if logHash, ok := l.numbered[at]; ok && logHash != p.mark.LogHash {
+			p.w.fail("two meanings", "%s has applied another command %d than others under the numbers of lineage %x", p.Name, at.number, at.lineage)
+		}
+		l.numbered[at] = p.mark.LogHash
 	}
 	l.previous[p.mark.LogHash] = previousHash
 	at := place{p.replica.Known().Lineage, p.mark.At.Index}
@@ -130,13 +146,14 @@ func (n *node) override() (accepted bool) {
 		return false
 	}
 	p.do(func() {
-		accepted = p.replica.Override([]byte("a new history"), roster.Remains{History: uint32(w.now / historyUnit)}) == nil
+		accepted = p.replica.Override(inDoubt, []byte("a new history"), roster.Remains{History: uint32(w.now / historyUnit)}) == nil
 	})
 	if !accepted {
 		return false
 	}
 	writes := slices.Concat(p.syncing, p.writes)
-	m := replica.MembershipOf(writes[len(writes)-1].Entries[0])
+	entries := writes[len(writes)-1].Entries
+	m := replica.MembershipOf(entries[len(entries)-2])
 	w.lineages.began[m.Lineage] = w.now
 	w.lineages.fork[m.Lineage] = m.At.Index
 	w.logf("override at %s: lineage %x begins at entry %d", n.Name, m.Lineage, m.At.Index)
@@ -149,7 +166,7 @@ func playOverrides(seed uint64, s sabotage) (*world, error) {
 	w.longSnapshots = rand.New(rand.NewPCG(seed, snapshotStream))
 	w.divergent = true
 	w.lineages = &lineages{
-		logHashes: map[place]uint64{}, applied: map[uint64]uint64{}, leaders: map[place]uint64{},
+		logHashes: map[place]uint64{}, applied: map[uint64]uint64{}, leaders: map[place]uint64{}, numbered: map[place]uint64{},
 		previous: map[uint64]uint64{}, began: map[uint64]time.Duration{}, fork: map[uint64]uint64{}, heard: map[*node]uint64{},
 	}
 	if *narrate {
@@ -358,7 +375,7 @@ func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
 			n.kill()
 		}
 		w.run(3 * time.Second)
-		survivor.process.do(func() { _ = survivor.process.replica.Override([]byte("a new history"), roster.Remains{}) })
+		survivor.process.do(func() { _ = survivor.process.replica.Override(inDoubt, []byte("a new history"), roster.Remains{}) })
 		w.run(time.Second)
 		for _, n := range others {
 			w.way(survivor, n).clogged = w.now + 700*ms
@@ -374,7 +391,9 @@ func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
 // overrideIn waits until the node accepts an override that begins a history.
 func (n *node) overrideIn(history uint32) {
 	accepted := func() (ok bool) {
-		n.process.do(func() { ok = n.process.replica.Override(make([]byte, 8), roster.Remains{History: history}) == nil })
+		n.process.do(func() {
+			ok = n.process.replica.Override(inDoubt, make([]byte, 8), roster.Remains{History: history}) == nil
+		})
 		return ok
 	}
 	n.w.run(3 * time.Second)

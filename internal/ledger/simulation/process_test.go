@@ -206,7 +206,7 @@ func (p *process) apply(entries []*pb.Entry) {
 		previousHash := p.mark.LogHash
 		p.mark.Advance(e)
 		p.check()
-		p.w.lineages.checkApplied(p, previousHash)
+		p.w.lineages.checkApplied(p, e, previousHash)
 		command, outcome := p.w.applyEntry(p.state, e, p.mark.Membership)
 		process, number, _ := replica.CommandOf(e)
 		if process != p.replica.Process() {
