@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"net/url"
 	"os"
@@ -211,6 +212,37 @@ func Renew(dir, path string) (*Node, error) {
 	}
 	n.MayCreate = false
 	return n, n.Save(path)
+}
+
+// CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
+// They keep their keys, so a file that has not been copied out yet still gives the proof for an override.
+func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string, err error) {
+	for _, name := range slices.Sorted(maps.Keys(r.Survivors)) {
+		a, err := readAuthority(dir)
+		if err != nil {
+			return changed, err
+		}
+		path := NodeFile(dir, name)
+		n, err := readNode(path)
+		if err != nil {
+			return changed, err
+		}
+		if a.Cluster != cluster || n.Cluster != cluster || n.Name != name || n.Succession < r.Retired[name] {
+			return changed, fmt.Errorf("%s is not the file of the present %s under this authority", path, name)
+		}
+		if n.Succession >= r.Survivors[name] {
+			continue
+		}
+		n.Succession, n.MayCreate, n.Restore = r.Survivors[name], false, nil
+		if n.Peer, err = a.Authority.PeerAgain(n.Peer, n.Cluster, n.Name, n.Succession); err != nil {
+			return changed, err
+		}
+		if err := n.Save(path); err != nil {
+			return changed, err
+		}
+		changed = append(changed, path)
+	}
+	return changed, nil
 }
 
 func readAuthority(dir string) (a authority, err error) {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"net"
 
@@ -18,6 +19,11 @@ func (n *Network) HandleRetired(service string, h func(from string, c net.Conn))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.retiredServices[service] = h
+}
+
+// GreetRetired is Greet for a machine that may be retired. Nothing that it sends may be believed.
+func (n *Network) GreetRetired(ctx context.Context, raw net.Conn, node, service string) (net.Conn, error) {
+	return n.greet(ctx, raw, node, service, func(*conn, string) {})
 }
 
 // SelfIsRetired says whether this node's own certificate has ended.

@@ -57,18 +57,32 @@ func NewAuthority(cluster string) (Authority, error) {
 		Subject:  pkix.Name{Organization: []string{"logitx"}, CommonName: "logitx cluster " + cluster},
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, MaxPathLenZero: true,
-	}, authorityLife, nil)
+	}, nil, authorityLife, nil)
 	return Authority{pair}, err
 }
 
 // Peer issues the certificate by which other nodes know this one, as a client and as a server.
 // The cluster and the succession tell it from the certificates of other machines of that name.
 func (a Authority) Peer(cluster, node string, succession uint64) (Pair, error) {
-	return a.issue(&x509.Certificate{
+	return a.issue(peerCertificate(cluster, node, succession), nil)
+}
+
+// PeerAgain is Peer for a machine that keeps the key which it has.
+func (a Authority) PeerAgain(old Pair, cluster, node string, succession uint64) (Pair, error) {
+	c, err := old.TLS()
+	if err != nil {
+		return Pair{}, err
+	}
+	key, _ := c.PrivateKey.(*ecdsa.PrivateKey)
+	return a.issue(peerCertificate(cluster, node, succession), key)
+}
+
+func peerCertificate(cluster, node string, succession uint64) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:     pkix.Name{OrganizationalUnit: []string{cluster}, CommonName: node, SerialNumber: strconv.FormatUint(succession, 10)},
 		DNSNames:    []string{node},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	})
+	}
 }
 
 // IsPeerOf says whether Peer made a certificate for this cluster.
@@ -95,23 +109,24 @@ func (a Authority) Public(node string, hosts ...string) (Pair, error) {
 			c.DNSNames = append(c.DNSNames, host)
 		}
 	}
-	return a.issue(c)
+	return a.issue(c, nil)
 }
 
-func (a Authority) issue(c *x509.Certificate) (Pair, error) {
+func (a Authority) issue(c *x509.Certificate, key *ecdsa.PrivateKey) (Pair, error) {
 	signer, err := a.TLS()
 	if err != nil {
 		return Pair{}, fmt.Errorf("reading the certificate authority: %w", err)
 	}
 	c.KeyUsage = x509.KeyUsageDigitalSignature
-	return sign(c, nodeLife, signer)
+	return sign(c, key, nodeLife, signer)
 }
 
-// sign gives c a new key and signs it; with no signer, by that key itself.
-func sign(c *x509.Certificate, life time.Duration, signer *tls.Certificate) (Pair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return Pair{}, err
+// sign gives c the key, or a new one if that is nil, and signs it; with no signer, by that key itself.
+func sign(c *x509.Certificate, key *ecdsa.PrivateKey, life time.Duration, signer *tls.Certificate) (_ Pair, err error) {
+	if key == nil {
+		if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+			return Pair{}, err
+		}
 	}
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: c, PrivateKey: key}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
@@ -24,6 +25,20 @@ func (r *Replica) Correction(m Message) (Message, bool) {
 	correction := r.out.Messages[queued].Message
 	r.out.Messages = r.out.Messages[:queued] // the caller has the only way to that machine
 	return correction, true
+}
+
+// notifyRemoved has the leader of an override's lineage go on telling the removed machines of that override. One of them
+// may have removed this node in turn, and then calls nobody. It listens only if the operator has certified this node anew.
+func (r *Replica) notifyRemoved() {
+	if r.known.Lineage == 0 || !r.serves() {
+		return
+	}
+	for _, seed := range r.Seeds {
+		if _, listed := r.known.Named(seed.Name); !listed && slices.Contains(r.known.Former, seed.Name) {
+			notice := Message{Lineage: r.known.Lineage, Report: &Report{Epoch: r.known.Epoch, Membership: r.known}}
+			r.out.Messages = append(r.out.Messages, Envelope{To: seed, ToRemoved: true, Message: notice})
+		}
+	}
 }
 
 // hearOfOwnRetirement takes a member's report from an earlier lineage, and says whether this node has stopped for it.

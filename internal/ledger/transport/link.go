@@ -41,6 +41,10 @@ func (t *Transport) Send(envelopes []replica.Envelope) {
 		return
 	}
 	for _, e := range envelopes {
+		if e.ToRemoved {
+			t.enqueue(route{e.To, noticeLane}, now, &e.Message)
+			continue
+		}
 		to := route{e.To, controlLane}
 		if e.Bulk() {
 			to.lane = bulkLane
@@ -107,7 +111,7 @@ func (t *Transport) pump(to route, l *link, c net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = c.Close() })
 	t.running.Go(func() {
-		t.awaitCorrection(to.Address, c)
+		t.awaitCorrection(to, c)
 		cancel()
 	})
 	ticker := time.NewTicker(pulseInterval)

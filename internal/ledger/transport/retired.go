@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // maxRetiredBytes is as much as a retired machine may send up to the end of its first report.
@@ -51,7 +50,7 @@ func firstReport(r io.Reader) (m replica.Message, ok bool) {
 }
 
 // awaitCorrection reads a link's pulses until the other end falls silent, or answers with a correction.
-func (t *Transport) awaitCorrection(from roster.Address, c net.Conn) {
+func (t *Transport) awaitCorrection(from route, c net.Conn) {
 	r := bufio.NewReaderSize(c, 64)
 	for kind := byte(pulse); kind != correction; {
 		err := c.SetReadDeadline(time.Now().Add(silenceLimit))
@@ -62,8 +61,11 @@ func (t *Transport) awaitCorrection(from roster.Address, c net.Conn) {
 			return
 		}
 	}
+	if from.lane == noticeLane {
+		return
+	}
 	var m replica.Message
 	if frame, err := readFrame(r, nil); err == nil && m.UnmarshalBinary(frame) == nil && t.receiver != nil {
-		t.receiver.Receive(from, m)
+		t.receiver.Receive(from.Address, m)
 	}
 }

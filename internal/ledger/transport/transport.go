@@ -33,6 +33,8 @@ const (
 const (
 	controlLane = "ledger/control/2"
 	bulkLane    = "ledger/bulk/2"
+	// noticeLane leads to machines that have been removed.
+	noticeLane = "ledger/notice/1"
 )
 
 // Receiver takes what arrives.
@@ -80,7 +82,7 @@ func New(self roster.Address, network *peer.Network) *Transport {
 // Listen starts to hand messages to the receiver.
 func (t *Transport) Listen(receiver Receiver) {
 	t.receiver = receiver
-	for _, lane := range []string{controlLane, bulkLane} {
+	for _, lane := range []string{controlLane, bulkLane, noticeLane} {
 		t.handle(lane, func(from roster.Address, c net.Conn) { t.receive(route{from, lane}, c) })
 		t.network.HandleRetired(lane, func(_ string, c net.Conn) { t.correctRetired(lane, c) })
 	}
@@ -131,7 +133,11 @@ func (t *Transport) dial(to route, timeout time.Duration) (_ net.Conn, reachedIn
 func (t *Transport) greet(raw net.Conn, to route, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
-	c, err := t.network.Greet(ctx, raw, to.Name, to.lane)
+	greet := t.network.Greet
+	if to.lane == noticeLane {
+		greet = t.network.GreetRetired
+	}
+	c, err := greet(ctx, raw, to.Name, to.lane)
 	if err != nil {
 		return nil, err
 	}
