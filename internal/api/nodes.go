@@ -44,19 +44,25 @@ func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Ch
 	return reply(w, a.node.Retirements(), nil)
 }
 
-func (a *API) override(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+const overrideRoute = "POST /v1/override"
+
+func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var tokenFromFile *wire.Digest
+	if c.Role != wire.RoleAdmin {
+		tokenFromFile = new(wire.HashToken(bearerToken(r)))
+	}
 	var o wire.Override
 	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
 		return err
 	}
 	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.
-	if o.Confirm || o.Proof != (wire.Digest{}) {
+	if o.Confirm || tokenFromFile != nil || o.Proof != (wire.Digest{}) {
 		if want := a.node.OverrideProof(wire.HashToken(bearerToken(r))); !hmac.Equal(o.Proof[:], want[:]) {
 			refusal := wire.Refuse(wire.Forbidden, "an override needs the file that %s runs with, as well as the administrator's token", a.node.Self.Name)
 			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node override" with --config`
 			return refusal
 		}
 	}
-	plan, err := a.node.Override(r.Context(), o)
+	plan, err := a.node.Override(r.Context(), o, tokenFromFile)
 	return reply(w, plan, err)
 }

@@ -57,7 +57,8 @@ type Node struct {
 	Succession uint64 `json:"succession,omitzero"`
 	// Retired is wire.Retirements.Retired as of this file's last change. It covers what an empty or old disk does not know.
 	Retired map[string]uint64 `json:"retired,omitempty"`
-	// AdminTokenHash is of the administrator's token as of this file's last change. It counts only while the node has no state.
+	// AdminTokenHash is of the administrator's token as of this file's last change. It counts only while the node has no state,
+	// and for an override.
 	AdminTokenHash wire.Digest `json:"admin_token_hash,omitzero"`
 
 	// PublicCertFile and PublicKeyFile name the operator's own certificate, shown in place of Public.

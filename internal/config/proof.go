@@ -19,3 +19,9 @@ func (n *Node) OverrideProof(tokenHash wire.Digest) wire.Digest {
 	mac.Write(tokenHash[:])
 	return wire.Digest(mac.Sum(nil))
 }
+
+// NamesToken says whether the node's file, as it is now, has a token as the administrator's.
+func (n *Node) NamesToken(tokenHash wire.Digest) bool {
+	now, err := n.Reread()
+	return err == nil && now.AdminTokenHash == tokenHash
+}

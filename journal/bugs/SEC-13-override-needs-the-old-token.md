@@ -1,11 +1,15 @@
 # SEC-13. An override at a node that missed `admin rotate` needs the old token
 
-State: open.
+State: fixed.
 
 **How it showed.** It was found by reading. One node is down during a rotation, and the other two are then lost. The survivor does not know the present token, and the operator may no longer have the old one.
 
-**Cause.** A node without a majority judges a token by its own disk.
+**Cause.** A node without a majority judged a token by its own disk alone.
 
-**Fix.** None has been tried. An override now needs the node's file as well (SEC-4), and that proof might be made enough by itself.
+**Fix.** For an override, and only while it has no majority to ask, a node also accepts the token that its file names now. `admin rotate` writes that into the files, which the operator copies out.
+The token then becomes the administrator's in the new history, so the old one ends, and the plan says so. The command finds the node's address in its file, since the node shows that token no status.
 
-**Test.** `TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken`, which is expected to fail.
+The file may be the one that is out of date, and name a token that has leaked. So such a token needs the proof of SEC-4 even for a dry run. The proof was not made enough by itself,
+because the clients' port is open to many more than the peer port is.
+
+**Test.** `TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken`. It now also tries the token without the proof, the proof with an unknown token, and the old token afterwards.

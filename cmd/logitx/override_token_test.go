@@ -1,0 +1,37 @@
+package main
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	d.write("old.json", d.read("admin.json"))
+	end(nodes[2], syscall.SIGKILL)
+	d.run("admin rotate --timeout 2m")
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	d.serve(3)
+	await(t, "the dry run", func() bool { _, _, err := d.try("node override node3 --timeout 3s"); return err == nil })
+
+	// The file may be the one that is out of date, so its token gets nothing without the proof. Nor does the proof without it.
+	if _, err := d.client("admin.json").OverrideAt(t.Context(), 2, wire.Override{}); !wire.IsRefusal(err, wire.Forbidden) {
+		t.Errorf("a dry run with the file's token and no proof: %v", err)
+	}
+	stranger := d.client("admin.json").Credentials()
+	stranger.Token = wire.NewToken()
+	ensure(config.WriteJSON(d.file("stranger.json"), stranger))
+	d.fails("node override node3 --confirm --timeout 3s --credentials stranger.json")
+
+	d.contains("the plan", d.overrideAt(3), "takes its place")
+	await(t, "the present token to be served", func() bool { return d.passesBarrier("admin.json", 3) })
+	if d.passesBarrier("old.json", 3) {
+		t.Error("the token that was replaced works again")
+	}
+}
