@@ -2,34 +2,42 @@ package ledger
 
 import (
 	"context"
-	"io"
+	"encoding/binary"
 	"net"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/peer"
 )
 
 const (
-	// On spareService the caller sends nothing. It gets one byte if the cluster can do without its disk, and otherwise none.
-	spareService = "ledger/spare/1"
+	// On spareService the caller sends nothing. It gets the peer's lineage if the cluster can do without its disk, and otherwise nothing.
+	spareService = "ledger/spare/2"
 	spareTimeout = 3 * time.Second
 )
 
 // CanBeSpared is for a node that cannot start. It says whether one of its peers sees a majority that has kept its disks,
-// and that could therefore give this node back whatever it lost.
-func CanBeSpared(ctx context.Context, network *peer.Network, peers []Member) bool {
+// and that could therefore give this node back whatever it lost. The nodes that an override has left behind could not, even if
+// they have yet to hear of it, so the answer must be from a lineage as late as any that the ledger in dir has been in.
+func CanBeSpared(ctx context.Context, disk vfs.FS, dir string, network *peer.Network, peers []Member) bool {
+	ours, err := latestLineage(disk, dir)
+	if err != nil {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, spareTimeout)
 	defer cancel()
 	answers := make(chan bool, len(peers))
 	for _, p := range peers {
 		go func() {
+			var theirs uint64
 			conn, err := network.Dial(ctx, p.Name, p.Peer, spareService)
 			if err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
-				_, err = io.ReadFull(conn, make([]byte, 1))
+				err = binary.Read(conn, binary.LittleEndian, &theirs)
 			}
-			answers <- err == nil
+			answers <- err == nil && theirs >= ours
 		}()
 	}
 	for range peers {
@@ -41,9 +49,10 @@ func CanBeSpared(ctx context.Context, network *peer.Network, peers []Member) boo
 }
 
 func (l *Ledger) serveSpare(from string, conn net.Conn) {
-	can := false
-	l.step(func(r *replica.Replica) { can = r.CanSpare(from) })
+	var can bool
+	var lineage uint64
+	l.step(func(r *replica.Replica) { can, lineage = r.CanSpare(from), r.Known().Lineage })
 	if can {
-		_, _ = conn.Write([]byte{1}) // to the caller a failure is a no
+		_ = binary.Write(conn, binary.LittleEndian, lineage) // to the caller a failure is a no
 	}
 }

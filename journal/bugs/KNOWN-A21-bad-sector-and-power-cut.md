@@ -13,7 +13,7 @@ That file is set aside once the node has all that it needs without it.
 The question keeps an error that strikes several nodes at once, and then passes, from costing a majority its logs. A sole voter has nobody to ask, and gives nothing up.
 A disk that fails as a whole still needs the operator, as a node that does not come back after a power cut does. Its state may have been set aside by then, and is fetched again if the disk recovers.
 
-**Cost.** The cluster still waits for 30 s. There is a new service between peers, `ledger/spare/1`.
+**Cost.** The cluster still waits for 30 s. There is a new service between peers, `ledger/spare/2`.
 
 **Test.** `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesLog`, `TestTwoGoodDisksResumeAfterAPowerCutBesideABadSectorInTheThirdNodesOtherStores`,
 `TestANodeCanBeSparedOnlyWhileAMajorityOfTheOthersHasItsDisks` and the two below.
@@ -21,3 +21,4 @@ A disk that fails as a whole still needs the operator, as a node that does not c
 **An independent attack** broke the first fix, which read bad sectors as zeros. An intact last copy of an upload was then declared lost and its file reclaimed
 (`TestARestartDoesNotGiveUpTheLastCopyOfAnUploadThatCannotBeReadJustNow`), and a log whose end was unreadable passed for one with a torn write
 (`TestARescuedLogThatHasForgottenSyncedEntriesIsLost`). That fix was replaced by the one above, in which a second attack found no way to lose a receipt.
+A later reading found that the nodes which an override had left behind could answer the question, which is LEDGER-13.
