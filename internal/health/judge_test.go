@@ -63,6 +63,16 @@ func TestWhoIsSlow(t *testing.T) {
 	}
 }
 
+// The third node is rebooting, and then catching up. A probe of the narrow or half-deaf peer stays open for as long as its fault lasts.
+func TestANodeThatHearsOnlyOneBadPeerIsNotSlow(t *testing.T) {
+	for name, third := range map[string]Link{"away": {}, "catching up": {Answers: true, large: time.Minute, theirs: row{OutOfSync: true}}} {
+		s := Sample{Elapsed: RoundEvery, Links: []Link{third, {Answers: true, large: 10 * time.Second, Theirs: Averages{Delay: time.Second}}}}
+		if why := after(new(Judge), s, 5*time.Second); why != "" {
+			t.Errorf("while the third node is %s, this one is slow: %s", name, why)
+		}
+	}
+}
+
 func TestOnePauseIsNoVerdict(t *testing.T) {
 	var j Judge
 	pause := changed(beside(ms, ms), func(s *Sample) { s.Elapsed = 2 * time.Second })
