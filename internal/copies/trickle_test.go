@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // trickling is a connection that lets out one small payload's worth at a time, often enough never to seem silent.
@@ -57,4 +59,29 @@ func TestAFetchDoesNotWaitOutTheDialOfASilentPeer(t *testing.T) {
 	if !errors.Is(err, ErrUnreachable) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		t.Errorf("the error is %v", err)
 	}
+}
+
+// A node that replays its log holds payloads that every peer has dropped, and then drops them too.
+func TestARepairDoesNotWaitForANarrowPeerToDenyWhatIsNoLongerMissing(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	dropped, live := newItems(repairBatchItems, 100), newItems(1, 100)
+	must(t, nodes[1].store.Put(live, 1))
+	asked := make(chan struct{})
+	noteQuestion := sync.OnceFunc(func() { close(asked) })
+	nodes[2].network.Handle(fetchService, func(_ string, conn net.Conn) {
+		noteQuestion()
+		for reply := le.AppendUint32(nil, absent); pace.Sleep(t.Context(), silence/4); { // which takes over a minute and a half
+			if _, err := conn.Write(reply); err != nil {
+				return
+			}
+		}
+	})
+	nodes[0].hold(dropped)
+	<-asked
+	for _, item := range dropped {
+		nodes[0].store.Release(item.Digest, 0)
+	}
+	nodes[0].hold(live)
+	eventually(t, "the repair goes on to the next payload", func() bool { return nodes[0].has(live) })
 }
