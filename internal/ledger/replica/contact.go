@@ -8,6 +8,10 @@ const (
 	unsettledTicks = 2 * stallTicks
 	// lagTicks is how far the machine may be behind the leader before the node refuses.
 	lagTicks = 60
+	// overdueTicks stand in for patienceTicks on a host that skips so many that those would take longer.
+	overdueTicks = 50
+	// mostMissedTicks keeps one pause from being enough, however long it was.
+	mostMissedTicks = 15
 )
 
 // contact is the evidence that this node can get answers. It only tells when to refuse
@@ -15,6 +19,8 @@ const (
 type contact struct {
 	// at is the last tick from which a word of this node's reached a serving leader and came back.
 	at int64
+	// missed counts the ticks that the host has skipped since at last rose.
+	missed int64
 	// target is an index that the leader had settled at targetAt, until the machine reaches it; then 0.
 	target   uint64
 	targetAt int64
@@ -79,7 +85,9 @@ func (r *Replica) tickContact() {
 
 func (r *Replica) touch(at int64, settled uint64) {
 	c := &r.contact
-	c.at = max(c.at, at)
+	if at > c.at {
+		c.at, c.missed = at, 0
+	}
 	if c.target == 0 {
 		c.target, c.targetAt = settled, r.now
 		r.noteCaughtUp()
@@ -92,7 +100,10 @@ func (r *Replica) noteCaughtUp() {
 	}
 }
 
-func (r *Replica) inContact() bool { return r.now-r.contact.at < patienceTicks }
+func (r *Replica) inContact() bool {
+	silence := r.now - r.contact.at
+	return silence < patienceTicks && silence+r.contact.missed < overdueTicks
+}
 
 func (r *Replica) behind() bool {
 	c := &r.contact

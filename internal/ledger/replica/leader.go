@@ -13,6 +13,8 @@ type leading struct {
 	unfit int
 	// offeredAt is when it last offered the lead because it was slow, or 0.
 	offeredAt int64
+	// missedSinceOffer counts the ticks that the host has skipped since then.
+	missedSinceOffer int64
 	// beating is set while the heartbeats that time calls for go out.
 	beating bool
 }

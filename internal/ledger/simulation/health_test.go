@@ -89,3 +89,58 @@ func TestAMajorityWithVerySlowDisksKeepsAnswering(t *testing.T) {
 		}
 	})
 }
+
+// stutter lets the process run for only a moment after each pause, until done or for at most so long. It says whether it got done.
+func (p *process) stutter(pause, limit time.Duration, done func() bool) bool {
+	for began := p.w.now; p.w.now-began+pause <= limit; {
+		p.paused = true
+		p.w.run(pause)
+		p.resume()
+		if p.w.runUntil(ms/10, done) {
+			return true
+		}
+	}
+	return false
+}
+
+// Each pause is too short for an election, and the moments between them are too short for a handover.
+func TestASlowLeaderThatIsPausedAgainAndAgainGivesUpTheLeadByTheClock(t *testing.T) {
+	eachSeed(t, 3, 20*ms, func(w *world, leader *node, others []*node) {
+		for _, other := range others {
+			w.way(leader, other).losesEntries = true
+		}
+		p := leader.process
+		p.do(p.upload) // so that no successor is up to date
+		w.run(20 * ms)
+		p.crowding++ // which makes it slow
+		if !p.stutter(400*ms, 1700*ms, func() bool { return !p.replica.Leads() }) {
+			w.fail("stutter", "the leader kept the lead")
+		}
+	})
+}
+
+func TestAStarvedNodeThatIsCutOffRefusesByTheClock(t *testing.T) {
+	for _, pause := range []time.Duration{150 * ms, 700 * ms} {
+		for _, leads := range []bool{true, false} {
+			eachSeed(t, 3, ms, func(w *world, starved *node, others []*node) {
+				if !leads {
+					starved = others[0]
+				}
+				w.isolate(starved)
+				if !starved.process.stutter(pause, 3600*ms, func() bool { return !starved.ready() }) {
+					w.fail("starved", "with pauses of %v, the node still keeps its clients waiting", pause)
+				}
+			})
+		}
+	}
+}
+
+func TestOneLongPauseDoesNotMakeAFollowerRefuse(t *testing.T) {
+	eachSeed(t, 3, 20*ms, func(w *world, _ *node, others []*node) {
+		heal := w.isolate(others[0]) // so that it wakes to no news
+		if others[0].process.stutter(5*time.Second, 5*time.Second, func() bool { return !others[0].ready() }) {
+			w.fail("pause", "the node took its own pause for the silence of its peers")
+		}
+		heal()
+	})
+}

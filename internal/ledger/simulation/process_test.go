@@ -17,6 +17,8 @@ type process struct {
 	replica *replica.Replica
 	paused  bool
 	backlog []func()
+	// tickedAt is 0 before the first tick.
+	tickedAt time.Duration
 
 	keeper
 	// mustHold is the last entry whose payload it must hold before it is in sync; 0 once it is.
@@ -70,6 +72,10 @@ func (p *process) resume() {
 
 func (p *process) tick() {
 	p.judge(0)
+	if p.tickedAt != 0 {
+		p.replica.Missed(max(int64((p.w.now-p.tickedAt)/replica.TickInterval)-1, 0))
+	}
+	p.tickedAt = p.w.now
 	p.replica.Tick()
 	if index := p.replica.WholeWanted(); index != 0 && p.whole(index) {
 		p.replica.Whole(index)
