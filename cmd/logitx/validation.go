@@ -41,7 +41,7 @@ func warnOfRareClasses(cmd *cobra.Command, classes []string, labels []byte) {
 			positives += int(label)
 		}
 		if items > 0 && min(positives, items-positives) < scoring.FewestCases {
-			cmd.PrintErrf("logitx: warning: the validation set has %d positive and %d negative cases of %s; no model is calibrated in a class with fewer than %d of either\n",
+			cmd.PrintErrf("logitx: warning: the validation set has %d positive and %d negative cases of %s; a model is only shifted in a class with fewer than %d of either, and not calibrated at all in one with none\n",
 				positives, items-positives, name, scoring.FewestCases)
 		}
 	}

@@ -24,7 +24,7 @@ func TestCheckCountsWhatIsMissing(t *testing.T) {
 
 // An operator who is told that such a file is whole would keep it, or stop the old cluster in order to restore it.
 func TestAFileWhoseStateHasAnEarlierFormatIsNotUsable(t *testing.T) {
-	const earlierFormat = 2
+	const earlierFormat = 5
 	var file bytes.Buffer
 	w, _ := wire.NewPartWriter(&file, wire.MediaBackup, wire.Backup{})
 	_ = w.Write(wire.PartState, []byte{earlierFormat})
@@ -33,7 +33,7 @@ func TestAFileWhoseStateHasAnEarlierFormatIsNotUsable(t *testing.T) {
 	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := CheckFile(path); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := CheckFile(path); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("got %v", err)
 	}
 }

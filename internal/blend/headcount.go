@@ -23,13 +23,7 @@ func (h *Headcount) Add(pool, group uint8, positives, quality []byte) {
 func (h *Headcount) Voices(class int) int { return h.ballots[class].voters().count() }
 
 // SkilledVoices counts the voices that have a quality weight in a class. The others may vote too, but they outvote nobody.
-func (h *Headcount) SkilledVoices(class int) int {
-	b := h.ballots[class]
-	if b.split() {
-		return b.skilled.count()
-	}
-	return b.skilled.withPoolsMerged().count()
-}
+func (h *Headcount) SkilledVoices(class int) int { return h.ballots[class].skilledVoices() }
 
 // Hospitals counts the hospitals' voices that take part in a class, and those that answer it but sit out.
 func (h *Headcount) Hospitals(class int) (voting, sittingOut int) {

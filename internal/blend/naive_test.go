@@ -94,6 +94,8 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 		}
 	}
 	byVoice := map[string][]weighted{}
+	skilledVoices := map[string]bool{}
+	var clinics []weighted
 	for i, u := range uploads {
 		r := w.naiveReceipt(u, class)
 		if r.weight.Sign() == 0 {
@@ -107,6 +109,15 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 		}
 		byVoice[name] = append(byVoice[name], r)
 		receipts = append(receipts, r)
+		if r.skilled {
+			skilledVoices[name] = true
+		}
+		if u.Pool != 0 {
+			clinics = append(clinics, r)
+		}
+	}
+	if len(skilledVoices) < 3 {
+		naiveTrim(clinics)
 	}
 
 	var skilled []weighted
@@ -128,6 +139,23 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 		return receipts, skilled
 	}
 	return receipts, voices
+}
+
+// naiveTrim changes the values in place.
+func naiveTrim(clinics []weighted) {
+	if len(slices.DeleteFunc(slices.Clone(clinics), func(r weighted) bool { return !r.skilled })) < 3 {
+		return
+	}
+	for i := range clinics[0].values {
+		var t []int
+		for _, r := range clinics {
+			t = append(t, r.values[i])
+		}
+		slices.Sort(t)
+		for _, r := range clinics {
+			r.values[i] = min(max(r.values[i], t[1]), t[len(t)-2])
+		}
+	}
 }
 
 func naiveMedians(voices []weighted, item int) (lo, hi int) {

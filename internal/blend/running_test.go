@@ -60,6 +60,13 @@ func TestRunningAgreesWithNaiveTwin(t *testing.T) {
 	}
 }
 
+// unskilled is a clinic's upload with no quality weight, so that no number of them makes a class trimmed.
+func (w *world) unskilled(generation uint32, pool uint8) Upload {
+	u := w.upload(generation, pool, 0)
+	clear(u.Quality)
+	return u
+}
+
 func TestRunningFetchesOnlyWhatChanged(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
 	running := NewRunning(w.shape, w.halfLife)
@@ -67,7 +74,7 @@ func TestRunningFetchesOnlyWhatChanged(t *testing.T) {
 		t.Helper()
 		var uploads []Upload
 		for i, site := range sites {
-			uploads = append(uploads, w.upload(20, 1, 0))
+			uploads = append(uploads, w.unskilled(20, 1))
 			uploads[i].Site = site
 		}
 		w.fetched = 0
@@ -108,9 +115,24 @@ func (w *world) history(versions, hospitals, clinics, pools int) [][]Upload {
 }
 
 func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
-	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 1}, {0, 45, 3}, {22, 20, 1}, {2, 45, 3}} {
+	type network struct {
+		hospitals, clinics, pools int
+		// Skilled clinics of one pool are trimmed unless hospitals vote beside them, and then no sums are kept.
+		trimmed, unskilled bool
+	}
+	for seed, network := range []network{
+		{0, 20, 1, true, false}, {1, 20, 1, true, false}, {4, 20, 1, false, false}, {0, 45, 3, false, false},
+		{22, 20, 1, false, false}, {2, 45, 3, false, false}, {0, 20, 1, false, true}, {1, 20, 1, false, true},
+	} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
 		history := w.history(1000, network.hospitals, network.clinics, network.pools)
+		for _, list := range history {
+			for _, u := range list {
+				if network.unskilled && u.Pool != wire.HospitalPool {
+					clear(u.Quality)
+				}
+			}
+		}
 		running := NewRunning(w.shape, w.halfLife)
 		readsWithPools := 0
 		for newest := range history {
@@ -121,7 +143,7 @@ func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 			got, err := running.Become(history[n], w.fetch)
 			requireLabels(t, got, err, w.naive(history[n]).Labels)
 		}
-		if readsWithPools < len(history)/4 {
+		if !network.trimmed && readsWithPools < len(history)/4 {
 			t.Errorf("%+v: only %d reads found sums, so they were hardly tested", network, readsWithPools)
 		}
 	}
@@ -144,21 +166,21 @@ func TestBecomingAListFetchesOnlyWhatChanged(t *testing.T) {
 		}
 	}
 	for range 10 {
-		uploads = append(uploads, w.upload(20, 1, 0))
+		uploads = append(uploads, w.unskilled(20, 1))
 	}
 	expect("first", 10)
 	expect("unchanged", 0)
-	uploads[2] = w.upload(30, 1, 0)
+	uploads[2] = w.unskilled(30, 1)
 	expect("one replaced", 2)
-	uploads = slices.Insert(uploads, 0, w.upload(1, 1, 0))
+	uploads = slices.Insert(uploads, 0, w.unskilled(1, 1))
 	expect("an old one joins in front", 1)
 	uploads[5].Quality[0] ^= 1
 	expect("the same number with other weights", 2)
 	uploads[5].Calibration = &wire.Calibration{Scale: []uint8{3, 4}, Offset: []int8{5, 6}}
 	expect("the same number with another calibration", 2)
-	uploads = append(uploads, w.upload(30, 2, 0))
+	uploads = append(uploads, w.unskilled(30, 2))
 	expect("a second pool begins", 1)
-	uploads = append(uploads, w.upload(30, 2, 0))
+	uploads = append(uploads, w.unskilled(30, 2))
 	expect("it gets a second member, and with that its totals", 2)
 	uploads = uploads[:len(uploads)-2]
 	expect("it ends", 0)
@@ -171,11 +193,11 @@ func TestBecomingAListFetchesOnlyWhatChanged(t *testing.T) {
 	expect("a hospital joins", 1)
 	uploads = append(uploads, hospital(7, 1))
 	expect("with a second, the clinics are one voice in one class, and both of their voices start again", 1+11)
-	uploads[4] = w.upload(30, 1, 0)
+	uploads[4] = w.unskilled(30, 1)
 	expect("one clinic replaced in both of its voices", 2)
 	uploads[len(uploads)-1] = hospital(7, 7)
 	expect("no class is split any more", 1+11)
-	uploads[4] = w.upload(30, 5, 0)
+	uploads[4] = w.unskilled(30, 5)
 	expect("one clinic replaced beside two hospitals", 2)
 	uploads[len(uploads)-1] = hospital(7, 7)
 	expect("one hospital replaced", 1)

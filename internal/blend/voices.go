@@ -78,6 +78,8 @@ type ballot struct {
 	answering seatSet // those with an upload that does not abstain
 	skilled   seatSet // those with such an upload whose quality weight is not 0
 	knowing   seatSet // those with an upload of more than one positive case
+
+	skilledClinics int // the clinics' uploads that make their seats skilled
 }
 
 // enter notes one upload in the ballot of each class.
@@ -90,6 +92,9 @@ func enter(ballots []ballot, s seat, positives, quality []byte) {
 		ballots[c].answering |= bit
 		if quality[c] != 0 {
 			ballots[c].skilled |= bit
+			if !s.isHospital() {
+				ballots[c].skilledClinics++
+			}
 		}
 		if positives[c] > wire.OnePositiveCode {
 			ballots[c].knowing |= bit
@@ -111,6 +116,19 @@ func (b ballot) voters() seatSet {
 		return b.skilled
 	}
 	return b.answering
+}
+
+// skilledVoices counts the voices that have a quality weight.
+func (b ballot) skilledVoices() int {
+	if b.split() {
+		return b.skilled.count()
+	}
+	return b.skilled.withPoolsMerged().count()
+}
+
+// trimmed says whether the clinics are held to each other, because no vote could stop one of them.
+func (b ballot) trimmed() bool {
+	return b.skilledClinics >= clinicsForTrimming && b.skilledVoices() < VoicesForAVote
 }
 
 // A classSet has an element for each class.

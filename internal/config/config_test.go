@@ -80,6 +80,11 @@ func TestOnlyAClustersNodesAreItsPeers(t *testing.T) {
 	showing := func(c pki.Pair) *tls.Config {
 		return &tls.Config{RootCAs: must(pki.Pool(north.CA)), Certificates: []tls.Certificate{*must(c.TLS())}}
 	}
+	earlier := must(north.PeerTLS())
+	earlier.NextProtos = []string{"logitx/" + north.Cluster}
+	if _, err := handshake(must(south.PeerTLS()), earlier, "north"); err == nil {
+		t.Error("a node of an earlier release was called")
+	}
 	for _, c := range []struct {
 		who    string
 		client *tls.Config
@@ -89,6 +94,7 @@ func TestOnlyAClustersNodesAreItsPeers(t *testing.T) {
 		{"a founder", must(north.PeerTLS()), "south", true},
 		{"a later node", must(later.PeerTLS()), "south", true},
 		{"a node that wanted another", must(north.PeerTLS()), "east", false},
+		{"a node of an earlier release", earlier, "south", false},
 		{"another cluster's node", showing(stranger.Peer), "south", false},
 		{"a public certificate", showing(north.Public), "south", false},
 		{"a site", &tls.Config{RootCAs: must(pki.Pool(north.CA))}, "south", false},

@@ -11,6 +11,10 @@ import (
 	"github.com/lanternway/logitx/internal/pki"
 )
 
+// peerProtocol changes with the rules by which entries are applied and labels are made. Nodes that differ in those must
+// not talk, or they would give one version two sets of labels.
+const peerProtocol = "logitx-2"
+
 // PeerTLS is mutual, and serves both ends of a connection between nodes. Dial with the node's name as ServerName.
 func (n *Node) PeerTLS() (*tls.Config, error) {
 	roots, err := pki.Pool(n.CA)
@@ -25,7 +29,7 @@ func (n *Node) PeerTLS() (*tls.Config, error) {
 		MinVersion: tls.VersionTLS13,
 		// A restored cluster has the old one's authority and names. The protocol's name turns a survivor of that one
 		// away before any work is done, and the certificate keeps out whoever has one of its files.
-		NextProtos: []string{"logitx/" + n.Cluster},
+		NextProtos: []string{peerProtocol + "/" + n.Cluster},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !pki.IsPeerOf(state.PeerCertificates[0], n.Cluster) {
 				return fmt.Errorf("the certificate is not that of a node of cluster %s", n.Cluster)

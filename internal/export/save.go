@@ -31,8 +31,8 @@ const (
 	UploadsFile       = "uploads.npy"
 )
 
-// format 1 had no calibrations or pools, and its labels followed another rule.
-const format = 2
+// The labels of formats 1 and 2 followed other rules, so this release could not verify them.
+const format = 3
 
 // Manifest says what an export holds.
 type Manifest struct {

@@ -55,8 +55,11 @@ func fitClass(labels, values []byte) classFit {
 		}
 	}
 	others := uint64(len(values)) - cases
-	if cases < FewestCases || others < FewestCases {
+	switch rarer := min(cases, others); {
+	case rarer == 0:
 		return unfitted
+	case rarer < FewestCases:
+		return classFit{scale: wire.IdentityScale, offset: bestOffset(&negatives, &positives)}
 	}
 
 	fit := bestCalibration(&negatives, &positives)
@@ -66,6 +69,20 @@ func fitClass(labels, values []byte) classFit {
 		fit.guess = min(fit.guess, others*ifNegative[reach+y]+cases*ifPositive[reach+y])
 	}
 	return fit
+}
+
+// bestOffset corrects a shifted model in a class that has too few cases to be fitted. Each step costs what it would
+// save one positive case, so a model that expects the right number of cases, give or take one, keeps the identity.
+func bestOffset(negatives, positives *histogram) (best int8) {
+	negativeBins, positiveBins := negatives.appendBins(nil), positives.appendBins(nil)
+	least := uint64(math.MaxUint64)
+	for offset := math.MinInt8; offset <= math.MaxInt8; offset++ {
+		price := costPerValue * uint64(max(offset, -offset))
+		if cost := costOf(negativeBins, offset, ifNegative) + costOf(positiveBins, offset, ifPositive) + price; cost < least {
+			best, least = int8(offset), cost
+		}
+	}
+	return best
 }
 
 // A histogram counts the cases that have the value z at index z+128.

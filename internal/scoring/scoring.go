@@ -15,6 +15,7 @@ const (
 	NoLoss = math.MaxUint32
 
 	// FewestCases is how many positive cases, and how many negative ones, a class needs in order to be fitted.
+	// With fewer, but at least one of each, it gets an offset alone.
 	FewestCases = 5
 	// priorCases is the number of positive cases at which a class's own loss counts as much as the model's overall loss.
 	priorCases = 20

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const format = 5
+const format = 6
 
 // A key is a kind and then big-endian numbers.
 const (

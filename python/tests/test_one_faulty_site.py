@@ -268,12 +268,14 @@ def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
     assert network.comes_to_be("hospital-0", named=True), f"no warning in {PATIENCE_S} s: {words}"
 
 
-@pytest.mark.parametrize("validation", [0, 500])
-@pytest.mark.xfail(strict=True, reason="LIAR-4: one clinic chooses between two camps of hospitals")
+TWO_CAMPS = pytest.mark.xfail(strict=True, reason="LIAR-4: without a validation set, one clinic chooses the camp")
+
+
+@pytest.mark.parametrize("validation", [pytest.param(0, marks=TWO_CAMPS), 500])
 def test_one_clinic_cannot_ruin_a_class_in_which_half_of_the_hospitals_are_shifted(
     cluster: Cluster, tmp_path: Path, validation: int
 ) -> None:
-    assert LABELS[:500, RAREST].sum() < 5, "the set-up needs a class that is not calibrated"
+    assert LABELS[:500, RAREST].sum() < 5, "the set-up needs a class that is not fitted"
     prevalence = LABELS.mean(axis=0)
     pos_weight = np.log((1 - prevalence) / prevalence)
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"}, validation=validation)
@@ -286,7 +288,21 @@ def test_one_clinic_cannot_ruin_a_class_in_which_half_of_the_hospitals_are_shift
     assert loss < MOST_LOSS, words
 
 
-@pytest.mark.xfail(strict=True, reason="LIAR-5: the clinics of a region are one plain mean")
+@pytest.mark.parametrize("fault", ["sign", "crude"])
+def test_one_clinic_cannot_ruin_a_class_that_one_region_knows(cluster: Cluster, tmp_path: Path, fault: str) -> None:
+    clinics = {f"clinic-{i}": "north" for i in range(12)}
+    network = Network(cluster, tmp_path, {**HOSPITALS, **clinics, "clinic-x": "north"})
+    for i, name in enumerate(clinics):
+        network.upload(name, clinic_model(i))
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, blind_model(i))
+    before = network.aurocs()
+
+    network.upload("clinic-x", with_fault(fault, MODELS[3]), scored_as=MODELS[3])
+    loss, words = worst_loss(before, network.aurocs())
+    assert loss < MOST_LOSS, words
+
+
 def test_twelve_clinics_of_two_regions_outvote_one(cluster: Cluster, tmp_path: Path) -> None:
     clinics = {f"clinic-{i}": ("north", "south")[i % 2] for i in range(12)}
     network = Network(cluster, tmp_path, {**HOSPITALS, **clinics, "clinic-x": "north"})
