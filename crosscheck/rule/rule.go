@@ -63,6 +63,9 @@ func Labels(list []Receipt, classes, items, halfLife int) [][]int {
 			}
 			voices[names[place]] = append(voices[names[place]], opinion{weight, values, r.Quality[c] > 0})
 		}
+		if clinics := clinicsToTrim(voices); clinics != nil {
+			trim(clinics)
+		}
 		if len(voices) > 0 {
 			labels[c] = decide(slices.Collect(maps.Values(voices)))
 		}
@@ -110,6 +113,42 @@ func voiceNames(list []Receipt, class int) []voiceName {
 		}
 	}
 	return names
+}
+
+// clinicsToTrim gives the receipts of all clinics if the class is trimmed, and otherwise nil.
+func clinicsToTrim(voices map[voiceName][]opinion) (clinics []opinion) {
+	var skilledVoices, skilledClinics int
+	for name, receipts := range voices {
+		skilled := 0
+		for _, r := range receipts {
+			if r.skilled {
+				skilled++
+			}
+		}
+		skilledVoices += min(skilled, 1)
+		if name.kind == "pool" || name.kind == "all clinics" {
+			skilledClinics += skilled
+			clinics = append(clinics, receipts...)
+		}
+	}
+	if skilledVoices >= 3 || skilledClinics < 3 {
+		return nil
+	}
+	return clinics
+}
+
+// trim brings each item's values within the second lowest and the second highest of them, in place.
+func trim(clinics []opinion) {
+	column := make([]int, len(clinics))
+	for i := range clinics[0].values {
+		for k, clinic := range clinics {
+			column[k] = clinic.values[i]
+		}
+		slices.Sort(column)
+		for _, clinic := range clinics {
+			clinic.values[i] = clamp(clinic.values[i], column[1], column[len(column)-2])
+		}
+	}
 }
 
 // decide gives the labels of one class, from the receipts of each voice.

@@ -35,7 +35,12 @@ func Score(positives, values, truth []byte) (Calibration, []int, []bool) {
 	var allFit, allGuess int
 	for c := range classes {
 		tallies, positive := count(values[c*items:(c+1)*items], truth[c*items:(c+1)*items])
-		if positives[c] == 0 || positive < 5 || items-positive < 5 {
+		fewest := min(positive, items-positive)
+		if positives[c] == 0 || fewest == 0 {
+			continue
+		}
+		if fewest < 5 {
+			calibration[classes+c] = byte(offsetAlone(tallies))
 			continue
 		}
 		scale, offset := bestPair(tallies)
@@ -89,6 +94,17 @@ func bestPair(tallies []tally) (bestScale, bestOffset int) {
 		}
 	}
 	return bestScale, bestOffset
+}
+
+// offsetAlone is that of a class with too few cases to be fitted.
+func offsetAlone(tallies []tally) (best int) {
+	least := math.MaxInt
+	for offset := -128; offset <= 127; offset++ {
+		if total := cost(tallies, 16, offset) + 8192*max(offset, -offset); total < least {
+			least, best = total, offset
+		}
+	}
+	return best
 }
 
 // Bar is that of one class. It takes the newest losses of the hospitals and of the clinics that can be judges.

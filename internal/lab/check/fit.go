@@ -12,6 +12,8 @@ const (
 	lowestScale, identityScale, highestScale = 2, 16, 32
 	scalePenalty                             = 2560
 	fewestCases                              = 5
+	// offsetPenalty is what each step of an offset costs in a class that has cases, but too few to be fitted.
+	offsetPenalty = 8192
 	// guessLoss is the loss of a guess. A model is blind in a class in which its own loss is above blindAbove.
 	guessLoss, blindAbove = 1000, 980
 	// The loss over all classes counts in that of each class as much as this many cases.
@@ -53,10 +55,14 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 	for c, code := range codes {
 		labels := truth[c*shape.Items:][:shape.Items]
 		positives := bytes.Count(labels, []byte{1})
-		if code == 0 || positives < fewestCases || shape.Items-positives < fewestCases {
+		if code == 0 || positives == 0 || positives == shape.Items {
 			continue
 		}
 		counts := histogram(predictions.Values(shape.Classes)[c*shape.Items:], labels)
+		if positives < fewestCases || shape.Items-positives < fewestCases {
+			f.calibration[shape.Classes+c] = byte(fitOffset(counts))
+			continue
+		}
 		scale, offset := fitClass(counts)
 		f.calibration[c] = byte(scale)
 		f.calibration[shape.Classes+c] = byte(offset)
@@ -129,4 +135,17 @@ func fitClass(histogram []cases) (bestScale, bestOffset int) {
 		}
 	}
 	return bestScale, bestOffset
+}
+
+// fitOffset tries every offset with the identity's scale, from the lowest up, which settles ties as documented.
+func fitOffset(histogram []cases) (best int) {
+	least := int64(math.MaxInt64)
+	for offset := math.MinInt8; offset <= math.MaxInt8; offset++ {
+		cost := costOf(histogram, identityScale, offset) + int64(offsetPenalty*max(offset, -offset))
+		if cost < least {
+			least = cost
+			best = offset
+		}
+	}
+	return best
 }

@@ -56,6 +56,7 @@ type blender struct {
 	grouped bool
 	// doublings is the power of two that has been divided out of every weight.
 	doublings uint64
+	trimmer   trimmer
 	ballot    ballot
 	present   []byte
 	labels    []uint16
@@ -96,7 +97,7 @@ func (s *shard) checkLabels(v *version, b *blender, listed []*upload, known bool
 		return
 	}
 	s.VersionsChecked++
-	b.makeLabels(s.shape)
+	s.makeLabels(b)
 	for form, r := range want {
 		if r != nil && r.Labels != b.hash(wire.LabelForm(form)) {
 			s.violate(ruleLabels, "the %v labels of version %d %v do not follow from the %d uploads that it lists", r.Form, v.number, when(r.Call), len(listed))
@@ -203,12 +204,16 @@ func (b *blender) voiceOf(key voiceKey, shape wire.Shape) *voice {
 		b.voices = map[voiceKey]*voice{}
 	}
 	if b.voices[key] == nil {
-		b.voices[key] = &voice{
-			sums: make([]uint64, shape.Values()), weights: make([]uint64, shape.Classes), skilled: make([]int, shape.Classes),
-			experienced: make([]int, shape.Classes), says: make([]byte, shape.Values()+wordBytes),
-		}
+		b.voices[key] = newVoice(shape)
 	}
 	return b.voices[key]
+}
+
+func newVoice(shape wire.Shape) *voice {
+	return &voice{
+		sums: make([]uint64, shape.Values()), weights: make([]uint64, shape.Classes), skilled: make([]int, shape.Classes),
+		experienced: make([]int, shape.Classes), says: make([]byte, shape.Values()+wordBytes),
+	}
 }
 
 // accumulate adds an upload to its voices if sign is +1, and takes it away if sign is -1.
@@ -233,7 +238,6 @@ func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 	calibration := s.scores.mapOf(line.Calibration)
 	voice := b.voiceOf(key, s.shape)
 	voice.changed = true
-	factor, doublings := s.decayOf(u.Generation)
 	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
 	for c, code := range positives {
 		if code == 0 {
@@ -245,7 +249,7 @@ func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 		if code > oneCase {
 			voice.experienced[c] += sign
 		}
-		w := uint64(1) << (code - 1) * uint64(max(quality[c], 1)) * factor << (doublings - b.doublings) * uint64(sign)
+		w := s.weigh(b, u, code, quality[c]) * uint64(sign)
 		voice.weights[c] += w
 		probability := probabilities(calibration[c], calibration[s.shape.Classes+c])
 		sums := voice.sums[c*items:][:items]
@@ -253,6 +257,12 @@ func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 			sums[i] += w * uint64(probability[z])
 		}
 	}
+}
+
+// weigh is step 1 of the rule, for a class from which the upload does not abstain.
+func (s *shard) weigh(b *blender, u *upload, positivesCode, quality byte) uint64 {
+	factor, doublings := s.decayOf(u.Generation)
+	return uint64(1) << (positivesCode - 1) * uint64(max(quality, 1)) * factor << (doublings - b.doublings)
 }
 
 // calibrate is step 2 of the rule.
@@ -277,12 +287,18 @@ func probabilities(scale, offset byte) *[256]uint16 {
 }
 
 // makeLabels works out the labels of the voices as they are.
-func (b *blender) makeLabels(shape wire.Shape) {
+func (s *shard) makeLabels(b *blender) {
+	shape := s.shape
+	b.trimmer.clinics = b.trimmer.clinics[:0]
 	b.present = b.present[:0]
 	b.labels = slices.Grow(b.labels[:0], shape.Values())[:shape.Values()]
 	var voters []*voice
 	for c := range shape.Classes {
-		voters = b.votersOf(c, voters[:0])
+		var skilled int
+		voters, skilled = b.votersOf(c, voters[:0])
+		if skilled < fewestVoters && b.skilledClinics(c) >= fewestToTrim {
+			s.trim(b, c, voters)
+		}
 		b.present = append(b.present, byte(min(len(voters), 1)))
 		labels := b.labels[c*shape.Items:][:shape.Items]
 		if len(voters) < fewestVoters {
@@ -310,13 +326,12 @@ func (b *blender) isSplit(class int) bool {
 	return experienced < enoughHospitals
 }
 
-// votersOf appends the voices that answer a class and do not sit out.
-func (b *blender) votersOf(class int, voters []*voice) []*voice {
+// votersOf appends the voices that answer a class and do not sit out. It also says how many of them are skilled.
+func (b *blender) votersOf(class int, voters []*voice) (_ []*voice, skilled int) {
 	unheard := ofOnePool
 	if b.isSplit(class) {
 		unheard = ofAllClinics
 	}
-	skilled := 0
 	for key, voice := range b.voices {
 		if key.kind != unheard && voice.weights[class] > 0 {
 			voters = append(voters, voice)
@@ -324,9 +339,9 @@ func (b *blender) votersOf(class int, voters []*voice) []*voice {
 		}
 	}
 	if skilled < fewestVoters {
-		return voters
+		return voters, skilled
 	}
-	return slices.DeleteFunc(voters, func(v *voice) bool { return v.skilled[class] == 0 })
+	return slices.DeleteFunc(voters, func(v *voice) bool { return v.skilled[class] == 0 }), skilled
 }
 
 // weightedMean is step 4 of the rule. With no voices every label is 0.
