@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -127,7 +127,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	}
 	t.Run("a rotation", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 3) // after the handshake, and the question about the exchange
+		delay := delayAdmin(d, 4) // after the handshake, and the questions about the exchange and the point
 		d.run("site rotate mercy --exchange x --out leaked.json")
 		d.run("site rotate mercy --exchange x --out mercy.json")
 		if err := tryToken(t.Context(), d.file("leaked.json")); !wire.IsRefusal(err, wire.BadToken) {
@@ -141,7 +141,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	t.Run("a rotation that timed out", func(t *testing.T) {
 		d := setUp(t)
 		direct := d.read("admin.json")
-		delay := delayAdmin(d, 3)
+		delay := delayAdmin(d, 4)
 		admin := must(config.LoadCredentials(d.file("admin.json")))
 		admin.Addresses = admin.Addresses[:1]
 		ensure(config.WriteJSON(d.file("admin.json"), admin))
@@ -158,7 +158,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	})
 	t.Run("a withdrawal", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 2) // after the handshake
+		delay := delayAdmin(d, 3) // after the handshake, and the question about the point
 		d.run("site withdraw mercy --exchange x")
 		d.run("site withdraw mercy --exchange x --undo")
 		site := d.client("mercy.json")
@@ -171,7 +171,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	})
 	t.Run("a command that was refused", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 2)
+		delay := delayAdmin(d, 3)
 		d.fails("site revoke grace --exchange x", "has no site")
 		d.run("site add grace --exchange x --out grace.json")
 		delay.release()
@@ -181,7 +181,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	})
 	t.Run("a removal", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 2)
+		delay := delayAdmin(d, 3)
 		admin := d.client("admin.json")
 		ensure(admin.RemoveNode(t.Context(), "node2"))
 		ensure(admin.PlaceNode(t.Context(), "node2", wire.Placement{Peer: "127.0.0.1:1", Public: "https://127.0.0.1:2"}))
@@ -208,29 +208,70 @@ func TestALateCopyOfARefusedRemovalRemovesNothing(t *testing.T) {
 	}
 }
 
-func TestACommandThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectSometimes(t, "RULE-3", "is withdrawn again") {
-		return
-	}
-	d := anotherDesk(t)
-	d.dev("--nodes 1")
-	d.run(smallExchange)
-	d.run("site add mercy --exchange x --out mercy.json")
+// giveUp starts a command, and kills it once its request is held on the way.
+func giveUp(d desk, command string, heldFrom int32) *delayedWay {
 	direct := d.read("admin.json")
-	delay := delayAdmin(d, 2)
+	delay := delayAdmin(d, heldFrom)
 	admin := must(config.LoadCredentials(d.file("admin.json")))
 	admin.Addresses = admin.Addresses[:1]
 	ensure(config.WriteJSON(d.file("admin.json"), admin))
-	stuck := d.start("site withdraw mercy --exchange x", "withdraw.log")
-	await(t, "the request to be held", delay.holds.Load)
-	time.Sleep(time.Second) // the handshake's last message is held first, and the request follows it
+	stuck := d.start(command, "stuck.log")
+	await(d.T, "the request to be held", delay.holds.Load)
+	time.Sleep(time.Second) // the request may come in several parts
 	end(stuck, syscall.SIGKILL)
 	d.write("admin.json", direct)
-	d.run("site withdraw mercy --exchange x")
-	d.run("site withdraw mercy --exchange x --undo")
+	return delay
+}
+
+func TestACommandThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run(smallExchange)
+	d.run("site add mercy --exchange x --out mercy.json")
+	const withdraw, held = "site withdraw mercy --exchange x", 3 // after the handshake, and the question about the point
+
+	delay := giveUp(d, withdraw, held)
+	d.run(withdraw)
+	d.run(withdraw + " --undo")
 	delay.release()
 	if listedSite(d, "mercy").Withdrawn {
-		t.Error("the site is withdrawn again")
+		t.Fatal("the site is withdrawn again")
+	}
+
+	delay = giveUp(d, withdraw, held)
+	path := client.ExchangePath("x") + "/sites/mercy"
+	ensure(d.client("admin.json").CallAt(t.Context(), 0, http.MethodPatch, path, wire.Amendment{Withdraw: new(false)}, nil))
+	delay.release()
+	if listedSite(d, "mercy").Withdrawn {
+		t.Fatal("the site is withdrawn, after a contrary command of a plain caller that had nothing to change")
+	}
+
+	delay = giveUp(d, withdraw, held)
+	d.run("site add grace --exchange x --out grace.json")
+	delay.release()
+	if !listedSite(d, "mercy").Withdrawn {
+		t.Error("a command that nothing had overtaken was not carried out, so this test holds the wrong request")
+	}
+}
+
+func TestCommandsSideBySideAreAllCarriedOut(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run(smallExchange)
+	d.run("site add mercy --exchange x --out mercy.json")
+	admin := d.client("admin.json")
+	before := len(must(admin.AuditLog(t.Context())))
+	const commands = 20
+	var all sync.WaitGroup
+	for i := range uint64(commands) {
+		all.Go(func() {
+			if err := admin.AmendSite(t.Context(), "x", "mercy", wire.Amendment{QuotaBytes: new((i + 1) << 30)}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if logged := len(must(admin.AuditLog(t.Context()))) - before; logged != commands {
+		t.Errorf("%d commands made %d lines of the audit log", commands, logged)
 	}
 }

@@ -48,6 +48,11 @@ func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return reply(w, log, err)
 }
 
+func (a *API) point(w http.ResponseWriter, _ *http.Request, _ node.Caller) error {
+	point, err := a.node.Point()
+	return reply(w, point, err)
+}
+
 func (a *API) rotateAdmin(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var body struct {
 		TokenHash wire.Digest `json:"token_hash"`

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -18,11 +19,77 @@ const (
 type Request struct {
 	ID   uint64
 	AtMs uint64
-	// Node names the node that the request was to add, replace or remove.
-	Node string `json:",omitempty"`
+	// Subject is that of its act.
+	Subject string `json:",omitempty"`
+	// Node names the node that the request was to add, replace or remove, and NodeChange is that of its act.
+	Node       string `json:",omitempty"`
+	NodeChange string `json:",omitempty"`
 	// Reason and Detail are set if it was refused.
 	Reason wire.Reason `json:",omitempty"`
 	Detail string      `json:",omitempty"`
+}
+
+// subject is the path of what an act is about. Two acts can be contrary only if one's path begins with the other's.
+// It is empty for a mere note.
+func (a *Act) subject() string {
+	// The names have not been checked yet, and the path is kept even if the act is refused.
+	path := func(names ...string) (path string) {
+		for _, name := range names {
+			if wire.CheckName("", name) != nil {
+				name = "?"
+			}
+			path += name + "/"
+		}
+		return path
+	}
+	switch {
+	case a.Node != "":
+		return path("nodes")
+	case a.Note != "":
+		return ""
+	case a.AdminTokenHash != nil:
+		return path("admin")
+	case a.Create != nil:
+		return path("exchanges", a.Create.Name)
+	case a.Amend != nil:
+		return path("exchanges", a.Exchange, string(a.Amend.Role), a.Amend.Name)
+	case a.Enrol != nil && len(a.Enrol.List) == 1:
+		return path("exchanges", a.Exchange, string(a.Enrol.Role), a.Enrol.List[0].Name)
+	case a.Enrol != nil:
+		return path("exchanges", a.Exchange, string(a.Enrol.Role))
+	}
+	return path("exchanges", a.Exchange, "settings")
+}
+
+// Point is how far the administrator's commands have come.
+func (s *State) Point() wire.CommandPoint {
+	return wire.CommandPoint{History: s.History, Commands: s.Decided}
+}
+
+// isOvertaken is true if a request about the act's subject has been decided since the point that its sender had seen,
+// or if that can no longer be told. A sender that still waits will send it again. One that has given up will not.
+func (s *State) isOvertaken(a *Act) bool {
+	subject := a.subject()
+	if a.After == nil || subject == "" {
+		return false
+	}
+	if a.After.History != s.History || a.After.Commands > s.Decided || s.Decided-a.After.Commands > uint64(len(s.Requests)) {
+		return true
+	}
+	since := s.Requests[len(s.Requests)-int(s.Decided-a.After.Commands):]
+	return slices.ContainsFunc(since, func(r Request) bool {
+		return r.Subject != "" && (strings.HasPrefix(subject, r.Subject) || strings.HasPrefix(r.Subject, subject))
+	})
+}
+
+// LatestRequestAbout gives the latest request that is remembered to change a node, or else the zero value.
+func (s *State) LatestRequestAbout(node string) Request {
+	for _, r := range slices.Backward(s.Requests) {
+		if r.Node == node {
+			return r
+		}
+	}
+	return Request{}
 }
 
 // answerAgain gives the answer to a further copy of a request, if the request has been decided.
@@ -36,23 +103,29 @@ func (s *State) answerAgain(id uint64) (refusal *wire.Refusal, decided bool) {
 		return wire.Refuse(first.Reason, "%s", first.Detail), true
 	}
 	// A change of nodes is made after its request has been noted, so a further copy goes on to make it.
-	if first.Node != "" && slices.ContainsFunc(s.Requests[i+1:], func(r Request) bool { return r.Node == first.Node }) {
+	if first.Node == "" {
+		return nil, true
+	}
+	if s.LatestRequestAbout(first.Node).ID != id {
 		return wire.Refuse(wire.Unsafe, "this change of %s has been refused already, or another has been asked for since", first.Node), true
 	}
+	s.Requests = slices.Clone(s.Requests)
+	s.Requests[i].AtMs = s.ClockMs
 	return nil, true
 }
 
 // rememberRequest keeps a final refusal too, because what was refused may be possible by the time that a copy arrives.
 func (s *State) rememberRequest(a *Act, refusal *wire.Refusal) {
-	if a.Request == 0 && a.Node == "" || refusal != nil && !refusal.Final {
+	if a.Request == 0 || refusal != nil && !refusal.Final {
 		return
 	}
-	request := Request{ID: a.Request, AtMs: s.ClockMs, Node: a.Node}
+	request := Request{ID: a.Request, AtMs: s.ClockMs, Subject: a.subject(), Node: a.Node, NodeChange: a.NodeChange}
 	if refusal != nil {
 		request.Reason, request.Detail = refusal.Reason, refusal.Detail
 	}
 	kept := s.Requests[max(len(s.Requests)-maxRequests+1, 0):]
 	s.Requests = append(slices.Clip(kept), request)
+	s.Decided++
 }
 
 func (s *State) forgetOldRequests() {

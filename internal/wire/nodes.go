@@ -1,10 +1,39 @@
 package wire
 
-import "time"
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
 
 // RequestHeader has a random number, above 0, that an administrator sends with every copy of one request.
 // The cluster carries out only the first copy that reaches it, and gives the others the same answer.
 const RequestHeader = "Logitx-Request"
+
+// AfterHeader has the CommandPoint that an administrator had seen when it sent a command. The cluster refuses the command if
+// another about the same thing has been decided since. So a command whose sender has given up undoes no later one.
+const AfterHeader = "Logitx-After"
+
+// CommandPoint is a place in the order of the administrator's commands.
+type CommandPoint struct {
+	History uint32 `json:"history"`
+	// Commands counts those that have been decided, whether or not they changed anything.
+	Commands uint64 `json:"commands"`
+}
+
+func (p CommandPoint) String() string { return fmt.Sprintf("%d.%d", p.History, p.Commands) }
+
+// ParseCommandPoint is the inverse of String.
+func ParseCommandPoint(text string) (*CommandPoint, error) {
+	first, second, _ := strings.Cut(text, ".")
+	history, historyErr := strconv.ParseUint(first, 10, 32)
+	commands, commandsErr := strconv.ParseUint(second, 10, 64)
+	if historyErr != nil || commandsErr != nil {
+		return nil, Refuse(Malformed, "%s must be a history and a count of commands, such as 1.27", AfterHeader)
+	}
+	return &CommandPoint{History: uint32(history), Commands: commands}, nil
+}
 
 // Placement says where a node is to be. Repeating the same request is harmless.
 type Placement struct {

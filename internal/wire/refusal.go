@@ -46,6 +46,7 @@ const (
 	WrongValidationSet Reason = "wrong_validation_set"
 	FixedModel         Reason = "fixed_model"
 	Leap               Reason = "leap"
+	Overtaken          Reason = "overtaken"
 )
 
 const tryElsewhere = "send the same request to another node"
@@ -89,6 +90,7 @@ var reasons = map[Reason]struct {
 	WrongValidationSet: {409, 0, "drop these predictions and send the model's uploads; ask the operator for the current validation items"},
 	FixedModel:         {403, asideWait, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
 	Leap:               {409, asideWait, "use a revision that is not above the limit"},
+	Overtaken:          {409, time.Millisecond, "if the command is still wanted, send it again as coming after the point that this refusal names"},
 }
 
 // SetsAside is true of the reasons that hold until the operator or the site changes something. They are not final, since

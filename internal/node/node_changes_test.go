@@ -1,0 +1,29 @@
+package node_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The node that took a removal asks for it for some seconds, even if its sender has given up. An operator who is told
+// meanwhile that the node is a member, as asked, must not see it removed after that.
+func TestAChangeOfNodesWaitsForAContraryOneThatMayStillBeMade(t *testing.T) {
+	nodes := startCluster(t, 3)
+	n, other := nodes[0], nodes[2].Self
+	removal, err := json.Marshal(ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: other.Name}, EvenIfUnknown: true})
+	require(t, err)
+	n.administer("", exchange.Act{Node: other.Name, NodeChange: string(removal), Note: "asked to remove it"})
+
+	admin := node.Caller{Principal: n.principal(adminToken)}
+	keep := ledger.Change{Verb: ledger.Add, Node: other}
+	if err := n.ChangeNodes(admin, keep); !wire.IsRefusal(err, wire.Unavailable) {
+		t.Fatal("while the removal may still be made, the contrary request gave", err)
+	}
+	n.advanceClock(n.Machine.Clock().Ms + 10_000)
+	require(t, n.ChangeNodes(admin, keep))
+}
