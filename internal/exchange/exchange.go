@@ -69,6 +69,8 @@ type Progress struct {
 	QualityRecords uint64 `json:",omitempty"`
 	// LastCalibration is the highest id that a calibration has been given.
 	LastCalibration wire.CalibrationID `json:",omitempty"`
+	// WithdrawalMarks has one for each class: see markWithdrawal. It is replaced, never modified.
+	WithdrawalMarks *[]uint64 `json:",omitempty"`
 }
 
 // Shape is that of one upload.
@@ -84,6 +86,7 @@ func (e *Exchange) Describe() wire.Exchange {
 		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
 		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
+		WithdrawalMarks: e.withdrawalMarks(),
 	}
 }
 

@@ -49,6 +49,8 @@ type Profile struct {
 	ReleasedBeforeS uint32 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`
+	// DroppedClasses are those that it has taught, and of which its slots may have no trace.
+	DroppedClasses []uint16 `json:",omitempty"`
 
 	Findings Findings `json:",omitzero"`
 }

@@ -61,6 +61,9 @@ type Exchange struct {
 	// Archives is the URL of the folder from which sites fetch the items, if there is one.
 	Archives          string `json:"archives,omitempty"`
 	ForbidFixedModels bool   `json:"forbid_fixed_models,omitempty"`
+	// WithdrawalMarks has a number for each class, which changes whenever a site that has ever taught the class is withdrawn.
+	// It is absent while they are all 0.
+	WithdrawalMarks []uint64 `json:"withdrawal_marks,omitempty"`
 }
 
 // InitialValidationSet is the name of the validation set that an exchange is created with.

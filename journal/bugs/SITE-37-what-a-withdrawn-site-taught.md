@@ -1,15 +1,20 @@
 # SITE-37. What a withdrawn site taught can stay in a clinic's triage model
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** A hospital alone taught a class, with a high logit for every item, and was withdrawn. A clinic with no case of that class still gave every patient a probability of 0.95. Before the fix of SITE-4 that lasted until a new head was kept. After it, the class was copied into every later head.
 
-**Cause.** The agent keeps a class whose teachers are away, and the coordinator does not tell a site that another was withdrawn.
+**Cause.** The agent keeps a class whose teachers are away, and the coordinator did not tell a site that another was withdrawn.
 
-**Fix.** For each class that it learns from the consensus alone, the agent reads one shard's list, and notes who teaches it and with how old a model. If the class goes, and a teacher has left that list too early to have expired, the triage model is replaced by one without the class. **What stays open:** if the clinic's next round comes only after the upload would have expired, the newest list looks the same either way. A site may not ask the fate of another's receipt, and old lists are kept only for a while, so a whole fix needs the coordinator to tell sites of withdrawals. Until then `status` names the class and says that deleting the file drops it, and the operator's guide says when to ask for that. The class is also learnt afresh as soon as any site teaches it.
+**Fix.** The exchange's description now has `withdrawal_marks`, a number for each class that changes whenever a site that has ever taught the class is withdrawn. It names no site.
+The agent notes the marks that its labels had. If that of a class of which it has no case changes, a round begins at once, and the triage model is replaced whether or not the new one is better. It then has only what the consensus now teaches of that class.
 
-**Cost.** A round reads one version or a few, if the site lacks a class. A teacher's upload that the cluster has lost looks like a withdrawal, so the class is then gone until that is sent again.
+A first fix looked for a teacher that had left one shard's list too early to have expired, and is gone. It missed a clinic that was away for longer, a site that was withdrawn after its uploads had expired, and a liar beside an honest teacher.
 
-**Test.** `test_what_a_withdrawn_site_taught_leaves_the_triage_model` and `test_what_a_withdrawn_site_taught_does_not_stay_without_a_word` pass. `test_what_a_withdrawn_site_taught_leaves_though_the_clinic_was_away` is expected to fail. All are in python/tests/test_agent_triage.py.
+**Cost.** There is a new field in the API, in an exchange's saved progress, and in a site's row, which remembers the classes that it has stopped teaching.
+A clinic also drops a class when an honest or long-gone teacher of it is withdrawn while its other teachers are away. The class returns with them. An agent that is updated treats every earlier mark as new, once.
 
-**An independent check** showed the bug, and saw its test of the fix pass.
+**Test.** `test_what_a_withdrawn_site_taught_leaves_the_triage_model`, `..._leaves_though_the_clinic_was_away`, `..._leaves_though_another_teaches_the_class` and `test_a_class_stays_until_its_own_teacher_is_withdrawn_however_late`, in python/tests/test_agent_triage.py.
+`test_what_a_withdrawn_site_taught_does_not_stay_without_a_word` no longer withdraws its site, since the class would then be gone. It still requires that `status` says how to drop a class that has no teacher, and that this works.
+
+**An independent check** showed the bug.

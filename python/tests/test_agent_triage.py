@@ -313,8 +313,8 @@ def test_outputs_that_an_earlier_release_saved_are_discarded_and_its_heads_kept(
     assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
 
 
-def learn_from_a_liar(cluster: Cluster, folder: Path) -> tuple[Clinic, list[Path]]:
-    """The liar alone teaches c1, and is then withdrawn."""
+def learn_from_a_liar(cluster: Cluster, folder: Path, *, withdraw: bool = True) -> tuple[Clinic, list[Path]]:
+    """The liar alone teaches c1."""
     paths, _ = write_cases(folder)
     clinic = make_learner(cluster, folder, "--generation", "1ms", "--staleness-bound", 3)
     with logitx.Site(cluster.enrol(clinic.exchange, folder / "liar/liar.json", "site", "--kind", "hospital")) as site:
@@ -322,8 +322,13 @@ def learn_from_a_liar(cluster: Cluster, folder: Path) -> tuple[Clinic, list[Path
         site.flush()
     clinic.once()
     assert triage(folder / "triage.onnx", paths)[:, 1].mean() > 0.9
-    cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+    if withdraw:
+        withdraw_site(clinic, "liar")
     return clinic, paths
+
+
+def withdraw_site(clinic: Clinic, name: str, *flags: str) -> None:
+    clinic.cluster.run("site", "withdraw", name, "--exchange", clinic.exchange, *flags)
 
 
 def let_the_bound_pass_on_the_liars_shard(clinic: Clinic) -> None:
@@ -339,7 +344,6 @@ def test_what_a_withdrawn_site_taught_leaves_the_triage_model(cluster: Cluster, 
     assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
 
 
-@pytest.mark.xfail(strict=True, reason="SITE-37: a clinic that was away cannot tell a withdrawal from an expiry")
 def test_what_a_withdrawn_site_taught_leaves_though_the_clinic_was_away(cluster: Cluster, tmp_path: Path) -> None:
     clinic, paths = learn_from_a_liar(cluster, tmp_path)
     let_the_bound_pass_on_the_liars_shard(clinic)
@@ -348,12 +352,42 @@ def test_what_a_withdrawn_site_taught_leaves_though_the_clinic_was_away(cluster:
 
 
 def test_what_a_withdrawn_site_taught_does_not_stay_without_a_word(cluster: Cluster, tmp_path: Path) -> None:
-    clinic, paths = learn_from_a_liar(cluster, tmp_path)
+    """Until the site is withdrawn, the agent can only say that the class has no teacher now."""
+    clinic, paths = learn_from_a_liar(cluster, tmp_path, withdraw=False)
     let_the_bound_pass_on_the_liars_shard(clinic)
-    assert f"was wrong, delete {tmp_path / 'triage.onnx'}" in clinic.once()
+    assert f"if you delete {tmp_path / 'triage.onnx'}" in clinic.once()
     (tmp_path / "triage.onnx").unlink()
     clinic.once()
     assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+def test_a_class_stays_until_its_own_teacher_is_withdrawn_however_late(cluster: Cluster, tmp_path: Path) -> None:
+    """By then the liar's slot has no trace of the class, and the liar is admitted again before the clinic looks."""
+    clinic, paths = learn_from_a_liar(cluster, tmp_path, withdraw=False)
+    let_the_bound_pass_on_the_liars_shard(clinic)
+    withdraw_site(clinic, "other")
+    with logitx.Site(tmp_path / "liar/liar.json") as site:
+        site.submit(site.new_model(site.generation(), classes=["c2"]), 1, logits=np.zeros((ITEMS, 1)))
+        site.flush()
+    clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() > 0.9
+    withdraw_site(clinic, "liar")
+    withdraw_site(clinic, "liar", "--undo")
+    clinic.once()
+    assert np.isnan(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
+
+
+def test_what_a_withdrawn_site_taught_leaves_though_another_teaches_the_class(cluster: Cluster, tmp_path: Path) -> None:
+    """The labels get worse meanwhile, so that no new head beats the kept one."""
+    clinic, paths = learn_from_a_liar(cluster, tmp_path)
+    with logitx.Site(cluster.enrol(clinic.exchange, tmp_path / "honest/honest.json")) as site:
+        site.submit(site.new_model(site.generation(), classes=["c1"]), 1, logits=np.full((ITEMS, 1), -6.0))
+        site.flush()
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("c0",), 1, 1))
+    misread = np.array([[not case.held_out and n % 15 == 0] for n, case in enumerate(read)])
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], cases.labels_of(read).astype(bool) ^ misread)
+    clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() < 0.5
 
 
 def test_an_exported_file_that_is_damaged_is_mended_before_a_round_is_due(cluster: Cluster, tmp_path: Path) -> None:

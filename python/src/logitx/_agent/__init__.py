@@ -5,6 +5,6 @@ from `archives`, which may be `downloads`; `trainers` say which model is current
 `models` on what `items` reads; the spool takes the predictions. A Python `function` runs in a `worker` process.
 
 The built-in `learner` fits a `head` to the site's `cases` and the consensus. If the `keeper` finds it no worse
-than the last, `export` tries it and writes it out. `teachers` follows who teaches a class that the site lacks.
+than the last, `export` tries it and writes it out.
 All that `status` tells is in the `record`.
 """

@@ -110,6 +110,11 @@ class Context:
         return int(self.described["generation"])
 
     @property
+    def withdrawals(self) -> dict[str, int]:
+        """A mark for each class, which changes whenever a site that has ever taught the class is withdrawn."""
+        return dict(zip(self.exchange.classes, self.described.get("withdrawal_marks", ()), strict=False))
+
+    @property
     def bound(self) -> int:
         return int(self.described["staleness_bound"])
 
@@ -155,6 +160,7 @@ class Context:
                 changed = self.client.refresh(shards)
                 self.note_speed(changed * self.shard_bytes(), time.monotonic() - began)
                 self.record.labels_generation = self.generation
+                self.record.labels_withdrawals = self.withdrawals
             except UnreachableError as error:
                 self.record.offline = str(error)
         return min(self.record.labels_generation or self.generation, self.generation)

@@ -45,7 +45,8 @@ def choose(
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
-    A file that has learnt one of the `discredited` classes is replaced in any case, by one that is without it.
+    A file that has learnt one of the `discredited` classes is replaced in any case, by one that has only what
+    the consensus now teaches of it.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
@@ -63,11 +64,12 @@ def choose(
     new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
     triage, known = lesson.triage, lesson.known
     old_known: NDArray[np.bool_] = np.zeros(len(known), bool)
-    is_no_worse = True
+    is_no_worse, is_discredited = True, False
     if old_logits is not None:
         # A softmax gives a number for every class, so only the record tells which ones such a model knows.
         recorded = np.isin(x.classes, record.lesson.get("known_classes", []))
         old_known = recorded & ~lesson.is_taught if x.single_label else np.isfinite(old_logits[0])
+        is_discredited = bool(((recorded if x.single_label else old_known) & discredited).any())
         if is_retested:
             marks = judge.marks(heads["kept"])
             is_no_worse = new_loss <= marks["loss"]
@@ -80,7 +82,7 @@ def choose(
     lacking = old_known & ~known & ~discredited
     can_carry_over = bool(heads) and not x.single_label
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
-    if (old_known & discredited).any():
+    if is_discredited:
         is_kept = True
         lacking &= can_carry_over
     facts: dict[str, Any] = {

@@ -1,0 +1,53 @@
+package exchange
+
+import "slices"
+
+// A site keeps what it has learnt of a class while the class's teachers are away, and must drop it if one of them is
+// withdrawn. It may itself be away for any length of time, so each class has a mark that changes at such a withdrawal.
+// The marks name no site.
+
+// noteDroppedClasses remembers the classes that a site taught in an upload, and does not in the one that replaces it.
+func (e *Exchange) noteDroppedClasses(site uint32, before, after []byte) {
+	profile := &e.Sites[site].Profile
+	for class := range uint16(len(e.Classes)) {
+		if before[class] != 0 && after[class] == 0 && !slices.Contains(profile.DroppedClasses, class) {
+			profile.DroppedClasses = append(slices.Clip(profile.DroppedClasses), class)
+			e.saveSite(site)
+		}
+	}
+}
+
+// markWithdrawal changes the mark of every class that a site has ever taught. A mark is the ledger's clock and not a
+// count, which after a restore could come to the same number again.
+func (e *Exchange) markWithdrawal(site uint32) {
+	taught := make([]bool, len(e.Classes))
+	for _, class := range e.Sites[site].DroppedClasses {
+		taught[class] = true
+	}
+	for number := range e.Shards {
+		if i, ok := e.shards[number].find(site); ok {
+			for class, positives := range e.row(number, i).Weights[:len(taught)] {
+				taught[class] = taught[class] || positives != 0
+			}
+		}
+	}
+	if !slices.Contains(taught, true) {
+		return
+	}
+	marks := make([]uint64, len(taught))
+	copy(marks, e.withdrawalMarks())
+	for class := range marks {
+		if taught[class] {
+			marks[class] = max(marks[class]+1, e.state.ClockMs)
+		}
+	}
+	e.WithdrawalMarks = &marks
+	e.saveProgress()
+}
+
+func (e *Exchange) withdrawalMarks() []uint64 {
+	if e.WithdrawalMarks == nil {
+		return nil
+	}
+	return *e.WithdrawalMarks
+}
