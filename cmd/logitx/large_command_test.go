@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -32,7 +31,9 @@ func longestGapBesideALargeImport(t *testing.T) (longest time.Duration) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // as the command's default
 		defer cancel()
+		began := time.Now()
 		_, err := admin.EnrolSites(ctx, "xray", sites)
+		t.Log("the import took", time.Since(began))
 		imported <- err
 	}()
 	last := time.Now()
@@ -50,15 +51,10 @@ func longestGapBesideALargeImport(t *testing.T) (longest time.Duration) {
 	return longest
 }
 
-// The import must succeed, and the cluster must not stop for more than 8 s. Only the promised 3 s are not yet kept.
 func TestALargeImportOnModestLinksDoesNotStopTheCluster(t *testing.T) {
-	if knownbug.ExpectSometimes(t, "LEDGER-4", "receipts waited behind the import") {
-		return
-	}
-	switch longest := longestGapBesideALargeImport(t); {
-	case longest > 8*time.Second:
-		t.Errorf("there was no receipt for %v", longest)
-	case longest > 3*time.Second:
+	longest := longestGapBesideALargeImport(t)
+	t.Log("the longest gap was", longest)
+	if longest > 3*time.Second {
 		t.Errorf("receipts waited behind the import for %v", longest)
 	}
 }

@@ -26,6 +26,8 @@ type Changes struct {
 	// Predictions has a nil value for a site whose row is to be deleted.
 	Predictions []Keyed[*Predictions]
 	Trends      []Keyed[Trend]
+	// Pieces are saved in order. One with no bytes deletes all those of its action.
+	Pieces []Piece
 	// Uses is not saved: see TakeUses.
 	Uses []Use
 

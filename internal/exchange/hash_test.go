@@ -179,7 +179,8 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 		"Validations", "Calibrations", "DroppedCalibrations",
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
-	leftOut := []string{"Acts", "Uses"}
+	// Meta has the digest of what Pieces make up, and they are checked against it before they take any effect.
+	leftOut := []string{"Acts", "Uses", "Pieces"}
 	for field := range reflect.TypeFor[Changes]().Fields() {
 		if field.IsExported() && !slices.Contains(hashed, field.Name) && !slices.Contains(leftOut, field.Name) {
 			t.Errorf("Changes.%s is new: hash its rows in check, only where there are any, and then list it here", field.Name)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,7 @@ const (
 	kindAct         = 'a' // number
 	kindCharter     = 'c' // exchange
 	kindWindow      = 'e' // exchange, until, first
+	kindPiece       = 'g' // digest, offset
 	kindHead        = 'h'
 	kindCalibration = 'k' // exchange, id
 	kindValidation  = 'l' // exchange
@@ -36,7 +38,7 @@ const (
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
-	kindCalibration, kindValidation, kindTrend, kindPredictions,
+	kindCalibration, kindValidation, kindTrend, kindPredictions, kindPiece,
 	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
@@ -68,6 +70,10 @@ func key(dst []byte, kind byte, numbers ...uint32) []byte {
 
 func calibrationKey(dst []byte, ex uint32, id wire.CalibrationID) []byte {
 	return be.AppendUint64(key(dst, kindCalibration, ex), uint64(id))
+}
+
+func pieceKey(of wire.Digest, offset uint32) []byte {
+	return be.AppendUint32(append([]byte{kindPiece}, of[:]...), offset)
 }
 
 // Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
@@ -129,6 +135,13 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 			note(b.Set(key(k, kindPredictions, r.Exchange, r.ID), v, nil))
 		}
 	}
+	for _, p := range c.Pieces {
+		if len(p.Bytes) == 0 {
+			note(b.DeleteRange(pieceKey(p.Of, 0), pieceKey(p.Of, math.MaxUint32), nil))
+		} else {
+			note(b.Set(pieceKey(p.Of, p.Offset), p.Bytes, nil))
+		}
+	}
 	note(saveWindows(b, c))
 	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
 		r := c.Slots.At(i)
@@ -182,6 +195,16 @@ func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predicti
 		p, err := exchange.ParsePredictions(v)
 		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: be.Uint32(k[1:]), ID: be.Uint32(k[5:]), Value: p})
 		return err
+	})
+}
+
+func scanPieces(db pebble.Reader, rows *[]exchange.Piece) error {
+	return scan(db, kindPiece, func(k, v []byte) error {
+		if len(k) != len(pieceKey(wire.Digest{}, 0)) {
+			return errMalformed
+		}
+		*rows = append(*rows, exchange.Piece{Of: wire.Digest(k[1:]), Offset: be.Uint32(k[len(k)-4:]), Bytes: slices.Clone(v)})
+		return nil
 	})
 }
 
@@ -251,7 +274,7 @@ func (d *database) load() (*exchange.State, Position, error) {
 	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
 		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows),
 		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations),
-		scanJSON(d, kindTrend, &c.Trends), scanPredictions(d, &c.Predictions))
+		scanJSON(d, kindTrend, &c.Trends), scanPredictions(d, &c.Predictions), scanPieces(d, &c.Pieces))
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}

@@ -1,0 +1,92 @@
+package exchange
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/strictjson"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// No receipt passes an entry of the ledger while that crosses the links. So a large action, such as an import, is first
+// staged in small entries that change nothing else. A small act then names it by its digest, and carries it out whole.
+
+const (
+	// stagingLastsMs is how long a staging outlives its last piece. A command that is repeated within it carries on from there.
+	stagingLastsMs = 60_000
+	// maxStagedBytes has room for several of the largest actions.
+	maxStagedBytes = 64 << 20
+)
+
+// Piece is a part of an action, which is an encoded Act with nothing else set.
+type Piece struct {
+	// Of is the digest of the whole.
+	Of     wire.Digest
+	Offset uint32
+	Bytes  []byte
+}
+
+// Staging says how much of an action has arrived. The bytes are kept apart, since Meta is hashed at every check.
+type Staging struct {
+	Of    wire.Digest
+	Bytes uint32
+	AtMs  uint64
+}
+
+// Staged says how many bytes of an action have arrived.
+func (s *State) Staged(of wire.Digest) int { return len(s.staged[of]) }
+
+// stage takes what is new in a piece, unless that would leave a hole. Several nodes may be staging the same action.
+func (s *State) stage(p *Piece) {
+	held, offset := s.staged[p.Of], int(p.Offset)
+	if offset > len(held) || offset+len(p.Bytes) <= len(held) {
+		return
+	}
+	all := append(held, p.Bytes[len(held)-offset:]...)
+	s.staged[p.Of] = all
+	s.changes.Pieces = append(s.changes.Pieces, Piece{Of: p.Of, Offset: uint32(len(held)), Bytes: slices.Clone(all[len(held):])})
+	others := slices.DeleteFunc(slices.Clone(s.Stagings), func(other Staging) bool { return other.Of == p.Of })
+	s.Stagings = append(others, Staging{Of: p.Of, Bytes: uint32(len(all)), AtMs: s.ClockMs})
+	s.dropOldStagings()
+}
+
+func (s *State) dropOldStagings() {
+	total := 0
+	for _, staging := range s.Stagings {
+		total += int(staging.Bytes)
+	}
+	for len(s.Stagings) > 0 && (total > maxStagedBytes || s.Stagings[0].AtMs+stagingLastsMs < s.ClockMs) {
+		total -= int(s.Stagings[0].Bytes)
+		s.dropStaging(s.Stagings[0].Of)
+	}
+}
+
+func (s *State) dropStaging(of wire.Digest) {
+	delete(s.staged, of)
+	s.Stagings = slices.DeleteFunc(slices.Clone(s.Stagings), func(staging Staging) bool { return staging.Of == of })
+	if len(s.Stagings) == 0 {
+		s.Stagings = nil
+	}
+	s.changes.Pieces = append(s.changes.Pieces, Piece{Of: of})
+}
+
+// withStagedAction gives the act that a names, as if it had come in one entry.
+func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
+	encoded := s.staged[*a.Staged]
+	if sha256.Sum256(encoded) != *a.Staged {
+		s.dropStaging(*a.Staged)
+		return nil, wire.Refuse(wire.Unavailable, "the parts of the command did not all reach the ledger in time")
+	}
+	var action Act
+	err := strictjson.Unmarshal(encoded, &action)
+	if err == nil {
+		err = action.checkUnderstood()
+	}
+	if err != nil { // as for a command that Decode refuses
+		panic(fmt.Errorf("a staged command: %w", err))
+	}
+	action.ActID, action.Request, action.After = a.ActID, a.Request, a.After
+	action.By, action.Time, action.Exchange = a.By, a.Time, a.Exchange
+	return &action, nil
+}
