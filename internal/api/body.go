@@ -1,7 +1,9 @@
 package api
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/guard"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -108,7 +111,7 @@ func (b *patientBody) dismiss() {
 	_ = b.rc.Flush()
 	// A site that is refused calls again at once. If its last connection kept the memory of a request
 	// meanwhile, the two together would be more than the port has for each site.
-	if socket, farewell := guard.TakeOver(b.w, b.r); socket != nil {
+	if socket, farewell := guard.TakeOver(b.w, b.r, nil); socket != nil {
 		go seeOff(socket, farewell)
 	} else {
 		b.drain()
@@ -150,6 +153,33 @@ func (b *patientBody) skipToNearEnd() {
 	if b.over {
 		_ = b.rc.SetReadDeadline(time.Time{}) // as in Read
 	}
+}
+
+// refuseNextRequest ends a response of which some lines have been flushed, although its request has not ended.
+//
+// The connection must then be closed, and the response's header has said that it may be kept. A client that has finished
+// sending may so use it again. Its request would wait behind the rest of the body, so the refusal is sent without waiting for it.
+// A client that has no further request takes it as the end of the connection.
+func (b *patientBody) refuseNextRequest(refusal *wire.Refusal) (done bool) {
+	const lastChunk = "0\r\n\r\n"
+	const timeToRead = 500 * time.Millisecond // closing on unread bytes resets the connection
+	if b.over || b.r.Close || !b.r.ProtoAtLeast(1, 1) {
+		return false
+	}
+	body, _ := json.Marshal(refusal) // plain data
+	words := fmt.Appendf([]byte(lastChunk), "HTTP/1.1 %d %s\r\nConnection: close\r\nCache-Control: %s\r\nRetry-After: 1\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s",
+		refusal.Status, refusal.Title, noCache[0], wire.MediaProblem, len(body), body)
+	socket, farewell := guard.TakeOver(b.w, b.r, words)
+	if socket == nil {
+		return false
+	}
+	go func() {
+		defer socket.Close()
+		_ = socket.SetWriteDeadline(time.Now().Add(timeToRead))
+		_, _ = socket.Write(farewell)
+		time.Sleep(timeToRead)
+	}()
+	return true
 }
 
 // abandon lets a response that has begun end at once, though more of the body may be on its way.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -134,12 +133,7 @@ func TestACutOffNodeEndsTheRequestsThatItHasBegun(t *testing.T) {
 // A response's headers have long said that the connection may be kept by the time that a cut ends it.
 func TestACutOffNodeAnswersTheNextRequestOnAKeptConnection(t *testing.T) {
 	t.Run("the end of the body has arrived", func(t *testing.T) { reuseAfterACut(t, false) })
-	t.Run("the end of the body is on a slow link", func(t *testing.T) {
-		if knownbug.Expect(t, "KNOWN-A15", "the next request had no answer") {
-			return
-		}
-		reuseAfterACut(t, true)
-	})
+	t.Run("the end of the body is on a slow link", func(t *testing.T) { reuseAfterACut(t, true) })
 }
 
 func reuseAfterACut(t *testing.T, endIsLate bool) {
@@ -183,6 +177,9 @@ func reuseAfterACut(t *testing.T, endIsLate bool) {
 	defer next.Body.Close()
 	if next.StatusCode != http.StatusServiceUnavailable {
 		t.Error("the next request was answered", next.Status)
+	}
+	if reason := need(io.ReadAll(next.Body)); !strings.Contains(string(reason), string(wire.NoQuorum)) {
+		t.Errorf("the next request was refused with %s", reason)
 	}
 }
 
