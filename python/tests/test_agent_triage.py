@@ -14,7 +14,7 @@ import onnx
 import onnxruntime
 import pytest
 from numpy.typing import NDArray
-from test_agent import ITEMS, Clinic, make_clinic
+from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 
 import logitx
 from lab import agents, files
@@ -148,38 +148,77 @@ def test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_awa
     assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
 
 
-def test_a_softmax_keeps_a_class_while_the_consensus_lacks_it(cluster: Cluster, tmp_path: Path) -> None:
+class Bands:
     """The three classes are images that are bright in one of three bands. The clinic has a few cases of two."""
-    rng = np.random.default_rng(0)
 
-    def write(folder: str, kinds: NDArray[np.int64]) -> list[Path]:
-        bands = (np.arange(8)[:, None] // 3 == kind for kind in kinds)
-        return [
-            files.write_png(tmp_path / f"{folder}/{n:03}.png", (rng.random((8, 8)) + band) / 2)
-            for n, band in enumerate(bands)
-        ]
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.folder, self.kinds, self.own = folder, np.arange(300) % 3, np.arange(40) % 2
+        rng = np.random.default_rng(0)
 
-    exchange, kinds = cluster.exchange("--single-label", shards=1, items=300), np.arange(300) % 3
-    reference = write("reference", kinds)
-    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 300, "--match", "*.png")
-    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
-    cluster.enrol(exchange, tmp_path / "clinic.json")
-    files.write_backbone(tmp_path / "backbone.onnx", "dense")
-    own = np.arange(40) % 2
-    paths, labels = write("own", own), np.eye(3, dtype=int)[own]
-    misread = np.arange(40) % 3 == 0  # at first, so that the consensus is worth having and the second head is better
-    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], np.eye(3, dtype=int)[own ^ misread])
-    agents.command(tmp_path, "init", "--receive-only")
-    with logitx.Site(cluster.enrol(exchange, tmp_path / "h/hospital.json", "site", "--kind", "hospital")) as site:
-        site.submit(site.new_model(1), 0, logits=np.eye(3)[kinds] * 3)
-        site.flush()
-        agents.command(tmp_path, "run", "--once")
-        assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
-        site.submit(site.new_model(1, positives=[9, 9, 0]), 0, logits=np.eye(3)[kinds] * 9)
-        site.flush()
-    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1", "c2"], labels)
-    assert "lacks c2, so an earlier one stays" in agents.command(tmp_path, "run", "--once")
-    assert (triage(tmp_path / "triage.onnx", reference).argmax(axis=1) == kinds).mean() > 0.9
+        def write(name: str, kinds: NDArray[np.int64]) -> list[Path]:
+            bands = (np.arange(8)[:, None] // 3 == kind for kind in kinds)
+            return [
+                files.write_png(folder / f"{name}/{n:03}.png", (rng.random((8, 8)) + band) / 2)
+                for n, band in enumerate(bands)
+            ]
+
+        exchange = cluster.exchange("--single-label", shards=1, items=300)
+        self.reference = write("reference", self.kinds)
+        cluster.run("manifest", "build", folder / "reference", "--items-per-shard", 300, "--match", "*.png")
+        cluster.run("manifest", "pin", folder / "reference", "--exchange", exchange)
+        cluster.enrol(exchange, folder / "clinic.json")
+        files.write_backbone(folder / "backbone.onnx", "dense")
+        self.paths = write("own", self.own)
+        self.label(misread=False)
+        agents.command(folder, "init", "--receive-only")
+        self.hospital = cluster.enrol(exchange, folder / "h/hospital.json", "site", "--kind", "hospital")
+
+    def label(self, *, misread: bool) -> None:
+        read = self.own ^ (misread & (np.arange(40) % 3 == 0))
+        files.write_cases(self.folder / "cases.csv", self.paths, ["c0", "c1", "c2"], np.eye(3, dtype=int)[read])
+
+    def teach(self, strength: float, positives: list[int] | None = None) -> None:
+        with logitx.Site(self.hospital) as site:
+            site.submit(site.new_model(1, positives=positives), 0, logits=np.eye(3)[self.kinds] * strength)
+            site.flush()
+
+    def once(self) -> str:
+        return agents.command(self.folder, "run", "--once")
+
+    def accuracy(self) -> float:
+        return float((triage(self.folder / "triage.onnx", self.reference).argmax(axis=1) == self.kinds).mean())
+
+
+def learn_three_bands(cluster: Cluster, folder: Path) -> Bands:
+    """Some cases are misread at first, so that the consensus is worth having and the next head is better."""
+    clinic = Bands(cluster, folder)
+    clinic.label(misread=True)
+    clinic.teach(3)
+    clinic.once()
+    assert clinic.accuracy() > 0.9
+    clinic.label(misread=False)
+    return clinic
+
+
+def test_a_softmax_keeps_a_class_while_the_consensus_lacks_it(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = learn_three_bands(cluster, tmp_path)
+    clinic.teach(9, positives=[9, 9, 0])
+    assert "lacks c2, so an earlier one stays" in clinic.once()
+    assert clinic.accuracy() > 0.9
+
+
+def test_a_softmax_keeps_a_class_that_the_consensus_still_teaches(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = learn_three_bands(cluster, tmp_path)
+    printed = clinic.once()
+    assert clinic.accuracy() > 0.9, printed
+
+
+def test_a_softmax_learns_a_class_that_the_consensus_begins_to_teach(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = Bands(cluster, tmp_path)
+    assert "knows nothing yet of c2" in clinic.once()
+    clinic.teach(3)
+    printed = clinic.once()
+    assert clinic.accuracy() > 0.9, printed
 
 
 TWO_LEARNERS = """
@@ -388,6 +427,43 @@ def test_what_a_withdrawn_site_taught_leaves_though_another_teaches_the_class(cl
     files.write_cases(tmp_path / "cases.csv", paths, ["c0"], cases.labels_of(read).astype(bool) ^ misread)
     clinic.once()
     assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() < 0.5
+
+
+def teach(cluster: Cluster, exchange: str, file: Path, logit: float) -> None:
+    with logitx.Site(cluster.enrol(exchange, file, "site", "--kind", "hospital")) as site:
+        model = site.new_model(site.generation(), classes=["c1"])
+        for shard in range(SHARDS):
+            site.submit(model, shard, logits=np.full((ITEMS, 1), logit))
+        site.flush()
+
+
+def test_a_liars_class_is_learnt_afresh_once_an_honest_site_teaches_it(cluster: Cluster, tmp_path: Path) -> None:
+    """The clinic has no case of c1. It goes on labelling c0, and three of its new cases are misread."""
+    paths, _ = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    teach(cluster, clinic.exchange, tmp_path / "liar/liar.json", 6.0)
+    clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() > 0.9
+    cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+    teach(cluster, clinic.exchange, tmp_path / "honest/honest.json", -4.0)
+    rng = np.random.default_rng(5)
+    with (tmp_path / "cases.csv").open("a") as table:
+        for n in range(3):
+            files.write_png(tmp_path / f"own/new{n}.png", (rng.random((8, 8)) + n % 2) / 2)
+            table.write(f"own/new{n}.png,{1 - n % 2}\n")
+    for _ in range(2):
+        printed = clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() < 0.5, printed
+
+
+def test_a_class_that_the_consensus_begins_to_teach_reaches_the_triage_model(cluster: Cluster, tmp_path: Path) -> None:
+    paths, _ = write_patients(tmp_path, "{}.png", wrong=False)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    teach(cluster, clinic.exchange, tmp_path / "honest/honest.json", -4.0)
+    for _ in range(2):
+        printed = clinic.once()
+    assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all(), printed
 
 
 def test_an_exported_file_that_is_damaged_is_mended_before_a_round_is_due(cluster: Cluster, tmp_path: Path) -> None:

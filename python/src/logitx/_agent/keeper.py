@@ -64,12 +64,11 @@ def choose(
     new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
     triage, known = lesson.triage, lesson.known
     old_known: NDArray[np.bool_] = np.zeros(len(known), bool)
-    is_no_worse, is_discredited = True, False
+    is_no_worse = True
     if old_logits is not None:
         # A softmax gives a number for every class, so only the record tells which ones such a model knows.
         recorded = np.isin(x.classes, record.lesson.get("known_classes", []))
-        old_known = recorded & ~lesson.is_taught if x.single_label else np.isfinite(old_logits[0])
-        is_discredited = bool(((recorded if x.single_label else old_known) & discredited).any())
+        old_known = recorded if x.single_label else np.isfinite(old_logits[0])
         if is_retested:
             marks = judge.marks(heads["kept"])
             is_no_worse = new_loss <= marks["loss"]
@@ -82,7 +81,11 @@ def choose(
     lacking = old_known & ~known & ~discredited
     can_carry_over = bool(heads) and not x.single_label
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
-    if is_discredited:
+    # The held-out cases say nothing of a class that the site lacks, so they must not keep the model from learning it.
+    unjudged = known & ~lesson.has_cases
+    if x.single_label and heads and (unjudged & ~old_known).any() and not lacking.any():
+        is_kept = True
+    if (old_known & discredited).any():
         is_kept = True
         lacking &= can_carry_over
     facts: dict[str, Any] = {
@@ -90,6 +93,9 @@ def choose(
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
         "lacking_classes": _names(x.classes, lacking),
+        "renewed_classes": _names(x.classes, unjudged & (can_carry_over and not is_kept)),
+        "frozen_classes": _names(x.classes, unjudged & old_known & (not can_carry_over and not is_kept)),
+        "is_softmax": x.single_label,
     }
     if is_kept:
         if lacking.any():
@@ -99,9 +105,13 @@ def choose(
         marks = judge.marks(lesson.shared)
         record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
         known = known | lacking
+    elif can_carry_over and unjudged.any():
+        heads["triage"] = Head(np.where(unjudged, triage.weights, heads["triage"].weights))
+        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
+        known = old_known | unjudged
     else:
-        known = recorded if x.single_label else old_known
-    unknown = [] if x.single_label else _names(x.classes, ~known)
+        known = old_known
+    unknown = _names(x.classes, ~known)
     return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
 
 

@@ -41,10 +41,10 @@ class Lesson:
     """The best head without the consensus, for comparison with `shared`."""
     worth: float
     positives: Doubles
-    is_taught: NDArray[np.bool_]
-    """For each class, whether the site has a positive case or the consensus has labels."""
+    has_cases: NDArray[np.bool_]
+    """For each class, whether the site has a positive case, without which it can neither teach nor judge it."""
     known: NDArray[np.bool_]
-    """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
+    """The classes that `triage` has learnt."""
 
 
 @dataclass(frozen=True)
@@ -79,7 +79,10 @@ def learn(
     single_label = exchange.single_label
     positives = np.nansum(labels[~held_out], axis=0)
     # Where the site has no positive case, its own cases can neither teach nor judge, so the consensus decides.
-    unseen = (np.nansum(labels, axis=0) == 0) & (not single_label)
+    has_cases = np.nansum(labels, axis=0) > 0
+    unseen = ~has_cases & (not single_label)
+    # A softmax is learnt as a whole, and the site's cases would reward one that never gives such a class.
+    needs_consensus = single_label and bool((consensus.known & ~has_cases).any())
     judge = HeldOut(features[held_out], np.where(unseen, np.nan, labels[held_out]), single_label)
 
     def worths(worth: float) -> Doubles:
@@ -93,15 +96,18 @@ def learn(
         # The consensus steadies a head as decay does, so a head that has it needs little of that.
         light = min(decay, 1.0)
         recipes.update({(light, worth): fitter.fit(light, worths(worth)) for worth in _WORTHS})
+    if needs_consensus:
+        del recipes[decay, 0.0]
     best = min(recipes, key=lambda recipe: judge.loss(recipes[recipe]))
     # Of many rounds some win by luck, and a lucky head would then be kept for triage.
-    if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
+    may_decline = held_out.sum() >= MANY_HELD_OUT and not needs_consensus
+    if may_decline and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
-    has_cases = np.nansum(labels, axis=0) > 0
-    known = has_cases | (consensus.known & (worths(best[1]) > 0))
-    return Lesson(recipes[best], triage, alone[decay], best[1], positives, has_cases | consensus.known, known), judge
+    return Lesson(
+        recipes[best], triage, alone[decay], best[1], positives, has_cases, has_cases | consensus.known
+    ), judge
 
 
 def save_heads(file: Path, key: str, **heads: Head) -> None:

@@ -1,0 +1,15 @@
+# SITE-39. A class of which the clinic has no case was frozen whenever the new head was worse in other classes
+
+State: fixed.
+
+**How it showed.** An independent check ran a clinic's first round with no consensus, and then had a hospital teach a class. The new head was worse by rounding alone, so the class stayed NaN for good.
+In the same way a liar's class stayed after an honest hospital had taken its place.
+
+**Cause.** The held-out cases cannot judge such a class, but they alone decided whether the whole file was replaced.
+
+**Fix.** Where the old head stays, such classes are still taken from the new one. A softmax, or a head for another backbone, cannot be changed in part, and `status` then names the classes that are not renewed.
+A withdrawal replaces the file in any case (SITE-37).
+
+**Cost.** A clinic that lacks a class which the consensus teaches writes its exported file in every round.
+
+**Test.** `test_a_class_that_the_consensus_begins_to_teach_reaches_the_triage_model` and `test_a_liars_class_is_learnt_afresh_once_an_honest_site_teaches_it`.

@@ -1,0 +1,14 @@
+# SITE-42. A softmax lost, or never learnt, a class that only the consensus taught
+
+State: fixed.
+
+**How it showed.** In an independent check of a single-label exchange, a triage model that was right on over 90% of the items was replaced by one that missed a class, while the hospital still taught it. `status` said that all was well.
+
+**Cause.** The held-out cases have no case of the class, so they reward a head that never gives it, and the recipe without the consensus won. The old file was protected only once nobody taught the class.
+
+**Fix.** A site that lacks a class which the consensus teaches chooses only among the recipes that use the consensus. A softmax that knows a further class replaces the file even if its loss is higher, and `status` names the classes that it does not know.
+
+**Cost.** Such a site cannot ignore a consensus that is worse than itself in its own classes. It can count it as only 30 cases.
+
+**Test.** `test_a_softmax_keeps_a_class_that_the_consensus_still_teaches` and `test_a_softmax_learns_a_class_that_the_consensus_begins_to_teach`.
+They share their set-up with `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, whose data and assertions are unchanged.
