@@ -19,6 +19,8 @@ type ReadLimits struct {
 	TurnLength time.Duration
 	// Wait is how long a read waits for a turn before it is refused.
 	Wait time.Duration
+	// Rest, if set, is told for how long a turn was held. The next read gets that turn only once it has returned.
+	Rest func(worked time.Duration)
 }
 
 // Reads keeps the reads of versions to a part of a node's cores, so that the rest are free for receipts and for Raft.
@@ -49,7 +51,8 @@ func (r *Reads) Do(ctx context.Context, holder Holder, read func(*Turn) error) e
 	if !r.turns.TryAcquire(1) && !r.await(ctx, holder) { // TryAcquire fails while anyone waits
 		return wire.Refuse(wire.Overloaded, "this node has more reads than it can serve beside its uploads")
 	}
-	t := &Turn{reads: r, expiry: time.AfterFunc(r.limits.TurnLength, func() { r.turns.Release(1) })}
+	t := &Turn{reads: r}
+	t.begin()
 	defer t.end()
 	return read(t)
 }
@@ -59,14 +62,31 @@ type Turn struct {
 	reads *Reads
 	// expiry is running exactly while the read holds a turn.
 	expiry *time.Timer
+	began  time.Time
+}
+
+func (t *Turn) begin() {
+	length := t.reads.limits.TurnLength
+	t.began, t.expiry = time.Now(), time.AfterFunc(length, func() { t.reads.release(length) })
 }
 
 func (t *Turn) end() (held bool) {
 	held = t.expiry.Stop()
 	if held {
-		t.reads.turns.Release(1)
+		t.reads.release(time.Since(t.began))
 	}
 	return held
+}
+
+func (r *Reads) release(worked time.Duration) {
+	if r.limits.Rest == nil {
+		r.turns.Release(1)
+		return
+	}
+	go func() {
+		r.limits.Rest(worked)
+		r.turns.Release(1)
+	}()
 }
 
 // Lend lets another read work while this one waits, as for a peer. Turns bound the use of processors, and a few
@@ -75,9 +95,9 @@ func (t *Turn) Lend(wait func()) {
 	held := t.end()
 	wait()
 	if held {
-		// The read has been admitted, so it goes past its token's other reads. No turn outlasts TurnLength, so this cannot hang.
+		// The read has been admitted, so it goes past its token's other reads. No turn outlasts TurnLength and its rest, so this cannot hang.
 		_ = t.reads.turns.Acquire(context.Background(), 1)
-		t.expiry.Reset(t.reads.limits.TurnLength)
+		t.begin()
 	}
 }
 

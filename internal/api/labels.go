@@ -69,7 +69,11 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return err
 	}
 	var parts [][]byte
-	err = a.reads.Do(r.Context(), holderOf(c), func(*admit.Turn) (err error) {
+	turns := a.reads
+	if slices.ContainsFunc(queries, func(q node.Query) bool { return a.node.IsCrowded(c, q.Shard) }) {
+		turns = a.crowdedReads
+	}
+	err = turns.Do(r.Context(), holderOf(c), func(*admit.Turn) (err error) {
 		parts, err = a.labelsParts(r.Context(), barrier, c, queries, stride)
 		return err
 	})
