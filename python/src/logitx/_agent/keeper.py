@@ -45,7 +45,8 @@ def choose(
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
-    A file that has learnt one of the `discredited` classes is replaced in any case, by one that is without it.
+    A file that has learnt one of the `discredited` classes is replaced in any case, by one that has only what
+    the consensus now teaches of it.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
@@ -67,7 +68,7 @@ def choose(
     if old_logits is not None:
         # A softmax gives a number for every class, so only the record tells which ones such a model knows.
         recorded = np.isin(x.classes, record.lesson.get("known_classes", []))
-        old_known = recorded & ~lesson.is_taught if x.single_label else np.isfinite(old_logits[0])
+        old_known = recorded if x.single_label else np.isfinite(old_logits[0])
         if is_retested:
             marks = judge.marks(heads["kept"])
             is_no_worse = new_loss <= marks["loss"]
@@ -80,6 +81,10 @@ def choose(
     lacking = old_known & ~known & ~discredited
     can_carry_over = bool(heads) and not x.single_label
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
+    # The held-out cases say nothing of a class that the site lacks, so they must not keep the model from learning it.
+    unjudged = known & ~lesson.has_cases
+    if x.single_label and heads and (unjudged & ~old_known).any() and not lacking.any():
+        is_kept = True
     if (old_known & discredited).any():
         is_kept = True
         lacking &= can_carry_over
@@ -88,6 +93,9 @@ def choose(
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
         "lacking_classes": _names(x.classes, lacking),
+        "renewed_classes": _names(x.classes, unjudged & (can_carry_over and not is_kept)),
+        "frozen_classes": _names(x.classes, unjudged & old_known & (not can_carry_over and not is_kept)),
+        "is_softmax": x.single_label,
     }
     if is_kept:
         if lacking.any():
@@ -97,9 +105,13 @@ def choose(
         marks = judge.marks(lesson.shared)
         record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
         known = known | lacking
+    elif can_carry_over and unjudged.any():
+        heads["triage"] = Head(np.where(unjudged, triage.weights, heads["triage"].weights))
+        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
+        known = old_known | unjudged
     else:
-        known = recorded if x.single_label else old_known
-    unknown = [] if x.single_label else _names(x.classes, ~known)
+        known = old_known
+    unknown = _names(x.classes, ~known)
     return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
 
 
