@@ -2,6 +2,7 @@ package guard
 
 import (
 	"bufio"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -44,5 +45,43 @@ func TestASurplusConnectionCannotHideAHeaderBehindTinyRequests(t *testing.T) {
 	}
 	if hidden := answers() * framingBytes; hidden > receivedStep {
 		t.Errorf("a surplus connection was let off %d bytes, and can hold a header of that size for nothing", hidden)
+	}
+}
+
+// A host in the request's line is counted twice by headerSize: in RequestURI and in Host.
+func TestASurplusConnectionCannotHideAHeaderBehindALongHost(t *testing.T) {
+	conns := make(chan *Conn, 100)
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		Vouch(r.Context(), wire.Digest{1})
+		conns <- connOf(r.Context())
+	}))
+	s.Listener = Limit(s.Listener, Limits{Connections: 100, Bytes: 1 << 30})
+	Attach(s.Config)
+	s.StartTLS()
+	defer s.Close()
+	long := "GET http://" + strings.Repeat("a", 8000) + "/ HTTP/1.1\r\nHost: x\r\n\r\n"
+	unfinished := "GET / HTTP/1.1\r\n" + strings.Repeat("a:\n", 2600)
+	var last *Conn
+	for range protectedPerToken + 1 {
+		c, err := tls.Dial("tcp", s.Listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		r := bufio.NewReader(c)
+		for _, text := range []string{long, long + unfinished} {
+			_, _ = io.WriteString(c, text)
+			answer, err := http.ReadResponse(r, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if last = <-conns; answer.Close && !last.protected.Load() {
+				return // it holds nothing
+			}
+		}
+	}
+	time.Sleep(200 * time.Millisecond)
+	if counted := last.received.Load(); counted+receivedStep < int64(len(unfinished)) {
+		t.Errorf("the connection holds %d bytes of a header, and %d are counted", len(unfinished), counted)
 	}
 }

@@ -6,8 +6,8 @@ State: fixed.
 
 **Cause.** What a connection has sent ahead is estimated, by taking each request's size and 64 bytes from what it has sent in all. A tiny request takes less than that, and the errors added up.
 
-**Fix.** Such a connection ends after 32 requests, so the error stays below the 2 KiB step in which bytes are charged.
+**Fix.** Such a connection ends before the errors can add up to the 2 KiB step in which bytes are charged. The first fix counted only requests, and an independent check got round it with a long host in the request's line.
 
-**Cost.** A caller that keeps more than 16 connections to a node with one token makes a handshake for every 32 requests on the others.
+**Cost.** A caller that keeps more than 16 connections to a node with one token makes a handshake for about every twenty requests on the others.
 
-**Test.** `TestASurplusConnectionCannotHideAHeaderBehindTinyRequests`.
+**Test.** `TestASurplusConnectionCannotHideAHeaderBehindTinyRequests` and `TestASurplusConnectionCannotHideAHeaderBehindALongHost`.

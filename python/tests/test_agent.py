@@ -548,3 +548,12 @@ def test_a_class_that_is_not_to_be_uploaded_does_not_leave_the_site(cluster: Clu
             digests.append([r.digest for r in site.receipts() if r.shard == 0][-1])
         clinic.edit("triage.py", "/ 20", "/ 20 + 1")  # it changes only c2
     assert digests[0] == digests[1], "what was sent depends on the predictions for c2"
+
+
+def test_a_first_run_does_not_give_a_new_model_the_date_of_a_scripts(ageing: Clinic) -> None:
+    """The site has so far uploaded from a script of its own, with the same credentials, and now sets up the agent."""
+    with logitx.Site(ageing.credentials) as site:
+        site.submit(site.new_model(1), 0, logits=np.zeros((ITEMS, 3)))
+        site.flush(120)
+    ageing.pass_generations(5)
+    ageing.once()
