@@ -8,4 +8,5 @@ State: fixed.
 
 **Fix.** The context that stops the node is derived from the announcement. The tests' `reboot` now sends only SIGUSR2, as the systemd unit does, where it used to send SIGTERM after it.
 
-**Test.** `TestAStopThatTheAnnouncementHasCausedFindsItAnnounced`. It also passes without the fix, because a test cannot hold the process up at that moment.
+**Test.** `TestAStopFindsItsAnnouncementWhicheverListenerHearsFirst` hands the signal to one listener at a time, with no grace. It fails with two independent listeners, and also if the end of the grace does not look again.
+`TestAStopThatTheAnnouncementHasCausedFindsItAnnounced` sends the real signal. That one also passes without the fix, because it cannot hold the process up at the right moment.
