@@ -333,3 +333,27 @@ func TestAnOverrideDoesNotReviveAnEndedFile(t *testing.T) {
 		t.Error("the removed machine's file reads the whole state, though node1's file says that it has ended")
 	}
 }
+
+// The survivor was removed and added again at its address. Its disk is from before that, and its file from after.
+func TestAnOverrideDoesNotReviveTheSurvivorsOwnEndedFile(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	d.write("stolen", d.read("node1.json"))
+	stolen := must(config.Load(d.file("stolen")))
+	end(nodes[0], syscall.SIGKILL)
+	inOrder := d.read("admin.json")
+	d.run("node remove node1 --timeout 2m")
+	d.run(fmt.Sprintf("node add node1 %s,%s --dir . --data-dir {name} --timeout 2m", stolen.Self().Public, stolen.Self().Peer))
+	d.write("admin.json", inOrder)
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.serve(1)
+	d.overrideAt(1)
+	present := must(config.Load(d.file("node1.json")))
+	present.Nodes = stolen.Nodes // in their order
+	await(t, "the present file to read the state", func() bool { return d.readsTheState(present, "node1") })
+	if d.readsTheState(stolen, "node1") {
+		t.Error("the survivor's earlier file reads the whole state")
+	}
+}

@@ -109,6 +109,9 @@ func (l *Ledger) Override(ctx context.Context, inDoubt, command []byte, found ro
 	known := l.KnownMembership()
 	before := known.Lineage
 	found.Retired = known.RetiredWith(l.cfg.Retired)
+	if l.cfg.Network.SelfIsRetired() { // the operator has chosen this very machine all the same
+		delete(found.Retired, l.cfg.Self.Name)
+	}
 	err := ErrClosed
 	l.step(func(r *replica.Replica) {
 		if err = r.Override(inDoubt, command, found); err != nil {
