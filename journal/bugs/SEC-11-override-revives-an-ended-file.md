@@ -10,3 +10,5 @@ State: fixed.
 A later reading found that the survivor's own name was always left out, which revived its earlier file if it had been removed and added again. It is now left out only if the survivor's present certificate has ended.
 
 **Test.** `TestAnOverrideDoesNotReviveAnEndedFile`, `TestAnOverrideDoesNotReviveTheSurvivorsOwnEndedFile` and `TestAnOverrideDoesNotReviveAReplacedMachinesFile`.
+
+**An independent check** read the fix, and saw both tests fail without it.
