@@ -97,3 +97,27 @@ func TestUploadsThatMustGoAgainWidenTheWindowEvenAtASlowCluster(t *testing.T) {
 		t.Error("they would go two at a time")
 	}
 }
+
+// If the node refuses or the site's link fails, the 3 s of all that is in flight are running. A crowded node then answers
+// them one at a time.
+func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
+	c := new(fakeCluster).start(t)
+	sentAfter := func(answers float64, ago time.Duration) int {
+		u := c.NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+		for range u.window {
+			u.Submit(new(Upload))
+		}
+		s := &stream{Uploader: u, conn: new(conn), answers: answers, answersAt: time.Now().Add(-ago)}
+		ups, _ := s.board(nil, u.window)
+		return len(ups)
+	}
+	if sent := sentAfter(0, 0); sent != firstWindow {
+		t.Errorf("%d uploads went to a node that may be catching up", sent)
+	}
+	if sent := sentAfter(100, time.Minute); sent > firstWindow+1 {
+		t.Errorf("%d uploads went on the strength of old answers", sent)
+	}
+	if sent := sentAfter(1e12, 0); sent != 16 {
+		t.Errorf("only %d uploads went to a node that keeps up", sent)
+	}
+}

@@ -3,16 +3,25 @@ package client
 import (
 	"context"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/logitx/internal/pace"
 )
 
 // Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See Along for try.
 //
 // The client's patience allows for a full link, which on a slow one is many seconds. These uploads have only 3 s, so the
 // call starts at the node that the site last heard from, and goes to a second as soon as the first has fallen silent.
+// It first waits for earlier uploads to be sent, so Run must be running.
 func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Context, node int) error) error {
 	c := s.uploaders[0].c
+	for s.backlogged() {
+		if !pace.Sleep(ctx, backlogPoll) {
+			return ctx.Err()
+		}
+	}
 	last, _ := s.lastAnswer()
 	nodes := []int{last}
 	if oneOfEachZone := c.layout.Load().holders(0, last); len(oneOfEachZone) > 1 {
@@ -50,6 +59,21 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		return struct{}{}, try(ctx, node)
 	})
 	return err
+}
+
+const backlogPoll = 10 * time.Millisecond
+
+// backlogged says whether any new upload would wait behind others that the cluster is not ready for. A score would then
+// hasten nothing. And since no window holds scores back, they would take a narrow link or a starved node from the uploads.
+func (s Stripes) backlogged() bool {
+	if s.path.BytesPerS > 0 { // the site's own link explains its backlog
+		return false
+	}
+	return !slices.ContainsFunc(s.uploaders, func(u *Uploader) bool {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		return len(u.queue) == 0
+	})
 }
 
 // lastAnswer says which node last answered an upload, and when. Before the first answer it gives the site's home.

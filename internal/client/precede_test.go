@@ -83,3 +83,27 @@ func TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// No window holds scores back. Those of a site with a backlog would take a narrow link from the uploads that it is waiting for.
+func TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent(t *testing.T) {
+	t.Parallel()
+	site := new(fakeCluster).start(t).NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134}, 1)
+	site.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{1, make(chan Attempt, 1)}})
+	var scored atomic.Bool
+	score := func(context.Context, int) error {
+		scored.Store(true)
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := site.Precede(ctx, 1000, score); err == nil || scored.Load() {
+		t.Errorf("the score went ahead of an upload that was still in the queue, and its error is %v", err)
+	}
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = site.Run(t.Context(), nil) })
+	if err := site.Precede(t.Context(), 1000, score); err != nil || !scored.Load() {
+		t.Errorf("the score was not sent once the queue was empty: %v", err)
+	}
+}

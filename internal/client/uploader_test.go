@@ -310,7 +310,8 @@ func TestAFailoverKeepsTheWindow(t *testing.T) {
 	const uploads = 10
 	last := make(chan Attempt, uploads)
 	for revision := uint64(1); revision <= uploads; revision++ {
-		u.Submit(&Upload{Revision: revision, Generation: 1, Body: &testBody{revision, last}})
+		// Of new uploads, only two would be in flight when node 0 refuses.
+		u.putBack(&Upload{Revision: revision, Generation: 1, Body: &testBody{revision, last}, turn: revision})
 	}
 	var running sync.WaitGroup
 	running.Go(func() { _ = u.Run(t.Context(), nil) })
