@@ -95,3 +95,32 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 		}
 	})
 }
+
+// limitAfter is the factor by which the limit on reads changes in so many rounds, while reads use all of it.
+func limitAfter(rounds int, s Sample, congested bool, receipts time.Duration) float64 {
+	const startBytesPerS = 1 << 20
+	b := budget{narrow: s.probesQueue(), nearlyFull: s.nearlyFull(), slowestReceipts: receipts, payloadBytesPerS: startBytesPerS / 2}
+	b.limit.Store(startBytesPerS)
+	for range rounds {
+		b.carried.Store(int64(b.payloadBytesPerS * RoundEvery.Seconds()))
+		b.debt.Store(b.limit.Load())
+		b.adjust(congested, 0, RoundEvery)
+	}
+	return float64(b.limit.Load()) / startBytesPerS
+}
+
+// A flood of reads shows in the receipts only half a second later, so the limit must not be far beyond the link by then.
+func TestTheLimitOnReadsGrowsFastOnlyOnALinkWithNoQueue(t *testing.T) {
+	if growth := limitAfter(30, beside(10*ms, 10*ms), false, 200*ms); growth > 4 {
+		t.Errorf("on a link that is nearly full, the limit grew %.1f times in 1.5 s", growth)
+	}
+	if growth := limitAfter(30, beside(ms, ms), false, 20*ms); growth < 20 {
+		t.Errorf("on a link that has healed, the limit grew only %.1f times in 1.5 s", growth)
+	}
+}
+
+func TestTheLimitOnReadsFallsFastWhenReceiptsAreFarTooLate(t *testing.T) {
+	if left := limitAfter(10, beside(50*ms, 50*ms), true, time.Second); left > 0.25 {
+		t.Errorf("after half a second, reads still had %.2f of their limit", left)
+	}
+}

@@ -14,9 +14,14 @@ import (
 // inspect measures quality while this node leads. Any node could: the rules ignore a report that another has overtaken.
 func (n *Node) inspect(ctx context.Context) {
 	var inspector *quality.Inspector
+	var rounds inspections
 	pace.Every(ctx, quality.RoundEvery, func() {
 		if !n.Ledger.Leads() || n.Ledger.Ready() != nil {
 			inspector = nil // what it remembers would be out of date by the next time that this node leads
+			rounds = inspections{}
+			return
+		}
+		if !rounds.due(time.Now(), n.Health.Starved()) {
 			return
 		}
 		if inspector == nil {
@@ -26,6 +31,23 @@ func (n *Node) inspect(ctx context.Context) {
 		defer cancel()
 		inspector.Round(inContact, time.Now())
 	})
+}
+
+// starvedInspectionEvery keeps warnings coming, if slowly, from a leader that stays short of processor time.
+const starvedInspectionEvery = 10 * time.Second
+
+// inspections makes the inspector give way to receipts. One round can cost a starved leader half a second of its allowance.
+type inspections struct{ lastAt time.Time }
+
+func (i *inspections) due(now time.Time, starved bool) bool {
+	if i.lastAt.IsZero() {
+		i.lastAt = now // a new leader has the sites that waited for its election to serve first
+	}
+	if starved && now.Sub(i.lastAt) < starvedInspectionEvery {
+		return false
+	}
+	i.lastAt = now
+	return true
 }
 
 // inspected is a node as a quality.Source.
