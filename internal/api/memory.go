@@ -23,6 +23,8 @@ type response struct {
 	api    *API
 	caller node.Caller
 	memory admit.Reservation
+	// advisesAll may be nil.
+	advisesAll func() bool
 	// read is the request's context if it is a read of an exchange, for which no receipt waits. Otherwise it is nil.
 	read context.Context
 }

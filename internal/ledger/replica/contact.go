@@ -11,7 +11,7 @@ const (
 	// overdueTicks stand in for patienceTicks on a host that skips so many that those would take longer.
 	overdueTicks = 50
 	// mostMissedTicks keeps one pause from being enough, however long it was.
-	mostMissedTicks = 15
+	mostMissedTicks = 35
 )
 
 // contact is the evidence that this node can get answers. It only tells when to refuse

@@ -144,3 +144,26 @@ func TestOneLongPauseDoesNotMakeAFollowerRefuse(t *testing.T) {
 		heal()
 	})
 }
+
+// The leader's last heartbeat and its word that it has stepped down arrive together, and no further report follows.
+func TestFollowersDoNotWaitForALeaderThatStepsDownAndIsPaused(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		for _, other := range others {
+			w.way(leader, other).losesEntries = true
+		}
+		p := leader.process
+		p.do(p.upload) // so that no successor is up to date
+		w.run(20 * ms)
+		p.crowding++
+		if !w.runUntil(2*time.Second, func() bool { return !p.replica.Leads() }) {
+			w.fail("resigned", "the leader kept the lead")
+		}
+		p.paused = true
+		replaced := func() bool {
+			return slices.ContainsFunc(others, func(n *node) bool { return n.process.replica.Leads() })
+		}
+		if !w.runUntil(500*ms, replaced) {
+			w.fail("resigned", "the followers still wait for a leader that has stepped down")
+		}
+	})
+}
