@@ -3,10 +3,12 @@ package client
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -109,5 +111,38 @@ func TestCallsAvoidANodeThatSaysItIsSlow(t *testing.T) {
 	}
 	if nodes := c.Route(0, NoNode).nodes; nodes[len(nodes)-1] != 0 {
 		t.Errorf("the next call would ask %v", nodes)
+	}
+}
+
+// A leader that loses its large packets says that it is slow, while the other nodes answer nothing until they have replaced it.
+func TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne(t *testing.T) {
+	t.Parallel()
+	var asked [3]atomic.Bool
+	c := &fakeCluster{
+		saysSlow: func(node int) bool { return node == 0 },
+		onRequest: func(node int, r *http.Request) *wire.Refusal {
+			if node != 0 && !asked[node].Swap(true) {
+				pace.Sleep(r.Context(), 3*time.Second)
+			}
+			return nil
+		},
+		onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+			if node == 0 {
+				<-t.Context().Done()
+			}
+			return nil
+		},
+	}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u.impatience = 12 // which makes the grace over an hour
+	last := make(chan Attempt, 1)
+	u.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{1, last}})
+	var running sync.WaitGroup
+	running.Go(func() { _ = u.Run(t.Context(), nil) })
+	t.Cleanup(running.Wait)
+	select {
+	case <-last:
+	case <-time.After(time.Minute):
+		t.Error("the site stayed at the slow node")
 	}
 }
