@@ -347,6 +347,20 @@ def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(
         expect(page.locator("#attention-list")).to_contain_text("Score will lapse")
 
 
+def test_a_generation_that_is_held_is_no_good_news(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(8, 0)
+    with closing(Network(cluster, tmp_path, members, ["mass"], "--generation", "2s", shards=8)) as network:
+        network.train(members)
+        open_exchange(page, cluster, network.name)
+
+        def shown() -> bool:
+            network.train(members[:1])
+            return page.locator("#consensus-answer .answer").text_content() == "Most sites have stopped"
+
+        wait_for("the headline", shown)
+        expect(page.locator("#exchange-warnings")).to_contain_text("is overdue")
+
+
 def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cluster: Cluster, tmp_path: Path) -> None:
     members = make_members(3, 9, ["east", "north", "west"])
     with closing(Network(cluster, tmp_path, members, ["mass"], "--generation", "1s", shards=8)) as network:

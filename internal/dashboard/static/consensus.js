@@ -80,7 +80,7 @@ const recent = (quality) => quality.trend.filter((point) =>
 function answer(exchange, quality, sites) {
   const progress = judgeProgress(exchange, quality);
   if (progress.tone === "bad") return progress;
-  const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, quality), judgeFreshness(exchange, sites)].filter(Boolean);
+  const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, quality), judgeFreshness(exchange, sites), judgeGeneration(quality)].filter(Boolean);
   const doubt = doubts.find((d) => d.tone === "bad") ?? doubts[0];
   if (!doubt) return progress;
   const measure = quality.validation_auroc === null ? "" : ` Its overall AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
@@ -112,6 +112,12 @@ function judgeFreshness(exchange, sites) {
   const idleS = sites.reduce((least, site) => Math.min(least, site.idle_s ?? Infinity), Infinity);
   if (idleS === Infinity || idleS <= silenceLimitS(exchange)) return undefined;
   return { tone: "warn", headline: "It has stalled", detail: `No site has uploaded anything for ${duration(idleS)}.` };
+}
+
+// The few sites that still upload keep the exchange from looking stalled, while most of the labels grow old.
+function judgeGeneration(quality) {
+  if (!hasWarning("generation_held")(quality)) return undefined;
+  return { tone: "warn", headline: "Most sites have stopped", detail: `Too few sites have uploaded for generation ${quality.generation} to end, so old uploads do not expire.` };
 }
 
 function judgeProgress(exchange, quality) {
