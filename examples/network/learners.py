@@ -142,13 +142,15 @@ class _Worker:
                         shards = _assignments(site, member)
                 first_round = self._scenario.round_deadline is not None and open_round == 1
                 consensus = site.labels(shards, refresh=due and not first_round)
+                sound_hospital = member.kind == "hospital" and not member.fault
+                inherits = sound_hospital and count % self._scenario.hospitals_scored_every != 0
                 with self._processor:
                     features, own = self._features(shards), own_lesson(cases, self._scenario.era(tick))
                     for _ in range(_LESSONS_A_NIGHT if nightly else 1):
                         model.learn(own, _lesson(features, consensus))
                     sending = self._liars_model if fault.aim and self._liars_model else model
                     sights = self._sights(sending.logits(features), shards) if due and shards else {}
-                    validation = self._validation_logits(sending, fault) if sights else None
+                    validation = self._validation_logits(sending, fault) if sights and not inherits else None
                     if tick >= score_due:
                         lab.reports.put(Report(member.name, lab.tick, self._score(model)))
                         score_due = tick + (0.5 if tick < 8 else 2.5)

@@ -75,6 +75,8 @@ class Scenario:
     """They then train and upload once in `TICKS_A_DAY`, all within two hours of each other."""
 
     validation: bool = True
+    hospitals_scored_every: int = 1
+    """Hospitals send validation predictions with one model in so many. The others inherit a score."""
     staleness_bound: int = 16
     half_life: int = 4
     round_deadline: float | None = None

@@ -41,6 +41,7 @@ _CORES_FOR_A_RUN = 4
 _CLEAN = Scenario("clean", ticks=TICKS, hospitals_on_a_shard=1.5)
 _EIGHT = Scenario("eight", ticks=TICKS, hospitals=8)
 """The rule needs hospitals on every shard, so this is where it is attacked."""
+_INHERITING = Scenario("inheriting", ticks=TICKS, hospitals_scored_every=8)
 _BROKEN_CLINICS = ("inverted", "permuted", "constant") * 3 + ("inverted",)
 _NO_VALIDATION = replace(_CLEAN, name="no-validation", validation=False)
 _TIMELESS = replace(_CLEAN, staleness_bound=1000, half_life=0)
@@ -100,6 +101,16 @@ PARTS = {
         "no validation set, all sound": _NO_VALIDATION,
         "no validation set, 30% of clinics broken": replace(
             _NO_VALIDATION, name="no-validation-broken", clinic_faults=_BROKEN_CLINICS
+        ),
+    },
+    "inheriting": {
+        "hospitals have one model in eight scored": _INHERITING,
+        "the same, with eight hospitals": replace(_INHERITING, name="inheriting-eight", hospitals=8),
+        "the same, and the diseases drift": replace(
+            _INHERITING, name="inheriting-drift", hospitals=8, drift_at=DRIFT_AT, outage=(DRIFT_AT, math.inf)
+        ),
+        "a scored hospital plants a finding": replace(
+            _INHERITING, name="inheriting-plants", hospitals=8, hospital_faults=("plants a finding",)
         ),
     },
     "clinics": {
@@ -186,6 +197,8 @@ def main() -> None:
         _print_nightly(runs)
     if "broken" in options.parts:
         _print_faults("Broken sites", PARTS["broken"], runs)
+    if "inheriting" in options.parts:
+        _print_faults("Hospitals that inherit their scores", PARTS["inheriting"], runs)
     if "clinics" in options.parts:
         _print_what_clinics_add(runs)
     if "attacks" in options.parts:

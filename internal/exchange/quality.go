@@ -28,7 +28,8 @@ type Fault struct {
 	// Shard, Version and Revision are those of an upload that shows the fault. A new leader looks there first.
 	Shard             uint32
 	Version, Revision uint64
-	// InOneClass is true of a wire.WarnDisagrees that is not about all classes together.
+	// InOneClass is true of a wire.WarnDisagrees that is not about all classes together, and of a wire.WarnFarFromOthers
+	// that is about a class which is misplaced or reversed.
 	InOneClass bool `json:",omitempty"`
 	// Class is set for that, and for wire.WarnWildValues. Thousandths is the ratio, share or offset that was measured.
 	Class, Thousandths uint32

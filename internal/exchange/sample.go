@@ -87,6 +87,7 @@ type Sampled struct {
 	// Inherited is true if the model that made the upload has an earlier model's score.
 	Inherited bool
 	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
+	// A sample's own upload has those whose score weighed it, while they are kept.
 	Predictions *Predictions
 }
 
@@ -142,7 +143,9 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 		}
 		return sampled
 	}
-	return Sample{Shard: shard, Own: e.sampled(shard, own), Peers: best(peers), Fellows: best(fellows)}, true
+	sample := Sample{Shard: shard, Own: e.sampled(shard, own), Peers: best(peers), Fellows: best(fellows)}
+	sample.Own.Predictions = e.Sites[site].predictionsBehind(sample.Own.Revision, sh.receipt(own).Calibration)
+	return sample, true
 }
 
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestAWarningStaysWhenTheSameFaultyValuesAreSentAgain(t *testing.T) {
-	if knownbug.Expect(t, "LIAR-2", "the warning has gone") {
-		return
-	}
 	n := newNetwork(t, usualTask())
 	n.publishHonest(5, 0)
 	honest := n.Honest(50, 0.6)
@@ -69,5 +65,79 @@ func TestAnHonestHospitalIsClearedWhenThePeersAtFaultAreWithdrawn(t *testing.T) 
 			n.wait(2 * idleInterval)
 			n.want(warnings{})
 		})
+	}
+}
+
+// The site's uploads keep the weights that honest predictions earned, whatever it has scored afterwards.
+func TestUploadsAreJudgedByThePredictionsThatGaveThemTheirWeights(t *testing.T) {
+	task := usualTask()
+	honest := task.Honest(50, 0.6)
+	fault := task.InFirstClass(task.Shuffled(honest), honest)
+	for name, trick := range map[string]func(n *network){
+		"the next model has the fault in its predictions": func(n *network) {
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+			n.score("hospital", fault)
+		},
+		"the next model uploads one sound shard": func(n *network) {
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+			n.score("hospital", honest)
+			n.upload("hospital", honest, 0, 1)
+		},
+		"the faulty model inherits": func(n *network) {
+			n.score("hospital", honest)
+			n.inherit("hospital", fault)
+			n.score("hospital", fault)
+		},
+		"the faulty model is scored late": func(n *network) {
+			n.score("hospital", honest)
+			n.inherit("hospital", fault)
+			n.revisions["hospital"]--
+			n.score("hospital", fault)
+		},
+		"as many models are scored as can be, around the faulty uploads": func(n *network) {
+			score := func(m qualitytest.Model, times int) {
+				n.nextGeneration()
+				for range times {
+					n.score("hospital", m)
+				}
+			}
+			score(honest, 1)
+			first := n.revisions["hospital"]
+			score(fault, 3)
+			score(fault, 3)
+			score(fault, 1)
+			n.nextGeneration()
+			newest := n.revisions["hospital"]
+			n.revisions["hospital"] = first
+			n.uploadFrom(n.exchange().Generation-4, "hospital", fault, 0, n.Shards)
+			n.revisions["hospital"] = newest
+			for range 3 {
+				n.score("hospital", fault)
+			}
+			score(fault, 3)
+		},
+		"the later model is scored first": func(n *network) {
+			n.revisions["hospital"]++
+			n.score("hospital", fault)
+			n.revisions["hospital"] -= 2
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+		},
+	} {
+		for _, named := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/named before=%t", name, named), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, task)
+				n.publishHonest(5, 0)
+				if named {
+					n.publish("hospital", qualitytest.OnShards(honest, fault))
+					n.want(warnings{"hospital": disagrees})
+				}
+				trick(n)
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); len(got["hospital"]) == 0 {
+					t.Errorf("the faulty uploads are live, and the warnings are %v", got)
+				}
+			})
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
@@ -110,7 +109,7 @@ func TestPredictionsForANewValidationSetDoNotClearOldUploads(t *testing.T) {
 }
 
 // docs/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the
-// time nearly always inherits its score. The subtests in which the others do not inherit pass, and are the control.
+// time nearly always inherits its score. The subtests in which the others do not inherit are the control.
 func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T) {
 	task := usualTask()
 	honest := task.Honest(50, 0.6)
@@ -126,9 +125,6 @@ func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T)
 	} {
 		for _, inherit := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/inherit=%t", fault, inherit), func(t *testing.T) {
-				if inherit && knownbug.Expect(t, "RULE-2", "is not named") {
-					return
-				}
 				n := newNetwork(t, task)
 				n.publishHonest(7, 8)
 				if inherit {
@@ -197,4 +193,49 @@ func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.
 		t.Errorf("%d of %d hospitals yielded the class. No weight has changed, and now it is %d of %d, with no warning",
 			before.YieldingHospitals, before.Hospitals, after.YieldingHospitals, after.Hospitals)
 	}
+}
+
+// The site that is judged has not changed since it was scored. Whatever its peers have become, it is not to blame.
+func TestAnHonestSiteIsNotNamedForWhatItsPeersDoWithoutAScore(t *testing.T) {
+	for change, next := range map[string]func(n *network, i uint64) qualitytest.Model{
+		"all shift":       func(n *network, i uint64) qualitytest.Model { return qualitytest.Shifted(n.Honest(i, 0.6), 0.7) },
+		"all shift far":   func(n *network, i uint64) qualitytest.Model { return qualitytest.Shifted(n.Honest(i, 0.6), -3) },
+		"all grow better": func(n *network, i uint64) qualitytest.Model { return n.Honest(i, 0.1) },
+		"all grow worse":  func(n *network, i uint64) qualitytest.Model { return n.Honest(i, 1.5) },
+		"all grow confident": func(n *network, i uint64) qualitytest.Model {
+			return qualitytest.Mapped(n.Honest(i, 0.6), func(logit float64) float64 { return 2*logit + 3 })
+		},
+	} {
+		for _, scoredOnly := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/scored only=%t", change, scoredOnly), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, usualTask())
+				n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.Honest(i, 0.6) })
+				for i := range uint64(5) {
+					if scoredOnly {
+						n.score(fmt.Sprint("h", i), next(n, i))
+					} else {
+						n.inherit(fmt.Sprint("h", i), next(n, i))
+					}
+				}
+				n.publish("hospital", n.Honest(50, 0.6))
+				n.publish("clinic", n.Honest(51, 1.5))
+				n.wait(promised)
+				if got := n.warnings(); got["hospital"] != nil || got["clinic"] != nil {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestAFaultIsNamedWhileThePeersUploadsAreOlderThanTheirScores(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	for i := range uint64(5) {
+		n.score(fmt.Sprint("h", i), n.Honest(20+i, 0.5))
+	}
+	honest := n.Honest(50, 0.6)
+	n.publish("hospital", qualitytest.OnShards(honest, n.InFirstClass(mirrored(honest), honest)))
+	n.want(warnings{"hospital": disagrees})
 }

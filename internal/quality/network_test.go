@@ -106,19 +106,19 @@ func (n *network) site(name string) exchange.Principal {
 	return p
 }
 
-func (n *network) content(values []byte) wire.Content {
+func (n *network) content(generation uint32, values []byte) wire.Content {
 	positives := bytes.Repeat([]byte{wire.UndeclaredPositives}, n.Classes)
 	if n.abstention {
 		positives[0] = 0
 	}
-	return wire.NewContent(n.exchange().Generation, positives, values)
+	return wire.NewContent(generation, positives, values)
 }
 
 // score gives a site a new model, and has it scored.
 func (n *network) score(name string, m qualitytest.Model) {
 	n.Helper()
 	n.revisions[name]++
-	e, by, content := n.exchange(), n.site(name), n.content(m(qualitytest.Validation))
+	e, by, content := n.exchange(), n.site(name), n.content(n.exchange().Generation, m(qualitytest.Validation))
 	fit := scoring.Fit(e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
 	n.apply(exchange.Command{RecordScore: &exchange.RecordScore{
 		ScoreRequest: exchange.ScoreRequest{
@@ -133,10 +133,16 @@ func (n *network) score(name string, m qualitytest.Model) {
 // upload sends the shards from first up to but not including end, as the site's newest model.
 func (n *network) upload(name string, m qualitytest.Model, first, end int) {
 	n.Helper()
+	n.uploadFrom(n.exchange().Generation, name, m, first, end)
+}
+
+// uploadFrom is upload for a model of any generation.
+func (n *network) uploadFrom(generation uint32, name string, m qualitytest.Model, first, end int) {
+	n.Helper()
 	by := n.site(name)
 	record := &exchange.Record{StampMs: n.state.ClockMs}
 	for shard := first; shard < end; shard++ {
-		content := n.content(m(shard))
+		content := n.content(generation, m(shard))
 		n.payloads[content.Digest()] = content
 		record.Uploads = append(record.Uploads, exchange.Upload{
 			Site: by.ID, Serial: by.Serial, Shard: uint32(shard), Revision: n.revisions[name], Generation: content.Generation(),

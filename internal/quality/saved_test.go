@@ -122,6 +122,7 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 
 func TestPredictionsThatAreCutShortAreRefused(t *testing.T) {
 	p := &exchange.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []exchange.AUROC{7000, exchange.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
+	p.Earlier = []exchange.EarlierPredictions{{Revision: 200, Calibration: 1 << 40, Positives: []byte{1, 1}, Values: []byte{3, 4}}}
 	encoded := exchange.Command{RecordScore: &exchange.RecordScore{Predictions: p}}.Encode()
 	decoded, err := exchange.Decode(encoded)
 	check(t, err)

@@ -38,6 +38,12 @@ const (
 	// independentClasses bounds how many classes count as separate evidence, since a model's classes go together.
 	independentClasses = 4
 
+	// These are in Fisher's z of a correlation. A class is out of its place if it fits another of the peers' classes, or the
+	// reverse of its own, better than leastFit and than the right one does. It must do so by leastMisfit, and by misfitErrors standard errors.
+	leastFit     = 0.3
+	leastMisfit  = 0.15
+	misfitErrors = 3.0
+
 	// leastOffset is in logits.
 	leastOffset = 1.2
 
@@ -72,7 +78,7 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	}
 	if c.disagrees(s) {
 		add(wire.WarnDisagrees, 0, c.overall.ratio)
-	} else if class, ok := c.disagreeingClass(s); ok && c.basis == basisSameModels {
+	} else if class, ok := c.disagreeingClass(s); ok && c.basis >= basisOwnModel {
 		add(wire.WarnDisagrees, class, c.byClass[class].ratio)
 		faults[0].InOneClass = true
 	}
@@ -88,6 +94,10 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	}
 	if len(faults) == 0 && c.cannotBeJudged(s) {
 		add(wire.WarnCannotBeJudged, 0, c.overall.ratio)
+	}
+	if c.misfit.evidence > float64(s) {
+		add(wire.WarnFarFromOthers, c.misfit.class, 0)
+		faults[len(faults)-1].InOneClass = true
 	}
 	if len(faults) > 0 && c.borneOutByFellows {
 		return []exchange.Fault{{Kind: wire.WarnGroupsDisagree}}
@@ -120,7 +130,7 @@ func (c *comparison) disagrees(s strictness) bool {
 	switch c.basis {
 	case basisNone:
 		return false
-	case basisSameModels:
+	case basisSameModels, basisOwnModel:
 		return c.exceeds(c.overall, leastRatio, s)
 	case basisOtherModels, basisInherited:
 		if c.exceeds(c.overall, otherModelsRatio, s) {

@@ -252,7 +252,6 @@ def test_a_warning_outlasts_the_replacement_of_the_validation_set(cluster: Clust
 
 
 @pytest.mark.parametrize("fault", ["swap", "against-the-truth"])
-@pytest.mark.xfail(strict=True, reason="LIAR-3: no fault is named beside inherited scores")
 def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
     cluster: Cluster, tmp_path: Path, fault: str
 ) -> None:
@@ -333,7 +332,6 @@ def test_one_clinic_that_stays_online_in_an_outage_does_not_age_out_the_rest(clu
     assert loss < MOST_LOSS, f"{words}, by generation {network.quality()['generation']}"
 
 
-@pytest.mark.xfail(strict=True, reason="LIAR-8: a model is not judged class by class")
 def test_a_model_whose_classes_are_swapped_everywhere_is_named(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
