@@ -239,3 +239,20 @@ func TestAFaultIsNamedWhileThePeersUploadsAreOlderThanTheirScores(t *testing.T) 
 	n.publish("hospital", qualitytest.OnShards(honest, n.InFirstClass(mirrored(honest), honest)))
 	n.want(warnings{"hospital": disagrees})
 }
+
+func TestClinicsAreNotNamedForWhatInheritingHospitalsHaveLearntBeforeThem(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	for i := range uint64(5) { // the first disease now looks different
+		n.inherit(fmt.Sprint("h", i), n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)))
+	}
+	honest := n.Honest(50, 0.6)
+	n.publish("clinic", honest)
+	n.publishEach("c-behind", 3, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
+	n.publishEach("c-ahead", 3, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(110+i, 0.6), n.Honest(110+i, 0.6)) })
+	n.publish("c-liar", qualitytest.OnShards(honest, n.Shuffled(honest)))
+	n.wait(promised + idleInterval)
+	if got := n.warnings(); got["clinic"] != nil || got["c-liar"] == nil {
+		t.Errorf("the warnings are %v", got)
+	}
+}
