@@ -75,6 +75,21 @@ func recordOneNode(t *testing.T) *record.Record {
 	return saved
 }
 
+func TestANodeFollowsTheRuleAtItsEdges(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	admin := newNode(t).found("init")
+	_, err := cluster.AwaitHealth(ctx, admin)
+	check(t, err)
+	r := new(record.Record)
+	probe.RunRule(ctx, admin, r)
+	for _, o := range r.Ops {
+		if o.Reason != "" {
+			t.Errorf("%s: %s", o.ID, o.Detail)
+		}
+	}
+}
+
 // A node is a cluster of one.
 type node struct {
 	t                       *testing.T

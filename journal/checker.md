@@ -22,7 +22,8 @@ such an upload exists.
 
 **The record holds no values.** They follow from the seed and the identity, and labels are kept as a hash. Lines
 of lists are stored once for each shard, and a list is about a byte a line. Labels are recomputed by adding and
-taking away the difference between one version read and the next.
+taking away the difference between one version read and the next. A class in which the clinics are trimmed is
+worked out again from their uploads, since one clinic can move the bounds of all the others.
 
 A record of the headline's size (1.5 million uploads, 150,000 versions read, lists of up to 634) is checked in
 4.0 s on a 32-core machine that was busy with other work, and the process that made and checked it peaked at
@@ -34,6 +35,11 @@ The tests have a naive cluster written from the documents, with 39 bugs that can
 must break the rule named for it. With none planted, 60 seeds of lost, late and repeated requests must raise
 nothing. Four faults are also planted in the record of a real run. [torture.md](torture.md) has what it said of
 real servers with a safeguard taken out.
+
+When the rule came to trim the clinics (LIAR-4) and to fit an offset alone in a rare class (LIAR-5), this checker and
+that of `crosscheck` were changed from docs/consensus.md alone, and then run against a server that had neither change.
+Of the torture seeds 1 to 15, 12 broke the rule on labels, and all 12 that have a validation set broke the rule on
+calibrations. Three runs of `crosscheck local` (seeds 0, 1 and 3) each broke both. So the loads reach both parts of the rule as they are.
 
 ## Wrong guesses
 

@@ -32,7 +32,6 @@ var probes = map[string]func(*trial){
 	"malformed frames are refused and change nothing":       malformedFrames,
 	"a half-sent upload delays nobody and never counts":     halfSent,
 	"labels are right with quality weights, caps, and JSON": weights,
-	"calibrations and weights are exactly as written":       exactScores,
 	"each role may do only its own part":                    roles,
 	"models are numbered by the written rules":              numbering,
 	"two exports may be slow, and stay whole":               slowExports,
@@ -43,6 +42,16 @@ var probes = map[string]func(*trial){
 
 // Run adds an operation to the record for each probe.
 func Run(ctx context.Context, admin *api.Client, r *record.Record) {
+	runEach(ctx, admin, r, probes)
+	RunRule(ctx, admin, r)
+}
+
+// RunRule runs only the probes of the consensus rule, which a busy machine cannot upset.
+func RunRule(ctx context.Context, admin *api.Client, r *record.Record) {
+	runEach(ctx, admin, r, ruleProbes)
+}
+
+func runEach(ctx context.Context, admin *api.Client, r *record.Record, probes map[string]func(*trial)) {
 	var work sync.WaitGroup
 	for name, probe := range probes {
 		work.Go(func() { newTrial(ctx, admin).report(r, name, probe) })

@@ -95,3 +95,121 @@ func TestBlindness(t *testing.T) {
 		t.Errorf("the model is blind in %v", blind)
 	}
 }
+
+// The comment on each case has the means that docs/consensus.md leads to. A hospital's pool is 0.
+func TestTrimming(t *testing.T) {
+	type site struct {
+		pool, positivesCode, quality byte
+		offset, first, second        int8
+	}
+	for name, c := range map[string]struct {
+		sites []site
+		want  []int
+	}{
+		// mean((256, 8, 256, 64), (-20, -16, -16, -20)) and mean((256, 8, 256, 64), (8, 8, 4, 4))
+		"the worked example": {
+			[]site{{1, 4, 32, 0, -24, 8}, {1, 4, 0, 0, -16, 16}, {2, 4, 32, 0, 127, -128}, {2, 3, 16, 0, -20, 4}}, []int{6255, 44010},
+		},
+		// mean((3), (0)) and mean((3), (8))
+		"three clinics all get the median": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 1, 0, 127, -128}}, []int{32768, 47910},
+		},
+		// mean((3), (4)) and mean((3), (8))
+		"the bounds are of calibrated values": {
+			[]site{{1, 1, 1, 12, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 1, 0, 127, -128}}, []int{40793, 47910},
+		},
+		// mean((3), (0)) and mean((3), (8))
+		"a clinic that abstains sets no bound": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 1, 0, 127, -128}, {1, 0, 1, 0, 127, 127}}, []int{32768, 47910},
+		},
+		// mean((1026), (0)) and mean((1026), (8))
+		"weights do not move the bounds": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 4, 128, 0, 127, -128}}, []int{32768, 47910},
+		},
+		// mean((2, 2), (127, 0)) and mean((2, 2), (-128, 0))
+		"two equal extremes both stay": {
+			[]site{{1, 1, 1, 0, 127, -128}, {1, 1, 1, 0, 127, -128}, {1, 1, 1, 0, 0, 0}, {1, 1, 1, 0, 0, 0}}, []int{49152, 16384},
+		},
+		// mean((1, 1, 1), (-8, 0, 127)) and mean((1, 1, 1), (16, 8, -128))
+		"two skilled clinics are too few": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 0, 0, 127, -128}}, []int{38643, 35211},
+		},
+		// mean((1, 1, 1), (-8, 0, 127)) and mean((1, 1, 1), (16, 8, -128))
+		"a skilled clinic that abstains is no third": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 0, 0, 127, -128}, {1, 0, 1, 0, 0, 0}}, []int{38643, 35211},
+		},
+		// mean((1, 1, 1, 1), (-8, 0, 127, 40)) and mean((1, 1, 1, 1), (16, 8, -128, -8))
+		"a skilled hospital is no third": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 0, 0, 127, -128}, {0, 1, 1, 0, 40, -8}}, []int{45256, 30815},
+		},
+		// mean((3, 1), (0, 40)) and mean((3, 1), (8, -8))
+		"a hospital sets no bound and is not changed": {
+			[]site{{1, 1, 1, 0, -8, 16}, {1, 1, 1, 0, 0, 8}, {1, 1, 1, 0, 127, -128}, {0, 1, 1, 0, 40, -8}}, []int{40850, 40339},
+		},
+		// mean((1, 1, 1), (-21, -16, -11)) and mean((1, 1, 1), (21, 16, 11))
+		"three skilled pools only vote": {
+			[]site{{1, 1, 1, 0, -24, 24}, {2, 1, 1, 0, -16, 16}, {3, 1, 1, 0, -8, 8}}, []int{8488, 57047},
+		},
+		// mean((2, 1, 1), (-13, -8, -8)) and mean((2, 1, 1), (13, 8, 8))
+		"two skilled pools are trimmed, and vote with a third": {
+			[]site{{1, 1, 1, 0, -24, 24}, {1, 1, 1, 0, -16, 16}, {2, 1, 1, 0, -8, 8}, {3, 1, 0, 0, 0, 0}}, []int{14204, 51332},
+		},
+		// mean((3, 2, 2), (-16, -16, -11)) and mean((3, 2, 2), (16, 16, 11))
+		"three pools are one voice beside two hospitals, of which one is skilled": {
+			[]site{{1, 1, 1, 0, -24, 24}, {2, 1, 1, 0, -16, 16}, {3, 1, 1, 0, 127, -128}, {0, 2, 1, 0, -16, 16}, {0, 2, 0, 0, -8, 8}}, []int{9359, 56176},
+		},
+		// mean((3, 2, 2), (-4, -13, -8)) and mean((3, 2, 2), (4, 13, 8))
+		"that voice is not trimmed if both are skilled": {
+			[]site{{1, 1, 1, 0, -24, 24}, {2, 1, 1, 0, -16, 16}, {3, 1, 1, 0, 127, -128}, {0, 2, 1, 0, -16, 16}, {0, 2, 1, 0, -8, 8}}, []int{18720, 46815},
+		},
+	} {
+		var list []Receipt
+		for _, s := range c.sites {
+			list = append(list, receipt(int(s.pool), 0, s.positivesCode, s.quality, 16, s.offset, s.first, s.second))
+		}
+		if got := Labels(list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
+			t.Errorf("%s: the labels are %v; want %v", name, got, c.want)
+		}
+	}
+}
+
+// There are 20 items, and the positive ones come first. The offset moves until the model expects one case more or
+// fewer than there are: 20 / (1 + exp(18/8)) is about 2, for example.
+func TestAnOffsetAlone(t *testing.T) {
+	const items = 20
+	for name, c := range map[string]struct {
+		positivesCode byte
+		cases         int
+		// The model says first of the first two items, and rest of the others.
+		first, rest, want int8
+	}{
+		"one positive case":               {1, 1, 0, 0, -18},
+		"four positive cases":             {1, 4, 0, 0, -9},
+		"one negative case":               {1, 19, 0, 0, 18},
+		"four negative cases":             {1, 16, 0, 0, 9},
+		"no positive case":                {1, 0, 0, 0, 0},
+		"no negative case":                {1, 20, 0, 0, 0},
+		"the model abstains":              {0, 1, 0, 0, 0},
+		"the model expects the one case":  {1, 1, -24, -24, 0},
+		"the model expects too few":       {1, 4, -64, -64, 50},
+		"the lowest offset is not enough": {1, 1, 127, 127, -128},
+		// From 95 up L rises by exactly 8192 a step, which is just what a step costs.
+		"the offsets from -32 to 0 are equally good": {1, 1, 127, -128, -32},
+		"the offsets from 0 to 33 are equally good":  {1, 1, -128, -128, 0},
+	} {
+		truth := append(slices.Repeat([]byte{1}, c.cases), make([]byte, items-c.cases)...)
+		values := append([]byte{byte(c.first), byte(c.first)}, slices.Repeat([]byte{byte(c.rest)}, items-2)...)
+		calibration, losses, blind := Score([]byte{c.positivesCode}, values, truth)
+		if !slices.Equal(calibration, Calibration{16, byte(c.want)}) || ClinicLoss(losses[0]) != 1000 || blind[0] {
+			t.Errorf("%s: the calibration is %v, the loss %v and blindness %v; want the offset %d", name, calibration, losses, blind, c.want)
+		}
+	}
+}
+
+// A fitted class pays nothing for its offset, so the model comes to expect all five cases, and it is judged there.
+func TestFiveCasesAreFitted(t *testing.T) {
+	calibration, _, blind := Score([]byte{1}, make([]byte, 20), append(slices.Repeat([]byte{1}, 5), make([]byte, 15)...))
+	if offset := int8(calibration[1]); offset != -9 || !blind[0] {
+		t.Errorf("the offset is %d, and blindness %v", offset, blind)
+	}
+}

@@ -60,6 +60,13 @@ func (m *model) score(model history.Model) (uint64, error) {
 		if m.buggy("fits wrongly") {
 			s.calibration[classes]++
 		}
+		if m.buggy("fits no offset alone") {
+			for c, truth := range slices.Collect(slices.Chunk(m.ValidationLabels(), m.ValidationItems)) {
+				if bytes.Count(truth, []byte{1}) < fewestCases {
+					s.calibration[classes+c] = 0
+				}
+			}
+		}
 		m.scores = append(m.scores, s)
 	}
 	if s := m.scoreOf(model.Site, model.Revision); s != nil {
@@ -168,6 +175,9 @@ func (m *model) inputs(line wire.Listed, u history.Upload) plain.Receipt {
 	}
 	if m.ValidationItems > 0 && line.Calibration != wire.Identity && !m.buggy("does not calibrate") {
 		r.Calibration = m.scores[line.Calibration-1].calibration
+	}
+	if m.buggy("does not trim") { // where all quality weights are the same, this changes nothing else
+		r.Quality = make([]byte, classes)
 	}
 	if m.buggy("hears all as one voice") {
 		r.Pool, r.Group = 1, 0
