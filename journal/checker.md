@@ -40,6 +40,7 @@ When the rule came to trim the clinics (LIAR-4) and to fit an offset alone in a 
 that of `crosscheck` were changed from docs/consensus.md alone, and then run against a server that had neither change.
 Of the torture seeds 1 to 15, 12 broke the rule on labels, and all 12 that have a validation set broke the rule on
 calibrations. Three runs of `crosscheck local` (seeds 0, 1 and 3) each broke both. So the loads reach both parts of the rule as they are.
+Against the server with both changes, the same runs broke nothing.
 
 ## Wrong guesses
 
