@@ -72,7 +72,7 @@ func fitClass(labels, values []byte) classFit {
 }
 
 // bestOffset corrects a shifted model in a class that has too few cases to be fitted. Each step costs what it would
-// save one positive case, so a model that expects the right number of cases, give or take one, keeps the identity.
+// save one positive case, so a model whose expected number of cases is off by less than one keeps the identity.
 func bestOffset(negatives, positives *histogram) (best int8) {
 	negativeBins, positiveBins := negatives.appendBins(nil), positives.appendBins(nil)
 	least := uint64(math.MaxUint64)
