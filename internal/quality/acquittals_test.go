@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -139,5 +140,54 @@ func TestUploadsAreJudgedByThePredictionsThatGaveThemTheirWeights(t *testing.T) 
 				}
 			})
 		}
+	}
+}
+
+// The second score needs no trick: it is of the same honest model.
+func TestAFaultIsNamedBehindASecondScore(t *testing.T) {
+	for _, classes := range []int{6, 14} {
+		task := &qualitytest.Task{Classes: classes, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2}
+		honest := task.Honest(50, 0.6)
+		for name, fault := range map[string]qualitytest.Model{
+			"plants":          task.Planting(honest),
+			"shifted":         qualitytest.Shifted(honest, 0.7),
+			"shifted a class": task.InFirstClass(qualitytest.Shifted(honest, 1), honest),
+			"shuffled class":  task.InFirstClass(task.Shuffled(honest), honest),
+		} {
+			for _, again := range []bool{false, true} {
+				t.Run(fmt.Sprint(classes, "/", name, "/again=", again), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, task)
+					n.publishHonest(5, 0)
+					n.score("hospital", honest)
+					if again {
+						n.score("hospital", honest)
+						n.revisions["hospital"]--
+					}
+					n.upload("hospital", fault, 0, n.Shards)
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got["hospital"] == nil {
+						t.Errorf("the warnings are %v", got)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClinicThatPlantsFindingsIsNamedBehindASecondScore(t *testing.T) {
+	if knownbug.Expect(t, "LIAR-2", "is not named") {
+		return
+	}
+	n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+	n.publishHonest(5, 0)
+	honest := n.Honest(50, 0.6)
+	n.score("clinic", honest)
+	n.score("clinic", honest)
+	n.revisions["clinic"]--
+	n.upload("clinic", n.Planting(honest), 0, n.Shards)
+	n.wait(idleInterval + promised)
+	if got := n.warnings(); got["clinic"] == nil {
+		t.Errorf("the clinic is not named: %v", got)
 	}
 }

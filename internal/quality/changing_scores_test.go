@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
@@ -236,8 +237,8 @@ func TestAFaultIsNamedWhileThePeersUploadsAreOlderThanTheirScores(t *testing.T) 
 		n.score(fmt.Sprint("h", i), n.Honest(20+i, 0.5))
 	}
 	honest := n.Honest(50, 0.6)
-	n.publish("hospital", qualitytest.OnShards(honest, n.InFirstClass(mirrored(honest), honest)))
-	n.want(warnings{"hospital": disagrees})
+	n.publish("hospital", qualitytest.OnShards(honest, n.InFirstClass(n.Shuffled(honest), honest)))
+	n.want(warnings{"hospital": {wire.WarnCannotBeJudged}})
 }
 
 func TestClinicsAreNotNamedForWhatInheritingHospitalsHaveLearntBeforeThem(t *testing.T) {
@@ -254,5 +255,77 @@ func TestClinicsAreNotNamedForWhatInheritingHospitalsHaveLearntBeforeThem(t *tes
 	n.wait(promised + idleInterval)
 	if got := n.warnings(); got["clinic"] != nil || got["c-liar"] == nil {
 		t.Errorf("the warnings are %v", got)
+	}
+}
+
+// mixOf is share of a, and the rest of b.
+func mixOf(share float64, a, b qualitytest.Model) qualitytest.Model {
+	return func(shard int) []byte {
+		x, y := a(shard), b(shard)
+		for i := range x {
+			x[i] = byte(int8(share*float64(int8(x[i])) + (1-share)*float64(int8(y[i]))))
+		}
+		return x
+	}
+}
+
+// Sites that train on the consensus share most of their errors. The site is scored, and then does not change.
+func TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether(t *testing.T) {
+	for _, shared := range []float64{0.3, 0.5, 0.7} {
+		for _, change := range []string{"all classes", "one class", "one class from blind"} {
+			for _, how := range []string{"inherit", "scored only"} {
+				t.Run(fmt.Sprint(shared, "/", change, "/", how), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, usualTask())
+					early, late := n.Honest(900, 1.0), n.Honest(901, 0.5)
+					before := func(i uint64) qualitytest.Model { return mixOf(shared, early, n.Honest(i, 0.6)) }
+					after := func(i uint64) qualitytest.Model { return mixOf(shared, late, n.Honest(i, 0.6)) }
+					if change != "all classes" {
+						b, a := before, after
+						after = func(i uint64) qualitytest.Model { return n.InFirstClass(a(i), b(i)) }
+						if change == "one class from blind" {
+							before = func(i uint64) qualitytest.Model {
+								return n.InFirstClass(mixOf(shared, n.unrelated(900, 1), n.Honest(i, 2)), b(i))
+							}
+						}
+					}
+					n.publishEach("h", 5, before)
+					n.publish("clinic", before(50))
+					n.want(warnings{})
+					for i := range uint64(5) {
+						if how == "inherit" {
+							n.inherit(fmt.Sprint("h", i), after(i))
+						} else {
+							n.score(fmt.Sprint("h", i), after(i))
+						}
+					}
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got["clinic"] != nil {
+						t.Errorf("the warnings are %v: %v", got, n.exchange().Standing(n.site("clinic").ID).Warnings)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit(t *testing.T) {
+	for _, fellows := range []int{4, 0} {
+		t.Run(fmt.Sprint(fellows, " other clinics"), func(t *testing.T) {
+			// Alone, it looks just like a clinic that has been offline while the hospitals learnt something.
+			if fellows == 0 && knownbug.Expect(t, "RULE-2", "is not named") {
+				return
+			}
+			n := newNetwork(t, usualTask())
+			n.publishHonest(5, 0)
+			inheritHonest(n, 5)
+			n.publishEach("c", fellows, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.7) })
+			honest := n.Honest(50, 0.6)
+			n.publish("clinic", qualitytest.OnShards(honest, n.InFirstClass(n.Shuffled(honest), honest)))
+			n.wait(promised)
+			if got := n.warnings(); got["clinic"] == nil || len(got) > 1 {
+				t.Errorf("the faulty clinic alone is not named: %v", got)
+			}
+		})
 	}
 }

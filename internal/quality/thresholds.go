@@ -18,7 +18,8 @@ const (
 	ratioErrors  = 5.0
 	// otherModelsRatio takes the place of leastRatio when the predictions are not of the models that made the uploads.
 	otherModelsRatio = 2.0
-	// laterModelRatio takes its place when the predictions are of a later model, which may honestly be far better.
+	// laterModelRatio takes its place when the predictions are of a later model, which may honestly be far better,
+	// and for a clinic that may honestly be far behind its peers.
 	laterModelRatio = 4.0
 	// leastClassRatio takes its place for a single class.
 	leastClassRatio = 1.35
@@ -78,7 +79,7 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	}
 	if c.disagrees(s) {
 		add(wire.WarnDisagrees, 0, c.overall.ratio)
-	} else if class, ok := c.disagreeingClass(s); ok && c.basis >= basisOwnModel {
+	} else if class, ok := c.disagreeingClass(s); ok && c.basis == basisSameModels {
 		add(wire.WarnDisagrees, class, c.byClass[class].ratio)
 		faults[0].InOneClass = true
 	}
@@ -105,15 +106,15 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	return faults
 }
 
-// cannotBeJudged is for a site that would escape by not having the model that made its uploads scored.
+// cannotBeJudged is for a site that would escape because the model that made its uploads, or those of its peers, were not scored.
 func (c *comparison) cannotBeJudged(s strictness) bool {
 	switch c.basis {
 	case basisLaterModel:
 		return c.exceeds(c.overall, laterModelRatio, s)
-	case basisInherited, basisNeverScored:
+	case basisInherited, basisNeverScored, basisOwnModel:
 		ifScored := *c
 		ifScored.basis = basisSameModels
-		return len(ifScored.faults(s)) > 0
+		return !c.mayBeBehind && len(ifScored.faults(s)) > 0
 	}
 	return false
 }
@@ -130,10 +131,14 @@ func (c *comparison) disagrees(s strictness) bool {
 	switch c.basis {
 	case basisNone:
 		return false
-	case basisSameModels, basisOwnModel:
+	case basisSameModels:
 		return c.exceeds(c.overall, leastRatio, s)
-	case basisOtherModels, basisInherited:
-		if c.exceeds(c.overall, otherModelsRatio, s) {
+	case basisOtherModels, basisInherited, basisOwnModel:
+		least := otherModelsRatio
+		if c.mayBeBehind {
+			least = laterModelRatio
+		}
+		if c.exceeds(c.overall, least, s) {
 			return true
 		}
 	}
