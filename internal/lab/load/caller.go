@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -47,6 +48,13 @@ func (c caller) call(node int, sent, done time.Time, err error) history.Call {
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// listTurns keeps the readers' work on long lists to half of this process's cores. A real reader has a machine of its
+// own, but here thousands of its reads would keep the sites from running, and the cluster would be blamed for their waits.
+var listTurns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+// longList takes milliseconds to rebuild and to record.
+const longList = 1024
+
 // fetched is what the load keeps of a version that it has read.
 type fetched struct {
 	at time.Time
@@ -60,6 +68,14 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 	return client.Along(ctx, c.client, route, func(ctx context.Context, node int) (fetched, error) {
 		buf := buffers.Get().(*bytes.Buffer)
 		defer buffers.Put(buf)
+		q, endTurn := q, func() {}
+		defer func() { endTurn() }()
+		q.Arrived = func(receipts int) {
+			if receipts >= longList {
+				listTurns <- struct{}{}
+				endTurn = func() { <-listTurns }
+			}
+		}
 		sent := time.Now()
 		v, err := c.client.VersionAt(ctx, node, c.l.Exchange, q, buf)
 		f := fetched{at: time.Now()}
