@@ -242,7 +242,7 @@ func (a authority) certify(n *Node) (err error) {
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Name, slices.Compact(hosts)...)
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, slices.Compact(hosts)...)
 	return err
 }
 

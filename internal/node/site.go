@@ -8,7 +8,7 @@ import (
 // Standing is what the cluster knows of the calling site.
 func (n *Node) Standing(c Caller) (standing wire.Standing, err error) {
 	err = n.Read(c, func(e *exchange.Exchange) error { standing = e.Standing(c.ID); return nil })
-	standing.Addresses = n.addresses()
+	standing.Addresses, standing.Ended = n.addresses(), n.ended()
 	return standing, err
 }
 

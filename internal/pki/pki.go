@@ -83,9 +83,10 @@ func Succession(c *x509.Certificate) uint64 {
 }
 
 // Public issues the certificate that a node shows to sites. It cannot be used to call on another node.
-func (a Authority) Public(node string, hosts ...string) (Pair, error) {
+// The cluster and the succession let a site tell whether it is among the wire.Retirements.
+func (a Authority) Public(cluster, node string, succession uint64, hosts ...string) (Pair, error) {
 	c := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "logitx " + node},
+		Subject:     pkix.Name{Organization: []string{cluster}, CommonName: "logitx " + node, SerialNumber: strconv.FormatUint(succession, 10)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	for _, host := range hosts {

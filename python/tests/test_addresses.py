@@ -1,7 +1,10 @@
 """Nodes that joined after a site was enrolled."""
 
 import json
-from contextlib import closing
+import socketserver
+import ssl
+import threading
+from contextlib import closing, suppress
 from pathlib import Path
 
 import httpx
@@ -28,6 +31,44 @@ def test_a_site_and_a_reader_outlive_every_founding_node(tmp_path: Path) -> None
                 submit(running, round_, [1])
                 assert outcomes(drain(running)) == [(1, round_)]
         assert not set(json.loads(cluster.admin.read_text())["addresses"]) & set(cluster.credentials["addresses"])
+
+
+def test_a_client_that_has_heard_of_a_replacement_gives_the_old_machine_no_token(tmp_path: Path) -> None:
+    """Whoever has the old machine's file waits at its address, and the cluster is down."""
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        exchange = cluster.exchange()
+        told, untold = (cluster.enrol(exchange, tmp_path / f"{name}.json", "reader") for name in ("told", "untold"))
+        stolen = json.loads((cluster.directory / "node3.json").read_text())
+        cluster.replace("node3")
+        with logitx.Reader(told) as reader:
+            reader.refresh()
+    (tmp_path / "stolen.pem").write_text(stolen["public"]["certificate"] + stolen["public"]["key"])
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "stolen.pem")
+    heard: list[bytes] = []
+
+    class Thief(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError), context.wrap_socket(self.request, server_side=True) as connection:
+                heard.append(connection.recv(4096))
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True
+
+    def ask(file: Path) -> str:
+        with logitx.Reader(file) as reader, pytest.raises(logitx.UnreachableError) as raised:
+            reader._link.ask("GET", "/generation", timeout_s=60)
+        return str(raised.value)
+
+    with Server(("127.0.0.1", int(stolen["public_listen"].rpartition(":")[2])), Thief) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert "removed or replaced" in ask(told)
+            assert not any(heard)
+            ask(untold)
+            assert any(b"Bearer" in request for request in heard), "the thief is not where the clients look"
+        finally:
+            server.shutdown()
 
 
 def test_a_site_behind_a_tunnel_keeps_to_it(cluster: Cluster, file: Path) -> None:
