@@ -146,3 +146,36 @@ func TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne(t *testing.T) {
 		t.Error("the site stayed at the slow node")
 	}
 }
+)
+
+// The site can reach only node 0, which is slow, and its first connection there has gone silent for good.
+func TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther(t *testing.T) {
+	t.Parallel()
+	var hung atomic.Bool
+	c := &fakeCluster{
+		saysSlow: func(node int) bool { return node == 0 },
+		onRequest: func(node int, _ *http.Request) *wire.Refusal {
+			if node != 0 {
+				<-t.Context().Done()
+			}
+			return nil
+		},
+		onFrame: func(int, wire.Frame) *wire.Refusal {
+			if !hung.Swap(true) {
+				<-t.Context().Done()
+			}
+			return nil
+		},
+	}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	last := make(chan Attempt, 1)
+	u.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{1, last}})
+	var running sync.WaitGroup
+	running.Go(func() { _ = u.Run(t.Context(), nil) })
+	t.Cleanup(running.Wait)
+	select {
+	case <-last:
+	case <-time.After(time.Minute):
+		t.Error("the site never tried the only node that answers it again")
+	}
+}
