@@ -146,7 +146,6 @@ func TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne(t *testing.T) {
 		t.Error("the site stayed at the slow node")
 	}
 }
-)
 
 // The site can reach only node 0, which is slow, and its first connection there has gone silent for good.
 func TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther(t *testing.T) {
