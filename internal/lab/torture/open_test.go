@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -83,8 +84,12 @@ func TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets(t *testing.T) {
 	playWithinLimits(t, "STALL-9", NewSchedule(330109013))
 }
 
-func TestOpenStallOfANarrowLinkThatEveryReceiptNeeds(t *testing.T) {
-	playWithinLimits(t, "STALL-10", NewSchedule(940041))
+// The seed above without its later faults, which would excuse the rest of the wait.
+func TestOpenStallOfAnElectionAmongStarvedNodes(t *testing.T) {
+	playWithinLimits(t, "STALL-9", threeNodes(
+		cluster.Fault{At: 1500 * time.Millisecond, For: 9 * time.Second, Do: cluster.Starve, Target: cluster.All, Cores: 0.15},
+		cluster.Fault{At: 3 * time.Second, For: 9 * time.Second, Do: cluster.BlackHole, Target: "1"},
+	))
 }
 
 func TestOpenStallOfANarrowLinkBesideAStarvedNode(t *testing.T) {
@@ -95,6 +100,10 @@ func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
 	playWithinLimits(t, "STALL-11", NewSchedule(7400110))
 }
 
+func TestOpenStallOfAWipeAmongStarvedNodes(t *testing.T) {
+	playWithinLimits(t, "STALL-11", NewSchedule(550100018))
+}
+
 func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
 	var pauses []cluster.Fault
 	for at, i := time.Second, 0; at < 13*time.Second; i++ {
@@ -103,6 +112,26 @@ func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
 		at += pause + 20*time.Millisecond
 	}
 	playWithinLimits(t, "OUT-4", threeNodes(pauses...))
+}
+
+// These pauses are all too short for an election, and keep to the one node.
+func TestOpenStallOfALeaderThatStutters(t *testing.T) {
+	s := threeNodes()
+	s.script = func(s *stage) {
+		pace.Sleep(s.ctx, time.Second)
+		target := cluster.Leader
+		for i := range 20 {
+			end := s.begin(cluster.Fault{Do: cluster.Pause, Target: target})
+			pace.Sleep(s.ctx, 400*time.Millisecond+time.Duration(i%5)*60*time.Millisecond)
+			end()
+			if len(s.spans) == 0 {
+				return // the pause has failed, which the stage reports
+			}
+			target = strconv.Itoa(s.spans[0].Nodes[0])
+			pace.Sleep(s.ctx, 20*time.Millisecond)
+		}
+	}
+	playWithinLimits(t, "OUT-4", s)
 }
 
 func TestOpenStallOfAStarvedNodeThatIsCutOff(t *testing.T) {
