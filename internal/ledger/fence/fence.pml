@@ -14,6 +14,9 @@
  * WAYS back are the sum of 1 for the roll call, 2 for tickets and 4 for a deposited marker.
  * NO_FENCE, ONE_ROUND, NO_BEST, NO_FLOOR and EARLY_TICKET each take something out, and must each be found.
  *
+ * With JOINT, N is 4, and nodes JOINT and JOINT + 1 are the two voters of a zone whose vote is moving. A majority must
+ * then be one with each of them. EITHER_MAJORITY asks for only one of the two, and must be found.
+ *
  * With deposits, each node in MAY_DEPOSIT may shut down cleanly once, and leave its marker with a node in
  * MAY_HOLD. An image of its disk is taken just then. If the node is in MAY_FORGET, it may be put back to
  * that image at any later time. Node 0 then appends x whenever it likes, so that x can follow a ticket.
@@ -36,7 +39,18 @@
 #define ADD(i, mask) mask = mask | BIT(i)
 #define DROP(i, mask) mask = mask & ~BIT(i)
 #define ALL (BIT(N) - 1)
+#ifdef JOINT
+#define JOINT_A ((JOINT + 2) % 4)
+#define JOINT_B ((JOINT + 3) % 4)
+#define MAJORITY_WITH(i, m) (IN(JOINT_A, m) + IN(JOINT_B, m) + IN(i, m) >= 2)
+#ifdef EITHER_MAJORITY
+#define MAJORITY(m) (MAJORITY_WITH(JOINT, m) || MAJORITY_WITH(JOINT + 1, m))
+#else
+#define MAJORITY(m) (MAJORITY_WITH(JOINT, m) && MAJORITY_WITH(JOINT + 1, m))
+#endif
+#else
 #define MAJORITY(m) (2 * (IN(0, m) + IN(1, m) + IN(2, m) + IN(3, m) + IN(4, m)) > N)
+#endif
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define FIRST 8
 

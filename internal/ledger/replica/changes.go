@@ -60,7 +60,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 			tickets[member.Name] = report.Ticket
 		case next != nil:
 		case !member.Voter && m.MayVote(member) && !r.mustFirstName(member) && (r.current(member) || r.hasAllWithinReach(report) || r.mayInherit(member, report)):
-			next = m.Promote(member.Name)
+			next = r.promote(member)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
 			var err error
@@ -75,6 +75,16 @@ func (r *Replica) nextMembership() *roster.Membership {
 	}
 	if next == nil && m.Zoned() {
 		return r.nextMove()
+	}
+	return next
+}
+
+// promote returns the membership in which a member votes, unless it is to have this leader's own vote. That waits for another leader.
+func (r *Replica) promote(member roster.Member) *roster.Membership {
+	next := r.membership.Promote(member.Name)
+	if from, _, _ := next.MovingVote(); from.Replica == r.id {
+		r.handOver(r.successor(), "this node is to leave")
+		return nil
 	}
 	return next
 }
@@ -104,7 +114,7 @@ func (r *Replica) holdsAllUpTo(member roster.Member, index uint64) bool {
 }
 
 // hasAllWithinReach is current, for a member that misses only what no member can give. That will do for a vote, which takes
-// no copy away. With zones it will not, since the zone's old voter could not then be dismissed, and the zone would have two votes.
+// no copy away. With zones it will not, since the zone's old voter goes as soon as the new one votes.
 func (r *Replica) hasAllWithinReach(report Report) bool {
 	return !r.membership.Zoned() && report.Trust == fence.Sound && report.WithinReach >= r.membership.At.Index
 }

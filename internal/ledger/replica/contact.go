@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/lanternway/logitx/internal/ledger/roster"
+
 // Times, in ticks.
 const (
 	// stallTicks without a commit, with entries waiting, mean that a majority cannot write.
@@ -38,17 +40,9 @@ func (r *Replica) established() bool {
 func (r *Replica) quorumAt() int64 {
 	at := int64(never)
 	for _, pivot := range r.membership.Members {
-		since, count, voters := r.ackedAt(pivot.Name), 0, 0
-		for _, member := range r.membership.Members {
-			if member.Voter {
-				voters++
-				if r.ackedAt(member.Name) >= since {
-					count++
-				}
-			}
-		}
-		if 2*count > voters {
-			at = max(at, since)
+		since := r.ackedAt(pivot.Name)
+		if since > at && r.membership.IsQuorum(func(member *roster.Member) bool { return r.ackedAt(member.Name) >= since }) {
+			at = since
 		}
 	}
 	return at

@@ -42,6 +42,11 @@ func encodeMembership(m *roster.Membership) []byte {
 	}))
 }
 
+// encodeEndOfMove is encodeMembership in the one form that Raft takes while its configuration is joint.
+func encodeEndOfMove(m *roster.Membership) []byte {
+	return must(proto.Marshal(&pb.ConfChangeV2{Context: must(json.Marshal(m))}))
+}
+
 // MembershipOf returns the membership that an entry puts in force, or nil. It stops the node at an entry that it
 // does not fully understand, since the node would otherwise count votes by other rules than its peers.
 func MembershipOf(e *pb.Entry) *roster.Membership {

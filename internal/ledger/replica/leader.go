@@ -47,11 +47,16 @@ func (r *Replica) tickLeader() {
 	if len(r.pendingMemberships()) > 0 {
 		return
 	}
-	if next := r.nextMembership(); next != nil {
-		r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{
-			{Type: pb.EntryConfChangeV2.Enum(), Data: encodeMembership(next)},
-		}})
+	// The old voter has handed everything over, and any quorum with it is one without it. So its dismissal waits for nothing.
+	if from, _, moving := r.membership.MovingVote(); moving {
+		r.proposeMembership(encodeEndOfMove(r.membership.Dismiss(from)))
+	} else if next := r.nextMembership(); next != nil {
+		r.proposeMembership(encodeMembership(next))
 	}
+}
+
+func (r *Replica) proposeMembership(encoded []byte) {
+	r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{{Type: pb.EntryConfChangeV2.Enum(), Data: encoded}}})
 }
 
 func (r *Replica) stepDown() {

@@ -9,11 +9,17 @@ import (
 
 func confState(m *roster.Membership) *pb.ConfState {
 	state := &pb.ConfState{AutoLeave: new(false)}
+	from, to, moving := m.MovingVote()
 	for _, member := range m.Members {
-		if member.Voter {
-			state.Voters = append(state.Voters, member.Replica)
-		} else {
+		if !member.Voter {
 			state.Learners = append(state.Learners, member.Replica)
+			continue
+		}
+		if member.Replica != from.Replica {
+			state.Voters = append(state.Voters, member.Replica)
+		}
+		if moving && member.Replica != to.Replica {
+			state.VotersOutgoing = append(state.VotersOutgoing, member.Replica)
 		}
 	}
 	return state
@@ -23,9 +29,19 @@ func (r *Replica) configure(change pb.ConfChangeType, id uint64) {
 	r.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: change.Enum(), NodeId: new(id)}}})
 }
 
-// reconfigure tells Raft how next differs from the membership in force. A leader never
-// meets a difference of more than one voter, so no joint consensus is needed.
+// reconfigure tells Raft how next differs from the membership in force. A leader never meets a difference of more than
+// one voter. The promotion that begins the move of a zone's vote changes nothing else, and the very next membership ends it.
 func (r *Replica) reconfigure(next *roster.Membership) {
+	if _, _, moving := r.membership.MovingVote(); moving {
+		r.raft.ApplyConfChange(&pb.ConfChangeV2{}) // this leaves the joint configuration
+	}
+	if from, to, moving := next.MovingVote(); moving {
+		r.raft.ApplyConfChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: []*pb.ConfChangeSingle{
+			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(to.Replica)},
+			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(from.Replica)},
+		}})
+		return
+	}
 	for _, member := range next.Members {
 		if member.Voter && !r.membership.Votes(member.Replica) {
 			r.configure(pb.ConfChangeAddNode, member.Replica)

@@ -44,13 +44,48 @@ func (m *Membership) Move(current func(Member) bool) *Membership {
 
 // MayVote says whether a member that has no vote is to get one once it has caught up. In a zone that is so for
 // the heir of its voter, once that voter has nothing left to hand over, and if an override has left it none.
-// Only one zone at a time has two seats, so a majority of the voters spans a majority of the zones.
+// Only one zone at a time has two seats, and only while every other has its voter.
 func (m *Membership) MayVote(member Member) bool {
 	if member.Zone == "" || member.Heir || member.Leaving {
 		return !member.Leaving
 	}
 	seats := slices.DeleteFunc(m.in(member.Zone), func(other *Member) bool { return !other.seated() })
-	return len(seats) == 0 || len(seats) == 1 && seats[0].spent() && m.Seats() == len(m.Zones())
+	if len(seats) == 0 {
+		return true
+	}
+	return len(seats) == 1 && seats[0].spent() && m.Seats() == len(m.Zones()) && (seats[0].Heir || len(m.Voters()) == m.Seats())
+}
+
+// MovingVote gives the two voters of a zone whose vote is passing from one to the other. Such a membership is joint,
+// in Raft's sense: every decision needs a majority with the one, and a majority with the other. The other zones are both.
+func (m *Membership) MovingVote() (from, to Member, moving bool) {
+	for i := range m.Members {
+		if from := &m.Members[i]; from.Voter && from.Leaving {
+			if to, ok := m.find(func(other Member) bool { return other.Voter && other.Zone == from.Zone && other.Name != from.Name }); ok {
+				return *from, to, true
+			}
+		}
+	}
+	return Member{}, Member{}, false
+}
+
+// IsQuorum says whether the selected members are enough to elect a leader and to commit.
+func (m *Membership) IsQuorum(selected func(*Member) bool) bool {
+	majorityWithout := func(replica uint64) bool {
+		lead := 0
+		for i := range m.Members {
+			switch member := &m.Members[i]; {
+			case !member.Voter || member.Replica == replica:
+			case selected(member):
+				lead++
+			default:
+				lead--
+			}
+		}
+		return lead > 0
+	}
+	from, to, moving := m.MovingVote()
+	return majorityWithout(from.Replica) && (!moving || majorityWithout(to.Replica))
 }
 
 // Dismiss returns the membership without a leaving member, or nil while that is still needed.

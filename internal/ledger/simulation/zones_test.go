@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -38,27 +37,17 @@ func (w *world) checkZones() {
 
 // affordableInZones says whether, with this disk lost too, the losses are in a minority of the zones.
 func (n *nemesis) affordableInZones(target *node, change *roster.Change) bool {
-	lost, lostVoters := map[string]bool{}, 0
+	lost := map[string]bool{}
 	for _, member := range n.members() {
 		if member.unrecovered || member == target {
 			lost[member.Zone] = true
-			// Both voters of a zone that is handing its vote on are half of four: see docs/design.md.
-			if now, _ := n.membership.Named(member.Name); now.Voter || n.membership.MayVote(now) || n.leavingVoterIn(member.Zone) {
-				lostVoters++
-			}
 		}
 	}
 	zones := len(n.membership.Zones())
 	if change != nil && change.Verb == roster.Replace {
 		zones--
 	}
-	return 2*len(lost) < zones && 2*lostVoters < zones
-}
-
-func (n *nemesis) leavingVoterIn(zone string) bool {
-	return slices.ContainsFunc(n.membership.Members, func(m roster.Member) bool {
-		return m.Zone == zone && (m.Voter || m.Heir) && (m.Leaving || n.change != nil && n.change.Node.Name == m.Name)
-	})
+	return 2*len(lost) < zones
 }
 
 func (n *nemesis) planInZone(target *node) {
@@ -132,36 +121,65 @@ func TestTheHeirOfAZonesVoterIsSoundOnlyOnceItVotes(t *testing.T) {
 	}
 }
 
-// The zone is lost at each change of the membership in turn. It only loses power: its disks are all still there.
+// A zone is lost at each change of the membership in turn, and must hold up neither the others nor its own return.
 func TestTheOtherZonesGoOnIfAZoneIsLostWhileItsVoteMoves(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-A24", "stuck") {
-		return
+	losses := map[string]func(*node){
+		"power": (*node).powerCut,
+		"disks": func(n *node) { n.replaceDisk(blankDisk()) },
 	}
-	for changes, done := uint64(1), false; !done; changes++ {
-		if err := newZonedWorld(*first, 6, 3, "").play(func(w *world) {
-			w.load(50)
-			w.settle(10 * time.Second)
-			asked, began := w.leader(), w.membership.Epoch
-			old := w.voters()[slices.IndexFunc(w.voters(), func(n *node) bool { return n != asked })]
-			p := asked.process
-			p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Remove, Node: old.Member}) })
-			w.runUntil(time.Minute, func() bool {
-				_, listed := w.membership.Named(old.Name)
-				done = !listed
-				return done || w.membership.Epoch >= began+changes
-			})
-			var rest []*node
-			for _, n := range w.nodes {
-				if n.Zone == old.Zone {
-					n.powerCut()
-				} else {
-					rest = append(rest, n)
+	for how, lose := range losses {
+		for _, c := range []voteMove{{zones: 3}, {zones: 3, ofLeader: true}, {zones: 3, otherZone: true}, {zones: 5, otherZone: true, ofLeader: true}} {
+			t.Run(fmt.Sprintf("%s/%+v", how, c), func(t *testing.T) {
+				t.Parallel()
+				for changes, done := uint64(1), false; !done; changes++ {
+					if err := newZonedWorld(*first, 2*c.zones, c.zones, "").play(func(w *world) { done = c.play(w, changes, lose) }); err != nil {
+						t.Fatalf("after change %d: %v", changes, err)
+					}
 				}
-			}
-			w.run(10 * time.Second)
-			w.awaitAnswers(10*time.Second, rest...)
-		}); err != nil {
-			t.Errorf("after change %d: %v", changes, err)
+			})
 		}
 	}
+}
+
+// voteMove is the removal of a zone's voter, which may lead. The zones that are lost are as many as the cluster can bear.
+// They include the voter's, unless otherZone is set and there are only three.
+type voteMove struct {
+	zones               int
+	ofLeader, otherZone bool
+}
+
+// play loses the zones after so many changes of the membership, and says whether the voter had gone by then.
+func (c voteMove) play(w *world, changes uint64, lose func(*node)) (done bool) {
+	w.load(50)
+	w.settle(10 * time.Second)
+	asked, began := w.leader(), w.membership.Epoch
+	old := w.voters()[slices.IndexFunc(w.voters(), func(n *node) bool { return (n == asked) == c.ofLeader })]
+	p := asked.process
+	p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Remove, Node: old.Member}) })
+	w.runUntil(time.Minute, func() bool {
+		_, listed := w.membership.Named(old.Name)
+		done = !listed
+		return done || w.membership.Epoch >= began+changes
+	})
+	lost := []string{old.Zone}
+	if c.otherZone {
+		other := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Zone != old.Zone })]
+		lost = []string{other.Zone, old.Zone}[:c.zones/2]
+	}
+	var rest, down []*node
+	for _, n := range w.nodes {
+		if slices.Contains(lost, n.Zone) {
+			lose(n)
+			down = append(down, n)
+		} else if n != old {
+			rest = append(rest, n)
+		}
+	}
+	w.run(10 * time.Second)
+	w.awaitAnswers(10*time.Second, rest...)
+	for _, n := range down {
+		n.start()
+	}
+	w.settle(time.Minute)
+	return done
 }
