@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
 )
 
 // overrideTwiceAndRemoveEachOther has node1 go on alone, and then node2 while node1 is down. It leaves both running,
@@ -60,5 +62,86 @@ func TestARemovedMachinesOwnOverrideAndRemovalsStopNobody(t *testing.T) {
 	await(t, "node1 to serve", func() bool { return d.passesBarrier("all.json", 1) })
 	if within(10*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "has gone on without this node") }) {
 		t.Error("the removed machine has stopped node1")
+	}
+}
+
+// node3 goes on alone and is then lost, before the others have heard of that. They come back, and the operator removes it.
+func TestRemovingTheLostSurvivorOfAnOverrideEndsItsFile(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes, site := d.foundThree(), d.client("site.json")
+	d.write("first.json", d.read("admin.json"))
+	d.write("all.json", d.read("admin.json"))
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	first, second := d.read("node1.json"), d.read("node2.json")
+	d.overrideAt(3)
+	d.run("node remove node2 --timeout 2m --credentials first.json")
+	end(nodes[2], syscall.SIGKILL)
+	onItsHost := d.read("node3.json")
+	stolen := d.setAside()
+
+	d.write("node1.json", first)
+	d.write("node2.json", second)
+	d.serve(1)
+	d.serve(2)
+	d.upload(site, 0, 0, 1)
+	d.run("node remove node3 --timeout 2m")
+	d.upload(site, 0, 1, 1)
+	if d.readsTheState(stolen, "node3") {
+		t.Error("the removed machine's file has read the whole state")
+	}
+	d.write("node3.json", onItsHost)
+	d.serve(3)
+	if within(10*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "has gone on without this node") }) {
+		t.Errorf("the removed machine has stopped the cluster; node1 serves: %v, node3 serves: %v", d.passesBarrier("all.json", 1), d.passesBarrier("all.json", 3))
+	}
+}
+
+// The earlier side has been told by the later one's leader, ten times a second, that it is serving.
+func TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherCannotOverrideBesideTheLater(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	d.overrideTwiceAndRemoveEachOther(func() {})
+	await(t, "node1 to hear of the later override", func() bool { return strings.Contains(d.read("node1.log"), "has gone on without this node") })
+	await(t, "node2 to serve", func() bool { return d.passesBarrier("all.json", 2) })
+	await(t, "node1 to say that it is out", func() bool {
+		status, _ := d.client("all.json").StatusAt(t.Context(), 0)
+		return strings.Contains(strings.Join(status.Summary, "\n"), "of which this node is no member")
+	})
+	await(t, "node1 to refuse an override", func() bool {
+		_, stderr, _ := d.try("node override node1 --credentials all.json")
+		return strings.Contains(stderr, "node2 has a newer ledger")
+	})
+}
+
+func TestOfTwoOverridesThatHaveReplacedEachOtherOnlyOneServes(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	for _, name := range []string{"first.json", "second.json", "all.json"} {
+		d.write(name, d.read("admin.json"))
+	}
+	goOnAlone := func(survivor, rival, credentials string) {
+		flags := " --timeout 2m --credentials " + credentials
+		await(t, "the override", func() bool { _, _, err := d.try("node override --confirm " + survivor + flags); return err == nil })
+		fresh := must(local.Addresses(1))[0]
+		d.run(fmt.Sprintf("node replace %s %s,%s --dir . --data-dir fresh", rival, fresh.Public, fresh.Peer) + flags)
+	}
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	unchanged := d.read("node2.json")
+	goOnAlone("node1", "node2", "first.json")
+	end(nodes[0], syscall.SIGKILL)
+	d.write("node2.json", unchanged)
+	unchanged = d.read("node1.json")
+	d.serve(2)
+	goOnAlone("node2", "node1", "second.json")
+	d.write("node1.json", unchanged)
+	d.serve(1)
+	await(t, "node1 to hear of the later override", func() bool { return strings.Contains(d.read("node1.log"), "has gone on without this node") })
+	await(t, "node2 to serve", func() bool { return d.passesBarrier("all.json", 2) })
+	if d.passesBarrier("all.json", 1) {
+		t.Error("both overrides serve")
 	}
 }

@@ -21,3 +21,6 @@ If such a node returns after all, it keeps its ledger and waits for the operator
 **Test.** `TestAnOverrideGivesNoSecondMeaningToANumberOfTheOldHistory`, `TestAnOverrideMarksJustTheCommandsThatAreNotKnownToBeCommitted`, `TestAnOverrideKeepsTheNumbersThatASoleVoterHasGiven`,
 `TestANodeKeepsItsLedgerIfAnOverrideHasRenumberedWhatItCommitted` and `TestACommandInDoubtIsNumberedBetweenTheTwoHistories`. The simulation's runs with overrides have a new rule, "two meanings".
 Torture no longer excuses this breach, so `TestNoOtherBreachPassesForARenumberedTail` has gone with the excuse.
+
+**An independent attack** found no second meaning. It found that a second override ignored what its peers knew to be committed, and so renumbered more than it had to, which is mended (`TestASecondOverrideMarksNothingThatAPeerKnowsToBeCommitted`).
+It also found that a returning node discards its ledger after all once the marked entries have been trimmed. The uploads are in the new history, so only the list of their old ids goes, and docs/fence.md says so.

@@ -269,3 +269,15 @@ func TestANodeKeepsItsLedgerIfAnOverrideHasRenumberedWhatItCommitted(t *testing.
 		}
 	}
 }
+
+// An earlier override has left both nodes behind, and its survivor is lost.
+func TestASecondOverrideMarksNothingThatAPeerKnowsToBeCommitted(t *testing.T) {
+	tail := []*pb.Entry{commandAt(2, 3, 7), commandAt(2, 4, 7)}
+	left := Divergence{Overridden: Overridden{OverriddenBy: 1 << 32}}
+	r := startWith("a", 2, left, tail...)
+	waitOutTheStart(r)
+	tell(startWith("b", 4, left, tail...), r)
+	if marked := overrideInDoubt(t, r); marked != nil {
+		t.Errorf("b answers, and has committed the entries %v, which are marked", marked)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -27,16 +28,24 @@ func (r *Replica) Correction(m Message) (Message, bool) {
 	return correction, true
 }
 
-// notifyRemoved has the leader of an override's lineage go on telling the removed machines of that override. One of them
+// notifyRemoved has the leader of an override's lineage go on telling the removed and replaced machines of that override. One of them
 // may have removed this node in turn, and then calls nobody. It listens only if the operator has certified this node anew.
 func (r *Replica) notifyRemoved() {
 	if r.known.Lineage == 0 || !r.serves() {
 		return
 	}
+	notify := func(to roster.Address) {
+		report := &Report{Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known}
+		r.out.Messages = append(r.out.Messages, Envelope{To: to, ToRemoved: true, Message: Message{Lineage: r.known.Lineage, Report: report}})
+	}
 	for _, seed := range r.Seeds {
 		if _, listed := r.known.Named(seed.Name); !listed && slices.Contains(r.known.Former, seed.Name) {
-			notice := Message{Lineage: r.known.Lineage, Report: &Report{Epoch: r.known.Epoch, Membership: r.known}}
-			r.out.Messages = append(r.out.Messages, Envelope{To: seed, ToRemoved: true, Message: notice})
+			notify(seed)
+		}
+	}
+	for _, old := range r.known.Replaced {
+		if member, _ := r.known.Named(old.Name); member.Address() != old {
+			notify(old)
 		}
 	}
 }
