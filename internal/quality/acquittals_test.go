@@ -11,9 +11,6 @@ import (
 )
 
 func TestAWarningStaysWhenTheSameFaultyValuesAreSentAgain(t *testing.T) {
-	if knownbug.Expect(t, "LIAR-2", "the warning has gone") {
-		return
-	}
 	n := newNetwork(t, usualTask())
 	n.publishHonest(5, 0)
 	honest := n.Honest(50, 0.6)
@@ -69,5 +66,128 @@ func TestAnHonestHospitalIsClearedWhenThePeersAtFaultAreWithdrawn(t *testing.T) 
 			n.wait(2 * idleInterval)
 			n.want(warnings{})
 		})
+	}
+}
+
+// The site's uploads keep the weights that honest predictions earned, whatever it has scored afterwards.
+func TestUploadsAreJudgedByThePredictionsThatGaveThemTheirWeights(t *testing.T) {
+	task := usualTask()
+	honest := task.Honest(50, 0.6)
+	fault := task.InFirstClass(task.Shuffled(honest), honest)
+	for name, trick := range map[string]func(n *network){
+		"the next model has the fault in its predictions": func(n *network) {
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+			n.score("hospital", fault)
+		},
+		"the next model uploads one sound shard": func(n *network) {
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+			n.score("hospital", honest)
+			n.upload("hospital", honest, 0, 1)
+		},
+		"the faulty model inherits": func(n *network) {
+			n.score("hospital", honest)
+			n.inherit("hospital", fault)
+			n.score("hospital", fault)
+		},
+		"the faulty model is scored late": func(n *network) {
+			n.score("hospital", honest)
+			n.inherit("hospital", fault)
+			n.revisions["hospital"]--
+			n.score("hospital", fault)
+		},
+		"as many models are scored as can be, around the faulty uploads": func(n *network) {
+			score := func(m qualitytest.Model, times int) {
+				n.nextGeneration()
+				for range times {
+					n.score("hospital", m)
+				}
+			}
+			score(honest, 1)
+			first := n.revisions["hospital"]
+			score(fault, 3)
+			score(fault, 3)
+			score(fault, 1)
+			n.nextGeneration()
+			newest := n.revisions["hospital"]
+			n.revisions["hospital"] = first
+			n.uploadFrom(n.exchange().Generation-4, "hospital", fault, 0, n.Shards)
+			n.revisions["hospital"] = newest
+			for range 3 {
+				n.score("hospital", fault)
+			}
+			score(fault, 3)
+		},
+		"the later model is scored first": func(n *network) {
+			n.revisions["hospital"]++
+			n.score("hospital", fault)
+			n.revisions["hospital"] -= 2
+			n.publish("hospital", qualitytest.OnShards(honest, fault))
+		},
+	} {
+		for _, named := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/named before=%t", name, named), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, task)
+				n.publishHonest(5, 0)
+				if named {
+					n.publish("hospital", qualitytest.OnShards(honest, fault))
+					n.want(warnings{"hospital": disagrees})
+				}
+				trick(n)
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); len(got["hospital"]) == 0 {
+					t.Errorf("the faulty uploads are live, and the warnings are %v", got)
+				}
+			})
+		}
+	}
+}
+
+// The second score needs no trick: it is of the same honest model.
+func TestAFaultIsNamedBehindASecondScore(t *testing.T) {
+	for _, classes := range []int{6, 14} {
+		task := &qualitytest.Task{Classes: classes, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2}
+		honest := task.Honest(50, 0.6)
+		for name, fault := range map[string]qualitytest.Model{
+			"plants":          task.Planting(honest),
+			"shifted":         qualitytest.Shifted(honest, 0.7),
+			"shifted a class": task.InFirstClass(qualitytest.Shifted(honest, 1), honest),
+			"shuffled class":  task.InFirstClass(task.Shuffled(honest), honest),
+		} {
+			for _, again := range []bool{false, true} {
+				t.Run(fmt.Sprint(classes, "/", name, "/again=", again), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, task)
+					n.publishHonest(5, 0)
+					n.score("hospital", honest)
+					if again {
+						n.score("hospital", honest)
+						n.revisions["hospital"]--
+					}
+					n.upload("hospital", fault, 0, n.Shards)
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got["hospital"] == nil {
+						t.Errorf("the warnings are %v", got)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClinicThatPlantsFindingsIsNamedBehindASecondScore(t *testing.T) {
+	if knownbug.Expect(t, "LIAR-2", "is not named") {
+		return
+	}
+	n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+	n.publishHonest(5, 0)
+	honest := n.Honest(50, 0.6)
+	n.score("clinic", honest)
+	n.score("clinic", honest)
+	n.revisions["clinic"]--
+	n.upload("clinic", n.Planting(honest), 0, n.Shards)
+	n.wait(idleInterval + promised)
+	if got := n.warnings(); got["clinic"] == nil {
+		t.Errorf("the clinic is not named: %v", got)
 	}
 }

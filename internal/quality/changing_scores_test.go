@@ -110,7 +110,7 @@ func TestPredictionsForANewValidationSetDoNotClearOldUploads(t *testing.T) {
 }
 
 // docs/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the
-// time nearly always inherits its score. The subtests in which the others do not inherit pass, and are the control.
+// time nearly always inherits its score. The subtests in which the others do not inherit are the control.
 func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T) {
 	task := usualTask()
 	honest := task.Honest(50, 0.6)
@@ -126,9 +126,6 @@ func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T)
 	} {
 		for _, inherit := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/inherit=%t", fault, inherit), func(t *testing.T) {
-				if inherit && knownbug.Expect(t, "RULE-2", "is not named") {
-					return
-				}
 				n := newNetwork(t, task)
 				n.publishHonest(7, 8)
 				if inherit {
@@ -196,5 +193,139 @@ func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.
 	if !slices.Contains(after.WarningKinds, wire.WarnClassYielded) {
 		t.Errorf("%d of %d hospitals yielded the class. No weight has changed, and now it is %d of %d, with no warning",
 			before.YieldingHospitals, before.Hospitals, after.YieldingHospitals, after.Hospitals)
+	}
+}
+
+// The site that is judged has not changed since it was scored. Whatever its peers have become, it is not to blame.
+func TestAnHonestSiteIsNotNamedForWhatItsPeersDoWithoutAScore(t *testing.T) {
+	for change, next := range map[string]func(n *network, i uint64) qualitytest.Model{
+		"all shift":       func(n *network, i uint64) qualitytest.Model { return qualitytest.Shifted(n.Honest(i, 0.6), 0.7) },
+		"all shift far":   func(n *network, i uint64) qualitytest.Model { return qualitytest.Shifted(n.Honest(i, 0.6), -3) },
+		"all grow better": func(n *network, i uint64) qualitytest.Model { return n.Honest(i, 0.1) },
+		"all grow worse":  func(n *network, i uint64) qualitytest.Model { return n.Honest(i, 1.5) },
+		"all grow confident": func(n *network, i uint64) qualitytest.Model {
+			return qualitytest.Mapped(n.Honest(i, 0.6), func(logit float64) float64 { return 2*logit + 3 })
+		},
+	} {
+		for _, scoredOnly := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/scored only=%t", change, scoredOnly), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, usualTask())
+				n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.Honest(i, 0.6) })
+				for i := range uint64(5) {
+					if scoredOnly {
+						n.score(fmt.Sprint("h", i), next(n, i))
+					} else {
+						n.inherit(fmt.Sprint("h", i), next(n, i))
+					}
+				}
+				n.publish("hospital", n.Honest(50, 0.6))
+				n.publish("clinic", n.Honest(51, 1.5))
+				n.wait(promised)
+				if got := n.warnings(); got["hospital"] != nil || got["clinic"] != nil {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestAFaultIsNamedWhileThePeersUploadsAreOlderThanTheirScores(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	for i := range uint64(5) {
+		n.score(fmt.Sprint("h", i), n.Honest(20+i, 0.5))
+	}
+	honest := n.Honest(50, 0.6)
+	n.publish("hospital", qualitytest.OnShards(honest, n.InFirstClass(n.Shuffled(honest), honest)))
+	n.want(warnings{"hospital": {wire.WarnCannotBeJudged}})
+}
+
+func TestClinicsAreNotNamedForWhatInheritingHospitalsHaveLearntBeforeThem(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	for i := range uint64(5) { // the first disease now looks different
+		n.inherit(fmt.Sprint("h", i), n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)))
+	}
+	honest := n.Honest(50, 0.6)
+	n.publish("clinic", honest)
+	n.publishEach("c-behind", 3, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
+	n.publishEach("c-ahead", 3, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(110+i, 0.6), n.Honest(110+i, 0.6)) })
+	n.publish("c-liar", qualitytest.OnShards(honest, n.Shuffled(honest)))
+	n.wait(promised + idleInterval)
+	if got := n.warnings(); got["clinic"] != nil || got["c-liar"] == nil {
+		t.Errorf("the warnings are %v", got)
+	}
+}
+
+// mixOf is share of a, and the rest of b.
+func mixOf(share float64, a, b qualitytest.Model) qualitytest.Model {
+	return func(shard int) []byte {
+		x, y := a(shard), b(shard)
+		for i := range x {
+			x[i] = byte(int8(share*float64(int8(x[i])) + (1-share)*float64(int8(y[i]))))
+		}
+		return x
+	}
+}
+
+// Sites that train on the consensus share most of their errors. The site is scored, and then does not change.
+func TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether(t *testing.T) {
+	for _, shared := range []float64{0.3, 0.5, 0.7} {
+		for _, change := range []string{"all classes", "one class", "one class from blind"} {
+			for _, how := range []string{"inherit", "scored only"} {
+				t.Run(fmt.Sprint(shared, "/", change, "/", how), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, usualTask())
+					early, late := n.Honest(900, 1.0), n.Honest(901, 0.5)
+					before := func(i uint64) qualitytest.Model { return mixOf(shared, early, n.Honest(i, 0.6)) }
+					after := func(i uint64) qualitytest.Model { return mixOf(shared, late, n.Honest(i, 0.6)) }
+					if change != "all classes" {
+						b, a := before, after
+						after = func(i uint64) qualitytest.Model { return n.InFirstClass(a(i), b(i)) }
+						if change == "one class from blind" {
+							before = func(i uint64) qualitytest.Model {
+								return n.InFirstClass(mixOf(shared, n.unrelated(900, 1), n.Honest(i, 2)), b(i))
+							}
+						}
+					}
+					n.publishEach("h", 5, before)
+					n.publish("clinic", before(50))
+					n.want(warnings{})
+					for i := range uint64(5) {
+						if how == "inherit" {
+							n.inherit(fmt.Sprint("h", i), after(i))
+						} else {
+							n.score(fmt.Sprint("h", i), after(i))
+						}
+					}
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got["clinic"] != nil {
+						t.Errorf("the warnings are %v: %v", got, n.exchange().Standing(n.site("clinic").ID).Warnings)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit(t *testing.T) {
+	for _, fellows := range []int{4, 0} {
+		t.Run(fmt.Sprint(fellows, " other clinics"), func(t *testing.T) {
+			// Alone, it looks just like a clinic that has been offline while the hospitals learnt something.
+			if fellows == 0 && knownbug.Expect(t, "RULE-2", "is not named") {
+				return
+			}
+			n := newNetwork(t, usualTask())
+			n.publishHonest(5, 0)
+			inheritHonest(n, 5)
+			n.publishEach("c", fellows, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.7) })
+			honest := n.Honest(50, 0.6)
+			n.publish("clinic", qualitytest.OnShards(honest, n.InFirstClass(n.Shuffled(honest), honest)))
+			n.wait(promised)
+			if got := n.warnings(); got["clinic"] == nil || len(got) > 1 {
+				t.Errorf("the faulty clinic alone is not named: %v", got)
+			}
+		})
 	}
 }
