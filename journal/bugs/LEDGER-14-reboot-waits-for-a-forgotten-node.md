@@ -6,6 +6,6 @@ State: fixed.
 
 **Cause.** A sole voter's roll call asks every node that its file names, unless the ledger lists it as a former member. Removing a name that was no member's did not list it. And an answer from an earlier history counted only if it was a member's.
 
-**Fix.** Such a removal now makes the name a former member's, and such an answer now counts, as that of a node which has promised nothing in this history.
+**Fix.** After an override, such a removal now makes the name a former member's, and such an answer now counts, as that of a node which has promised nothing in this history.
 
 **Test.** `TestTheSurvivorOfAnOverrideServesAfterARebootThoughItsFileNamesALaterNode`.
