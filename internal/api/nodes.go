@@ -3,8 +3,10 @@ package api
 import (
 	"crypto/hmac"
 	"net/http"
+	"strconv"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/guard"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -34,7 +36,14 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if err := config.CheckName(r.PathValue("name")); err != nil {
 		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
-	return a.changeNodes(w, c, ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true})
+	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
+	if succession := r.URL.Query().Get("succession"); succession != "" {
+		var err error
+		if change.Ends, err = strconv.ParseUint(succession, 10, 52); err != nil {
+			return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^52")
+		}
+	}
+	return a.changeNodes(w, c, change)
 }
 
 func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {
@@ -62,6 +71,7 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node override" with --config`
 			return refusal
 		}
+		guard.Vouch(r.Context(), wire.HashToken(bearerToken(r))) // the count may take long, and only the file may know this token
 	}
 	plan, err := a.node.Override(r.Context(), o, tokenFromFile)
 	return reply(w, plan, err)

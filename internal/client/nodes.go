@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -16,17 +17,18 @@ func (c *Client) PlaceNode(ctx context.Context, name string, p wire.Placement) e
 
 // RemoveNode takes a node out of the cluster, or finds that it is not in it.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	_, err := c.ChangeNode(ctx, name, nil)
+	_, err := c.EndNode(ctx, name, 0)
 	return err
 }
 
-// ChangeNode is PlaceNode or, with no placement, RemoveNode, for a caller that goes on to write the nodes' files.
+// EndNode is RemoveNode for a caller that has the node's file, and so knows the succession of its certificate.
+func (c *Client) EndNode(ctx context.Context, name string, succession uint64) (wire.Retirements, error) {
+	return call[wire.Retirements](ctx, c, http.MethodDelete, fmt.Sprintf("/v1/nodes/%s?succession=%d", url.PathEscape(name), succession), nil)
+}
+
+// ChangeNode is PlaceNode for a caller that goes on to write the nodes' files.
 func (c *Client) ChangeNode(ctx context.Context, name string, p *wire.Placement) (wire.Retirements, error) {
-	path := "/v1/nodes/" + url.PathEscape(name)
-	if p == nil {
-		return call[wire.Retirements](ctx, c, http.MethodDelete, path, nil)
-	}
-	return call[wire.Retirements](ctx, c, http.MethodPut, path, p)
+	return call[wire.Retirements](ctx, c, http.MethodPut, "/v1/nodes/"+url.PathEscape(name), p)
 }
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.

@@ -13,3 +13,5 @@ The file may be the one that is out of date, and name a token that has leaked. S
 because the clients' port is open to many more than the peer port is.
 
 **Test.** `TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken`. It now also tries the token without the proof, the proof with an unknown token, and the old token afterwards.
+
+**An independent attack** found, by reading, only that the connection stayed a stranger's while the uploads were counted, and so could be closed to make room. The proof now vouches for it. That has no test.

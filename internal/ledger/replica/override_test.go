@@ -281,3 +281,26 @@ func TestASecondOverrideMarksNothingThatAPeerKnowsToBeCommitted(t *testing.T) {
 		t.Errorf("b answers, and has committed the entries %v, which are marked", marked)
 	}
 }
+
+// The old address of a machine that was replaced may come to lead to its successor.
+func TestANoticeForARemovedMachineIsNotTakenForAMembersReport(t *testing.T) {
+	a := trio.Override("a", roster.Remains{Silent: []string{"b"}}, at(1, 2), 0)
+	replaced, err := roster.Change{Verb: roster.Replace, Node: roster.Member{Name: "b", Peer: "new"}}.Apply(a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := func(name string) *Replica {
+		self, _ := replaced.Named(name)
+		config := Config{Self: self.Address(), Rand: rand.New(rand.NewPCG(self.Replica, 0)), Log: slog.New(slog.DiscardHandler)}
+		return New(config, Genesis(replaced, self.Replica, []byte("genesis")), Origin(), fence.Sound)
+	}
+	leader, successor := start("a"), start("b")
+	waitOutTheStart(leader)
+	tell(leader, successor)
+	leader.notifyRemoved()
+	notices := slices.DeleteFunc(leader.Output().Messages, func(e Envelope) bool { return !e.ToRemoved })
+	successor.Receive(leader.Self, notices[0].Message)
+	if report, _ := successor.recent("a"); !report.Leads {
+		t.Error("the notice has taken the place of the leader's report")
+	}
+}

@@ -35,7 +35,7 @@ func (r *Replica) notifyRemoved() {
 		return
 	}
 	notify := func(to roster.Address) {
-		report := &Report{Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known}
+		report := &Report{Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known, Notice: true}
 		r.out.Messages = append(r.out.Messages, Envelope{To: to, ToRemoved: true, Message: Message{Lineage: r.known.Lineage, Report: report}})
 	}
 	for _, seed := range r.Seeds {
