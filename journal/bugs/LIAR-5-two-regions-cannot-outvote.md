@@ -1,11 +1,19 @@
 # LIAR-5. Twelve sound clinics in two regions cannot outvote one clinic
 
-State: open.
+State: fixed.
 
 **How it showed.** The hospitals abstained from edema, and only two regions saw it. One lying clinic took the class from an AUROC of 0.826 to 0.514. It was named, and the operator was warned of too few voices.
 
 **Cause.** The clinics of a region are one voice, which is a plain mean of probabilities, and two voices give no vote.
 
-**Fix.** None has been made. The one that we chose, in a NumPy copy of the rule, applies where under three voices but at least three clinics are skilled: clamp each clinic's value between the second lowest and the second highest of the clinics that answer. It lifted such a case from 0.53 to 0.73, and cost at most 0.04, where one clinic is far better than the others. It changes the rule and both checkers. Until then, enrol the clinics that see such a disease under at least four regions.
+**Fix.** Where under three voices but at least three clinics are skilled, each clinic's value is [clamped between the second lowest and the second highest](../../docs/consensus.md#trim-the-clinics-if-few-voices-are-skilled) of the clinics that answer. Through a cluster, edema now has 0.826 with the liar and 0.825 without it.
+In nine casts of real models, each with and without its liar, the cluster's AUROC in every class equalled that of a NumPy copy of the rule. Both checkers were changed from the page alone by somebody else, and found no difference in 15 runs of torture and three of the cross-check.
 
-**Test.** `test_twelve_clinics_of_two_regions_outvote_one`.
+Making each clinic a voice would have let one region capture classes that are safe. Trimming stops one clinic, and not two that lie alike. In the NumPy copy one clinic still took a class to 0.53 where the other clinics were weak, and to 0.58 where eleven weak regions stood beside the one that knew it. The operator is still warned of too few voices.
+
+**Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases.
+While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.
+Old versions would get other labels, so the state has format 6, the log format 4 and exports format 3, and older ones are refused. Nodes of earlier releases are turned away in the handshake.
+
+**Test.** `test_twelve_clinics_of_two_regions_outvote_one`, and those of internal/blend/trim_test.go. `TestADirectoryWithAnEarlierLogIsRefusedUntouched`, `TestAFileWhoseStateHasAnEarlierFormatIsNotUsable` and `TestOnlyAClustersNodesAreItsPeers` have the refusals.
+Three old tests of kept sums used skilled clinics of one pool, which are now trimmed. `TestRunningFetchesOnlyWhatChanged` and `TestBecomingAListFetchesOnlyWhatChanged` now give those clinics no quality weight, and expect the same counts. `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` still compares the labels of its two such networks, and requires kept sums of unskilled copies of them.
