@@ -329,3 +329,30 @@ func TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit(t *testing.T) {
 		})
 	}
 }
+
+// Nothing is wrong with the clinic's uploads or with its predictions.
+func TestAClinicThatIsBehindIsNotNamedBesideFresherClinics(t *testing.T) {
+	for _, fellows := range []string{"scored", "inherit"} {
+		t.Run(fellows, func(t *testing.T) {
+			n := newNetwork(t, usualTask())
+			early, late := n.Honest(900, 1.0), n.Honest(901, 0.5)
+			for i := range uint64(5) {
+				n.publish(fmt.Sprint("h", i), mixOf(0.5, early, n.Honest(i, 0.6)))
+				n.publish(fmt.Sprint("c", i), mixOf(0.5, early, n.Honest(10+i, 0.6)))
+			}
+			n.publish("clinic", mixOf(0.5, early, n.Honest(50, 0.6)))
+			for i := range uint64(5) {
+				n.inherit(fmt.Sprint("h", i), mixOf(0.5, late, n.Honest(i, 0.6)))
+				if next := mixOf(0.5, late, n.Honest(10+i, 0.6)); fellows == "scored" {
+					n.publish(fmt.Sprint("c", i), next)
+				} else {
+					n.inherit(fmt.Sprint("c", i), next)
+				}
+			}
+			n.wait(idleInterval + promised)
+			if got := n.warnings(); got["clinic"] != nil {
+				t.Errorf("the warnings are %v", got)
+			}
+		})
+	}
+}

@@ -16,9 +16,14 @@ const mostSuspects = 16
 
 // A misfit is a class that is out of its place, or nearest to being so.
 type misfit struct {
-	class int
+	// place is the class that it fits better, or its own if it is reversed.
+	class, place int
 	// evidence is 1 at the threshold for several uploads.
 	evidence float64
+}
+
+func (m misfit) involves(classes []int) bool {
+	return slices.Contains(classes, m.class) || slices.Contains(classes, m.place)
 }
 
 // findMisfit goes by what more than half of the peers bear out.
@@ -46,7 +51,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		}
 		judged, usual[class] = append(judged, class), upperMedian(known)
 		if reversed := -usual[class] - leastFit; reversed > worst.evidence {
-			worst = misfit{class, reversed}
+			worst = misfit{class, class, reversed}
 		}
 	}
 
@@ -54,7 +59,7 @@ func findMisfit(own *party, peers []*party) misfit {
 	var first, second misfit // a class that has left its place has displaced another
 	var gains []float64
 	for _, class := range judged[:min(len(judged), mostSuspects)] {
-		best := misfit{class: class}
+		var best misfit
 		for _, place := range judged {
 			gains = gains[:0]
 			doubters := 0
@@ -70,8 +75,8 @@ func findMisfit(own *party, peers []*party) misfit {
 					}
 				}
 			}
-			if len(gains) >= fewestPeers {
-				best.evidence = max(best.evidence, lowerMedian(gains))
+			if gain := lowerMedian(gains); len(gains) >= fewestPeers && gain > best.evidence {
+				best = misfit{class, place, gain}
 			}
 		}
 		if best.evidence > first.evidence {
@@ -81,7 +86,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		}
 	}
 	if second.evidence > worst.evidence {
-		worst = misfit{first.class, second.evidence}
+		worst = misfit{first.class, first.place, second.evidence}
 	}
 	worst.evidence /= max(leastMisfit, misfitErrors*math.Sqrt(2/float64(own.upload.items())))
 	return worst

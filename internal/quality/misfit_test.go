@@ -1,6 +1,7 @@
 package quality
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -62,5 +63,30 @@ func TestOnePeerOfTwoCannotMakeASiteLookOutOfOrder(t *testing.T) {
 	n.wait(promised)
 	if got := n.warnings(); got["h0"] != nil || got["h1"] != nil || !slices.Contains(got["hospital"], wire.WarnFarFromOthers) {
 		t.Errorf("the warnings are %v", got)
+	}
+}
+
+// The hospitals abstain from the first class, so only the clinics can judge it.
+func TestAClassThatOnlyClinicsKnowIsNamedIfItIsOutOfPlace(t *testing.T) {
+	for _, abstain := range []bool{false, true} {
+		for _, fault := range []string{"reversed", "swapped"} {
+			t.Run(fmt.Sprint(fault, "/hospitals abstain=", abstain), func(t *testing.T) {
+				n := newNetwork(t, usualTask())
+				n.abstention = abstain
+				n.publishHonest(5, 0)
+				n.abstention = false
+				n.publishHonest(0, 6)
+				honest := n.Honest(50, 0.6)
+				model := reordered(n.Task, honest, 1, 0)
+				if fault == "reversed" {
+					model = n.InFirstClass(mirrored(honest), honest)
+				}
+				n.publish("clinic", model)
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); got["clinic"] == nil {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
 	}
 }
