@@ -1,6 +1,6 @@
 # LIAR-5. Twelve sound clinics in two regions cannot outvote one clinic
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** The hospitals abstained from edema, and only two regions saw it. One lying clinic took the class from an AUROC of 0.826 to 0.514. It was named, and the operator was warned of too few voices.
 
@@ -11,9 +11,12 @@ In nine casts of real models, each with and without its liar, the cluster's AURO
 
 Making each clinic a voice would have let one region capture classes that are safe. Trimming stops one clinic, and not two that lie alike. In the NumPy copy one clinic still took a class to 0.53 where the other clinics were weak, and to 0.58 where eleven weak regions stood beside the one that knew it. The operator is still warned of too few voices.
 
-**Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases.
+An independent check found that the second clinic need not lie. The bounds are taken over all clinics that answer, so one that has no score and whose logits are far too high sets the upper bound for the liar. With made-up models the liar then took a class from 0.788 to 0.723 beside a clinic that was trained with `pos_weight`, and to 0.641 beside an untrained one. Taking the bounds from the skilled clinics alone should mend that. It changes the rule and both checkers again, and has not been done.
+
+**Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases. [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md) is a worse one.
 While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.
 Old versions would get other labels, so the state has format 6, the log format 4 and exports format 3, and older ones are refused. Nodes of earlier releases are turned away in the handshake.
 
 **Test.** `test_twelve_clinics_of_two_regions_outvote_one`, and those of internal/blend/trim_test.go. `TestADirectoryWithAnEarlierLogIsRefusedUntouched`, `TestAFileWhoseStateHasAnEarlierFormatIsNotUsable` and `TestOnlyAClustersNodesAreItsPeers` have the refusals.
+`TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar` is expected to fail.
 Three old tests of kept sums used skilled clinics of one pool, which are now trimmed. `TestRunningFetchesOnlyWhatChanged` and `TestBecomingAListFetchesOnlyWhatChanged` now give those clinics no quality weight, and expect the same counts. `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` still compares the labels of its two such networks, and requires kept sums of unskilled copies of them.
