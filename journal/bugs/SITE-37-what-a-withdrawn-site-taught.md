@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** The agent keeps a class whose teachers are away, and the coordinator did not tell a site that another was withdrawn.
 
 **Fix.** The exchange's description now has `withdrawal_marks`, a number for each class that changes whenever a site that has ever taught the class is withdrawn. It names no site.
-The agent notes the marks that its labels had. If that of a class of which it has no case changes, a round begins at once, and the triage model is replaced whether or not the new one is better. It then has only what the consensus now teaches of that class.
+The agent notes the marks that its labels had. If that of a class of which it has no case changes, a round begins at once, and the triage model then has only what the consensus now teaches of that class.
 
 A first fix looked for a teacher that had left one shard's list too early to have expired, and is gone. It missed a clinic that was away for longer, a site that was withdrawn after its uploads had expired, and a liar beside an honest teacher.
 
@@ -17,4 +17,5 @@ A clinic also drops a class when an honest or long-gone teacher of it is withdra
 **Test.** `test_what_a_withdrawn_site_taught_leaves_the_triage_model`, `..._leaves_though_the_clinic_was_away`, `..._leaves_though_another_teaches_the_class` and `test_a_class_stays_until_its_own_teacher_is_withdrawn_however_late`, in python/tests/test_agent_triage.py.
 `test_what_a_withdrawn_site_taught_does_not_stay_without_a_word` no longer withdraws its site, since the class would then be gone. It still requires that `status` says how to drop a class that has no teacher, and that this works.
 
-**An independent check** showed the bug.
+**An independent check** showed the bug. An attack on the fix found that any withdrawal let a head which had failed its test replace the site's own classes too. Now only the class changes (`test_another_sites_withdrawal_does_not_make_the_clinics_own_class_worse`).
+A softmax, or a model with an earlier backbone, must still be replaced whole, and `status` says if the new one is worse.

@@ -8,8 +8,8 @@ In the same way a liar's class stayed after an honest hospital had taken its pla
 **Cause.** The held-out cases cannot judge such a class, but they alone decided whether the whole file was replaced.
 
 **Fix.** Where the old head stays, such classes are still taken from the new one. A softmax, or a head for another backbone, cannot be changed in part, and `status` then names the classes that are not renewed.
-A withdrawal replaces the file in any case (SITE-37).
+An independent attack found that the twin by which the file is judged did not get the renewed class, and so vouched for a liar's class once the site had a case of it. Both now change together.
 
 **Cost.** A clinic that lacks a class which the consensus teaches writes its exported file in every round.
 
-**Test.** `test_a_class_that_the_consensus_begins_to_teach_reaches_the_triage_model` and `test_a_liars_class_is_learnt_afresh_once_an_honest_site_teaches_it`.
+**Test.** `test_a_renewed_class_is_judged_as_it_is_in_the_file`, `test_a_class_that_the_consensus_begins_to_teach_reaches_the_triage_model` and `test_a_liars_class_is_learnt_afresh_once_an_honest_site_teaches_it`.

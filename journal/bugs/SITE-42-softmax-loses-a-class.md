@@ -6,9 +6,10 @@ State: fixed.
 
 **Cause.** The held-out cases have no case of the class, so they reward a head that never gives it, and the recipe without the consensus won. The old file was protected only once nobody taught the class.
 
-**Fix.** A site that lacks a class which the consensus teaches chooses only among the recipes that use the consensus. A softmax that knows a further class replaces the file even if its loss is higher, and `status` names the classes that it does not know.
+**Fix.** A site that lacks a class which the consensus teaches takes the best recipe that uses the consensus. A softmax that knows a further class replaces the file even if its loss is higher, and `status` names the classes that it does not know.
+An independent attack showed that a useless consensus then ruined the site's own classes. So both steps now ask that the head be about as often right on the held-out cases.
 
-**Cost.** Such a site cannot ignore a consensus that is worse than itself in its own classes. It can count it as only 30 cases.
+**Cost.** For the sake of the further class, such a model may get a twentieth of the held-out cases, or one case, wrong besides.
 
-**Test.** `test_a_softmax_keeps_a_class_that_the_consensus_still_teaches` and `test_a_softmax_learns_a_class_that_the_consensus_begins_to_teach`.
-They share their set-up with `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, whose data and assertions are unchanged.
+**Test.** `test_a_further_class_does_not_let_a_useless_softmax_in`, `test_a_softmax_keeps_a_class_that_the_consensus_still_teaches` and `test_a_softmax_learns_a_class_that_the_consensus_begins_to_teach`.
+These share their set-up with `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, whose data and assertions are unchanged.

@@ -474,3 +474,63 @@ def test_an_exported_file_that_is_damaged_is_mended_before_a_round_is_due(cluste
     with agents.running(tmp_path):
         wait_for("a triage model", lambda: (tmp_path / "triage.onnx").read_bytes() != b"junk")
     assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
+
+
+def test_another_sites_withdrawal_does_not_make_the_clinics_own_class_worse(cluster: Cluster, tmp_path: Path) -> None:
+    """The table is damaged, which the held-out cases show. Then one of two honest teachers of c1 leaves."""
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    teach(cluster, clinic.exchange, tmp_path / "stays/stays.json", -4.0)
+    teach(cluster, clinic.exchange, tmp_path / "leaves/leaves.json", -4.0)
+    clinic.once()
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("c0",), 1, 1))
+    misread = np.array([[not case.held_out] for case in read])
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels.astype(bool) ^ misread)
+    assert "an earlier one stays" in clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95
+    withdraw_site(clinic, "leaves")
+    printed = clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.95, printed
+
+
+def test_a_renewed_class_is_judged_as_it_is_in_the_file(cluster: Cluster, tmp_path: Path) -> None:
+    """A liar's c1 is taken into a file whose twin has the honest c1. Then the clinic gets its first case of c1."""
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    teach(cluster, clinic.exchange, tmp_path / "honest/honest.json", -4.0)
+    clinic.once()
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("c0",), 1, 1))
+    misread = np.array([[not case.held_out and n % 3 == 0] for n, case in enumerate(read)])
+    c0 = labels.astype(bool) ^ misread
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], c0)
+    for liar in ("liar", "fibber"):
+        teach(cluster, clinic.exchange, tmp_path / f"{liar}/{liar}.json", 6.0)
+    assert "an earlier one stays" in clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() > 0.7
+    c1 = np.arange(60)[:, None] == next(n for n, case in enumerate(read) if not case.held_out)
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0", "c1"], np.hstack([c0, c1]))
+    clinic.once()
+    for liar in ("liar", "fibber"):
+        withdraw_site(clinic, liar)
+    for _ in range(2):
+        printed = clinic.once()
+    assert triage(tmp_path / "triage.onnx", paths)[:, 1].mean() < 0.5, printed
+
+
+@pytest.mark.parametrize("lie", ["all c2", "swapped"])
+def test_a_further_class_does_not_let_a_useless_softmax_in(cluster: Cluster, tmp_path: Path, lie: str) -> None:
+    clinic = Bands(cluster, tmp_path)
+    clinic.once()
+
+    def own_accuracy() -> float:
+        """On new patients of the clinic's own two classes."""
+        is_right = triage(tmp_path / "triage.onnx", clinic.reference).argmax(axis=1) == clinic.kinds
+        return float(is_right[clinic.kinds < 2].mean())
+
+    assert own_accuracy() > 0.95
+    said = np.full(300, 2) if lie == "all c2" else (clinic.kinds + 1) % 3
+    with logitx.Site(clinic.hospital) as site:
+        site.submit(site.new_model(1), 0, logits=np.eye(3)[said] * 9)
+        site.flush()
+    printed = clinic.once()
+    assert own_accuracy() > 0.9, printed

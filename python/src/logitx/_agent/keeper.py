@@ -45,8 +45,7 @@ def choose(
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
-    A file that has learnt one of the `discredited` classes is replaced in any case, by one that has only what
-    the consensus now teaches of it.
+    What the file has learnt of a `discredited` class goes in any case, even if the whole file must go with it.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
@@ -62,7 +61,7 @@ def choose(
     del old  # it is as large in memory as the backbone, and so is the trial of a new one
 
     new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
-    triage, known = lesson.triage, lesson.known
+    known = lesson.known
     old_known: NDArray[np.bool_] = np.zeros(len(known), bool)
     is_no_worse = True
     if old_logits is not None:
@@ -84,35 +83,43 @@ def choose(
     # The held-out cases say nothing of a class that the site lacks, so they must not keep the model from learning it.
     unjudged = known & ~lesson.has_cases
     if x.single_label and heads and (unjudged & ~old_known).any() and not lacking.any():
-        is_kept = True
-    if (old_known & discredited).any():
-        is_kept = True
-        lacking &= can_carry_over
+        is_kept = is_kept or judge.is_about_as_right(
+            *(h.logits(judge.features) for h in (lesson.shared, heads["kept"]))
+        )
+    renewed = unjudged | (old_known & discredited)
+    is_forced = not is_kept and not can_carry_over and bool((old_known & discredited).any())
+    if is_forced:
+        is_kept, lacking = True, np.zeros_like(lacking)
     facts: dict[str, Any] = {
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
+        "is_forced": is_forced,
         "lacking_classes": _names(x.classes, lacking),
         "renewed_classes": _names(x.classes, unjudged & (can_carry_over and not is_kept)),
         "frozen_classes": _names(x.classes, unjudged & old_known & (not can_carry_over and not is_kept)),
         "is_softmax": x.single_label,
     }
+    learnt = {"kept": lesson.shared, "triage": lesson.triage}
     if is_kept:
-        if lacking.any():
-            triage = Head(np.where(lacking, heads["triage"].weights, triage.weights))
-        export.write(settings.export, backbone, triage, x, threads, paths, judge.features)
-        heads = {"kept": lesson.shared, "triage": triage}
-        marks = judge.marks(lesson.shared)
+        heads = _with_classes(learnt, heads, lacking) if lacking.any() else learnt
+        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
+        marks = judge.marks(heads["kept"])
         record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
         known = known | lacking
-    elif can_carry_over and unjudged.any():
-        heads["triage"] = Head(np.where(unjudged, triage.weights, heads["triage"].weights))
+    elif can_carry_over and renewed.any():
+        heads = _with_classes(heads, learnt, renewed)
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
-        known = old_known | unjudged
+        known = np.where(renewed, known, old_known)
     else:
         known = old_known
     unknown = _names(x.classes, ~known)
     return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
+
+
+def _with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: NDArray[np.bool_]) -> dict[str, Head]:
+    """The twin changes with the exported head, since the site may yet get cases by which to judge these classes."""
+    return {name: Head(np.where(taken, others[name].weights, head.weights)) for name, head in heads.items()}
 
 
 def _names(classes: Sequence[str], chosen: NDArray[np.bool_]) -> list[str]:

@@ -23,6 +23,8 @@ from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
 _DECAYS = (100.0, 10.0, 1.0, 0.1)
 _WORTHS = (3000.0, 300.0, 30.0)
 """How many of the site's own cases the consensus may count as. Counting it as none is tried as well."""
+_TOLERATED_SHARE = 0.05
+"""How many more of the held-out cases a softmax may get wrong for the sake of a further class."""
 FEWEST_CASES = 3
 """Both to learn from and to hold out."""
 MANY_HELD_OUT = 50
@@ -44,7 +46,7 @@ class Lesson:
     has_cases: NDArray[np.bool_]
     """For each class, whether the site has a positive case, without which it can neither teach nor judge it."""
     known: NDArray[np.bool_]
-    """The classes that `triage` has learnt."""
+    """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,11 @@ class HeldOut:
         ]
         return bool(np.mean(gains) > np.std(gains, ddof=1) / np.sqrt(len(gains)))
 
+    def is_about_as_right(self, logits: Doubles, others: Doubles) -> bool:
+        """For a softmax. Its loss would count against it even a small share for a class that these cases lack."""
+        ours, theirs = (int((of.argmax(axis=1) == self.labels.argmax(axis=1)).sum()) for of in (logits, others))
+        return ours >= theirs - max(1, _TOLERATED_SHARE * len(self.labels))
+
     def marks(self, head: Head) -> dict[str, Any]:
         auroc = mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
         return {"loss": self.loss(head), "auroc": auroc}
@@ -81,8 +88,6 @@ def learn(
     # Where the site has no positive case, its own cases can neither teach nor judge, so the consensus decides.
     has_cases = np.nansum(labels, axis=0) > 0
     unseen = ~has_cases & (not single_label)
-    # A softmax is learnt as a whole, and the site's cases would reward one that never gives such a class.
-    needs_consensus = single_label and bool((consensus.known & ~has_cases).any())
     judge = HeldOut(features[held_out], np.where(unseen, np.nan, labels[held_out]), single_label)
 
     def worths(worth: float) -> Doubles:
@@ -96,18 +101,19 @@ def learn(
         # The consensus steadies a head as decay does, so a head that has it needs little of that.
         light = min(decay, 1.0)
         recipes.update({(light, worth): fitter.fit(light, worths(worth)) for worth in _WORTHS})
-    if needs_consensus:
-        del recipes[decay, 0.0]
     best = min(recipes, key=lambda recipe: judge.loss(recipes[recipe]))
     # Of many rounds some win by luck, and a lucky head would then be kept for triage.
-    may_decline = held_out.sum() >= MANY_HELD_OUT and not needs_consensus
-    if may_decline and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
+    if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
+    # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
+    if single_label and not best[1] and (consensus.known & ~has_cases).any():
+        taught = min((recipe for recipe in recipes if recipe[1]), key=lambda recipe: judge.loss(recipes[recipe]))
+        if judge.is_about_as_right(recipes[taught].logits(judge.features), recipes[best].logits(judge.features)):
+            best = taught
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
-    return Lesson(
-        recipes[best], triage, alone[decay], best[1], positives, has_cases, has_cases | consensus.known
-    ), judge
+    known = has_cases | (consensus.known & (worths(best[1]) > 0))
+    return Lesson(recipes[best], triage, alone[decay], best[1], positives, has_cases, known), judge
 
 
 def save_heads(file: Path, key: str, **heads: Head) -> None:
