@@ -18,7 +18,8 @@ const (
 	ratioErrors  = 5.0
 	// otherModelsRatio takes the place of leastRatio when the predictions are not of the models that made the uploads.
 	otherModelsRatio = 2.0
-	// laterModelRatio takes its place when the predictions are of a later model, which may honestly be far better.
+	// laterModelRatio takes its place when the predictions are of a later model, which may honestly be far better,
+	// and for a clinic that may honestly be far behind its peers.
 	laterModelRatio = 4.0
 	// leastClassRatio takes its place for a single class.
 	leastClassRatio = 1.35
@@ -37,6 +38,12 @@ const (
 	leastPeerCorrelation = 0.3
 	// independentClasses bounds how many classes count as separate evidence, since a model's classes go together.
 	independentClasses = 4
+
+	// These are in Fisher's z of a correlation. A class is out of its place if it fits another of the peers' classes, or the
+	// reverse of its own, better than leastFit and than the right one does. It must do so by leastMisfit, and by misfitErrors standard errors.
+	leastFit     = 0.3
+	leastMisfit  = 0.15
+	misfitErrors = 3.0
 
 	// leastOffset is in logits.
 	leastOffset = 1.2
@@ -89,21 +96,25 @@ func (c *comparison) faults(s strictness) []exchange.Fault {
 	if len(faults) == 0 && c.cannotBeJudged(s) {
 		add(wire.WarnCannotBeJudged, 0, c.overall.ratio)
 	}
+	if c.misfit.evidence > float64(s) {
+		add(wire.WarnFarFromOthers, c.misfit.class, 0)
+		faults[len(faults)-1].InOneClass = true
+	}
 	if len(faults) > 0 && c.borneOutByFellows {
 		return []exchange.Fault{{Kind: wire.WarnGroupsDisagree}}
 	}
 	return faults
 }
 
-// cannotBeJudged is for a site that would escape by not having the model that made its uploads scored.
+// cannotBeJudged is for a site that would escape because the model that made its uploads, or those of its peers, were not scored.
 func (c *comparison) cannotBeJudged(s strictness) bool {
 	switch c.basis {
 	case basisLaterModel:
 		return c.exceeds(c.overall, laterModelRatio, s)
-	case basisInherited, basisNeverScored:
+	case basisInherited, basisNeverScored, basisOwnModel:
 		ifScored := *c
 		ifScored.basis = basisSameModels
-		return len(ifScored.faults(s)) > 0
+		return !c.mayBeBehind && len(ifScored.faults(s)) > 0
 	}
 	return false
 }
@@ -122,8 +133,12 @@ func (c *comparison) disagrees(s strictness) bool {
 		return false
 	case basisSameModels:
 		return c.exceeds(c.overall, leastRatio, s)
-	case basisOtherModels, basisInherited:
-		if c.exceeds(c.overall, otherModelsRatio, s) {
+	case basisOtherModels, basisInherited, basisOwnModel:
+		least := otherModelsRatio
+		if c.mayBeBehind {
+			least = laterModelRatio
+		}
+		if c.exceeds(c.overall, least, s) {
 			return true
 		}
 	}
