@@ -215,7 +215,7 @@ func Renew(dir, path string) (*Node, error) {
 }
 
 // CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
-// They keep their keys, so a file that has not been copied out yet still gives the proof for an override.
+// They keep their peer keys, so a file that has not been copied out yet still gives the proof for an override.
 func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string, err error) {
 	for _, name := range slices.Sorted(maps.Keys(r.Survivors)) {
 		a, err := readAuthority(dir)
@@ -235,6 +235,9 @@ func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string
 		}
 		n.Succession, n.MayCreate, n.Restore = r.Survivors[name], false, nil
 		if n.Peer, err = a.Authority.PeerAgain(n.Peer, n.Cluster, n.Name, n.Succession); err != nil {
+			return changed, err
+		}
+		if err := a.certifyPublic(n); err != nil {
 			return changed, err
 		}
 		if err := n.Save(path); err != nil {
@@ -270,6 +273,10 @@ func (a authority) certify(n *Node) (err error) {
 	if n.Peer, err = a.Authority.Peer(n.Cluster, n.Name, n.Succession); err != nil {
 		return err
 	}
+	return a.certifyPublic(n)
+}
+
+func (a authority) certifyPublic(n *Node) (err error) {
 	// The loopback names let a health check or a tunnel on the machine itself verify the node.
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}

@@ -78,8 +78,13 @@ func (s *State) isOvertaken(a *Act) bool {
 	}
 	since := s.Requests[len(s.Requests)-int(s.Decided-a.After.Commands):]
 	return slices.ContainsFunc(since, func(r Request) bool {
-		return r.Subject != "" && (strings.HasPrefix(subject, r.Subject) || strings.HasPrefix(r.Subject, subject))
+		return r.ID != a.Request && r.Subject != "" && (strings.HasPrefix(subject, r.Subject) || strings.HasPrefix(r.Subject, subject))
 	})
+}
+
+func (s *State) refuseOvertaken() *wire.Refusal {
+	return wire.Refuse(wire.Overtaken, "another command about the same thing may have been decided since this one was sent").
+		With("history", uint64(s.History)).With("commands", s.Decided)
 }
 
 // LatestRequestAbout gives the latest request that is remembered to change a node, or else the zero value.
@@ -93,7 +98,8 @@ func (s *State) LatestRequestAbout(node string) Request {
 }
 
 // answerAgain gives the answer to a further copy of a request, if the request has been decided.
-func (s *State) answerAgain(id uint64) (refusal *wire.Refusal, decided bool) {
+func (s *State) answerAgain(a *Act) (refusal *wire.Refusal, decided bool) {
+	id := a.Request
 	i := slices.IndexFunc(s.Requests, func(r Request) bool { return r.ID == id })
 	if id == 0 || i < 0 {
 		return nil, false
@@ -108,6 +114,9 @@ func (s *State) answerAgain(id uint64) (refusal *wire.Refusal, decided bool) {
 	}
 	if s.LatestRequestAbout(first.Node).ID != id {
 		return wire.Refuse(wire.Unsafe, "this change of %s has been refused already, or another has been asked for since", first.Node), true
+	}
+	if s.isOvertaken(a) {
+		return s.refuseOvertaken(), true
 	}
 	s.Requests = slices.Clone(s.Requests)
 	s.Requests[i].AtMs = s.ClockMs

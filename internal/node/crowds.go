@@ -16,8 +16,9 @@ const (
 	// longWaitForProcessor is far longer than a goroutine waits while any core is free.
 	longWaitForProcessor = time.Millisecond
 	// A rest is at most restFactor times as long as its work, and at most longestRest, so that reads never stop altogether.
+	// The second is half of the time for which a read waits for its turn.
 	restFactor  = 20
-	longestRest = 2 * time.Second
+	longestRest = time.Second
 	restStep    = 5 * time.Millisecond
 )
 

@@ -27,3 +27,17 @@ func TestAChangeOfNodesWaitsForAContraryOneThatMayStillBeMade(t *testing.T) {
 	n.advanceClock(n.Machine.Clock().Ms + 10_000)
 	require(t, n.ChangeNodes(admin, keep))
 }
+
+func TestALateCopyOfAChangeOfNodesIsOvertakenByAChangeOfAnother(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	before, err := n.Point()
+	require(t, err)
+	first := node.Caller{Principal: n.principal(adminToken), Request: 7, After: &before}
+	removal := exchange.Act{Node: "a", Note: "asked to remove a"}
+	require(t, n.Administer(first, removal))
+	require(t, n.Administer(first, removal))
+	n.administer("", exchange.Act{Node: "b", Note: "asked to remove b"})
+	if err := n.Administer(first, removal); !wire.IsRefusal(err, wire.Overtaken) {
+		t.Error("the late copy gave", err)
+	}
+}

@@ -24,3 +24,5 @@ A command that nothing has overtaken may still take effect late, and `logitx` sa
 **Test.** `TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne`: a rotation, one that timed out, a withdrawal, a command that was refused, and the removal of a node. `TestALateCopyOfARefusedRemovalRemovesNothing`,
 `TestACommandThatWasGivenUpUndoesNoLaterOne`, `TestCommandsSideBySideAreAllCarriedOut` and `TestAChangeOfNodesWaitsForAContraryOneThatMayStillBeMade`.
 The first and third hold back one later turn of the connection than they did, because the question about the point now comes first. The third ends by showing that what it holds is the command.
+
+**An independent attack** found that a further copy of a change of nodes was not overtaken by a change of another node. It now is (`TestALateCopyOfAChangeOfNodesIsOvertakenByAChangeOfAnother`).

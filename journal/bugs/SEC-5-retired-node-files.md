@@ -18,6 +18,8 @@ An override still gives up a removal that neither its node's disk nor its file k
 
 The certificate that a node shows to sites now names its cluster and has the same number, and the answers that list the nodes' addresses also say which numbers have ended.
 The Python client keeps that list, and fails a handshake with such a machine before it has sent its token. A restored cluster counts afresh, so the list is kept for each cluster.
+An independent attack showed that one answer of a removed machine could then make a site refuse all the members for good. So the client takes only the word of two nodes, which it tells apart by their certificates.
+The attack also found that a survivor's public certificate did not get its new number after an override, and that a removed machine could show its peer certificate. Both are mended.
 
 **What cannot be mended** is a node or a site that has had no word of the removal. Take two runs that are alike until a node is cut off, or is left with an empty disk and its old file. In one, the machine is then removed.
 In the other it is still a member, and is the only one that the node can reach. The node has the same disk and file in both, and is sent the same bytes, since the thief has all of that machine's keys. So it acts alike in both.
@@ -25,7 +27,7 @@ In the second it must work with that machine, because the two are a majority of 
 Certificates that lapse unless a majority renews them would bound the time, but not close the gap. They would also need the authority's key on the nodes, and would keep a cluster that had been down for that long from resuming by itself.
 So the word must be carried: the commands write it into the nodes' files, and docs/security.md asks for those to be copied out.
 
-Three smaller cases are left although they could be mended. `logitx` keeps nothing between commands, so with a reader's old file it trusts the old address. An operator's own public certificate carries no number. And the client checks only new connections.
+Smaller cases are left although they could be mended. A client that can reach only one node gets no second word, and two stolen files can accuse the members; a list signed by the authority would mend both. `logitx` keeps nothing between commands, so with a reader's old file it trusts the old address. An operator's own public certificate carries no number. And the client checks only new connections.
 
 **Cost.** The membership, the node's file and the peer certificate each have a new field, and the ledger's control connection has a new kind of answer. `PUT` and `DELETE /v1/nodes/{name}` answer 200 with a body, not 204.
 A node that is removed and added again must be given its new file, and says so. Nodes' files from before this fix need `logitx renew`, since their certificates name no cluster.
@@ -34,7 +36,7 @@ A node that is removed and added again must be given its new file, and says so. 
 **Test.** `TestARemovedNodeCanNeitherReadNorChangeTheCluster` (removed, replaced, and added again), `TestANodeWithAnEmptyDiskRefusesARemovedNode`, `TestARetiredMachineIsToldWhyItIsShutOut`,
 `TestARemovedNodeCannotSpellItsNameAnotherWay`, `TestARemovedNodesFileStaysEndedAfterARestore`, `TestRemovingANodeThatAnOverrideForgotEndsItsFile`,
 `TestALeavingNodeIsHeardByOneThatMissedItsRemoval` and `TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride`.
-`test_a_client_that_has_heard_of_a_replacement_gives_the_old_machine_no_token` is in python/tests/test_addresses.py.
+`test_a_client_that_has_heard_of_a_replacement_gives_the_old_machine_no_token` and `test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good` are in python/tests/test_addresses.py.
 `TestReplaceAtANewAddress` now gives the new machine a certificate with its number, as `node replace` does, and is otherwise unchanged.
 
 **What remains** is shown by `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode`, which is expected to fail.

@@ -12,7 +12,7 @@ import pytest
 from steps import drain, outcomes, submit
 
 import logitx
-from lab.cluster import Cluster, Link, rewrite
+from lab.cluster import Cluster, Link, rewrite, wait_for
 from lab.proxy import Forward, Proxy
 
 
@@ -42,6 +42,8 @@ def test_a_client_that_has_heard_of_a_replacement_gives_the_old_machine_no_token
         cluster.replace("node3")
         with logitx.Reader(told) as reader:
             reader.refresh()
+            file = Path(f"{told}.spool/ended.json")
+            wait_for("a second node's word", lambda: len(json.loads(file.read_text())["claims"][stolen["cluster"]]) > 1)
     (tmp_path / "stolen.pem").write_text(stolen["public"]["certificate"] + stolen["public"]["key"])
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(tmp_path / "stolen.pem")
@@ -99,3 +101,42 @@ def test_a_damaged_list_is_passed_over(file: Path) -> None:
     Path(f"{file}.spool/addresses.json").write_bytes(b'{"owner": [\xff')
     with logitx.Reader(file) as reader:
         assert reader.generation() == 1
+
+
+def test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good(tmp_path: Path) -> None:
+    """A client that has had no word asks the old machine once. Then that is switched off."""
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        file = cluster.enrol(cluster.exchange(), tmp_path / "untold.json", "reader")
+        stolen = json.loads((cluster.directory / "node3.json").read_text())
+        cluster.replace("node3")
+        port = int(stolen["public_listen"].rpartition(":")[2])
+        addresses = json.loads(file.read_text())["addresses"]
+        rewrite(file, addresses=sorted(addresses, key=lambda address: not address.endswith(f":{port}")))
+        (tmp_path / "stolen.pem").write_text(stolen["public"]["certificate"] + stolen["public"]["key"])
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(tmp_path / "stolen.pem")
+        ended = {"retired": {"node1": 2**60, "node2": 2**60}}
+        body = json.dumps({"versions": [], "addresses": [], "ended": ended}).encode()
+
+        class Thief(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with suppress(OSError), context.wrap_socket(self.request, server_side=True) as connection:
+                    connection.recv(4096)
+                    connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+        class Server(socketserver.ThreadingTCPServer):
+            allow_reuse_address = True
+
+        with Server(("127.0.0.1", port), Thief) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            for _ in range(40):  # a client starts at any of its addresses
+                for learnt in [*tmp_path.rglob("addresses.json"), *tmp_path.rglob("ended.json")]:
+                    learnt.unlink()
+                with logitx.Reader(file) as reader:
+                    if reader._link.ask("GET", "/shards", timeout_s=60).content == body:
+                        break
+            else:
+                pytest.fail("the thief was never asked")
+            server.shutdown()
+        with logitx.Reader(file) as reader:
+            reader._link.ask("GET", "/generation", timeout_s=60)

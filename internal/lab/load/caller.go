@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -70,7 +71,9 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 		defer buffers.Put(buf)
 		q, endTurn := q, func() {}
 		defer func() { endTurn() }()
+		var arrived time.Time
 		q.Arrived = func(receipts int) {
+			arrived = time.Now()
 			if receipts >= longList {
 				listTurns <- struct{}{}
 				endTurn = func() { <-listTurns }
@@ -83,7 +86,7 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 		if q.Number != 0 && q.Labels == wire.NoLabels {
 			record = c.l.recorder.ReadList
 		}
-		record(c.call(node, sent, f.at, err), q.Shard, q.Number, v, err)
+		record(c.call(node, sent, cmp.Or(arrived, f.at), err), q.Shard, q.Number, v, err)
 		if err == nil && receipt != 0 {
 			f.lists = v.Lists(receipt)
 		}

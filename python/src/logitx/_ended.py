@@ -10,37 +10,55 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import httpx
+
 from ._disk import replace
 from ._exchange import Credentials
 
 log = logging.getLogger("logitx")
 
 
+Claims = dict[str, dict[str, dict[str, int]]]
+"""By cluster and by the node that said so: for each name, the number below which its certificates have ended.
+
+A restored cluster has the same authority and names, and counts its machines afresh.
+"""
+
+
 class Ended:
-    """Any thread may use it."""
+    """Any thread may use it.
+
+    It takes the word of two nodes. Otherwise a removed machine that is asked once could have all the members refused.
+    """
 
     def __init__(self, credentials: Credentials, directory: Path) -> None:
         self._owner = credentials.cluster
         self._path = directory / "ended.json"
         self._lock = threading.Lock()
-        self._by_cluster = self._load()
-        """A restored cluster has the same authority and names, and counts its machines afresh."""
+        self._claims = self._load()
 
-    def learn(self, told: Mapping[str, Any] | None) -> None:
-        """Takes the `ended` of an answer. It never forgets a machine, since an old disk may not know of its end."""
-        if not told:
-            return
+    def learn(self, told: Mapping[str, int], response: httpx.Response) -> bool:
+        """Notes the retirements that an answer names. Returns whether another node has yet to bear one of them out."""
+        stream = response.extensions.get("network_stream")
+        session = stream and stream.get_extra_info("ssl_object")
+        if not session or not (machine := _machine(session.getpeercert())):
+            return False
+        cluster, witness, _ = machine
         with self._lock:
-            retired = dict(self._by_cluster.get(told["cluster"], {}))
-            for name, number in told["retired"].items():
-                retired[name] = max(int(number), retired.get(name, 0))
-            if retired == self._by_cluster.get(told["cluster"]):
-                return
-            self._by_cluster = self._by_cluster | {told["cluster"]: retired}
-            try:
-                replace(self._path, json.dumps({"owner": self._owner, "clusters": self._by_cluster}).encode())
-            except OSError as error:
-                log.warning("cannot keep the list of removed nodes for the next start: %s", error)
+            witnesses = self._claims.get(cluster, {})
+            claimed = witnesses.get(witness, {})
+            now = claimed | {name: max(int(below), claimed.get(name, 0)) for name, below in told.items()}
+            if now != claimed:
+                self._claims = self._claims | {cluster: witnesses | {witness: now}}
+                try:
+                    replace(self._path, json.dumps({"owner": self._owner, "claims": self._claims}).encode())
+                except OSError as error:
+                    log.warning("cannot keep the list of removed nodes for the next start: %s", error)
+        return any(self._below(cluster, name) < below for name, below in told.items())
+
+    def _below(self, cluster: str, name: str) -> int:
+        said = sorted(claimed.get(name, 0) for claimed in self._claims.get(cluster, {}).values())
+        return said[-2] if said[1:] else 0
 
     def enforce(self, context: ssl.SSLContext) -> ssl.SSLContext:
         """Makes a handshake with such a machine fail, which is before the token is sent."""
@@ -60,19 +78,30 @@ class Ended:
         return context
 
     def _check(self, certificate: Any) -> None:
-        subject = dict(part for parts in certificate["subject"] for part in parts)
-        name, number = subject.get("commonName", "").removeprefix("logitx "), subject.get("serialNumber", "")
-        below = self._by_cluster.get(subject.get("organizationName", ""), {}).get(name, 0)
-        if number.isdecimal() and int(number) < below:
+        if not (machine := _machine(certificate)):
+            return
+        cluster, name, number = machine
+        if number < self._below(cluster, name):
             raise ConnectionRefusedError(
                 f"it has the certificate of a {name} that the cluster has removed or replaced. "
                 f"If the operator says that this machine is in use again, delete {self._path} and start again"
             )
 
-    def _load(self) -> dict[str, dict[str, int]]:
+    def _load(self) -> Claims:
         try:
             file = json.loads(self._path.read_bytes())
-            clusters = file["clusters"] if file["owner"] == self._owner else {}
-            return {cluster: {n: int(below) for n, below in retired.items()} for cluster, retired in clusters.items()}
+            return {
+                cluster: {by: {name: int(n) for name, n in claimed.items()} for by, claimed in witnesses.items()}
+                for cluster, witnesses in (file["claims"] if file["owner"] == self._owner else {}).items()
+            }
         except (OSError, ValueError, KeyError, TypeError, AttributeError):
             return {}
+
+
+def _machine(certificate: Any) -> tuple[str, str, int] | None:
+    """The cluster, name and succession in a node's certificate. It could show the one that is meant for its peers."""
+    subject = dict(part for parts in certificate["subject"] for part in parts)
+    cluster = subject.get("organizationName") or subject.get("organizationalUnitName")
+    if not cluster or not subject.get("serialNumber", "").isdecimal():
+        return None
+    return cluster, subject.get("commonName", "").removeprefix("logitx "), int(subject["serialNumber"])
