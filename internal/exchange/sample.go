@@ -80,10 +80,10 @@ type Sample struct {
 
 // Sampled is one upload of a Sample.
 type Sampled struct {
-	Hospital          bool
-	Version, Revision uint64
-	Digest            wire.Digest
-	Positives         []byte
+	Hospital           bool
+	Version, Revision  uint64
+	Digest             wire.Digest
+	Positives, Quality []byte
 	// Inherited is true if the model that made the upload has an earlier model's score.
 	Inherited bool
 	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
@@ -154,7 +154,8 @@ func (e *Exchange) sampled(shard uint32, seat int) Sampled {
 	score := e.scoreOf(site, row.Revision)
 	return Sampled{
 		Hospital: site.Kind == wire.Hospital, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
-		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Predictions: site.predictions,
-		Inherited: score != nil && score.Revision != row.Revision,
+		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Quality: slices.Clone(row.Weights[len(e.Classes):]),
+		Predictions: site.predictions,
+		Inherited:   score != nil && score.Revision != row.Revision,
 	}
 }

@@ -26,13 +26,13 @@ func (m misfit) involves(classes []int) bool {
 	return slices.Contains(classes, m.class) || slices.Contains(classes, m.place)
 }
 
-// findMisfit goes by what more than half of the peers bear out.
-func findMisfit(own *party, peers []*party) misfit {
+// findMisfit goes by what more than half of the peers bear out. Peers with no quality weight in a class have no say there,
+// since theirs may be the classes that are out of place. Every list shows those weights, so this tells a site nothing new.
+// It also lists the classes that could be judged.
+func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	// fits has, for each class that can be judged, the fit with each peer. It is NaN for a peer that cannot judge it.
 	fits := make([][]float64, own.upload.classes)
 	usual := make([]float64, len(fits))
-	var judged []int
-	var worst misfit
 	for class := range fits {
 		if own.Positives[class] == 0 {
 			continue
@@ -40,7 +40,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		var known []float64
 		for _, peer := range peers {
 			z := math.NaN()
-			if canJudge(&peer.Sampled, class) {
+			if canJudge(&peer.Sampled, class) && peer.Quality[class] != 0 {
 				z = fit(own, class, peer, class)
 				known = append(known, z)
 			}
@@ -89,7 +89,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
 	worst.evidence /= max(leastMisfit, misfitErrors*math.Sqrt(2/float64(own.upload.items())))
-	return worst
+	return worst, judged
 }
 
 // fit is Fisher's z of a correlation, whose error does not depend on its size.

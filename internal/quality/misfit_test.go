@@ -90,3 +90,13 @@ func TestAClassThatOnlyClinicsKnowIsNamedIfItIsOutOfPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAMajorityWithNoSkillCannotMakeASiteLookOutOfOrder(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishEach("h-reversed", 5, func(i uint64) qualitytest.Model { return mirrored(n.Honest(20+i, 0.6)) })
+	n.publishHonest(3, 0)
+	n.wait(promised)
+	if got := n.warnings(); got["h0"] != nil || got["h1"] != nil || got["h2"] != nil {
+		t.Errorf("the warnings are %v", got)
+	}
+}
