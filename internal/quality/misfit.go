@@ -16,18 +16,23 @@ const mostSuspects = 16
 
 // A misfit is a class that is out of its place, or nearest to being so.
 type misfit struct {
-	class int
+	// place is the class that it fits better, or its own if it is reversed.
+	class, place int
 	// evidence is 1 at the threshold for several uploads.
 	evidence float64
 }
 
-// findMisfit goes by what more than half of the peers bear out.
-func findMisfit(own *party, peers []*party) misfit {
+func (m misfit) involves(classes []int) bool {
+	return slices.Contains(classes, m.class) || slices.Contains(classes, m.place)
+}
+
+// findMisfit goes by what more than half of the peers bear out. Peers with no quality weight in a class have no say there,
+// since theirs may be the classes that are out of place. Every list shows those weights, so this tells a site nothing new.
+// It also lists the classes that could be judged.
+func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	// fits has, for each class that can be judged, the fit with each peer. It is NaN for a peer that cannot judge it.
 	fits := make([][]float64, own.upload.classes)
 	usual := make([]float64, len(fits))
-	var judged []int
-	var worst misfit
 	for class := range fits {
 		if own.Positives[class] == 0 {
 			continue
@@ -35,7 +40,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		var known []float64
 		for _, peer := range peers {
 			z := math.NaN()
-			if canJudge(&peer.Sampled, class) {
+			if canJudge(&peer.Sampled, class) && peer.Quality[class] != 0 {
 				z = fit(own, class, peer, class)
 				known = append(known, z)
 			}
@@ -46,7 +51,7 @@ func findMisfit(own *party, peers []*party) misfit {
 		}
 		judged, usual[class] = append(judged, class), upperMedian(known)
 		if reversed := -usual[class] - leastFit; reversed > worst.evidence {
-			worst = misfit{class, reversed}
+			worst = misfit{class, class, reversed}
 		}
 	}
 
@@ -54,7 +59,7 @@ func findMisfit(own *party, peers []*party) misfit {
 	var first, second misfit // a class that has left its place has displaced another
 	var gains []float64
 	for _, class := range judged[:min(len(judged), mostSuspects)] {
-		best := misfit{class: class}
+		var best misfit
 		for _, place := range judged {
 			gains = gains[:0]
 			doubters := 0
@@ -70,8 +75,8 @@ func findMisfit(own *party, peers []*party) misfit {
 					}
 				}
 			}
-			if len(gains) >= fewestPeers {
-				best.evidence = max(best.evidence, lowerMedian(gains))
+			if gain := lowerMedian(gains); len(gains) >= fewestPeers && gain > best.evidence {
+				best = misfit{class, place, gain}
 			}
 		}
 		if best.evidence > first.evidence {
@@ -81,10 +86,10 @@ func findMisfit(own *party, peers []*party) misfit {
 		}
 	}
 	if second.evidence > worst.evidence {
-		worst = misfit{first.class, second.evidence}
+		worst = misfit{first.class, first.place, second.evidence}
 	}
 	worst.evidence /= max(leastMisfit, misfitErrors*math.Sqrt(2/float64(own.upload.items())))
-	return worst
+	return worst, judged
 }
 
 // fit is Fisher's z of a correlation, whose error does not depend on its size.

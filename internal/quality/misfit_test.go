@@ -1,6 +1,7 @@
 package quality
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +62,41 @@ func TestOnePeerOfTwoCannotMakeASiteLookOutOfOrder(t *testing.T) {
 	n.publish("hospital", reordered(n.Task, n.Honest(50, 0.3), 1, 0))
 	n.wait(promised)
 	if got := n.warnings(); got["h0"] != nil || got["h1"] != nil || !slices.Contains(got["hospital"], wire.WarnFarFromOthers) {
+		t.Errorf("the warnings are %v", got)
+	}
+}
+
+// The hospitals abstain from the first class, so only the clinics can judge it.
+func TestAClassThatOnlyClinicsKnowIsNamedIfItIsOutOfPlace(t *testing.T) {
+	for _, abstain := range []bool{false, true} {
+		for _, fault := range []string{"reversed", "swapped"} {
+			t.Run(fmt.Sprint(fault, "/hospitals abstain=", abstain), func(t *testing.T) {
+				n := newNetwork(t, usualTask())
+				n.abstention = abstain
+				n.publishHonest(5, 0)
+				n.abstention = false
+				n.publishHonest(0, 6)
+				honest := n.Honest(50, 0.6)
+				model := reordered(n.Task, honest, 1, 0)
+				if fault == "reversed" {
+					model = n.InFirstClass(mirrored(honest), honest)
+				}
+				n.publish("clinic", model)
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); got["clinic"] == nil {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestAMajorityWithNoSkillCannotMakeASiteLookOutOfOrder(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishEach("h-reversed", 5, func(i uint64) qualitytest.Model { return mirrored(n.Honest(20+i, 0.6)) })
+	n.publishHonest(3, 0)
+	n.wait(promised)
+	if got := n.warnings(); got["h0"] != nil || got["h1"] != nil || got["h2"] != nil {
 		t.Errorf("the warnings are %v", got)
 	}
 }
