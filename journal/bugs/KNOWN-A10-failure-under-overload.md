@@ -6,6 +6,7 @@ State: open.
 
 **Cause.** The first has not been traced. In the second, sites that wait dial again, and their handshakes take up to 40% of the nodes' processor time.
 
-**Fix.** None has been tried.
+**Fix.** None is aimed at it. Since [STALL-10](STALL-10-narrow-link-that-receipts-need.md), a Go site has less in flight at a crowded node, and so less to send again.
+Two more tries did not show it. On nine cores that ran nothing else, `workloads/overload-failover.toml` had a longest gap of 1.4 s at scale 0.16 on disks of 40 MB/s, and 1.6 s at scale 0.3 on disks of 20 MB/s.
 
-**Test.** `TestOpenStallOfAFailureUnderOverload` stages the first, and may fail, but passed its one run by hand. The second needs many machines, and has no test.
+**Test.** `TestOpenStallOfAFailureUnderOverload` stages the first, and may fail, but has never been seen to. The second needs many machines, and has no test.

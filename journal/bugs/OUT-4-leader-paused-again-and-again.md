@@ -1,11 +1,22 @@
 # OUT-4. A leader that is paused again and again can keep the lead, and receipts stop for 3.6 s
 
-State: open.
+State: partly fixed.
 
-**How it showed.** In 1 of 21 scenes of an independent check, the leader of three was paused for 0.4 to 0.8 s at a time, with 20 ms between. It called itself slow after 1 s, and gave up the lead only 3.9 s later. The fifth check did not meet it.
+**How it showed.** In 1 of 21 scenes of an independent check, the leader of three was paused for 0.4 to 0.8 s at a time, with 20 ms between. It called itself slow after 1 s, and gave up the lead only 3.9 s later.
 
-**Cause.** By the logs, the followers kept returning to the leader between its pauses, and its time for handing over is counted in ticks, which a pause holds up.
+**Cause.** Its half second for handing over was counted in ticks, and it had one tick for each pause. With only that mended, two runs of seven still had 3.6 and 3.9 s, and traces showed two more causes.
 
-**Fix.** None has been tried. The leader could give up about a second after the verdict, by the clock.
+- Entries that arrived just after its word that it had stepped down made the followers wait out its silence, which took 0.9 s.
+- It answered a lookup that had begun before its verdict without the advice to leave, so the site gave it 1.5 s more.
 
-**Test.** `TestOpenStallOfALeaderThatIsPausedAgainAndAgain` stages it, and may fail, but has not been seen to. The scene is `flap` in the black-box check.
+**Fix.** Skipped ticks count towards that half second. Followers ignore a leader that has said that it has stepped down from its term. An answer carries the advice if the node is slow by the time that it is sent.
+With pauses of 0.4 to 0.64 s of the one node, ten runs then had gaps of 1.2 to 2.6 s. With pauses of 0.4 to 0.8 s of whichever node leads, five runs had 1.0 to 1.8 s.
+
+**What stays open.** One pause must not be enough for a verdict, so that takes three, which is up to 2.1 s. The step down takes one more, and a site then has to move. That leaves no slack.
+
+**Cost.** A slow leader that has just been paused for half a second steps down at once, so there is an election where a handover might have worked.
+
+**Test.** `TestASlowLeaderThatIsPausedAgainAndAgainGivesUpTheLeadByTheClock`, `TestFollowersDoNotWaitForALeaderThatStepsDownAndIsPaused` and `TestAnAnswerSaysThatTheNodeHasTurnedSlowSinceTheRequestCame`.
+`TestOpenStallOfALeaderThatStutters` is the schedule that showed the 3.6 and 3.9 s. It may still fail, as may `TestOpenStallOfALeaderThatIsPausedAgainAndAgain`, which is unchanged.
+
+**Independent check.** It found nothing, and saw the tests fail with the fix taken out.

@@ -1,21 +1,37 @@
-# STALL-10. A narrow link that every receipt needs can still make a site wait 4 to 5 s
+# STALL-10. A narrow link that every receipt needs can still make a site wait 4 to 6 s
 
-State: open.
+State: partly fixed. It stays open where the node behind that link is also starved.
 
-**How it showed.** After the fixes of STALL-1 to STALL-5 and STALL-8, and before the ledger's fixes, each of seven seeds was run 8 times, four at once on 8 cores. A compiler and some tests shared those cores during the first two seeds.
+**How it showed.** After the fixes of STALL-1 to STALL-5 and STALL-8, seed 940041 failed 3 runs of 9 with up to 4.9 s, though it had passed 32 of 32 at 33f31e5. Seed 6100170 failed 1 of 8, with 5.2 s. No run lost a receipt or gave a wrong answer.
 
-| seed | failures in 8 | longest gap of a failure |
+**Cause.** Traces of the nodes' health and of the waiting sites showed four. None showed the second sync of KNOWN-B6.
+
+1. The limit on reads grew by up to a quarter in each round in which the probes were under 20 ms late. It reached 4 MB/s on a link of 2.4. Since STALL-3 it then fell by only 6% a round, so receipts nearly stopped for 1.5 s. This part was a step back.
+2. The Go client had no window for scores. A site scored twenty models ahead of its uploads, and each score is 4 kB in the log.
+3. The Go client filled a window that it had earned before the fault. A crowded node answers one upload of each site in a round of 0.3 s, so twelve that had to go again took over 3 s.
+4. **Open.** While no receipt needs a slow node, its peers go on filling their connections to it. If another node then fails, every new payload queues behind that. In one run of 6100170 the node was both narrow and starved, it took in under 0.8 MB/s, and its peers' pushes were up to 8 s late.
+
+**Fix.** The limit grows fast only while the probes show no queue at all, and halves in 0.2 s once a receipt has taken 0.75 s. On a link of unlimited speed, a score waits until the site's queue has been sent.
+If its round trip is short too, a site has at most two more new uploads in flight than the node has answered in about the last half second.
+The Python client needs neither change: one thread sends both its scores and its uploads, and after any trouble it begins again with one frame.
+Causes 2 and 3 are mended in the client alone, so a node is no better protected from a client of another make that floods it with scores.
+
+No fix for the fourth cause has been tried. A link would have to hold back the payloads that nobody waits for, which changes how every slow disk catches up.
+
+| seed | before: longest gaps in s | after, six runs at once on nine cores |
 | --- | --- | --- |
-| 330108601 | 3 | 7.6 s |
-| 220106007, 220106606 and 330109104 | 0 | |
-| 6100170 | 1 | 5.2 s, and a claim of `status` was not borne out in time |
-| 330109013 | 2 | 3.3 s |
-| 940041 | 2 | 4.1 s |
+| 940041 | 1.4 to 2.6 in 10 runs | 1.4 to 2.1 in 16 runs |
+| 6100170 | 1.5 to 1.7 in 5 runs | 1.5 to 2.5 in 14 runs, and 4.6 and 6.2 in two |
+| 560100083, which once gave 3.08 | 1.6 to 2.5 in 5 runs | 1.8 to 2.8 in 6 runs |
 
-Seed 940041 failed again, with 4.9 s, in one run on the code with all the fixes. At 33f31e5 it had passed 8 of 8 and 24 of 24, so **this may be a step back.** No run lost a receipt or gave a wrong answer.
+The 6.2 s had the fourth cause. In the run with 4.6 s the process of the sites was itself held up for 1.3 s, while a score waited at a paused node.
+Five runs before the fixes are too few to say whether this seed has become worse.
 
-**Cause.** It has not been traced. Reads get more of a narrow link since STALL-3, which is the first thing to suspect: an abandoned change of the same kind made this seed fail 5 runs of 104. Each receipt also has one more round trip since KNOWN-B6.
+**Cost.** A burst of uploads from an idle Go site takes a few more round trips, as do its new uploads after a failover. Reads regain a healed link a little later.
 
-**Fix.** None has been tried.
+**Test.** `TestTheLimitOnReadsGrowsFastOnlyOnALinkWithNoQueue`, `TestTheLimitOnReadsFallsFastWhenReceiptsAreFarTooLate`, `TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent` and `TestNoMoreIsSentThanANodeHasLatelyAnswered`.
+`TestOpenStallOfANarrowLinkBesideAStarvedNode` plays 6100170, and is expected to fail at times. `TestOpenStallOfANarrowLinkThatEveryReceiptNeeds` plays 940041, and may fail too:
+that seed also passed its ten runs before the fixes, and had 3.5 s once before the third cause was mended, so 16 passes do not show that it is safe.
+`TestAFailoverKeepsTheWindow` now puts its ten uploads in flight directly. It holds only those that go again to its rule, since new ones now wait for the first answers on purpose.
 
-**Test.** `TestOpenStallOfANarrowLinkThatEveryReceiptNeeds` and `TestOpenStallOfANarrowLinkBesideAStarvedNode`. They are expected to fail at times.
+**Independent check.** It found no fault in these fixes, and asked that the changed test and the client's part be stated as above.

@@ -1,17 +1,30 @@
 # STALL-11. A majority with almost no processor time makes sites wait 3 to 8 s when one more thing fails
 
-State: open.
+State: partly fixed.
 
-**How it showed.** Torture holds such nodes to 0.15 or 0.3 cores. These are the longest gaps, in seconds, of four runs at once on 8 cores. The bug is older than the fixes, which may have added to it.
+**How it showed.** Torture holds such nodes to 0.15 or 0.3 cores. Seed 7400110 had gaps of 3.1 to 7.1 s in every run, and 550100018 of 4.2 to 7.6 s. Seed 550100003 had up to 6.9 s. The bug is older than 33f31e5.
 
-| build | seed 7400110 | seed 550100018 |
-| --- | --- | --- |
-| 33f31e5, with only deferred copies removed | 4.2, 3.1, 5.3, 3.7 | 6.8, 6.5, 6.8, 6.5 |
-| with the fixes of stalls | 4.2, 4.9, 3.8, 6.0 | 6.8, 6.9, 6.2, 6.8 |
-| with nearly all fixes (f5ddabe) | 5.4, 5.9, 7.1, 5.0, and later 4.4, 4.5, 4.3, 4.6 | 6.9, 6.8, 7.6, 6.8 |
+**Cause.** Profiles of the starved nodes showed that little of their time went to uploads.
 
-**Cause.** It has not been traced.
+- The leader spent about a quarter on looking at uploads for warnings. That came in bursts, after which it was stopped for up to 0.8 s.
+- Every node spent about a third on handshakes, most of them for readers. Reads piled up and each opened a connection, and each read that was answered elsewhere closed one.
+- Scores ran ahead of the uploads, as in [STALL-10](STALL-10-narrow-link-that-receipts-need.md).
 
-**Fix.** None has been tried.
+**Fix.** While a leader is short of processor time and receipts are slow, it looks at uploads only every 10 s. A Go reader opens connections to a node the more slowly, the longer its handshakes take.
+The Python reader needs no such rule, by reading: it has at most eight reads open, and lets one that has been overtaken finish, which keeps its connection. It has not been timed beside starved nodes.
 
-**Test.** `TestOpenStallOfAPowerCutAmongStarvedNodes`, which is expected to fail at times.
+| seed | longest gaps in s, with the fixes |
+| --- | --- |
+| 7400110 | 1.7 to 2.6 in 16 runs, six at once on nine cores |
+| 550100018 | 2.2 to 3.3 in 8 runs, five clusters at once; three were over the limit |
+| 550100003 | 1.6 to 2.9 in 7 runs, likewise |
+
+**What stays open.** A starved node runs once in 0.1 s, so each of the eight or so steps of a receipt can take that long, and a score and its upload take about 2 s in all. One more failure leaves little of the 3 s.
+The node is also no better protected from readers that do not space their handshakes, since it cannot tell a reader from a site before one. Without the readers' part, 550100018 still had 4.4 to 5.5 s in three runs, and 550100003 had 3.5 and 3.6 s.
+
+**Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.
+
+**Test.** `TestAStarvedLeaderInspectsSeldomButNeverStops`, `TestWorkGivesWayOnlyWhileAStarvedNodeHasReceiptsToGive` and `TestAReaderSparesASlowNodeAStormOfHandshakes`.
+`TestOpenStallOfAWipeAmongStarvedNodes` plays 550100018, and is expected to fail at times. `TestOpenStallOfAPowerCutAmongStarvedNodes` has too little slack, and may fail too.
+
+**Independent check.** It pointed out the cost to the warnings, which docs/quality.md now states, and that the node itself is unchanged against readers.

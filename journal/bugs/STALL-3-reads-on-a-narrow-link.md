@@ -1,6 +1,6 @@
 # STALL-3. On a link that stayed narrow, reads got too little and their limit swung
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** In seeds 220106007 and 6100170, only about a third of 400 shards' labels came in the 20 s that torture allows, although the links could carry them all.
 
@@ -9,6 +9,9 @@ State: fixed.
 **Fix.** While the probes still queue, the limit moves by 4 to 6% a round, by whether any receipt takes over 0.45 s. Payloads are not pushed to a node that says that it is out of sync,
 and the Go client sends nothing new behind an overdue upload.
 
-**Cost.** On such a link uploads lose about a third of their rate to the reads. The probes carry one more figure. It may also be why seed 940041 now fails at times (STALL-10).
+**Cost.** On such a link uploads lose about a third of their rate to the reads. The probes carry one more figure. Its slow fall was one cause of [STALL-10](STALL-10-narrow-link-that-receipts-need.md).
 
 **Test.** `TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs`, which `make test` runs alone, and the two seeds.
+
+**What stays open.** There is little slack. With four of those tests at once on nine cores, the challenge took about 16 to 19 s before the fixes of STALL-10, and 15 to 17 s after them.
+Seed 220106007 then failed 1 run of 2, by the labels of one shard in 400. No receipt was late in it.

@@ -5,7 +5,10 @@ State: partly fixed.
 **How it showed.** Once in 40 runs of torture seed 330108601, commits took 3 to 7 s after a power cut, followers restored one snapshot after another, and a site waited 11.9 s.
 
 **Cause.** By reading: once commits took 1.5 s, every node proposed all of its open commands again, and the leader appended each copy, which made commits slower still.
+With that mended, the seed still had gaps of 2.6 to 3.4 s in five runs, two of them over the limit. The record showed scores rising to about 370 a second while receipts fell to about 110.
 
-**Fix.** A leader drops a proposal that already waits for its commit in its log.
+**Fix.** A leader drops a proposal that already waits for its commit in its log. A site's scores no longer run ahead of its uploads ([STALL-10](STALL-10-narrow-link-that-receipts-need.md)).
+The seed then passed 15 runs of 15, with gaps of 1.3 to 2.9 s. In the longest, a follower had fallen behind torture's log of 16 kB, and its snapshot took 1.6 s on the narrow link.
 
-**Test.** `TestAProposalThatWaitsForItsCommitIsNotAppendedAgain`. The collapse is too rare for a few runs of the seed to show that it is gone, and the seed failed 3 runs of 8 just before this fix (STALL-10). So `TestOpenStallOfAPowerCutBehindNarrowLinks` plays it, and may fail.
+**Test.** `TestAProposalThatWaitsForItsCommitIsNotAppendedAgain` and `TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent`.
+The collapse was too rare for 15 runs to show that it is gone, and they leave too little slack. So `TestOpenStallOfAPowerCutBehindNarrowLinks` still plays the seed, and may fail.

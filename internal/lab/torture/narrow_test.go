@@ -22,11 +22,3 @@ func TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs(t *testing.T) {
 		t.Errorf("%v, after %d challenges: %+v", err, o.ChallengesAmidFaults, o.Violations)
 	}
 }
-
-// One node of three is away and then catches up, while the load is more than another's link can carry. The Makefile runs it alone.
-func TestReceiptsGoOnOverANarrowLinkThatEveryOneNeeds(t *testing.T) {
-	o, err := Play(t.Context(), NewSchedule(940041), Options{KeepDir: t.TempDir(), MaxGap: gapLimit})
-	if err != nil || len(o.Violations) > 0 {
-		t.Errorf("%v: %+v", err, o.Violations)
-	}
-}

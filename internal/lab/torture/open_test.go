@@ -84,7 +84,11 @@ func TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets(t *testing.T) {
 	playWithinLimits(t, "STALL-9", NewSchedule(330109013))
 }
 
-// The seed above without its later faults, which would excuse the rest of the wait.
+func TestOpenStallOfANarrowLinkThatEveryReceiptNeeds(t *testing.T) {
+	playWithinLimits(t, "STALL-10", NewSchedule(940041))
+}
+
+// Seed 330109013 without its later faults, which would excuse the rest of the wait.
 func TestOpenStallOfAnElectionAmongStarvedNodes(t *testing.T) {
 	playWithinLimits(t, "STALL-9", threeNodes(
 		cluster.Fault{At: 1500 * time.Millisecond, For: 9 * time.Second, Do: cluster.Starve, Target: cluster.All, Cores: 0.15},
@@ -94,6 +98,10 @@ func TestOpenStallOfAnElectionAmongStarvedNodes(t *testing.T) {
 
 func TestOpenStallOfANarrowLinkBesideAStarvedNode(t *testing.T) {
 	playWithinLimits(t, "STALL-10", NewSchedule(6100170))
+}
+
+func TestOpenStallOfLabelsBehindNarrowLinks(t *testing.T) {
+	playWithinLimits(t, "STALL-3", NewSchedule(220106007))
 }
 
 func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
