@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,11 @@ func TestASurplusConnectionCannotHideAHeaderBehindTinyRequests(t *testing.T) {
 
 // A host in the request's line is counted twice by headerSize: in RequestURI and in Host.
 func TestASurplusConnectionCannotHideAHeaderBehindALongHost(t *testing.T) {
+	t.Run("in its first request", func(t *testing.T) { hideBehindALongHost(t, 0) })
+	t.Run("in its second", func(t *testing.T) { hideBehindALongHost(t, 1) })
+}
+
+func hideBehindALongHost(t *testing.T, earlierRequests int) {
 	conns := make(chan *Conn, 100)
 	s := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		Vouch(r.Context(), wire.Digest{1})
@@ -61,24 +67,35 @@ func TestASurplusConnectionCannotHideAHeaderBehindALongHost(t *testing.T) {
 	defer s.Close()
 	long := "GET http://" + strings.Repeat("a", 8000) + "/ HTTP/1.1\r\nHost: x\r\n\r\n"
 	unfinished := "GET / HTTP/1.1\r\n" + strings.Repeat("a:\n", 2600)
+	// send says whether the connection is kept.
 	var last *Conn
-	for range protectedPerToken + 1 {
+	send := func(texts ...string) bool {
 		c, err := tls.Dial("tcp", s.Listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer c.Close()
+		t.Cleanup(func() { c.Close() })
 		r := bufio.NewReader(c)
-		for _, text := range []string{long, long + unfinished} {
+		for _, text := range texts {
 			_, _ = io.WriteString(c, text)
 			answer, err := http.ReadResponse(r, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if last = <-conns; answer.Close && !last.protected.Load() {
-				return // it holds nothing
+			if last = <-conns; answer.Close {
+				return false
 			}
 		}
+		return true
+	}
+	const ordinary = "GET / HTTP/1.1\r\nHost: x\r\n\r\n"
+	for range protectedPerToken {
+		if !send(ordinary) {
+			t.Fatal("an ordinary request ended its connection")
+		}
+	}
+	if !send(append(slices.Repeat([]string{ordinary}, earlierRequests), long+unfinished)...) {
+		return
 	}
 	time.Sleep(200 * time.Millisecond)
 	if counted := last.received.Load(); counted+receivedStep < int64(len(unfinished)) {
