@@ -41,7 +41,8 @@ const (
 
 	// These are in Fisher's z of a correlation. A class is out of its place if it fits another of the peers' classes, or the
 	// reverse of its own, better than leastFit and than the right one does. It must do so by leastMisfit, and by misfitErrors standard errors.
-	leastFit     = 0.3
+	// A sound site's first models have reached 0.7 by accident.
+	leastFit     = 0.5
 	leastMisfit  = 0.15
 	misfitErrors = 3.0
 
