@@ -27,7 +27,10 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
 	if p.Replace {
-		change.Verb = ledger.Replace
+		change.Verb, change.Ends = ledger.Replace, p.Succession
+	}
+	if p.Succession >= 1<<successionBits {
+		return refuseSuccession()
 	}
 	return a.changeNodes(w, c, change)
 }
@@ -39,11 +42,17 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
 	if succession := r.URL.Query().Get("succession"); succession != "" {
 		var err error
-		if change.Ends, err = strconv.ParseUint(succession, 10, 52); err != nil {
-			return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^52")
+		if change.Ends, err = strconv.ParseUint(succession, 10, successionBits); err != nil {
+			return refuseSuccession()
 		}
 	}
 	return a.changeNodes(w, c, change)
+}
+
+const successionBits = 52
+
+func refuseSuccession() error {
+	return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^%d", successionBits)
 }
 
 func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {

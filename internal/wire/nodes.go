@@ -44,6 +44,8 @@ type Placement struct {
 	Zone string `json:"zone,omitempty"`
 	// Replace gives the name of an existing node to a new machine.
 	Replace bool `json:"replace,omitempty"`
+	// Succession is that of the old machine's certificate, if the caller has its file. A replacement then ends it whatever the clocks have said.
+	Succession uint64 `json:"succession,omitzero"`
 }
 
 // Layout says which nodes hold which shards. It is advice: any node takes any request.

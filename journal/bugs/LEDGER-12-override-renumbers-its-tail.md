@@ -23,4 +23,4 @@ If such a node returns after all, it keeps its ledger and waits for the operator
 Torture no longer excuses this breach, so `TestNoOtherBreachPassesForARenumberedTail` has gone with the excuse.
 
 **An independent attack** found no second meaning. It found that a second override ignored what its peers knew to be committed, and so renumbered more than it had to, which is mended (`TestASecondOverrideMarksNothingThatAPeerKnowsToBeCommitted`).
-It also found that a returning node discards its ledger after all once the marked entries have been trimmed. The uploads are in the new history, so only the list of their old ids goes, and docs/fence.md says so.
+It also found that a returning node discarded its ledger after all, and with it the list of the old ids, once the marked entries had been trimmed. The membership now records where the marks are (`TestANodeKeepsItsLedgerIfARenumberedEntryHasSinceBeenTrimmed`).

@@ -24,8 +24,8 @@ The membership has two new fields, `Second` and `Replaced`.
 A retirement is now numbered by the second at which the operator asks, by the clock of the node that is asked, so the operator's later decision wins (`TestRemovingTheLostSurvivorOfAnOverrideEndsItsFile`).
 The side that had been stopped advised another override, and accepted one (`TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherCannotOverrideBesideTheLater`). And `node replace` was not covered (`TestOfTwoOverridesThatHaveReplacedEachOtherOnlyOneServes`).
 A second attack found that the notices upset a successor to which the old address had come to lead, so they now count only in an earlier history (`TestANoticeForARemovedMachineIsNotTakenForAMembersReport`).
-It also found that a wrong clock could leave a file valid. So `node remove` now sends the succession in the node's file, as the new parameter `succession`, and the removal passes that (`TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead`).
-`node replace`, and a removal without that file at hand, still rely on the clock.
+It also found that a wrong clock could leave a file valid. So `node remove` and `node replace` now send the succession in the node's file, as the new parameter `succession`, and the retirement passes that (`TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead`).
+A removal without that file at hand still relies on the clock, since nothing else knows what a history that was given up has issued. `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` shows that, and is expected to fail.
 
 **What remains.** If the later removal is made without `authority.json`, or the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 So they do if the earlier side removes the later one's survivor after that override, since each side has then been told last to distrust the other.

@@ -304,3 +304,20 @@ func TestANoticeForARemovedMachineIsNotTakenForAMembersReport(t *testing.T) {
 		t.Error("the notice has taken the place of the leader's report")
 	}
 }
+
+func TestANodeKeepsItsLedgerIfARenumberedEntryHasSinceBeenTrimmed(t *testing.T) {
+	tail := []*pb.Entry{commandAt(2, 3, 7), commandAt(2, 4, 7)}
+	survivor := startWith("a", 3, Divergence{}, tail...)
+	waitOutTheStart(survivor)
+	overrideInDoubt(t, survivor)
+	waitOutTheStart(survivor)
+	survivor.log.trim(6)
+	for commit, wantKept := range map[uint64]bool{3: false, 4: true} {
+		returning := startWith("b", commit, Divergence{}, tail...)
+		tell(returning, survivor)
+		tell(survivor, returning)
+		if discards := returning.Output().ResetMachine; discards == wantKept {
+			t.Errorf("having committed %d entries, the node discards its ledger: %v", commit, discards)
+		}
+	}
+}

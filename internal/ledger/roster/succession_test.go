@@ -1,9 +1,14 @@
 package roster
 
-import "testing"
+import (
+	"testing"
 
-// The node that took a change had a clock that was a day ahead. The override's is right.
-func TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead(t *testing.T) {
+	"github.com/lanternway/logitx/internal/knownbug"
+)
+
+// checkFileEnds has a node whose clock is a day ahead take a change, which an override by a right clock then gives up.
+// The machine that the change brought in is then ended again, by a caller that may have its file.
+func checkFileEnds(t *testing.T, hasFile bool) {
 	const now, day = 30_000_000, 86400
 	apply := func(m *Membership, c Change) *Membership {
 		if c.Done(m) {
@@ -17,15 +22,34 @@ func TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead(t
 	}
 	first := Found([]Member{{Name: "a", Peer: "a"}, {Name: "b", Peer: "b"}, {Name: "c", Peer: "c"}})
 	removed := apply(first, Change{Verb: Remove, Node: Member{Name: "c"}, Second: now + day})
-	for name, h := range map[string]struct{ disk, givenUp *Membership }{
-		"replaced":    {first, apply(first, Change{Verb: Replace, Node: Member{Name: "c", Peer: "c2"}, Second: now + day})},
-		"added again": {removed, apply(removed, Change{Verb: Add, Node: Member{Name: "c", Peer: "c2"}, Second: now + 60})},
+	replaced := apply(first, Change{Verb: Replace, Node: Member{Name: "c", Peer: "c2"}, Second: now + day})
+	addedAgain := apply(removed, Change{Verb: Add, Node: Member{Name: "c", Peer: "c2"}, Second: now + 60})
+	for name, h := range map[string]struct {
+		disk, givenUp *Membership
+		verb          Verb
+	}{
+		"replaced, and removed":    {first, replaced, Remove},
+		"replaced twice":           {first, replaced, Replace},
+		"added again, and removed": {removed, addedAgain, Remove},
 	} {
 		certificate := h.givenUp.Retired["c"]
-		m := h.disk.Override("a", Remains{History: now + 3600}, Position{}, 1)
-		m = apply(m, Change{Verb: Remove, Node: Member{Name: "c"}, EvenIfUnknown: true, Second: now + 3700, Ends: certificate})
-		if certificate >= m.Retired["c"] {
-			t.Errorf("%s: the file still counts after node remove", name)
+		end := Change{Verb: h.verb, Node: Member{Name: "c", Peer: "c3"}, EvenIfUnknown: true, Second: now + 3700}
+		if hasFile {
+			end.Ends = certificate
+		}
+		if m := apply(h.disk.Override("a", Remains{History: now + 3600}, Position{}, 1), end); certificate >= m.Retired["c"] {
+			t.Errorf("%s: the file still counts", name)
 		}
 	}
+}
+
+func TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead(t *testing.T) {
+	checkFileEnds(t, true)
+}
+
+func TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead(t *testing.T) {
+	if knownbug.Expect(t, "SEC-12", "the file still counts") {
+		return
+	}
+	checkFileEnds(t, false)
 }
