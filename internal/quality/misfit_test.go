@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -75,7 +76,7 @@ func TestAClassThatOnlyClinicsKnowIsNamedIfItIsOutOfPlace(t *testing.T) {
 				n.abstention = abstain
 				n.publishHonest(5, 0)
 				n.abstention = false
-				n.publishHonest(0, 6)
+				n.publishEach("c", 6, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
 				honest := n.Honest(50, 0.6)
 				model := reordered(n.Task, honest, 1, 0)
 				if fault == "reversed" {
@@ -98,5 +99,21 @@ func TestAMajorityWithNoSkillCannotMakeASiteLookOutOfOrder(t *testing.T) {
 	n.wait(promised)
 	if got := n.warnings(); got["h0"] != nil || got["h1"] != nil || got["h2"] != nil {
 		t.Errorf("the warnings are %v", got)
+	}
+}
+
+func TestAMisplacedClassIsNamedAmongWeakPeers(t *testing.T) {
+	if knownbug.Expect(t, "LIAR-8", "is not named") {
+		return
+	}
+	n := newNetwork(t, usualTask())
+	n.abstention = true
+	n.publishHonest(5, 0)
+	n.abstention = false
+	n.publishHonest(0, 6)
+	n.publish("clinic", reordered(n.Task, n.Honest(50, 0.6), 1, 0))
+	n.wait(idleInterval + promised)
+	if got := n.warnings(); got["clinic"] == nil {
+		t.Errorf("the clinic is not named: %v", got)
 	}
 }
