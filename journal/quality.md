@@ -104,6 +104,27 @@ In 140 runs of the learning study a sound site had `cannot_be_judged` for a whil
 
 **No kind of warning was removed.** We looked for one that only ever comes with another. `TestEachWarningHasACaseThatOnlyItCatches` has a case for each of the twelve kinds in which it is the only warning, and fails for a new kind that has none.
 
+## Peers that inherit, and classes out of place
+
+The fixes of [RULE-2](bugs/RULE-2-fault-beside-inherited-scores.md), [LIAR-2](bugs/LIAR-2-later-score-removes-a-warning.md) and [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md) judge more uploads strictly, so we counted false warnings in the learning study before and after.
+Each arm ran once, with seed 1, the two releases side by side on five busy cores. A figure counts each kind of warning that each sound site had at any time.
+
+| arm | before, at e81d01a | after, at 8509ba3 |
+| --- | --- | --- |
+| all sound | 0 | 0 |
+| no validation set | 0 | 0 |
+| 30% of clinics broken | 0 | 0 |
+| only clinics see one disease | 0 | 1, and 0 at 5926363 |
+| the same, and the hospitals answer it | 0 | 1, and 0 at 5926363 |
+| hospitals have one model in eight scored, and the diseases drift | 36 | 14 |
+| they have one in eight scored, and a scored hospital plants a finding | 43 | 12 |
+
+The two single warnings were for a misplaced class in a clinic's first models, and the threshold was raised for them. The last two arms are new (`--parts inheriting`). Their hospitals learn fast under old scores, and are named for that by both releases.
+The hospital that planted a finding there was not named at the end by either. The consensus's AUROC was 0.004 lower to 0.003 higher after than before, and two runs of one release differed by as much.
+
+On the real models, `network.real_predictions` gave the same AUROCs at both e81d01a and 5926363 in all 28 cases, and named every liar that it had named, apart from chance in the planted finding.
+Two early forms of the test for misplaced classes named sound hospitals beside broken or colluding ones. LIAR-8's file has both mends.
+
 ## Where the predictions live
 
 | option | why not |

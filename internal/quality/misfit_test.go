@@ -117,3 +117,13 @@ func TestAMisplacedClassIsNamedAmongWeakPeers(t *testing.T) {
 		t.Errorf("the clinic is not named: %v", got)
 	}
 }
+
+func TestTwoLiarsThatPassValidationCannotMakeAThirdSiteLookOutOfOrder(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishEach("h-liar", 2, func(i uint64) qualitytest.Model { return n.KnowsLabels(mirrored(n.Honest(20+i, 0.6))) })
+	n.publishHonest(1, 0)
+	n.wait(promised)
+	if got := n.warnings(); slices.Contains(got["h0"], wire.WarnFarFromOthers) {
+		t.Errorf("the warnings are %v", got)
+	}
+}

@@ -6,7 +6,8 @@ State: open.
 
 **Cause.** Without a validation set every clinic counts as skilled, so any three are trimmed, and the specialist's high values are cut to those of the others.
 
-**Fix.** None has been made. Counting only clinics with more than one positive case towards the three should mend this case. It changes the rule and both checkers again. Trimming stays meanwhile, since without it one clinic can take such a class to chance. A lone specialist and a lone liar cannot be told apart in general: see [LIAR-1](LIAR-1-class-that-one-voice-knows.md).
+**Fix.** We tried counting only clinics with more than one positive case towards the three, in a NumPy copy of the rule with real models. Twelve clinics of two regions each declared one case. A far better clinic beside them then gave 0.857 in place of 0.800, or 0.886 in place of 0.848 with a validation set. But a crude liar in its place gave 0.450 in place of 0.712, or 0.467 in place of 0.698, which is LIAR-5 again.
+So the rule stays as it is, since a ruined class is worse. The specialist and the liar have the same receipts, and cannot be told apart: see [LIAR-1](LIAR-1-class-that-one-voice-knows.md).
 A clinic that does not know a class should abstain from it.
 
 **Test.** `TestWhatOneClinicKnowsReachesTheLabels` is expected to fail.
