@@ -10,10 +10,11 @@ import (
 
 	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A busy machine only makes the reads fewer, so it cannot make this test fail.
+// A busy machine only makes the reads fewer.
 func TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate(t *testing.T) {
 	const sites, span = 2048, 2 * time.Second
 	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], sites, 1, oneValue)
@@ -29,13 +30,14 @@ func TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate(t *testing.T) {
 		quickest = min(quickest, time.Since(began))
 	}
 
+	c.NoteUpload(time.Second)
+	go pace.Every(t.Context(), 10*time.Millisecond, func() { c.NoteUpload(time.Second) })
 	var answered atomic.Int64
 	var readers sync.WaitGroup
 	began := time.Now()
 	for range 4 * node.CrowdTurns() {
 		readers.Go(func() {
 			for time.Since(began) < span {
-				c.NoteUpload(time.Second)
 				if read() {
 					answered.Add(1)
 				}

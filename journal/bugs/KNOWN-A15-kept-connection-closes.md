@@ -15,3 +15,5 @@ So the node ends the response, and at once sends the refusal of the next request
 **Cost.** A response that a cut ends can end 0.1 s later. Its last line is not delayed. A client or gateway may log that it was sent a response which it had not asked for.
 
 **Test.** `TestACutOffNodeAnswersTheNextRequestOnAKeptConnection`, which now also checks the reason.
+
+**An independent attack** found nothing by reading, and saw the test fail without the second refusal.

@@ -15,3 +15,5 @@ A first fix made the three timers grow with the size of an entry above 512 kB. T
 
 **Test.** `TestALargeImportOnModestLinksDoesNotStopTheCluster` and `TestAStagedImportIsAllOrNothingThroughRestartsAndSnapshots`.
 `TestEveryKindOfRowIsHashed` lists the pieces as not hashed: the hash covers their digest and length, and they are compared with that digest before they take effect.
+
+**An independent attack** found nothing by reading, and saw the first test fail with staging switched off.

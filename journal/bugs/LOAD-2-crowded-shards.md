@@ -1,11 +1,38 @@
 # LOAD-2. Thousands of sites on a shard, with many readers of its list, stop receipts with no fault
 
-State: open.
+State: partly fixed.
 
 **How it showed.** `workloads/crowd.toml` had a gap of 36 s at 33f31e5, and of 37.5 s on six cores with the fixes. The load generator shared the nodes' cores in both runs, so its part is not known. This is also known as KNOWN-A12.
 
-**Cause.** [Abandoned work](abandoned-work.md) found that every long list is blended from nothing when its first reader comes, which takes seconds of every core, and that reads which overlap make each other dearer.
+**Cause.** There were two. On a node, a read's turn lapsed after 25 ms, long before a read of a crowded shard was done, so any number ran at once. And the generator's readers share its process with the sites:
+rebuilding thousands of long lists at once took nearly all of its 14 cores, with the nodes' cores half idle. Either way sites waited for a second, dialled other nodes, and their handshakes then kept the overload going.
 
-**Fix.** None is in the tree. That work ended the gap by making reads faster. What is needed is that readers wait or are refused, so that uploads never do.
+**Fix.** Reads of a shard with 1,024 sites or more have their own turns, on a quarter of the cores, and so has a blend of such a shard from nothing. While uploads take over 250 ms or goroutines wait for a processor,
+each turn is followed by a rest of up to 20 times its length, and at most a second. A read that gets no turn in 2 s is refused as `overloaded`, which both clients wait out.
 
-**Test.** `TestOpenStallOfCrowdedShards`. It is expected to fail at times.
+The generator now keeps its work on such lists to half of its cores. That changes the tool that showed the bug: its readers of long lists are slower, though they ask for the same reads. A read is recorded as done when its answer has arrived, so the check is no less strict.
+
+These are all the runs with separate cores, but for one that a mistake in its script kept from starting. The data was in memory, and no record that was checked broke a promise.
+
+| workload | cores of each node, and of the generator | nodes' fix | generator's fix | longest gap |
+| --- | --- | --- | --- | --- |
+| `crowd.toml`, 30 s | 2 and 2 | no; yes | no | **33 s**; **19 s** |
+| `crowd.toml`, 30 s | 6 and 14 | yes | no | **27 s** |
+| `crowd-20k.toml`, 30 s, one generator short of descriptors | 6 and 14 | yes | no | **32 s** |
+| `crowd.toml` with 4,500 sites, 20 s | 1 and 5 | no | yes | **39 s** |
+| the same | 1 and 5 | yes | no; yes | 0.5 s; 0.7 s |
+| `crowd.toml`, 30 s | 3 and 14 | yes | yes | 0.3 s |
+| `crowd.toml`, 30 s and 60 s | 6 and 14 | yes | yes | 0.9 s and 0.9 s |
+| `crowd-20k.toml`, 30 s and 60 s, four generators | 6 and 14 | yes | yes | 0.3 s and 0.2 s |
+| `crowd.toml`, 20 s | 1 and 5 | no; yes | yes | **40 s**; **39 s** |
+| the same for 15 s, with no reader but the auditor | 1 and 5 | yes | yes | **34 s** |
+
+With 32 cores shared by all, two runs of `crowd.toml` had gaps of 1.0 s and 0.6 s.
+
+**What stays open** is in the last two rows. Nodes that can only just carry 9,000 sites do not recover once those have begun to dial, and that needs no crowd of readers. It is like [KNOWN-A10](KNOWN-A10-failure-under-overload.md).
+
+**Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. Newest and earlier versions share those turns, and they also rest when uploads are late because of a disk or a link.
+
+**Test.** `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
+
+**An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.

@@ -163,3 +163,24 @@ def test_a_late_answer_that_a_shard_has_no_version_does_not_drop_its_labels(file
         may_go.set()
         refreshing.join()
         assert site.labels([0], refresh=False)[0, 0] == pytest.approx(0.953, abs=0.001)
+
+
+def test_a_read_that_is_refused_as_overloaded_is_made_again(file: Path, proxy: Proxy) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    refused: list[str] = []
+
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        path = request.url.path
+        if not path.endswith(("/shards/0", "/labels")) or refused.count(path) >= 2:
+            return forward()
+        refused.append(path)
+        refusal = {"reason": "overloaded", "final": False, "retry_after_ms": 100}
+        return httpx.Response(429, json=refusal, headers={"Content-Type": "application/problem+json"})
+
+    proxy.meddle = meddle
+    with logitx.Reader(file) as reader:
+        assert reader.version(0).number == 1
+        assert np.isfinite(reader.labels([0])).all()
+    assert len(set(refused)) == 2
