@@ -122,8 +122,8 @@ Each arm ran once, with seed 1, the two releases side by side on five busy cores
 The two single warnings were for a misplaced class in a clinic's first models, and the threshold was raised for them. The last two arms are new (`--parts inheriting`). Their hospitals learn fast under old scores, and are named for that by both releases.
 The hospital that planted a finding there was not named at the end by either. The consensus's AUROC was 0.004 lower to 0.003 higher after than before, and two runs of one release differed by as much.
 
-On the real models, `network.real_predictions` gave the same AUROCs at both e81d01a and 5926363 in all 28 cases, and named every liar that it had named, apart from chance in the planted finding.
-Two early forms of the test for misplaced classes named sound hospitals beside broken or colluding ones. LIAR-8's file has both mends.
+On the real models, `network.real_predictions` gave the same AUROCs at both e81d01a and 5926363 in all 28 cases, and named every liar that it had named.
+Two early forms of the test for misplaced classes named sound hospitals beside broken or colluding ones. LIAR-8's file has both mends. After the second, the three cases of crude collusion were run again. One sound hospital had a passing warning beside three colluders, where runs of earlier releases had none and two.
 
 ## Where the predictions live
 
