@@ -1,8 +1,10 @@
 package main
 
 import (
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
@@ -17,7 +19,17 @@ func TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken(t *testing.T) 
 	d.run("admin rotate --timeout 2m")
 	end(nodes[0], syscall.SIGKILL)
 	end(nodes[1], syscall.SIGKILL)
+	// A command that begins before the node listens must still come to ask it.
+	early := make(chan string, 1)
+	go func() {
+		stdout, stderr, _ := d.try("node override node3 --timeout 1m")
+		early <- stdout + stderr
+	}()
+	time.Sleep(time.Second) // were the command to begin later, it would only find the node running
 	d.serve(3)
+	if said := <-early; !strings.Contains(said, "only just started") && !strings.Contains(said, "Nothing has been done") {
+		t.Errorf("a dry run that began before the node did said: %s", said)
+	}
 	await(t, "the dry run", func() bool { _, _, err := d.try("node override node3 --timeout 3s"); return err == nil })
 
 	// The file may be the one that is out of date, so its token gets nothing without the proof. Nor does the proof without it.

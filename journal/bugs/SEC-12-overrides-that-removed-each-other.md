@@ -30,3 +30,4 @@ A removal without that file at hand still relies on the clock, since nothing els
 **What remains.** If the later removal is made without `authority.json`, or the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 So they do if the earlier side removes the later one's survivor after that override, since each side has then been told last to distrust the other.
 `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
+They also both serve until the new certificate is in use and the earlier side has been reached. An outside check started that side 2 s after the files were copied out, and it served for 4 s. Started 15 s after, it answered nobody.
