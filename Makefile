@@ -6,7 +6,7 @@ STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
-NARROW := TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
+NARROW := TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
 HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced
 OPEN_STALLS := TestOpenStall
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)

@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A batch of the repair ends as soon as none of its payloads is missing.
 
-**Test.** `TestARepairDoesNotWaitForANarrowPeerToDenyWhatIsNoLongerMissing`. `TestOpenStallOfANodeThatReturnsBesideANarrowLink` passed 16 runs of 16, but also passed without the fix, so it shows nothing of this bug. It is timed, and keeps its mark so that it cannot fail CI by chance. The scene `claims-narrow` of the black-box check was not run again, so it has not been shown that this was its only cause.
+**Test.** `TestARepairDoesNotWaitForANarrowPeerToDenyWhatIsNoLongerMissing`. `TestANodeReturnsInTimeBesideANarrowLink` passed 16 runs of 16, but also passed without the fix, so it shows nothing of this bug. It must now pass. The scene `claims-narrow` of the black-box check was not run again, so it has not been shown that this was its only cause.
 
 **Independent check.** It found nothing, and saw the test fail with the fix taken out.
