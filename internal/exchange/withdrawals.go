@@ -20,7 +20,8 @@ func (e *Exchange) noteDroppedClasses(site uint32, before, after []byte) {
 // markWithdrawal changes the mark of every class that a site has ever taught. A mark is the ledger's clock and not a
 // count, which after a restore could come to the same number again.
 func (e *Exchange) markWithdrawal(site uint32) {
-	taught := make([]bool, len(e.Classes))
+	// A later history may have undone uploads from which sites have learnt, and nothing says which classes those had.
+	taught := slices.Repeat([]bool{e.state.History != 0}, len(e.Classes))
 	for _, class := range e.Sites[site].DroppedClasses {
 		taught[class] = true
 	}

@@ -88,8 +88,13 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	if second.evidence > worst.evidence {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
-	worst.evidence /= max(leastMisfit, misfitErrors*math.Sqrt(2/float64(own.upload.items())))
+	worst.evidence /= misfitBar(own.upload.items())
 	return worst, judged
+}
+
+// misfitBar is the gain in fit that chance does not explain on so many items.
+func misfitBar(items int) float64 {
+	return max(leastMisfit, misfitErrors*math.Sqrt(2/float64(items)))
 }
 
 // fit is Fisher's z of a correlation, whose error does not depend on its size.

@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** Findings go together in real X-rays, so the model's mean AUROC stays over the 0.55 of `no_skill`, and nothing judged it class by class.
 
-**Fix.** Each class of an upload is now correlated with each of its peers' classes. The site gets `far_from_others` for a class if two of its classes each fit another place better than their own, and better than that place's own class does, or if one runs against the peers'. More than half of the peers must bear that out, and only those with a quality weight in the class count: without that, five inverted hospitals had the three sound ones named. Where all uploads are from scored models, the validation predictions must show it too, or two liars that pass validation could have a third site named. It needs no labels, so it works without a validation set, and the site is told. In a class that only clinics know, they take the place of the peers; an independent check found that missing at first.
+**Fix.** Each class of an upload is now correlated with each of its peers' classes. The site gets `far_from_others` for a class if two of its classes each fit another place better than their own, and better than that place's own class does, or if one runs against the peers'. More than half of the peers must bear that out, and only those with a quality weight in the class count: without that, five inverted hospitals had the three sound ones named. Where all uploads are from scored models, the validation predictions must show it too, or two liars that pass validation could have a third site named. That test at first asked more of a small validation set, and an independent check showed that it hid a swap with 100 items or fewer. It now has the uploads' threshold. The studies were not repeated after that. It needs no labels, so it works without a validation set, and the site is told. In a class that only clinics know, they take the place of the peers; an independent check found that missing at first.
 Warning of a class that is far behind the hospitals' would have named every honest clinic that does not see a disease. Two classes that are very much alike can still be swapped unnoticed, because the difference is then within the chance of one shard. So can the classes of a model that correlates with its peers by under about 0.6 even when it is in order. A lower threshold found those, but named two sound clinics for a while in seven runs of the learning study.
 
 **Cost.** A look at a site does more arithmetic, on the leader only.

@@ -10,6 +10,7 @@ State: partly fixed.
 
 **What stays open.** A process that does not run cannot refuse. Torture lets a starved process overdraw its allowance, and then stops it until that is paid off. At 0.03 cores, 0.2 s of work on several cores cost it 6.5 s in one piece, as a trace showed.
 That run and one more of five broke the limit, when one pause still counted for only 0.75 s. With 1.75 s, five runs of five refused in time.
+[The sixth check](../sixth-check.md) still met it at 3f8d2f7, with 3 ms of every 100: 473 refusals were late, the slowest at 5.55 s, and 70 uploads were hung up on with no reason, which the fifth had not seen.
 
 **Cost.** A node that is paused for seconds during an election refuses a little sooner, and its clients try another.
 

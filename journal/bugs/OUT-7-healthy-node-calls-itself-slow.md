@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A node is slow only if it is also four times worse than what a majority achieves without it. While the others make no majority, it cannot be.
 
-**Test.** `TestANodeThatHearsOnlyOneBadPeerIsNotSlow`. `TestReceiptsGoOnThroughARebootBesideANarrowLink` passed 16 runs of 16, but also passed without the fix, so it shows nothing of this bug. It must now pass. The scene `reboot-by-narrow` of the black-box check was not run again.
+**Test.** `TestANodeThatHearsOnlyOneBadPeerIsNotSlow`. `TestReceiptsGoOnThroughARebootBesideANarrowLink` passed 16 runs of 16, but also passed without the fix, so it shows nothing of this bug. It must now pass. [The sixth check](../sixth-check.md) did not meet it in eight such reboots.
 
 **Independent check.** It found nothing, and saw the test fail with the fix taken out.

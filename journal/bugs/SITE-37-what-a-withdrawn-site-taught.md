@@ -19,4 +19,4 @@ A clinic also drops a class when an honest or long-gone teacher of it is withdra
 
 **An independent check** showed the bug. An attack on the fix found that any withdrawal let a head which had failed its test replace the site's own classes too. Now only the class changes (`test_another_sites_withdrawal_does_not_make_the_clinics_own_class_worse`).
 A softmax, or a model with an earlier backbone, must still be replaced whole, and `status` says if the new one is worse.
-A cluster knows nothing of uploads that a restore or an override has undone, so withdrawing their site marks no class for them. The guide to restoring says what to do then.
+A cluster knows nothing of uploads that a restore, an override or a fork has undone, so at first withdrawing their site marked no class for them. In any history but the first, a withdrawal now marks every class (`TestAWithdrawalAfterARestoreMarksWhatWasUndone`).

@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 )
 
 func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
-	t.Parallel()
 	playInTime(t, threeNodes(
 		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: 1000},
 		cluster.Fault{At: 5 * time.Second, For: 200 * time.Millisecond, Do: cluster.CleanReboot, Target: "1"},
@@ -22,25 +22,29 @@ func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
 
 // Beside a dead node, one that has rebooted is sound again within about a second.
 func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
-	t.Parallel()
+	returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
+}
+
+// returnsInTime reboots the last node but one, while a fault slows the last.
+func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
 	w := threeNodes().Workload
-	w.Cluster.Nodes = 5
+	w.Cluster.Nodes = nodes
 	var took time.Duration
 	faults := func(ctx context.Context, c *cluster.Cluster, _ time.Time) ([]cluster.Span, error) {
-		narrow, err := c.Begin(ctx, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
+		slow, err := c.Begin(ctx, slowing)
 		if err != nil {
 			return nil, err
 		}
 		pace.Sleep(ctx, 5*time.Second)
-		reboot, err := c.Begin(ctx, cluster.Fault{Do: cluster.CleanReboot, Target: "4"})
+		reboot, err := c.Begin(ctx, cluster.Fault{Do: cluster.CleanReboot, Target: strconv.Itoa(nodes - 1)})
 		if err != nil {
 			return nil, err
 		}
 		err = reboot.End()
 		began := time.Now()
-		err = errors.Join(err, c.WaitNode(ctx, 4, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound }))
+		err = errors.Join(err, c.WaitNode(ctx, nodes-1, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound }))
 		took = time.Since(began)
-		return nil, errors.Join(err, narrow.End())
+		return nil, errors.Join(err, slow.End())
 	}
 	r, err := bench.Run(t.Context(), w, bench.Options{Faults: faults, Configure: func(o *cluster.Options) { o.AllFaults = true }})
 	if err != nil {

@@ -162,3 +162,11 @@ func TestOpenStallOfCrowdedShards(t *testing.T) {
 func TestOpenStallOfAFailureUnderOverload(t *testing.T) {
 	runWithinLimits(t, "KNOWN-A10", "overload-failover.toml", 0.16, func(w *workload.Workload) { w.Cluster.DiskMBPerS = 40 })
 }
+
+func TestOpenStallOfANodeThatReturnsBesideAStarvedOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectSometimes(t, "OUT-9", missedLimit) {
+		return
+	}
+	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
+}

@@ -1,0 +1,24 @@
+package exchange
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The site's only uploads came after the backup, so the restored state has none.
+func TestAWithdrawalAfterARestoreMarksWhatWasUndone(t *testing.T) {
+	s := hashedState(2, 1)
+	e := s.Exchanges[0]
+	newcomer := uint32(len(e.Sites))
+	e.addSite(Profile{Account: Account{Name: "newcomer"}, Kind: wire.Hospital})
+	if e.markWithdrawal(newcomer); e.withdrawalMarks() != nil {
+		t.Errorf("a site that taught nothing has changed the marks to %v", e.withdrawalMarks())
+	}
+	s.Found(Genesis{History: 7, AdminTokenHash: wire.HashToken("admin")})
+	e.markWithdrawal(newcomer)
+	if marks := e.withdrawalMarks(); marks == nil || slices.Contains(marks, 0) {
+		t.Errorf("the marks are %v, so a clinic keeps what the site taught it", marks)
+	}
+}
