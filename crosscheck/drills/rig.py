@@ -48,6 +48,7 @@ class Rig:
         self.zones = ["--zones", "3"] if zones else []
         self.nodes = range(6) if zones else NODES
         self.processes = {}
+        self.installed = {}  # the hosts' own copies of their files, if a drill keeps those apart
         self.broken = []
         self.counts = Counter()
         self.cleanup = ExitStack()
@@ -111,7 +112,7 @@ class Rig:
         for node in nodes:
             with (self.folder / f"node{node + 1}.log").open("a") as log:
                 self.processes[node] = subprocess.Popen(
-                    [self.binary, "serve", "--config", self.config(node)], stderr=log
+                    [self.binary, "serve", "--config", self.installed.get(node, self.config(node))], stderr=log
                 )
 
     def stop(self, nodes, how=signal.SIGKILL):
@@ -133,12 +134,16 @@ class Rig:
     def connect(self, node):
         return http.client.HTTPSConnection("127.0.0.1", self.ports[node], context=self.tls, timeout=PATIENCE_S)
 
-    def get(self, node, path):
-        """Asks one node, once. The status is 0 if it gives no answer."""
+    def get(self, node, path, token=None, **headers):
         self.counts["reads"] += 1
+        return self.request(node, "GET", path, None, token, headers)
+
+    def request(self, node, method, path, body, token=None, headers=None):
+        """Asks one node, once. The status is 0 if it gives no answer."""
+        headers = {"Authorization": "Bearer " + (token or self.admin["token"])} | (headers or {})
         connection = self.connect(node)
         try:
-            connection.request("GET", path, headers={"Authorization": "Bearer " + self.admin["token"]})
+            connection.request(method, path, body, headers)
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.HTTPException):

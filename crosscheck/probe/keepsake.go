@@ -81,7 +81,7 @@ func (k *Keepsake) look() map[string]any {
 	receipts, _ := standing["receipts"].(float64)
 	answers["a site's bytes for each upload"] = usedBytes / live
 	answers["a site's receipts for each upload"] = receipts / live
-	for _, changing := range []string{"addresses", "idle_s", "receipts", "used_bytes"} {
+	for _, changing := range []string{"addresses", "ended", "idle_s", "receipts", "used_bytes"} {
 		delete(standing, changing)
 	}
 	answers["a site's standing"] = standing
