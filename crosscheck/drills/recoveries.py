@@ -106,13 +106,15 @@ def voter_of(rig, nodes):
     return next(node for node in nodes if name(node) in voters)
 
 
-def rebuild(rig, torrent, survivor, dead):
-    """Takes step 4 of "If no majority agrees", reboots the survivor, and grows the cluster back."""
+def remove_the_dead(rig, torrent, survivor, dead):
+    """Takes step 4 of "If no majority agrees". With zones, uploads resume only once a second zone has a machine."""
     if rig.zones:
         for lost in {node % 3 for node in dead}:
             node = add(rig, lost)
             copy_out(rig, [survivor])
             rig.start([node])
+    else:
+        torrent.expect_receipts("after the override")
     for node in dead:
         step(rig, "node", "remove", name(node))
     copy_out(rig, [survivor])
@@ -121,6 +123,10 @@ def rebuild(rig, torrent, survivor, dead):
         for node in dead:
             step(rig, "node", "remove", name(node))
         copy_out(rig, list(rig.processes))
+    torrent.expect_receipts("once the dead are removed")
+
+
+def grow_back(rig, torrent, survivor):
     reboot(rig, [survivor])
     torrent.expect_receipts("after a reboot of the survivor")
     while len(rig.processes) < 3:
@@ -190,14 +196,15 @@ def cut_off(rig):
     for process in frozen.values():
         process.send_signal(signal.SIGCONT)
     undone = [(cut, override(rig, leader))]
-    torrent.expect_receipts("after the override")
+    await_true(lambda: rig.ask(T), 30)
     withdrawn = [
         site["name"]
         for site in json.loads(step(rig, "site", "list", "--exchange", "t", "--json"))["sites"]
         if site["withdrawn"]
     ]
     rig.expect(withdrawn, "F8 the drill left uncommitted entries, and the override kept them", withdrawn)
-    rebuild(rig, torrent, leader, far)
+    remove_the_dead(rig, torrent, leader, far)
+    grow_back(rig, torrent, leader)
     settle(rig, crowd, "Y6")
     torrent.finish(undone, AFTER_AN_OVERRIDE)
 
@@ -242,11 +249,11 @@ def rotated(rig):
     copy_out(rig, rig.nodes)
     rig.start(near)
     undone = [(cut, override(rig, survivor))]
-    torrent.expect_receipts("after the override")
     for node in far:
         wipe(rig, node)
     rig.start(far)
     await_health(rig)
+    torrent.expect_receipts("after the override")
     answers = [(rig.get(node, T)[0], rig.get(node, T, old)[0]) for node in rig.nodes]
     rig.expect(set(answers) == {(200, 401)}, "S3 every node takes the new token, and none the old", answers)
     settle(rig, crowd, "Y6")
@@ -260,18 +267,14 @@ def enemies(rig):
     addresses = rig.admin["addresses"]
     cut, undone = time.time() - 1, []
     for survivor in rivals:
-        rig.stop(list(rig.processes))
+        earlier = list(rig.processes)
+        rig.stop(earlier)
         admin = rig.folder / "admin.json"
         admin.write_text(json.dumps(json.loads(admin.read_text()) | {"addresses": addresses}))
         rig.start(zone(rig, survivor))
         undone.append((cut, override(rig, survivor)))
-        torrent.expect_receipts(f"after the override at {name(survivor)}")
-        if not rig.zones:  # with zones, the docs say that removing does not help
-            for node in set(rig.nodes) - {survivor}:
-                step(rig, "node", "remove", name(node))
-        copy_out(rig, [survivor])
+        remove_the_dead(rig, torrent, survivor, [node for nodes in others(rig, survivor) for node in nodes])
         time.sleep(2)
-    earlier = zone(rig, rivals[0])
     rig.start(earlier)
     time.sleep(10)
     for when in ("within 10 s", "after a restart"):
