@@ -193,12 +193,12 @@ def long_lists(rig):
     torrent.expect_receipts("after the backup")
     undone = [(taken, recoveries.restore(rig, rig.folder / "backup"))]
     time.sleep(4)
-    survivor, far, cut = recoveries.voter_of(rig, zone(rig, 0)), zone(rig, 1) + zone(rig, 2), time.time() - 1
+    far, cut = zone(rig, 1) + zone(rig, 2), time.time() - 1
     rig.stop(far)
     for node in far:
         wipe(rig, node)
     rig.start(far)
-    undone.append((cut, recoveries.override(rig, survivor)))
+    undone.append((cut, recoveries.override(rig, recoveries.newest(rig, 0))))
     rig.await_health()
     time.sleep(4)
     torrent.finish(undone, recoveries.AFTER_AN_OVERRIDE)

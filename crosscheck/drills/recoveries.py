@@ -1,6 +1,7 @@
 """The recoveries of docs/operations.md, followed to the letter under load. Each can be played with zones too."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -63,6 +64,19 @@ def step(rig, *words, limit_s=0):
 
 def await_health(rig):
     step(rig, "status", "--wait", "--timeout", "60s")
+
+
+def newest(rig, node):
+    """Gives the node to override: this one, unless the command says that another has a newer ledger."""
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        result = rig.command("node", "override", name(node), "--timeout", "5s", check=False)
+        if result.returncode == 0:
+            break
+        if newer := re.search(r"node(\d+) has a newer ledger", result.stderr):
+            node = int(newer[1]) - 1
+        time.sleep(0.5)
+    return node
 
 
 def override(rig, node):
@@ -212,15 +226,12 @@ def cut_off(rig):
 def waiting(rig):
     """One node is dead and the others lose power. The operator takes way 3 of "If the cluster is already waiting"."""
     crowd, torrent = begin(rig)
-    first, second = voter_of(rig, zone(rig, 0)), voter_of(rig, zone(rig, 1))
     dead = zone(rig, 2)
     rig.stop(dead)
     torrent.expect_receipts("beside the dead")
     reboot(rig, list(rig.processes))
     rig.expect_within(15, "D16 the status says why it waits", lambda: "after a reboot" in rig.summary())
-    time.sleep(5)
-    chosen = second if rig.command("node", "override", name(first), check=False).returncode else first
-    began = override(rig, chosen)
+    began = override(rig, newest(rig, 0))
     torrent.expect_receipts("after the override")
     if rig.zones:
         rig.start([add(rig, 2)])
@@ -238,7 +249,7 @@ def waiting(rig):
 def rotated(rig):
     """A node misses `admin rotate`, and the others are then lost. They return with empty disks."""
     crowd, torrent = begin(rig)
-    survivor, old = voter_of(rig, zone(rig, 0)), rig.admin["token"]
+    old = rig.admin["token"]
     near, far = zone(rig, 0), zone(rig, 1) + zone(rig, 2)
     cut = time.time() - 1  # it may lag
     rig.stop(near)
@@ -248,7 +259,7 @@ def rotated(rig):
     rig.stop(far)
     copy_out(rig, rig.nodes)
     rig.start(near)
-    undone = [(cut, override(rig, survivor))]
+    undone = [(cut, override(rig, newest(rig, 0)))]
     for node in far:
         wipe(rig, node)
     rig.start(far)
@@ -263,15 +274,15 @@ def rotated(rig):
 def enemies(rig):
     """Two nodes are overridden in turn, and each removes all the rest. The earlier one then returns."""
     crowd, torrent = begin(rig)
-    rivals = [voter_of(rig, zone(rig, 0)), voter_of(rig, zone(rig, 1))]
     addresses = rig.admin["addresses"]
     cut, undone = time.time() - 1, []
-    for survivor in rivals:
+    for rival in (0, 1):
         earlier = list(rig.processes)
         rig.stop(earlier)
         admin = rig.folder / "admin.json"
         admin.write_text(json.dumps(json.loads(admin.read_text()) | {"addresses": addresses}))
-        rig.start(zone(rig, survivor))
+        rig.start(zone(rig, rival))
+        survivor = newest(rig, rival)
         undone.append((cut, override(rig, survivor)))
         remove_the_dead(rig, torrent, survivor, [node for nodes in others(rig, survivor) for node in nodes])
         time.sleep(2)
@@ -285,7 +296,7 @@ def enemies(rig):
             rig.start(earlier)
             time.sleep(3)
     torrent.expect_receipts("from the later side")
-    rig.expect('"t:' in salvage(rig, rivals[0]), "F9 salvage lists the earlier side's receipts")
+    rig.expect('"t:' in salvage(rig, 0), "F9 salvage lists the earlier side's receipts")
     settle(rig, crowd, "Y6")
     torrent.finish(undone, AFTER_AN_OVERRIDE)
 
