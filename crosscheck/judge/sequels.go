@@ -103,6 +103,7 @@ func atMost(a, b []int) bool {
 func (s *sequel) inherit(old *history, kept []int) *history {
 	h := newHistory(s.Verdict, old.x)
 	h.calibrations = old.calibrations
+	h.old = old
 	for _, was := range old.scores {
 		// As with withdrawals below, one that was under way may have been kept.
 		op := *was
