@@ -3,7 +3,7 @@
 It was made with `crosscheck/`, from the documents, the binary and the Python package, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
 Fixes were still arriving, so each run names its commit. The last of them was 3f8d2f7, and most runs were made before it.
 
-**13 runs recorded 10.6 million operations and 965,622 receipts under 267 faults, and drills were played 68 times. Once, after two rival overrides, receipts were lost and versions fell.
+**14 runs recorded 10.9 million operations and 1,002,997 receipts under 277 faults, and drills were played 79 times. Once, after two rival overrides, receipts were lost and versions fell.
 Nowhere else was a receipt lost or doubled, or a version, list, label or score wrong,** beyond what an override, a restore or a planted fork or loss gives up. Causes are inferred from the nodes' logs.
 
 ## Broken promises
@@ -21,7 +21,8 @@ The documents now tell of this wait. The drill does not wait, so it will fail at
 
 **It breaks D17 and F3, and is like [OUT-8](bugs/OUT-8-late-return-beside-a-narrow-link.md).** Of three nodes, one had 3 ms of processor time in every 100, and another rebooted cleanly. It had its marker back and knew the leader after 0.4 s, but refused as `catching_up` for 11 s more.
 It became sound only when the leader rebooted in turn and it was elected. Receipts went on at the other nodes. The starved node called itself "no longer slow" for all that time, and our guess is that the repair waited for it.
-It showed in one of the two reboots of `reboot-by-starved` (run e04, at 6931aca, with the cores 79% busy).
+It showed in one of the two reboots of `reboot-by-starved` (run e04, at 6931aca, with the cores 79% busy). At 3f8d2f7 it showed in one of four (e15, 46% busy), where the node took 5.1 s.
+There too it coincided with the starved node's calling itself no longer slow.
 
 ### An override's dry run failed at a node that had missed a rotation
 
@@ -66,13 +67,13 @@ With zones, an override brings no uploads back until a second zone has a machine
 
 ## What was left out
 
-We had five cores, and for the last twenty minutes ten, with up to three runs or five drills on each five. So a limit of time that held did so on busy cores. The disks were in memory.
+We had five cores, and for the last part ten, with up to three runs or five drills on each five. So a limit of time that held did so on busy cores. The disks were in memory.
 Three planned runs were not made for lack of time: every fault with five nodes, every fault with zones, and slow nodes at 8,000 uploads a second. Runs e05, e06 and e07 were cut down to fewer faults before they began. Runs e13 to e15 were added.
 We did not use separate machines, jumps of the wall clock, unreadable sectors or the full size, and did not run `make test`. The sites' slow links were a proxy that loses no packets, and the agent ran only on a fast one. The imports did not cross narrow links.
 
 ## Every run
 
-Each is `bin/crosscheck local -dir DIR` with these flags. None was made twice. "Busy" is the mean use of its five cores, and the longest gap leaves out times with no majority.
+Each is `bin/crosscheck local -dir DIR` with these flags. They were chosen beforehand, but for those named above, and none was made twice. "Busy" is the mean use of its five cores, and the longest gap leaves out times with no majority.
 
 | run | commit | flags | operations | receipts | faults | longest gap | busy | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -89,7 +90,7 @@ Each is `bin/crosscheck local -dir DIR` with these flags. None was made twice. "
 | e13 | 3f8d2f7 | `-compressible -rate 300 -seed 9323 -nodes 6 -zones 3 -disk 3G -faults full,all-full,full-by-dead` | 280,313 | 21,057 | 4 | 0.31 s | 96% | held |
 | e14 | 3f8d2f7 | `-compressible -rate 300 -seed 9324 -nodes 5 -faults kill,cut,pause,trap-wipe,trap-deposit,storm` | 281,422 | 25,925 | 11 | 0.81 s | 87% | held |
 | e07 | 3f8d2f7 | `-compressible -rate 500 -seed 8104 -nodes 5 -faults claims-narrow` | 297,711 | 28,956 | 7 | 0.27 s | 89% | held |
-| e15 | 3f8d2f7 | `-compressible -rate 600 -seed 9325 -faults reboot-by-starved,reboot-by-starved` | | | | |  | stopped for lack of time, and not judged |
+| e15 | 3f8d2f7 | `-compressible -rate 600 -seed 9325 -faults reboot-by-starved,reboot-by-starved` | 310,392 | 37,375 | 10 | 0.42 s | 46% | **a late return beside a starved node** |
 
 The drills are `python crosscheck/drills NAME --dir DIR`, in the order in which they were played. Besides those that were changed, most of the recoveries and `late` were played again on later commits.
 
@@ -124,7 +125,7 @@ The drills are `python crosscheck/drills NAME --dir DIR`, in the order in which 
 | `erasure --zones` | 9d8391f | 21 | 96% | held |
 | `long_lists --zones` | 9d8391f | 11 | 95% | held |
 | `imports --zones` | 9d8391f | 27 | 96% | held |
-| `enemies --zones`, with a wait of 15 s | 9d8391f | 18 | 97% | our mistake: it did not go to the node with the newer ledger, and did not end |
+| `enemies --zones`, with a wait of 15 s | 9d8391f | 18 | 97% | our mistake ended it: it did not go to the node with the newer ledger |
 | `enemies`, with a wait of 15 s | 9d8391f | 27 | 96% | held |
 | `rivals` | 9d8391f | 10 | 86% | held |
 | `laggard` | 9d8391f | 12 | 81% | held |
@@ -160,9 +161,20 @@ The drills are `python crosscheck/drills NAME --dir DIR`, in the order in which 
 | `dashboard` | 3f8d2f7 | 5 | 61% | held |
 | `flood` | 3f8d2f7 | 11 | 78% | held |
 | `storm` | 3f8d2f7 | 6 | 89% | held |
-| `cut_off --zones` | 3f8d2f7 | 0 |  | UNEXPLAINED |
-| `cut_off` | 3f8d2f7 | 0 |  | UNEXPLAINED |
-| `waiting` | 3f8d2f7 | 0 |  | UNEXPLAINED |
+| `cut_off --zones` | 3f8d2f7 | 31 | 82% | held |
+| `cut_off` | 3f8d2f7 | 27 | 82% | held |
+| `waiting` | 3f8d2f7 | 19 | 82% | held |
+| `waiting --zones` | 3f8d2f7 | 21 | 85% | held |
+| `restored` | 3f8d2f7 | 21 | 81% | held |
+| `restored --zones` | 3f8d2f7 | 21 | 80% | held |
+| `differ` | 3f8d2f7 | 14 | 75% | held |
+| `differ --zones` | 3f8d2f7 | 15 | 67% | held |
+| `undecided` | 3f8d2f7 | 19 | 69% | held |
+| `undecided --zones` | 3f8d2f7 | 22 | 76% | held |
+| `members` | 3f8d2f7 | 20 | 87% | held |
+| `members --zones` | 3f8d2f7 | 21 | 90% | held |
+| `late` | 3f8d2f7 | 14 | 86% | held |
+| `late --zones` | 3f8d2f7 | 14 | 59% | held |
 
 Four more things were run, once each.
 
@@ -192,7 +204,7 @@ Four more things were run, once each.
 | D10, D21, D26 | the judge; no wall clock was moved, overload was only that of slow disks and links, and folders were lost only with short lists | held in part | the runs |
 | D12, A24 | drills `lost` and `all_lost` | held | 9d8391f |
 | D13 | timed requests at cut-off nodes | **broken: OUT-5** | 3f8d2f7 |
-| D17 | scenes with slow nodes (e04 to e08, e12) | **broken: a late return beside a starved node** | 6931aca |
+| D17 | scenes with slow nodes (e04 to e08, e12, e15) | **broken: a late return beside a starved node** | 6931aca, 3f8d2f7 |
 | D19 | status beside a slow minority; the logs were not searched | held in part | the runs |
 | D22, A27 | full and saturated disks under load (e08, e09, e13) | held | 9d8391f to 3f8d2f7 |
 | D23 | a probe of an idle network | held in part, in its changed form | the runs |
@@ -211,7 +223,7 @@ Four more things were run, once each.
 | O3 | acts repeated across faults; drills `late` and `imports`, also with zones | held | 55199dd, 9d8391f |
 | C1 to C5 | labels recomputed bit for bit by the new rule, and models fitted again | held | the runs |
 | F1, F2, F4, F7 | power cuts, restarts, traps and changes of nodes; drill `members` | held | the runs |
-| F3 | clean reboots beside a half-deaf, narrow or starved node | **broken: a late return beside a starved node** | 6931aca |
+| F3 | clean reboots beside a half-deaf, narrow or starved node | **broken: a late return beside a starved node** | 6931aca, 3f8d2f7 |
 | F5 | drill `marker` | held | 3f8d2f7 |
 | F6 | as B8 | held; OUT-3 is one of its listed waits | the runs |
 | F8 | the drills with overrides; the dry run's count was not compared | **broken, and since fixed;** held in part | 48dce1f; 3f8d2f7 |
