@@ -19,7 +19,7 @@ The documents now tell of this wait. The drill does not wait, so it will fail at
 
 ### A rebooted node stays unsound beside a starved peer
 
-**It breaks D17 and F3, and is like [OUT-8](bugs/OUT-8-late-return-beside-a-narrow-link.md).** Of three nodes, one had 3 ms of processor time in every 100, and another rebooted cleanly. It had its marker back and knew the leader after 0.4 s, but refused as `catching_up` for 11 s more.
+**It breaks D17 and F3, is filed as [OUT-9](bugs/OUT-9-late-return-beside-a-starved-node.md), and is like [OUT-8](bugs/OUT-8-late-return-beside-a-narrow-link.md).** Of three nodes, one had 3 ms of processor time in every 100, and another rebooted cleanly. It had its marker back and knew the leader after 0.4 s, but refused as `catching_up` for 11 s more.
 It became sound only when the leader rebooted in turn and it was elected. Receipts went on at the other nodes. The starved node called itself "no longer slow" for all that time, and our guess is that the repair waited for it.
 It showed in one of the two reboots of `reboot-by-starved` (run e04, at 6931aca, with the cores 79% busy). At 3f8d2f7 it showed in one of four (e15, 46% busy), where the node took 5.1 s.
 There too it coincided with the starved node's calling itself no longer slow.

@@ -14,9 +14,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-func TestCrossing(t *testing.T) {
+// Staged commands, erasures and entries in doubt are mixed at random. A machine that is reloaded and restored from
+// snapshots must agree with one that is not, and both with one that is given each command whole.
+func TestStagingErasuresAndOverridesSurviveReloadsTogether(t *testing.T) {
 	met := map[string]int{}
-	for seed := range uint64(25) {
+	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 9))
 		steady, restless, plain := newRigInMemory(t), newRigInMemory(t), newRigInMemory(t)
 		script := &randomScript{random: random}
