@@ -25,7 +25,9 @@ type Changes struct {
 	Acts            []wire.Act
 	// Predictions has a nil value for a site whose row is to be deleted.
 	Predictions []Keyed[*Predictions]
-	Trends      []Keyed[Trend]
+	// Samples are those that Predictions have gained, and are saved after them. Load expects them in the Predictions.
+	Samples []Keyed[EarlierPredictions]
+	Trends  []Keyed[Trend]
 	// Pieces are saved in order. One with no bytes deletes all those of its action.
 	Pieces []Piece
 	// Uses is not saved: see TakeUses.

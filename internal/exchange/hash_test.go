@@ -175,7 +175,7 @@ func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 // A new field of a row is hashed without being listed, but a new kind of row is not.
 func TestEveryKindOfRowIsHashed(t *testing.T) {
 	hashed := []string{
-		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Trends",
+		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
 		"Validations", "Calibrations", "DroppedCalibrations",
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.

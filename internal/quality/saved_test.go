@@ -68,6 +68,43 @@ func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
 	wantTheSame("with another validation set")
 }
 
+// A node with a full disk still takes scores, and what they write takes the space that expiry frees for uploads.
+func TestAScoreSavesOnlyOneSampleOfEarlierPredictions(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	store := openStore(t)
+	n.publishHonest(3, 1)
+	var first int
+	for round := range 2*exchange.KeptEarlier + 4 {
+		n.nextGeneration()
+		n.publish("c0", n.Honest(uint64(50+round), 1))
+		if round == exchange.KeptEarlier+2 {
+			n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+		}
+		changes := n.state.TakeChanges()
+		if round > 0 && len(changes.Samples) > 1 {
+			t.Fatalf("round %d saves %d samples", round, len(changes.Samples))
+		}
+		for _, r := range changes.Predictions {
+			if r.Value == nil {
+				continue
+			}
+			if size := len(r.Value.Append(nil)); first == 0 {
+				first = size
+			} else if size > 2*first {
+				t.Fatalf("round %d saves %d bytes of predictions, and the first saved %d", round, size, first)
+			}
+		}
+		check(t, store.Save(changes, state.Position{Index: 1}))
+		_, snapshot, err := store.Snapshot()
+		check(t, err)
+		restored, _, err := openStore(t).Restore(snapshot)
+		check(t, err)
+		if diff := cmp.Diff(n.exchange().Scorecards(), restored.Exchanges[0].Scorecards()); diff != "" {
+			t.Fatalf("in round %d the predictions are -original +restored:\n%s", round, diff)
+		}
+	}
+}
+
 func TestPredictionsAreSavedOnlyWhenTheyChange(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(3, 0)
@@ -122,7 +159,6 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 
 func TestPredictionsThatAreCutShortAreRefused(t *testing.T) {
 	p := &exchange.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []exchange.AUROC{7000, exchange.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
-	p.Earlier = []exchange.EarlierPredictions{{Revision: 200, Calibration: 1 << 40, Positives: []byte{1, 1}, Values: []byte{3, 4}}}
 	encoded := exchange.Command{RecordScore: &exchange.RecordScore{Predictions: p}}.Encode()
 	decoded, err := exchange.Decode(encoded)
 	check(t, err)

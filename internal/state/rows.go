@@ -27,7 +27,7 @@ const (
 	kindCalibration = 'k' // exchange, id
 	kindValidation  = 'l' // exchange
 	kindTrend       = 'm' // exchange
-	kindPredictions = 'n' // exchange, site
+	kindPredictions = 'n' // exchange, site, and for a sample of earlier ones its row
 	kindProgress    = 'p' // exchange
 	kindSite        = 'q' // exchange, site
 	kindReader      = 'r' // exchange, reader
@@ -130,10 +130,17 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	for _, r := range c.Predictions {
 		if r.Value == nil {
 			note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID), nil))
+			for row := range uint32(exchange.KeptEarlier) {
+				note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID, row), nil))
+			}
 		} else {
 			v = r.Value.Append(v[:0])
 			note(b.Set(key(k, kindPredictions, r.Exchange, r.ID), v, nil))
 		}
+	}
+	for _, r := range c.Samples {
+		v = r.Value.Append(v[:0])
+		note(b.Set(key(k, kindPredictions, r.Exchange, r.ID, r.Value.Row), v, nil))
 	}
 	for _, p := range c.Pieces {
 		if len(p.Bytes) == 0 {
@@ -192,8 +199,16 @@ func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 
 func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predictions]) error {
 	return scan(db, kindPredictions, func(k, v []byte) error {
+		ex, site := be.Uint32(k[1:]), be.Uint32(k[5:])
+		if isSample := len(k) > len(key(nil, kindPredictions, ex, site)); isSample {
+			last := len(*rows) - 1
+			if last < 0 || (*rows)[last].Exchange != ex || (*rows)[last].ID != site {
+				return errMalformed
+			}
+			return (*rows)[last].Value.LoadEarlier(v)
+		}
 		p, err := exchange.ParsePredictions(v)
-		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: be.Uint32(k[1:]), ID: be.Uint32(k[5:]), Value: p})
+		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: ex, ID: site, Value: p})
 		return err
 	})
 }

@@ -1,0 +1,14 @@
+# STORE-6. Scores took the space that expiry freed on full disks
+
+State: fixed.
+
+**How it showed.** In torture's seed 1880200014 every disk is full, and receipts did not resume although all uploads had expired. It failed 5 runs of 8, and none of 6 at e81d01a.
+It came with the last fix of [LIAR-2](LIAR-2-later-score-removes-a-warning.md), and was never released.
+
+**Cause.** That fix keeps samples of a site's earlier predictions, and it put them in the row of the newest. So every score wrote up to 13 samples again. A full node still takes scores, and the files of its state grew by 1.9 to 2.6 MB where they had grown by 0.7. That was most of what the uploads freed.
+
+**Fix.** Each sample has a row of its own, and is written once. The same stretch now takes 0.7 MB.
+
+**Cost.** The state's format has rows for the samples. A score still writes one more than it did at e81d01a.
+
+**Test.** `TestAScoreSavesOnlyOneSampleOfEarlierPredictions`. `TestPredictionsThatAreCutShortAreRefused` no longer puts samples in a command, which never carried any.
