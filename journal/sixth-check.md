@@ -62,6 +62,7 @@ With zones, an override brings no uploads back until a second zone has a machine
 - **`ended`.** The keepsake required a site's standing never to change, and it now has a field that lists removed machines. That was the only difference in runs s1 and s2. The keepsake now leaves it out, as it does the addresses.
 - **Full disks in e09.** The faults leave 200 MiB free, which is more than the reserve of a disk of 2 GB, so the disks were not yet full when the judge took them to be. Run e13 plays three of those faults on disks of 3 GB.
   The judge also forgot the full disks when it replayed a history after an override, and so could not explain shards that they had emptied. It now asks the first history about the versions that were kept, and the same record then breaks no rule but those two about the disks of 2 GB.
+- Somebody else read both changes to the checker. The judge is as strict as before. Nothing in the checker tests the content of `ended`.
 - **The first plays of the new drills** had the mistakes that their rows name, and were played again once the drill had been changed.
 - **The judge still forbids the numbers that an override gives to commands in doubt.** Its own overrides follow the load, and none gave such a number. The drill `cut_off` provokes them, and requires that no id or number has two meanings, but does not check their range.
 

@@ -12,7 +12,7 @@ The agent notes the marks that its labels had. If that of a class of which it ha
 A first fix looked for a teacher that had left one shard's list too early to have expired, and is gone. It missed a clinic that was away for longer, a site that was withdrawn after its uploads had expired, and a liar beside an honest teacher.
 
 **Cost.** There is a new field in the API, in an exchange's saved progress, and in a site's row, which remembers the classes that it has stopped teaching.
-A clinic also drops a class when an honest or long-gone teacher of it is withdrawn while its other teachers are away. The class returns with them. An agent that is updated treats every earlier mark as new, once.
+A clinic also drops a class when an honest or long-gone teacher of it is withdrawn while its other teachers are away. The class returns with them. After a restore, an override or a fork, any site's withdrawal has that effect, and can make a softmax give way to a worse one. An agent that is updated treats every earlier mark as new, once.
 
 **Test.** `test_what_a_withdrawn_site_taught_leaves_the_triage_model`, `..._leaves_though_the_clinic_was_away`, `..._leaves_though_another_teaches_the_class` and `test_a_class_stays_until_its_own_teacher_is_withdrawn_however_late`, in python/tests/test_agent_triage.py.
 `test_what_a_withdrawn_site_taught_does_not_stay_without_a_word` no longer withdraws its site, since the class would then be gone. It still requires that `status` says how to drop a class that has no teacher, and that this works.

@@ -12,3 +12,5 @@ It came with the last fix of [LIAR-2](LIAR-2-later-score-removes-a-warning.md), 
 **Cost.** The state's format has rows for the samples. A score still writes one more than it did at e81d01a.
 
 **Test.** `TestAScoreSavesOnlyOneSampleOfEarlierPredictions`. `TestPredictionsThatAreCutShortAreRefused` no longer puts samples in a command, which never carried any.
+
+**An independent check** tried ties, evictions and deletions at random, and found the saved rows always equal to the memory.
