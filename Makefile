@@ -7,7 +7,7 @@ STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
 NARROW := TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
-HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced
+HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning
 OPEN_STALLS := TestOpenStall
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
@@ -57,10 +57,11 @@ test-go-computing:
 test-floods:
 	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
 
-# These time reads and receipts on bad links, so they too run alone. So does one that must be done within 3 s of holding up its node.
+# These time reads and receipts on bad links, so they too run alone. So does one that must be done within 3 s of holding up its node,
+# and one whose reads give way to uploads and must then be done within 15 s.
 test-narrow:
 	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/health ./internal/lab/torture
-	go test -race -run '$(HELD_UP)' ./internal/node
+	go test -race -p 1 -run '$(HELD_UP)' ./internal/node ./internal/lab/bench
 
 # These show the open breaches of time limits, and must still break no rule of safety. Some overload the machine on purpose.
 test-open-stalls:

@@ -33,6 +33,8 @@ With 32 cores shared by all, two runs of `crowd.toml` had gaps of 1.0 s and 0.6 
 
 **Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. Newest and earlier versions share those turns, and they also rest when uploads are late because of a disk or a link.
 
+That made [an old test](TEST-7-crowded-reads-outlast-their-wait.md) fail on a busy machine.
+
 **Test.** `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
 
 **An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.
