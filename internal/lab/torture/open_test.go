@@ -36,20 +36,20 @@ func judgeLimits(t *testing.T, violations []check.Violation, alsoTimed ...string
 	}
 }
 
-func playWithinLimits(t *testing.T, bug string, s Schedule) {
+func playWithinLimits(t *testing.T, bug string, s Schedule, alsoTimed ...string) {
 	t.Parallel()
 	if knownbug.ExpectSometimes(t, bug, missedLimit) {
 		return
 	}
-	playInTime(t, s)
+	playInTime(t, s, alsoTimed...)
 }
 
-func playInTime(t *testing.T, s Schedule) {
+func playInTime(t *testing.T, s Schedule, alsoTimed ...string) {
 	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir(), MaxGap: gapLimit})
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, o.Violations)
+	judgeLimits(t, o.Violations, alsoTimed...)
 }
 
 func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(*workload.Workload)) {
@@ -169,4 +169,8 @@ func TestOpenStallOfANodeThatReturnsBesideAStarvedOne(t *testing.T) {
 		return
 	}
 	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
+}
+
+func TestOpenStallOfScoresOnFullDisks(t *testing.T) {
+	playWithinLimits(t, "STORE-6", NewSchedule(1880200014), "resumes")
 }
