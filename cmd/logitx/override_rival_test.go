@@ -15,28 +15,36 @@ import (
 // overrideTwiceAndRemoveEachOther has node1 go on alone, and then node2 while node1 is down. It leaves both running,
 // and neither's file knows of the other's removals. The credentials in all.json lead to both.
 func (d desk) overrideTwiceAndRemoveEachOther(between func()) {
+	d.overrideTwice(between)
+	d.serve(1)
+}
+
+// goOnAlone overrides at the survivor, and removes the others.
+func (d desk) goOnAlone(survivor, credentials string, others ...string) {
+	flags := " --timeout 2m --credentials " + credentials
+	await(d.T, "the override", func() bool { _, _, err := d.try("node override --confirm " + survivor + flags); return err == nil })
+	for _, other := range others {
+		d.run("node remove " + other + flags)
+	}
+}
+
+// overrideTwice is overrideTwiceAndRemoveEachOther up to the return of node1.
+func (d desk) overrideTwice(between func()) {
 	nodes := d.foundThree()
 	for _, name := range []string{"first.json", "second.json", "all.json"} {
 		d.write(name, d.read("admin.json"))
 	}
-	goOnAlone := func(survivor, rival, credentials string) {
-		flags := " --timeout 2m --credentials " + credentials
-		await(d.T, "the override", func() bool { _, _, err := d.try("node override --confirm " + survivor + flags); return err == nil })
-		d.run("node remove " + rival + flags)
-		d.run("node remove node3" + flags)
-	}
 	end(nodes[1], syscall.SIGKILL)
 	end(nodes[2], syscall.SIGKILL)
 	unchanged := d.read("node2.json")
-	goOnAlone("node1", "node2", "first.json")
+	d.goOnAlone("node1", "first.json", "node2", "node3")
 	end(nodes[0], syscall.SIGKILL)
 	d.write("node2.json", unchanged)
 	unchanged = d.read("node1.json")
 	between()
 	d.serve(2)
-	goOnAlone("node2", "node1", "second.json")
+	d.goOnAlone("node2", "second.json", "node1", "node3")
 	d.write("node1.json", unchanged)
-	d.serve(1)
 }
 
 func TestOfTwoOverridesThatHaveRemovedEachOtherOnlyOneServes(t *testing.T) {
@@ -144,4 +152,81 @@ func TestOfTwoOverridesThatHaveReplacedEachOtherOnlyOneServes(t *testing.T) {
 	if d.passesBarrier("all.json", 1) {
 		t.Error("both overrides serve")
 	}
+}
+
+// serveUnheard starts a node that listens where the others do not look for it, so that it learns only what it asks for.
+func (d desk) serveUnheard(node int) {
+	name := fmt.Sprintf("node%d", node)
+	cfg := must(config.Load(d.file("%s.json", name)))
+	cfg.PeerListen = must(local.Addresses(1))[0].Peer
+	ensure(cfg.Save(d.file("%s.json", name)))
+	ensure(os.Remove(d.file("%s.log", name)))
+	d.serve(node)
+}
+
+// stopsUnanswering demands that node1 hears of an override before it has led anybody.
+func (d desk) stopsUnanswering() {
+	logged := func(words string) bool { return strings.Contains(d.read("node1.log"), words) }
+	await(d.T, "node1 to stop or to lead", func() bool { return logged("has gone on without this node") || logged("the ledger has a leader") })
+	if logged("the ledger has a leader") {
+		d.Error("the earlier side has served beside the later one")
+	}
+}
+
+// node1 starts the moment that node2's file has its new certificate, and before node2's notices can reach it.
+func TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherDoesNotServeAtItsStart(t *testing.T) {
+	d := newDesk(t)
+	d.overrideTwice(func() {})
+	d.serveUnheard(1)
+	d.stopsUnanswering()
+}
+
+// The earlier side has never been overridden, and its file no longer has the address of the machine that it has replaced.
+func TestANodeHearsAtItsStartOfTheOverrideOfAMachineThatWasReplaced(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.write("second.json", d.read("admin.json"))
+	unchanged := d.read("node2.json")
+	end(nodes[1], syscall.SIGKILL)
+	nodes[1] = d.place("replace", 2)
+	d.survives(1)
+	for _, node := range nodes {
+		end(node, syscall.SIGKILL)
+	}
+	first := d.read("node1.json")
+	d.write("node2.json", unchanged)
+	d.serve(2)
+	d.goOnAlone("node2", "second.json", "node1", "node3")
+	d.write("node1.json", first)
+	d.serveUnheard(1)
+	d.stopsUnanswering()
+}
+
+// Neither side has heard of the other when the operator, at the earlier one, removes the later one's survivor.
+func TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfterwards(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	for _, name := range []string{"first.json", "second.json", "all.json"} {
+		d.write(name, d.read("admin.json"))
+	}
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.goOnAlone("node1", "first.json", "node3")
+	end(nodes[0], syscall.SIGKILL)
+	first := d.read("node1.json")
+	later := d.serve(2)
+	d.goOnAlone("node2", "second.json", "node1", "node3")
+	removed := time.Now().Unix()
+	end(later, syscall.SIGKILL)
+	second := d.read("node2.json")
+	d.write("node1.json", first)
+	d.serve(1)
+	await(t, "the next second, by which removals are numbered", func() bool { return time.Now().Unix() > removed })
+	d.run("node remove node2 --timeout 2m --credentials first.json")
+	d.write("node2.json", second)
+	d.serve(2)
+	if !within(time.Minute, func() bool { return strings.Contains(d.read("node2.log"), "does not accept its override") }) {
+		t.Fatal("both overrides serve")
+	}
+	await(t, "node1 alone to serve", func() bool { return d.passesBarrier("all.json", 1) && !d.passesBarrier("all.json", 2) })
 }

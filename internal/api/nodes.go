@@ -59,7 +59,7 @@ func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Ch
 	if err := a.node.ChangeNodes(c, change); err != nil {
 		return err
 	}
-	return reply(w, a.node.Retirements(), nil)
+	return reply(w, a.node.Retirements(change), nil)
 }
 
 const overrideRoute = "POST /v1/override"

@@ -17,13 +17,19 @@ const peerProtocol = "logitx-2"
 
 // PeerTLS is mutual, and serves both ends of a connection between nodes. Dial with the node's name as ServerName.
 func (n *Node) PeerTLS() (*tls.Config, error) {
+	config, _, err := n.RereadablePeerTLS()
+	return config, err
+}
+
+// RereadablePeerTLS is PeerTLS, with a function that returns once the certificate is the one that the file has now.
+func (n *Node) RereadablePeerTLS() (_ *tls.Config, reread func(), _ error) {
 	roots, err := pki.Pool(n.CA)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c, err := n.follow("peer", n.PeerCertificate)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -39,7 +45,7 @@ func (n *Node) PeerTLS() (*tls.Config, error) {
 		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.get(), nil },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.get(), nil },
-	}, nil
+	}, c.rereadNow, nil
 }
 
 // PublicTLS serves sites, readers and administrators. It allows TLS 1.2, which some hospital proxies still need.
@@ -123,6 +129,12 @@ func (r *renewable) get() *tls.Certificate {
 	return r.current.Load()
 }
 
+func (r *renewable) rereadNow() {
+	r.reading.Lock()
+	r.reread()
+}
+
+// reread is called with the lock, and releases it.
 func (r *renewable) reread() {
 	defer r.reading.Unlock()
 	r.readAt = time.Now()

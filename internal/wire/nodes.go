@@ -69,8 +69,8 @@ type Retirements struct {
 	// Retired has the names of machines that were removed or replaced. A certificate for such
 	// a name counts only if its succession is at least this number, so a new machine is given exactly that.
 	Retired map[string]uint64 `json:"retired"`
-	// Survivors has the voters of a cluster that has been overridden, with a succession that no earlier history has retired.
-	// A node that is still in such a history takes the word of the override only from a certificate that carries it.
+	// Survivors has the voters of a cluster that has been overridden, or has removed the survivor of an override, with a succession
+	// that no rival history has retired by now. A node of such a history takes their word only from a certificate that carries it.
 	Survivors map[string]uint64 `json:"survivors,omitempty"`
 }
 

@@ -11,11 +11,11 @@ had the operator overridden there, with any clock. So A, which must not stop for
 unless one can show something that no removed machine has ever had. The administrator's token will not do, since the sides may know different ones and each side's operator has shown it to a node. That leaves the authority's key, which is on no node.
 
 **Fix.** After an override, `node remove` and `node replace` sign the voters' certificates again, with a succession that lies above every retirement from before the override and below every later one. They keep their keys.
-The leader of an override goes on sending its membership to the machines that were replaced while they were written off, and to the removed ones that its file names, on a connection from which it believes nothing. The earlier side takes the new certificate for that of a machine
+The leader of an override goes on sending its membership to the machines that were removed or replaced, on a connection from which it believes nothing. The earlier side takes the new certificate for that of a machine
 which was added again, hears of the later override, and stops serving with its ledger kept. The later side still refuses the earlier one's certificate.
 
-**Cost.** The peer port has a new service, and the answer to a change of nodes has a new field, `survivors`. The leader of a cluster that has been overridden keeps dialling each such machine, or a removed one until it is deleted from the file.
-The membership has two new fields, `Second` and `Replaced`.
+**Cost.** The peer port has a new service, and the answer to a change of nodes has a new field, `survivors`. The leader of a cluster that has been overridden keeps dialling each such machine.
+The membership has two new fields, `Second` and `Gone`.
 
 **Test.** `TestOfTwoOverridesThatHaveRemovedEachOtherOnlyOneServes`, which now waits for the earlier side to hear of the later one, and demands that it is the later one that serves.
 `TestARemovedMachinesOwnOverrideAndRemovalsStopNobody` holds the fix to SEC-5.
@@ -27,7 +27,33 @@ A second attack found that the notices upset a successor to which the old addres
 It also found that a wrong clock could leave a file valid. So `node remove` and `node replace` now send the succession in the node's file, as the new parameter `succession`, and the retirement passes that (`TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead`).
 A removal without that file at hand still relies on the clock, since nothing else knows what a history that was given up has issued. `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` shows that, and is expected to fail.
 
-**What remains.** If the later removal is made without `authority.json`, or the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
-So they do if the earlier side removes the later one's survivor after that override, since each side has then been told last to distrust the other.
+## The moments after the earlier side starts
+
+**How it showed.** An independent check started the earlier side 2 s after the later side's files were copied out. It served for 4 s, and gave receipts that were lost.
+
+**Cause.** The earlier side served at once, and waited to be told. The later side looked at its file only every 5 s, and called only every 2 s.
+
+**Fix.** A node that starts does not stand for election until it has asked each machine that is no member, and whose address it has, which history that has. The membership now keeps the address of every machine that was removed or replaced.
+The machine that is asked reads its file before it answers. It has shown its certificate by then, so it is asked twice. The node also waits for a second, in which a leader that it has never heard of can call. That leader reads its file before each call.
+This holds in a cluster that has never been overridden too, since a machine that it has removed may have been.
+
+**Cost.** In a cluster from which a machine has been removed or replaced, a node stands for election 1 s after its start at the earliest. That is 1.5 s if an old address drops packets, and 10 s if it takes the call and is silent, as a frozen process or a thief can.
+The node follows and votes meanwhile, so only a cluster that needs this very node as its leader waits. Every node of an overridden cluster calls the old addresses every 2 s. The peer port has one more service.
+
+**Test.** `TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherDoesNotServeAtItsStart` and `TestANodeHearsAtItsStartOfTheOverrideOfAMachineThatWasReplaced`. The node listens where no notice reaches it, so that neither depends on timing.
+
+## The earlier side removes the later one's survivor afterwards
+
+This was held to have no fix, since each side has been told last to distrust the other. But the authority has seen both removals, and knows their order.
+
+**Fix.** A removal that ends the certificate of a later override's survivor gives the voters certificates that are numbered by the second of that removal. The later side accepts those.
+Its survivor learns from the answer to its question that it is shut out by a side that serves, and stops for good, with its ledger kept. So the operator's last decision wins here too.
+If the later side has meanwhile added a node that the earlier one has not removed, that node can stop the earlier side as well, and the operator must choose again.
+
+**Test.** `TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfterwards`.
+
+## What remains
+
+If the later removal is made without `authority.json`, or for as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
-They also both serve until the new certificate is in use and the earlier side has been reached. An outside check started that side 2 s after the files were copied out, and it served for 4 s. Started 15 s after, it answered nobody.
+Both also serve while they cannot reach each other, since a machine that cannot be reached may be dead. An earlier side that is running when the way clears, or when the file is copied out, is called within a few seconds.

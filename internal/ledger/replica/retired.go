@@ -28,30 +28,44 @@ func (r *Replica) Correction(m Message) (Message, bool) {
 	return correction, true
 }
 
-// notifyRemoved has the leader of an override's lineage go on telling the removed and replaced machines of that override. One of them
-// may have removed this node in turn, and then calls nobody. It listens only if the operator has certified this node anew.
+// Outsiders are the machines that the ledger or the node's file has an address for, and that are no members.
+// One of them may have gone on by an override and removed this node, and then neither calls the other as a member.
+func (r *Replica) Outsiders() (outsiders []roster.Address) {
+	for _, address := range slices.Concat(r.known.Gone, r.Seeds) {
+		member, _ := r.known.Named(address.Name)
+		if r.known.Epoch > 0 && member.Address() != address && address != r.Self && !slices.Contains(outsiders, address) {
+			outsiders = append(outsiders, address)
+		}
+	}
+	return outsiders
+}
+
+// SetAskingOutsiders keeps this node from standing for election while the host asks the Outsiders for their Notice.
+func (r *Replica) SetAskingOutsiders(asking bool) { r.askingOutsiders = asking }
+
+// Notice tells an outsider which history this node has. shutOut says that this node refuses that machine's certificate.
+func (r *Replica) Notice(shutOut bool) Message {
+	return Message{Lineage: r.known.Lineage, Report: &Report{
+		Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known,
+		Ready: r.Condition() == Ready, Notice: true, ShutsOut: shutOut,
+	}}
+}
+
+// notifyRemoved has the leader of an override's lineage go on telling the removed and replaced machines of that override.
+// One that has removed this node in turn listens only if the operator has certified this node anew.
 func (r *Replica) notifyRemoved() {
 	if r.known.Lineage == 0 || !r.serves() {
 		return
 	}
-	notify := func(to roster.Address) {
-		report := &Report{Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known, Notice: true}
-		r.out.Messages = append(r.out.Messages, Envelope{To: to, ToRemoved: true, Message: Message{Lineage: r.known.Lineage, Report: report}})
-	}
-	for _, seed := range r.Seeds {
-		if _, listed := r.known.Named(seed.Name); !listed && slices.Contains(r.known.Former, seed.Name) {
-			notify(seed)
-		}
-	}
-	for _, old := range r.known.Replaced {
-		if member, _ := r.known.Named(old.Name); member.Address() != old {
-			notify(old)
+	for _, to := range r.Outsiders() {
+		if slices.Contains(r.known.Gone, to) || slices.Contains(r.known.Former, to.Name) {
+			r.out.Messages = append(r.out.Messages, Envelope{To: to, ToRemoved: true, Message: r.Notice(false)})
 		}
 	}
 }
 
-// hearOfOwnRetirement takes a member's report from an earlier lineage, and says whether this node has stopped for it.
-// Such a member gives way to an override, but not to one by a machine that it has removed, which anybody may have
+// hearOfOwnRetirement takes a report from an earlier lineage, and says whether this node has stopped for it.
+// Its sender gives way to an override, but not to one by a machine that it has removed, which anybody may have
 // made. So if it is serving, this node must give way, or both would go on.
 func (r *Replica) hearOfOwnRetirement(from string, report *Report) bool {
 	theirs := report.Membership

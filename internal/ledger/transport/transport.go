@@ -45,6 +45,8 @@ type Receiver interface {
 	// Correction takes a report of a machine that has been removed or replaced, and believes none of it.
 	// It returns what to tell that machine, unless it knows already.
 	Correction(report replica.Message) (replica.Message, bool)
+	// Notice returns what to tell a machine that asks which history this node has. shutOut says that its certificate has ended.
+	Notice(shutOut bool) (replica.Message, bool)
 }
 
 type route struct {
@@ -86,6 +88,8 @@ func (t *Transport) Listen(receiver Receiver) {
 		t.handle(lane, func(from roster.Address, c net.Conn) { t.receive(route{from, lane}, c) })
 		t.network.HandleRetired(lane, func(_ string, c net.Conn) { t.correctRetired(lane, c) })
 	}
+	t.network.Handle(historyService, func(_ string, c net.Conn) { t.giveNotice(c, false) })
+	t.network.HandleRetired(historyService, func(_ string, c net.Conn) { t.giveNotice(c, true) })
 }
 
 // Close ends every connection, and waits until nothing more is being handed over.
@@ -135,6 +139,7 @@ func (t *Transport) greet(raw net.Conn, to route, timeout time.Duration) (net.Co
 	defer cancel()
 	greet := t.network.Greet
 	if to.lane == noticeLane {
+		t.network.RereadCertificate() // the receiver may take no word from the one that was in the file a moment ago
 		greet = t.network.GreetRetired
 	}
 	c, err := greet(ctx, raw, to.Name, to.lane)

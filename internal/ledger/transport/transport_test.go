@@ -16,6 +16,7 @@ type indifferent struct{}
 
 func (indifferent) Receive(roster.Address, replica.Message)              {}
 func (indifferent) Correction(m replica.Message) (replica.Message, bool) { return m, false }
+func (indifferent) Notice(bool) (replica.Message, bool)                  { return replica.Message{}, false }
 func (indifferent) Disconnected(string)                                  {}
 
 func TestANodeThatWasReachedIsGivenMoreTimeToAnswer(t *testing.T) {
