@@ -47,10 +47,12 @@ func (r *Replica) tickLeader() {
 	if len(r.pendingMemberships()) > 0 {
 		return
 	}
-	// The old voter has handed everything over, and any quorum with it is one without it. So its dismissal waits for nothing.
+	// The old voter has handed everything over, and any quorum with it is one without it. So its dismissal waits for nothing else.
 	if from, _, moving := r.membership.MovingVote(); moving {
-		r.proposeMembership(encodeEndOfMove(r.membership.Dismiss(from)))
-	} else if next := r.nextMembership(); next != nil {
+		if r.quorumStays() {
+			r.proposeMembership(encodeEndOfMove(r.membership.Dismiss(from)))
+		}
+	} else if next := r.nextMembership(); next != nil && (next.HasVotersOf(r.membership) || r.quorumStays()) {
 		r.proposeMembership(encodeMembership(next))
 	}
 }
