@@ -37,14 +37,14 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		}
 		// Once the act has taken effect, a repeat of it is refused. Only the new token can tell.
 		refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
-		if err := tryToken(ctx, pending); err != nil {
+		if err := tryToken(ctx, pending, c.Ended()); err != nil {
 			return cmp.Or(refused, err)
 		}
 		if err := os.Rename(pending, path); err != nil {
 			return err
 		}
 		rotate.Printf("the administrator has a new token, in %s\n", path)
-		renewed, err := client.New(next, client.Options{})
+		renewed, err := client.New(next, client.Options{Ended: c.Ended()})
 		if err != nil {
 			return err
 		}

@@ -30,13 +30,29 @@ func credentialsFile(cmd *cobra.Command) string {
 	return cmp.Or(cmd.Flag("credentials").Value.String(), os.Getenv("LOGITX_CREDENTIALS"))
 }
 
+// endedFile is where commands keep the certificates that they have found to be ended.
+func endedFile(credentialsFile string) string { return credentialsFile + ".ended" }
+
+// trustsItsArgument marks a command whose first argument names a node that the operator has chosen, even if it was removed.
+const trustsItsArgument = "trusts its argument"
+
+// learnEnded gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
+func learnEnded(cmd *cobra.Command, credentials wire.Credentials) *client.Ended {
+	ended := client.LoadEnded(endedFile(credentialsFile(cmd)))
+	if cmd.Annotations[trustsItsArgument] != "" {
+		ended.Except = cmd.Flags().Arg(0)
+	}
+	ended.Ask(cmd.Context(), credentials)
+	return ended
+}
+
 // tryToken is nil if the cluster accepts the credentials in a file.
-func tryToken(ctx context.Context, path string) error {
+func tryToken(ctx context.Context, path string, ended *client.Ended) error {
 	credentials, err := config.LoadCredentials(path)
 	if err != nil {
 		return err
 	}
-	c, err := client.New(credentials, client.Options{})
+	c, err := client.New(credentials, client.Options{Ended: ended})
 	if err != nil {
 		return err
 	}
@@ -67,7 +83,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		if err != nil {
 			return err
 		}
-		c, err := client.New(credentials, client.Options{})
+		c, err := client.New(credentials, client.Options{Ended: learnEnded(cmd, credentials)})
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "doctor [--credentials FILE]", Short: "Say whether the name, proxy, TLS, token or link is what fails", Args: arguments(0),
 		Long: `Walk the way from this machine to each node, and say which step fails and what to do about it.
-It takes anyone's credentials, changes nothing, and prints no secret. The exit status is 1 if no node can be used.`,
+It takes anyone's credentials, changes nothing in the cluster, and prints no secret. The exit status is 1 if no node can be used.`,
 	}
 	load, asJSON := credentialsFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	timeout := cmd.Flags().Duration("timeout", 20*time.Second, "how long to wait for each step")
@@ -26,7 +26,9 @@ It takes anyone's credentials, changes nothing, and prints no secret. The exit s
 		if err != nil {
 			return err
 		}
-		reports, err := doctor.Examine(cmd.Context(), credentials, doctor.Options{Proxy: http.ProxyFromEnvironment, Timeout: *timeout})
+		reports, err := doctor.Examine(cmd.Context(), credentials, doctor.Options{
+			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: learnEnded(cmd, credentials),
+		})
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 		if err := r.add(ctx, c, *exchange, []wire.Enrolment{*e}, func(string) string { return *out }); err != nil {
 			return err
 		}
-		if err := tryToken(ctx, *out); wire.AsRefusal(err) != nil {
+		if err := tryToken(ctx, *out, c.Ended()); wire.AsRefusal(err) != nil {
 			return fmt.Errorf("%s %s was enrolled earlier, and has been revoked\nNext: \"logitx %[1]s rotate\" gives it a new token", r.name, e.Name)
 		}
 		cmd.Printf("%s %s is enrolled in %s; its credentials are in %s\n", r.name, e.Name, *exchange, *out)
@@ -138,7 +138,7 @@ func (r role) rotateCommand() *cobra.Command {
 			discardIfRefused(err, pending)
 			return err
 		}
-		if err := tryToken(ctx, pending); wire.AsRefusal(err) != nil {
+		if err := tryToken(ctx, pending, c.Ended()); wire.AsRefusal(err) != nil {
 			discardIfRefused(err, pending)
 			return errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command")
 		}

@@ -130,11 +130,11 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 		delay := delayAdmin(d, 4) // after the handshake, and the questions about the exchange and the point
 		d.run("site rotate mercy --exchange x --out leaked.json")
 		d.run("site rotate mercy --exchange x --out mercy.json")
-		if err := tryToken(t.Context(), d.file("leaked.json")); !wire.IsRefusal(err, wire.BadToken) {
+		if err := tryToken(t.Context(), d.file("leaked.json"), nil); !wire.IsRefusal(err, wire.BadToken) {
 			t.Fatal("the second rotation has not ended the token of the first:", err)
 		}
 		delay.release()
-		if leaked, current := tryToken(t.Context(), d.file("leaked.json")), tryToken(t.Context(), d.file("mercy.json")); leaked == nil {
+		if leaked, current := tryToken(t.Context(), d.file("leaked.json"), nil), tryToken(t.Context(), d.file("mercy.json"), nil); leaked == nil {
 			t.Errorf("the token that was replaced works again, and the one that replaced it gives: %v", current)
 		}
 	})
@@ -152,7 +152,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 		d.run("site rotate mercy --exchange x --out leaked.json")
 		d.run("site rotate mercy --exchange x --out mercy.json")
 		delay.release()
-		if tryToken(t.Context(), d.file("leaked.json")) == nil {
+		if tryToken(t.Context(), d.file("leaked.json"), nil) == nil {
 			t.Error("the token that was replaced works again")
 		}
 	})
@@ -175,7 +175,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 		d.fails("site revoke grace --exchange x", "has no site")
 		d.run("site add grace --exchange x --out grace.json")
 		delay.release()
-		if err := tryToken(t.Context(), d.file("grace.json")); err != nil {
+		if err := tryToken(t.Context(), d.file("grace.json"), nil); err != nil {
 			t.Error("a revocation that was refused has taken effect:", err)
 		}
 	})

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"io"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,4 +48,29 @@ func TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken(t *testing.T) 
 	if d.passesBarrier("old.json", 3) {
 		t.Error("the token that was replaced works again")
 	}
+}
+
+// Counting the uploads can take a quarter of an hour, in which the port closes strangers' connections to make room.
+func TestTheProofOfAnOverrideProtectsItsConnection(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.write("old.json", d.read("admin.json"))
+	end(nodes[2], syscall.SIGKILL)
+	d.run("admin rotate --timeout 2m")
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	d.serve(3)
+	present, old := d.client("admin.json"), d.client("old.json")
+	request := wire.Override{Proof: must(config.Load(d.file("node3.json"))).OverrideProof(wire.HashToken(present.Credentials().Token))}
+	await(t, "the dry run", func() bool { _, err := present.OverrideAt(t.Context(), 2, request); return err == nil })
+	await(t, "both connections to be open and protected", func() bool {
+		resp, err := old.Send(must(old.NewRequest(t.Context(), 2, http.MethodGet, "/metrics", nil)))
+		if err != nil {
+			return false
+		}
+		defer resp.Body.Close()
+		metrics, _ := io.ReadAll(resp.Body)
+		_, _ = present.OverrideAt(t.Context(), 2, request) // which keeps its connection open
+		return strings.Contains(string(metrics), "\nlogitx_connections 2\n") && strings.Contains(string(metrics), "\nlogitx_unprotected_connection_bytes 0\n")
+	})
 }

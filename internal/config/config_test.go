@@ -132,7 +132,7 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 
 func TestOwnPublicCertificate(t *testing.T) {
 	dir, hospital := t.TempDir(), must(pki.NewAuthority("hospital"))
-	own := must(hospital.Public("", "own", 0, "north.example.org"))
+	own := must(hospital.Public("", "own", 0, nil, "north.example.org"))
 	must(0, os.WriteFile(dir+"/cert.pem", []byte(own.Certificate), 0o600))
 	must(0, os.WriteFile(dir+"/key.pem", []byte(own.Key), 0o600))
 	must(Init(dir, addresses, func(n *Node) { n.PublicCertFile, n.PublicKeyFile = "cert.pem", "key.pem" }))

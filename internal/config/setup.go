@@ -214,6 +214,27 @@ func Renew(dir, path string) (*Node, error) {
 	return n, n.Save(path)
 }
 
+// CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of.
+// A file that has itself been retired gets nothing new.
+func CertifyRetirements(dir, cluster string) error {
+	a, err := readAuthority(dir)
+	if err != nil {
+		return err
+	}
+	if a.Cluster != cluster {
+		return fmt.Errorf("%s is the authority of cluster %s", AuthorityFile(dir), a.Cluster)
+	}
+	var failures []error
+	_, err = EditNodes(dir, cluster, func(n *Node) {
+		if old := n.Public; n.Succession >= n.Retired[n.Name] {
+			if err := a.certifyPublic(n); err != nil {
+				n.Public, failures = old, append(failures, err)
+			}
+		}
+	})
+	return errors.Join(append(failures, err)...)
+}
+
 // CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
 // They keep their peer keys, so a file that has not been copied out yet still gives the proof for an override.
 func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string, err error) {
@@ -281,7 +302,7 @@ func (a authority) certifyPublic(n *Node) (err error) {
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, slices.Compact(hosts)...)
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, n.Retired, slices.Compact(hosts)...)
 	return err
 }
 

@@ -33,7 +33,7 @@ func node(t *testing.T, a pki.Authority, host string, odd map[string]http.Handle
 		}
 	}))
 	s.Config.ErrorLog = log.New(io.Discard, "", 0)
-	s.TLS = &tls.Config{Certificates: []tls.Certificate{*must(must(a.Public("cluster", "node", 0, host)).TLS())}}
+	s.TLS = &tls.Config{Certificates: []tls.Certificate{*must(must(a.Public("cluster", "node", 0, nil, host)).TLS())}}
 	s.StartTLS()
 	t.Cleanup(s.Close)
 	return s.URL

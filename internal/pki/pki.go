@@ -11,9 +11,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -98,7 +101,8 @@ func Succession(c *x509.Certificate) uint64 {
 
 // Public issues the certificate that a node shows to sites. It cannot be used to call on another node.
 // The cluster and the succession let a site tell whether it is among the wire.Retirements.
-func (a Authority) Public(cluster, node string, succession uint64, hosts ...string) (Pair, error) {
+// It also lists those that are known by now, so that a client has the authority's word for them from any one node.
+func (a Authority) Public(cluster, node string, succession uint64, retired map[string]uint64, hosts ...string) (Pair, error) {
 	c := &x509.Certificate{
 		Subject:     pkix.Name{Organization: []string{cluster}, CommonName: "logitx " + node, SerialNumber: strconv.FormatUint(succession, 10)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
@@ -110,7 +114,33 @@ func (a Authority) Public(cluster, node string, succession uint64, hosts ...stri
 			c.DNSNames = append(c.DNSNames, host)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(retired)) {
+		c.URIs = append(c.URIs, &url.URL{Scheme: "urn", Opaque: fmt.Sprintf("%s%s:%d", endedPrefix, name, retired[name])})
+	}
 	return a.issue(c, nil)
+}
+
+const endedPrefix = "logitx:ended:"
+
+// Retired gives the retirements that Public has put into a certificate.
+func Retired(c *x509.Certificate) map[string]uint64 {
+	retired := map[string]uint64{}
+	for _, uri := range c.URIs {
+		if entry, ok := strings.CutPrefix(uri.Opaque, endedPrefix); ok {
+			name, number, _ := strings.Cut(entry, ":")
+			retired[name], _ = strconv.ParseUint(number, 10, 64)
+		}
+	}
+	return retired
+}
+
+// Machine gives the cluster and the node that Public or Peer made a certificate for. Both are empty for any other.
+func Machine(c *x509.Certificate) (cluster, node string) {
+	clusters := slices.Concat(c.Subject.Organization, c.Subject.OrganizationalUnit)
+	if _, err := strconv.ParseUint(c.Subject.SerialNumber, 10, 64); err != nil || len(clusters) == 0 {
+		return "", ""
+	}
+	return clusters[0], strings.TrimPrefix(c.Subject.CommonName, "logitx ")
 }
 
 func (a Authority) issue(c *x509.Certificate, key *ecdsa.PrivateKey) (Pair, error) {

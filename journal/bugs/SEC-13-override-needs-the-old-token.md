@@ -14,5 +14,5 @@ because the clients' port is open to many more than the peer port is.
 
 **Test.** `TestAnOverrideAtANodeThatMissedARotationTakesThePresentToken`. It now also tries the token without the proof, the proof with an unknown token, and the old token afterwards.
 
-**An independent attack** found, by reading, only that the connection stayed a stranger's while the uploads were counted, and so could be closed to make room. The proof now vouches for it. That has no test.
+**An independent attack** found, by reading, only that the connection stayed a stranger's while the uploads were counted, and so could be closed to make room. The proof now vouches for it (`TestTheProofOfAnOverrideProtectsItsConnection`).
 An outside check saw a dry run wait for a status in vain. That happens if the node is not yet listening when the command first looks for it, so the command now goes on looking.

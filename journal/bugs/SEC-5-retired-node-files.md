@@ -27,16 +27,28 @@ In the second it must work with that machine, because the two are a majority of 
 Certificates that lapse unless a majority renews them would bound the time, but not close the gap. They would also need the authority's key on the nodes, and would keep a cluster that had been down for that long from resuming by itself.
 So the word must be carried: the commands write it into the nodes' files, and docs/security.md asks for those to be copied out.
 
-Smaller cases are left although they could be mended. A client that can reach only one node gets no second word, and two stolen files can accuse the members; a list signed by the authority would mend both. `logitx` keeps nothing between commands, so with a reader's old file it trusts the old address. An operator's own public certificate carries no number. And the client checks only new connections.
+**The authority's word.** The word of two nodes left gaps. A client that could reach only one node got no second word, and the files of two removed machines could accuse the members. `logitx` kept nothing between commands.
+So `node remove` and `node replace` now put the list into the nodes' public certificates, which the authority signs and every handshake checks. One node is then enough.
+The Python client still takes the word of two nodes, which needs no file to be copied out, but not that of a machine which a certificate has ended. A false accusation so lapses at the first handshake with a member that has its new file.
+It also checks the certificate with each answer, and so leaves a connection that it opened before the word came.
+`logitx` first asks for the nodes' certificates with no token, until most addresses have answered or for 2 s, and keeps the list beside its credentials. `node override NAME` accepts NAME all the same, since the operator has chosen it, and then forgets the list.
+
+**An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
+The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
+The issuer must revoke the certificate, or the old host's name must be taken out of service. `TestACommandRefusesARemovedMachineThatShowsTheOperatorsOwnCertificate` is expected to fail.
 
 **Cost.** The membership, the node's file and the peer certificate each have a new field, and the ledger's control connection has a new kind of answer. `PUT` and `DELETE /v1/nodes/{name}` answer 200 with a body, not 204.
 A node that is removed and added again must be given its new file, and says so. Nodes' files from before this fix need `logitx renew`, since their certificates name no cluster.
 `GET X/site`, `POST X/models` and `GET X/shards` have the new field `ended`. If an override on a removed machine is all that is left of a cluster, sites that knew of the removal refuse it until their `ended.json` is deleted, and say so.
+A public certificate grows by about 45 bytes for each name that has been retired, and has a new key after each removal. Each `logitx` command opens one more connection to each node, and begins up to 2 s later if most of them are silent.
 
 **Test.** `TestARemovedNodeCanNeitherReadNorChangeTheCluster` (removed, replaced, and added again), `TestANodeWithAnEmptyDiskRefusesARemovedNode`, `TestARetiredMachineIsToldWhyItIsShutOut`,
 `TestARemovedNodeCannotSpellItsNameAnotherWay`, `TestARemovedNodesFileStaysEndedAfterARestore`, `TestRemovingANodeThatAnOverrideForgotEndsItsFile`,
 `TestALeavingNodeIsHeardByOneThatMissedItsRemoval` and `TestANodeThatWasRemovedDoesNotServeBesideTheClusterAfterItsOwnOverride`.
 `test_a_client_that_has_heard_of_a_replacement_gives_the_old_machine_no_token` and `test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good` are in python/tests/test_addresses.py.
+python/tests/test_ended.py has one node's certificate, two accusers, an open connection, and a thief that shows its peer certificate.
+The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and `TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken`, and the survivor's public certificate `TestTheSurvivorOfAnOverrideShowsClientsACertificateThatNoEarlierRemovalHasEnded`.
 `TestReplaceAtANewAddress` now gives the new machine a certificate with its number, as `node replace` does, and is otherwise unchanged.
 
-**What remains** is shown by `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode`, which is expected to fail.
+**What remains** is a node or a client that has had no word, and an operator's own certificate. `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode` shows the first, and is expected to fail.
+If the nodes' files are not copied out, `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. `logitx bench` and browsers keep no list.

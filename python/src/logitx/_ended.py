@@ -19,16 +19,22 @@ log = logging.getLogger("logitx")
 
 
 Claims = dict[str, dict[str, dict[str, int]]]
-"""By cluster and by the node that said so: for each name, the number below which its certificates have ended.
+"""By cluster and by who said so: for each name, the number below which its certificates have ended.
 
+A node is given as "NAME SUCCESSION".
 A restored cluster has the same authority and names, and counts its machines afresh.
 """
+
+_AUTHORITY = "authority"  # no node may have this name
+_ENDED_URI = "urn:logitx:ended:"
 
 
 class Ended:
     """Any thread may use it.
 
-    It takes the word of two nodes. Otherwise a removed machine that is asked once could have all the members refused.
+    It takes the authority's word, which a node's certificate has once the operator has copied out its file. Until then
+    it takes the word of two nodes. Otherwise a removed machine that is asked once could have all the members refused.
+    Two such machines still can, but only until a member has shown a certificate that ends one of them.
     """
 
     def __init__(self, credentials: Credentials, directory: Path) -> None:
@@ -39,11 +45,13 @@ class Ended:
 
     def learn(self, told: Mapping[str, int], response: httpx.Response) -> bool:
         """Notes the retirements that an answer names. Returns whether another node has yet to bear one of them out."""
-        stream = response.extensions.get("network_stream")
-        session = stream and stream.get_extra_info("ssl_object")
-        if not session or not (machine := _machine(session.getpeercert())):
+        if not (machine := _machine(_certificate(response))):
             return False
-        cluster, witness, _ = machine
+        cluster, witness, number = machine
+        self._note(cluster, f"{witness} {number}", told)
+        return any(self._below(cluster, name) < below for name, below in told.items())
+
+    def _note(self, cluster: str, witness: str, told: Mapping[str, int]) -> None:
         with self._lock:
             witnesses = self._claims.get(cluster, {})
             claimed = witnesses.get(witness, {})
@@ -54,11 +62,19 @@ class Ended:
                     replace(self._path, json.dumps({"owner": self._owner, "claims": self._claims}).encode())
                 except OSError as error:
                     log.warning("cannot keep the list of removed nodes for the next start: %s", error)
-        return any(self._below(cluster, name) < below for name, below in told.items())
 
     def _below(self, cluster: str, name: str) -> int:
-        said = sorted(claimed.get(name, 0) for claimed in self._claims.get(cluster, {}).values())
-        return said[-2] if said[1:] else 0
+        witnesses = self._claims.get(cluster, {})
+        signed, by_node = witnesses.get(_AUTHORITY, {}), dict[str, int]()
+        for witness, claimed in witnesses.items():
+            node, _, number = witness.partition(" ")
+            if number.isdecimal() and int(number) >= signed.get(node, 0):
+                by_node[node] = max(by_node.get(node, 0), claimed.get(name, 0))
+        return max(signed.get(name, 0), sorted([0, 0, *by_node.values()])[-2])
+
+    def check_again(self, response: httpx.Response) -> None:
+        """Rejects an answer on a connection that was opened before the word came, and so closes that."""
+        self._check(_certificate(response))
 
     def enforce(self, context: ssl.SSLContext) -> ssl.SSLContext:
         """Makes a handshake with such a machine fail, which is before the token is sent."""
@@ -81,6 +97,8 @@ class Ended:
         if not (machine := _machine(certificate)):
             return
         cluster, name, number = machine
+        if signed := _signed_retirements(certificate):
+            self._note(cluster, _AUTHORITY, signed)
         if number < self._below(cluster, name):
             raise ConnectionRefusedError(
                 f"it has the certificate of a {name} that the cluster has removed or replaced. "
@@ -98,9 +116,21 @@ class Ended:
             return {}
 
 
+def _certificate(response: httpx.Response) -> Any:
+    stream = response.extensions.get("network_stream")
+    session = stream and stream.get_extra_info("ssl_object")
+    return session and session.getpeercert()
+
+
+def _signed_retirements(certificate: Any) -> dict[str, int]:
+    names = certificate.get("subjectAltName", ())
+    entries = [v.removeprefix(_ENDED_URI).partition(":") for k, v in names if k == "URI" and v.startswith(_ENDED_URI)]
+    return {name: int(number) for name, _, number in entries if number.isdecimal()}
+
+
 def _machine(certificate: Any) -> tuple[str, str, int] | None:
     """The cluster, name and succession in a node's certificate. It could show the one that is meant for its peers."""
-    subject = dict(part for parts in certificate["subject"] for part in parts)
+    subject = dict(part for parts in (certificate["subject"] if certificate else ()) for part in parts)
     cluster = subject.get("organizationName") or subject.get("organizationalUnitName")
     if not cluster or not subject.get("serialNumber", "").isdecimal():
         return None

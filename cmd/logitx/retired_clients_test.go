@@ -1,0 +1,103 @@
+package main
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/pki"
+)
+
+// impersonate answers at a removed machine's address, and notes whether anybody has sent a token.
+func (d desk) impersonate(old *config.Node, shown *tls.Certificate) (gotToken *atomic.Bool) {
+	gotToken = new(atomic.Bool)
+	thief := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			gotToken.Store(true)
+		}
+	})}
+	port := must(tls.Listen("tcp", old.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
+	go func() { _ = thief.Serve(port) }()
+	d.Cleanup(func() { _ = thief.Close() })
+	return gotToken
+}
+
+// A second administrator's credentials still have the address of the removed machine.
+func TestACommandWithOldCredentialsGivesARemovedMachineNoToken(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	d.write("old.json", d.read("admin.json"))
+	d.write("untold.json", d.read("admin.json"))
+	d.run("node remove node3 --timeout 2m")
+	for _, node := range nodes {
+		end(node, syscall.SIGTERM)
+	}
+	nodes[0], nodes[1] = d.serve(1), d.serve(2)
+	d.run("status --wait --timeout 2m")
+	// The nodes may be too busy to answer in time, so this is tried before the thief comes.
+	await(t, "a command to learn of the removal", func() bool {
+		d.run("status --timeout 2m --credentials old.json")
+		return exists(d.file("old.json.ended"))
+	})
+	gotToken := d.impersonate(stolen, must(stolen.PublicCertificate()))
+	d.run("status --wait --timeout 2m --credentials old.json")
+	d.run("doctor --credentials old.json", "removed or replaced")
+	end(nodes[0], syscall.SIGTERM)
+	end(nodes[1], syscall.SIGTERM)
+	d.fails("exchange list --timeout 2s --credentials old.json")
+	if gotToken.Load() {
+		t.Fatal("the removed machine has been sent the administrator's token")
+	}
+	await(t, "the thief to get the token of a command that has had no word", func() bool {
+		_, _, _ = d.try("exchange list --timeout 2s --credentials untold.json")
+		return gotToken.Load()
+	})
+}
+
+// Sites that knew of the earlier side's removals must accept the later side, once the authority has certified it.
+func TestTheSurvivorOfAnOverrideShowsClientsACertificateThatNoEarlierRemovalHasEnded(t *testing.T) {
+	d := newDesk(t)
+	d.overrideTwice(func() {})
+	earlier, shown := must(config.Load(d.file("node1.json"))), must(must(config.Load(d.file("node2.json"))).PublicCertificate())
+	if number, ended := pki.Succession(shown.Leaf), earlier.Retired["node2"]; ended == 0 || number < ended {
+		t.Errorf("the survivor shows the succession %d, and those below %d have ended", number, ended)
+	}
+}
+
+// Nothing in such a certificate says which machine has it, and all of them may have the same.
+func TestACommandRefusesARemovedMachineThatShowsTheOperatorsOwnCertificate(t *testing.T) {
+	d, ok := openBugDesk(t, "SEC-5", "the removed machine has been sent")
+	if !ok {
+		return
+	}
+	nodes := d.foundThree()
+	stolen, issuer := d.setAside(), must(pki.NewAuthority("hospital"))
+	own := must(issuer.Public("", "", 0, nil, "127.0.0.1"))
+	d.write("own.pem", own.Certificate+own.Key)
+	credentials := must(config.LoadCredentials(d.file("admin.json")))
+	credentials.CA = issuer.Certificate
+	ensure(config.WriteJSON(d.file("old.json"), credentials))
+	d.run("node remove node3 --timeout 2m")
+	for _, node := range nodes {
+		end(node, syscall.SIGTERM)
+	}
+	must(config.EditNodes(d.dir, stolen.Cluster, func(n *config.Node) { n.PublicCertFile, n.PublicKeyFile = "own.pem", "own.pem" }))
+	nodes[0], nodes[1] = d.serve(1), d.serve(2)
+	d.run("status --wait --timeout 2m --credentials old.json")
+	end(nodes[0], syscall.SIGTERM)
+	end(nodes[1], syscall.SIGTERM)
+	gotToken := d.impersonate(stolen, must(own.TLS()))
+	if within(time.Minute, func() bool {
+		_, _, _ = d.try("exchange list --timeout 2s --credentials old.json")
+		return gotToken.Load()
+	}) {
+		t.Error("the removed machine has been sent the administrator's token")
+	}
+}

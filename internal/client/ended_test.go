@@ -1,0 +1,87 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestWhichCertificatesHaveEnded(t *testing.T) {
+	authority, err := pki.NewAuthority("one")
+	if err != nil {
+		t.Fatal(err)
+	}
+	shows := func(pair pki.Pair, err error) tls.ConnectionState {
+		c, parseErr := pair.TLS()
+		if err != nil || parseErr != nil {
+			t.Fatal(err, parseErr)
+		}
+		return tls.ConnectionState{PeerCertificates: []*x509.Certificate{c.Leaf}}
+	}
+	path := filepath.Join(t.TempDir(), "ended")
+	if err := LoadEnded(path).check(shows(authority.Public("one", "a", 0, map[string]uint64{"b": 7, "c": 7}, "host"))); err != nil {
+		t.Fatal(err)
+	}
+	ended := LoadEnded(path)
+	ended.Except = "c"
+	for what, c := range map[string]struct {
+		state   tls.ConnectionState
+		refused bool
+	}{
+		"the removed machine":               {shows(authority.Public("one", "b", 6, nil, "host")), true},
+		"its certificate for other nodes":   {shows(authority.Peer("one", "b", 6)), true},
+		"its successor":                     {shows(authority.Public("one", "b", 7, nil, "host")), false},
+		"a restored cluster's of that name": {shows(authority.Public("two", "b", 0, nil, "host")), false},
+		"the one chosen for an override":    {shows(authority.Public("one", "c", 0, nil, "host")), false},
+	} {
+		if err := ended.check(c.state); (err != nil) != c.refused {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+}
+
+func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
+	askLimit = time.Minute
+	authority, err := pki.NewAuthority("one")
+	if err != nil {
+		t.Fatal(err)
+	}
+	credentials := wire.Credentials{CA: authority.Certificate, Token: "secret"}
+	for _, node := range []string{"removed", "a", "b"} {
+		retired := map[string]uint64{"removed": 1}
+		if node == "removed" {
+			retired = nil
+		}
+		pair, _ := authority.Public("one", node, 0, retired, "127.0.0.1")
+		shown, err := pair.TLS()
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "" {
+				t.Error(node, "has been sent the token")
+			}
+		}))
+		server.TLS = &tls.Config{Certificates: []tls.Certificate{*shown}}
+		server.StartTLS()
+		defer server.Close()
+		credentials.Addresses = append(credentials.Addresses, server.URL)
+	}
+	ended := LoadEnded(filepath.Join(t.TempDir(), "ended"))
+	ended.Ask(t.Context(), credentials)
+	c, err := New(credentials, Options{Ended: ended})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if c.CallAt(t.Context(), 0, http.MethodGet, "/v1/status", nil, nil) == nil {
+		t.Error("the removed machine's answer was taken")
+	}
+}
