@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,15 +15,15 @@ import (
 	"github.com/lanternway/logitx/internal/pki"
 )
 
-// impersonate answers at a removed machine's address, and notes whether anybody has sent a token.
-func (d desk) impersonate(old *config.Node, shown *tls.Certificate) (gotToken *atomic.Bool) {
+// impersonate answers at a node's address, and notes whether anybody has sent a token.
+func (d desk) impersonate(at *config.Node, shown *tls.Certificate) (gotToken *atomic.Bool) {
 	gotToken = new(atomic.Bool)
 	thief := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "" {
 			gotToken.Store(true)
 		}
 	})}
-	port := must(tls.Listen("tcp", old.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
+	port := must(tls.Listen("tcp", at.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
 	go func() { _ = thief.Serve(port) }()
 	d.Cleanup(func() { _ = thief.Close() })
 	return gotToken
@@ -59,6 +60,25 @@ func TestACommandWithOldCredentialsGivesARemovedMachineNoToken(t *testing.T) {
 		_, _, _ = d.try("exchange list --timeout 2s --credentials untold.json")
 		return gotToken.Load()
 	})
+}
+
+// The removed machine's certificate is good for a member's address too, as when a host's name has been moved.
+func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	d.run("node remove node3 --timeout 2m")
+	for _, node := range nodes {
+		end(node, syscall.SIGKILL)
+	}
+	gotToken := d.impersonate(must(config.Load(d.file("node1.json"))), must(stolen.PublicCertificate()))
+	await(t, "a command to meet the thief", func() bool {
+		_, stderr, _ := d.try("exchange list --timeout 2s")
+		return gotToken.Load() || strings.Contains(stderr, "removed or replaced")
+	})
+	if gotToken.Load() {
+		t.Error("the removed machine has been sent the administrator's token")
+	}
 }
 
 // Sites that knew of the earlier side's removals must accept the later side, once the authority has certified it.

@@ -18,7 +18,7 @@ import (
 // askLimit is how long Ask waits while most addresses are silent.
 var askLimit = 2 * time.Second
 
-// Ended knows which machines have been removed or replaced. It takes only the authority's word, which is in the
+// Ended knows which machines have been removed or replaced. It takes the authority's word, which is in the
 // certificates that the nodes show, and keeps that in a file. It is safe for concurrent use.
 type Ended struct {
 	// Except names a node whose certificates are accepted all the same.
@@ -55,9 +55,9 @@ func (e *Ended) check(state tls.ConnectionState) error {
 	if cluster == "" {
 		return nil
 	}
+	e.Learn(cluster, pki.Retired(certificate))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.learn(cluster, pki.Retired(certificate))
 	if node != e.Except && pki.Succession(certificate) < e.below[cluster][node] {
 		return fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
 			"If an override has gone on from that machine, stop the nodes that it left behind, and delete %s", node, e.path)
@@ -65,7 +65,10 @@ func (e *Ended) check(state tls.ConnectionState) error {
 	return nil
 }
 
-func (e *Ended) learn(cluster string, retired map[string]uint64) {
+// Learn notes retirements. An administrator may note those that its own change of nodes has brought about.
+func (e *Ended) Learn(cluster string, retired map[string]uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	changed := false
 	for name, succession := range retired {
 		if succession > e.below[cluster][name] {

@@ -31,7 +31,8 @@ So the word must be carried: the commands write it into the nodes' files, and do
 So `node remove` and `node replace` now put the list into the nodes' public certificates, which the authority signs and every handshake checks. One node is then enough.
 The Python client still takes the word of two nodes, which needs no file to be copied out, but not that of a machine which a certificate has ended. A false accusation so lapses at the first handshake with a member that has its new file.
 It also checks the certificate with each answer, and so leaves a connection that it opened before the word came.
-`logitx` first asks for the nodes' certificates with no token, until most addresses have answered or for 2 s, and keeps the list beside its credentials. `node override NAME` accepts NAME all the same, since the operator has chosen it, and then forgets the list.
+`logitx` first asks for the nodes' certificates with no token, until most addresses have answered or for 2 s, and keeps the list beside its credentials. An independent check saw the very administrator who had replaced a machine give it the token at a member's address, so `node remove` and `node replace` also write into that list at once (`TestTheAdministratorWhoRemovedAMachineGivesItNoToken`).
+`node override NAME` accepts NAME all the same, since the operator has chosen it, and then forgets the list.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
 The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
@@ -51,4 +52,4 @@ The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and 
 `TestReplaceAtANewAddress` now gives the new machine a certificate with its number, as `node replace` does, and is otherwise unchanged.
 
 **What remains** is a node or a client that has had no word, and an operator's own certificate. `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode` shows the first, and is expected to fail.
-If the nodes' files are not copied out, `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. `logitx bench` and browsers keep no list.
+If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. `logitx bench` and browsers keep no list.
