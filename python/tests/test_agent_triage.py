@@ -534,3 +534,83 @@ def test_a_further_class_does_not_let_a_useless_softmax_in(cluster: Cluster, tmp
         site.flush()
     printed = clinic.once()
     assert own_accuracy() > 0.9, printed
+
+
+_SHORT_OF_MEMORY = {
+    "loaded": """
+import onnx
+def load(file, real=onnx.load, **options):
+    if str(file).endswith("triage.onnx"):
+        raise MemoryError
+    return real(file, **options)
+onnx.load = load
+""",
+    "run": """
+from logitx._agent import models
+def run_one(self, path, real=models.Onnx.run_one):
+    if self.settings.file.name == "triage.onnx":
+        self._session = None
+    return real(self, path)
+models.Onnx.run_one = run_one
+""",
+}
+
+
+def once_while_the_export_cannot_be(step: str, clinic: Clinic, *, ok: bool = True) -> str:
+    """Only the file that is there fails. A new one passes its trial, since the shortage is over by then."""
+    (folder := clinic.folder / "shortage").mkdir()
+    (folder / "sitecustomize.py").write_text(_SHORT_OF_MEMORY[step])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+        return clinic.once(ok=ok)
+
+
+def learn_a_class_whose_teacher_then_stays_away(cluster: Cluster, folder: Path) -> tuple[Clinic, list[Path]]:
+    clinic, paths = learn_from_a_liar(cluster, folder, withdraw=False)
+    let_the_bound_pass_on_the_liars_shard(clinic)
+    return clinic, paths
+
+
+def damage_unseen(file: Path) -> None:
+    """As a failing disk does, it leaves the size and the time."""
+    status = file.stat()
+    file.write_bytes(bytes(status.st_size))
+    os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("step", [*_SHORT_OF_MEMORY, "damaged"])
+def test_an_export_that_cannot_be_tried_keeps_its_classes_and_is_still_judged(
+    cluster: Cluster, tmp_path: Path, step: str
+) -> None:
+    clinic, paths = learn_a_class_whose_teacher_then_stays_away(cluster, tmp_path)
+    earlier = triage(tmp_path / "triage.onnx", paths)
+    labels = (earlier[:, :1] > 0.5).astype(np.int64)
+    read = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("c0",), 1, 1))
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels ^ [[not case.held_out] for case in read])
+    if step == "damaged":
+        damage_unseen(tmp_path / "triage.onnx")
+    printed = clinic.once() if step == "damaged" else once_while_the_export_cannot_be(step, clinic)
+    np.testing.assert_allclose(triage(tmp_path / "triage.onnx", paths)[:, :2], earlier[:, :2], err_msg=printed)
+
+
+@pytest.mark.parametrize("step", _SHORT_OF_MEMORY)
+def test_a_round_fails_if_an_earlier_backbones_export_cannot_be_tried(
+    cluster: Cluster, tmp_path: Path, step: str
+) -> None:
+    clinic, _ = learn_a_class_whose_teacher_then_stays_away(cluster, tmp_path)
+    earlier = (tmp_path / "triage.onnx").read_bytes()
+    files.write_backbone(tmp_path / "backbone.onnx", "dense", seed=6)
+    once_while_the_export_cannot_be(step, clinic, ok=False)
+    assert "cannot be compared" in agents.command(tmp_path, "status", ok=False)
+    assert "so an earlier one stays" in clinic.once()
+    assert (tmp_path / "triage.onnx").read_bytes() == earlier
+
+
+def test_an_earlier_backbones_export_that_is_damaged_is_replaced(cluster: Cluster, tmp_path: Path) -> None:
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    files.write_backbone(tmp_path / "backbone.onnx", "dense", seed=6)
+    damage_unseen(tmp_path / "triage.onnx")
+    clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, labels) > 0.9

@@ -6,13 +6,16 @@ gives what `triage` gives, and only if it never saw a case that is held out now.
 
 Otherwise the twin's last recorded loss stands, unless the file itself does worse than that on the held-out cases. The
 file may have seen those cases, but that can only flatter it.
+
+A file that cannot be loaded or run may be damaged, or memory may be short for a moment. Neither is a reason to take a
+worse model or to lose a class. Its heads are then judged in its place, and it is written again. If it has none, the
+round fails, unless the file's content shows that it is damaged.
 """
 
 from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from itertools import compress
 from pathlib import Path
 from typing import Any
@@ -51,14 +54,26 @@ def choose(
     paths = [case.path for case in cases if case.held_out]
     heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
     old_logits: Doubles | None = None
-    is_retested = False
-    if old := export.present(settings.export, backbone, x, threads):
-        with suppress(ProblemError):  # it cannot be run on these cases, so there is nothing to keep
-            if heads and not old.gives(heads["triage"], paths, judge.features):
-                heads = {}
-            is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
-            old_logits = heads["triage"].logits(judge.features) if heads else old.logits(paths, context.on_progress)
-    del old  # it is as large in memory as the backbone, and so is the trial of a new one
+    has_failed = False
+    try:
+        old = export.present(settings.export, backbone, x, threads)
+        if not old or (heads and not old.gives(heads["triage"], paths, judge.features)):
+            heads = {}
+        if old and not heads:
+            old_logits = old.logits(paths, context.on_progress)
+    except export.OtherExchangeError:
+        raise
+    except ProblemError as error:
+        has_failed = True
+        if not heads and _is_as_it_was_left(context, settings.export):
+            raise export.TrialError(
+                f"The triage model {settings.export} cannot be compared with the new one just now, so it is left as "
+                f"it was. If this goes on, free some memory, or delete that file to take the new one unjudged: {error}"
+            ) from error
+    old = None  # it is as large in memory as the backbone, and so is the trial of a new one
+    if heads:
+        old_logits = heads["triage"].logits(judge.features)
+    is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
 
     new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
     known = lesson.known
@@ -112,9 +127,29 @@ def choose(
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
         known = np.where(renewed, known, old_known)
     else:
+        if has_failed:
+            export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
         known = old_known
+    facts["export_content"] = export.content_of(settings.export, x)
     unknown = _names(x.classes, ~known)
     return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
+
+
+def export_stamp(file: Path) -> list[int]:
+    """If something else writes the exported file, a round of learning tries it at once."""
+    status = file.stat()
+    return [status.st_size, status.st_mtime_ns]
+
+
+def _is_as_it_was_left(context: Context, file: Path) -> bool:
+    """Earlier releases noted only the stamp."""
+    lesson = context.record.lesson
+    if "export_content" not in lesson:
+        return lesson.get("export") == export_stamp(file)
+    try:
+        return bool(lesson["export_content"] == export.content_of(file, context.exchange))
+    except OSError:
+        return True  # that may pass, too
 
 
 def _with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: NDArray[np.bool_]) -> dict[str, Head]:
