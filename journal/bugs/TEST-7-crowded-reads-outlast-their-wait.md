@@ -8,6 +8,9 @@ State: probably fixed.
 That is inferred from the run's report, and there is no trace: reads were answered at 66 a second, against 99 to 159 on twelve cores of its own, and the rest of the test took about twice as long.
 It did not show again in two runs alone, in three at once on twelve cores, or in one beside 14 busy loops. Making an idle cluster's nodes skip their rests made no clear difference in one run, and was left out.
 
+An independent check then traced one passing run. The rests build the backlog, but its draining is bounded by the node's two turns for such reads, which a busy machine stretches. So the test was right, and saw a real cost of that fix.
+The check found no way for these reads to starve for ever, and agreed that the move loosens nothing.
+
 **Fix.** The test now runs alone, still under the race detector. Its workload, limits and checks are unchanged. It no longer meets a busy machine, on which such reads are known to be slow.
 
 **Test.** The same.

@@ -1,10 +1,13 @@
 """Folders and small files that outlast a loss of power."""
 
+import glob
 import os
 import tempfile
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+
+_UNFINISHED = ".unfinished-"
 
 
 def make_folder(path: Path) -> None:
@@ -24,7 +27,7 @@ def sync_names(path: Path) -> None:
 def replace(path: Path, data: bytes, check: Callable[[Path], None] = lambda _: None) -> None:
     """A crash leaves the old content or the new. `check` is shown the new file, and raises to keep the old."""
     make_folder(path.parent)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as file:
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name + _UNFINISHED, delete=False) as file:
         try:
             file.write(data)
             file.flush()
@@ -35,6 +38,12 @@ def replace(path: Path, data: bytes, check: Callable[[Path], None] = lambda _: N
         finally:
             Path(file.name).unlink(missing_ok=True)
     sync_names(path)
+
+
+def delete_unfinished(path: Path) -> None:
+    """Deletes what `replace` left if it was killed. Only the file's one writer may call it."""
+    for left in path.parent.glob(glob.escape(path.name + _UNFINISHED) + "*"):
+        left.unlink(missing_ok=True)
 
 
 def _sync(folder: Path) -> None:

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from .stock import too_many
 from .supply import CLINIC_SHARDS, Supply
 
 _TRIED = 24
+T = TypeVar("T")
 
 
 def check(top: Settings, settings: ExchangeSettings, say: Callable[[str], None]) -> bool:
@@ -53,7 +55,8 @@ class _Trial:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._settings = context.settings
-        self._paths: list[Path] = []
+        self._groups: dict[str, list[Path]] = {}
+        """The files of the cases and of one shard, by what they are called."""
         context.record.warnings = []  # this copy of the record is never saved
 
     def credentials(self) -> None:
@@ -103,8 +106,8 @@ class _Trial:
             if too_many(len(cases) - len(found), len(cases)):
                 raise ProblemError(f"{sentence} Write each name as it is seen from the table's own folder.")
             self._context.warn(sentence)
-        trainers.usable_cases(learner.cases, found)
-        self._paths += [case.path for case in found[:_TRIED]]
+        trainers.usable_cases(learner.cases, found, self._context.exchange)
+        self._groups[f"cases of {learner.cases}"] = [case.path for case in found]
         positives = np.nansum(case_table.labels_of(found), axis=0)
         counts = ", ".join(
             f"{n:.0f} of {name}" for name, n in zip(self._context.exchange.classes, positives, strict=True)
@@ -133,12 +136,13 @@ class _Trial:
             except UnreachableError as error:
                 context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
                 return None
-            for item in supply.reference.items(shard)[:_TRIED]:
+            listed = supply.reference.items(shard)
+            for item in _sample(listed):
                 try:
                     item.verify()
                 except ManifestError as error:
                     raise ProblemError(f"A reference item is damaged: {error}.") from error
-                self._paths.append(item.path)
+            self._groups[f"items of shard {shard}"] = [item.path for item in listed]
         return f"The reference items in {self._settings.reference} are the right ones, as far as they were tried."
 
     def model(self) -> str | None:
@@ -151,17 +155,22 @@ class _Trial:
 
     def _try_on_items(self, network: models.Network) -> str:
         context, settings = self._context, self._settings
-        if not self._paths:
+        paths = [path for group in self._groups.values() for path in _sample(group)]
+        if not paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
         if not settings.model.function:
-            items.check_alike(self._paths, settings.preprocess)
-        network.run(self._paths[:1])  # the first item is always slow
+            items.check_alike(paths, settings.preprocess)
+        network.run(paths[:1])  # the first item is always slow
         began = time.monotonic()
-        rows = network.run(self._paths)
+        rows = network.run(paths)
         each_s = (time.monotonic() - began) / len(rows)
         unreadable = [row for row in rows if isinstance(row, UnreadableError)]
         if 2 * len(unreadable) >= len(rows):
             raise ProblemError(f"{unreadable[0]}. Check that the model is meant for such files.")
+        failed = {path for path, row in zip(paths, rows, strict=True) if isinstance(row, UnreadableError)}
+        for name, group in self._groups.items():
+            if not failed.isdisjoint(group):
+                _refuse_too_many(network, name, group)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
@@ -172,3 +181,21 @@ class _Trial:
             context.warn_if_too_slow(context.generation, pass_s, shards)
         estimate = f"{count(shards, 'shard')} will take about {duration(max(pass_s, 1))}"
         return f"{settings.model.file} works on {count(len(rows), 'item')}. {estimate}."
+
+
+def _sample(paths: Sequence[T]) -> Sequence[T]:
+    """Files of one kind are often listed together, so these are taken from all over the list."""
+    return paths[:: -(-len(paths) // _TRIED)]
+
+
+def _refuse_too_many(network: models.Network, name: str, paths: list[Path]) -> None:
+    """A turn's own limit. A sample cannot tell whether it is passed, so the files are tried until that is known."""
+    unreadable = 0
+    for path in paths:
+        (row,) = network.run([path])
+        unreadable += isinstance(row, UnreadableError)
+        if too_many(unreadable, len(paths)):
+            raise ProblemError(
+                f"At least {unreadable} of the {len(paths)} {name} cannot be read, which is too many: {row}. "
+                "Replace them with good copies, or check that the model is meant for such files."
+            )

@@ -7,6 +7,8 @@ gives what `triage` gives, and only if it never saw a case that is held out now.
 Otherwise the twin's last recorded loss stands, unless the file itself does worse than that on the held-out cases. The
 file may have seen those cases, but that can only flatter it.
 
+The file carries both heads and what is known of them, so that neither a crash nor a lost record can part them.
+
 A file that cannot be loaded or run may be damaged, or memory may be short for a moment. Neither is a reason to take a
 worse model or to lose a class. Its heads are then judged in its place, and it is written again. If it has none, the
 round fails, unless the file's content shows that it is damaged.
@@ -14,6 +16,8 @@ round fails, unless the file's content shows that it is damaged.
 
 from __future__ import annotations
 
+import base64
+import io
 import os
 from collections.abc import Mapping, Sequence
 from itertools import compress
@@ -28,7 +32,7 @@ from . import export
 from .cases import Case
 from .context import Context
 from .head import Head, mean_loss
-from .learner import HeldOut, Lesson
+from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
@@ -54,9 +58,12 @@ def choose(
     paths = [case.path for case in cases if case.held_out]
     heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
     old_logits: Doubles | None = None
+    key, notes = heads_key(context, backbone), {}
     has_failed = False
     try:
         old = export.present(settings.export, backbone, x, threads)
+        notes = old.notes if old else {}
+        heads = load_heads(io.BytesIO(base64.b64decode(notes.get("heads", ""))), key) or heads
         if not old or (heads and not old.gives(heads["triage"], paths, judge.features)):
             heads = {}
         if old and not heads:
@@ -75,64 +82,69 @@ def choose(
         old_logits = heads["triage"].logits(judge.features)
     is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
 
-    new_loss, marks = judge.loss(lesson.shared), record.lesson.get("kept")
-    known = lesson.known
-    old_known: NDArray[np.bool_] = np.zeros(len(known), bool)
+    new_loss, marks = judge.loss(lesson.twin), record.lesson.get("kept") or notes.get("kept")
+    stated = {**record.lesson, **notes}  # the files of earlier releases have no notes
+    old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
     is_no_worse = True
     if old_logits is not None:
-        # A softmax gives a number for every class, so only the record tells which ones such a model knows.
-        recorded = np.isin(x.classes, record.lesson.get("known_classes", []))
+        # A softmax gives a number for every class, also for those that it does not know.
+        recorded = np.isin(x.classes, stated.get("known_classes", []))
         old_known = recorded if x.single_label else np.isfinite(old_logits[0])
         if is_retested:
             marks = judge.marks(heads["kept"])
             is_no_worse = new_loss <= marks["loss"]
-        elif marks:
-            is_no_worse = new_loss <= max(
-                marks["loss"], mean_loss(old_logits, judge.labels, single_label=x.single_label)
-            )
+        else:
+            file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)
+            is_no_worse = new_loss <= max(marks["loss"] if marks else 0, file_loss)
+    old_borrowed = old_known & np.isin(x.classes, stated.get("borrowed_classes", x.classes))
+    discredited = old_known & discredited
 
-    # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile.
-    lacking = old_known & ~known & ~discredited
+    # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile,
+    # nor exchange it for what the site's first few cases teach.
+    lacking = (old_known & ~lesson.known | old_borrowed & ~lesson.borrowed & ~lesson.judged) & ~discredited
     can_carry_over = bool(heads) and not x.single_label
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
-    # The held-out cases say nothing of a class that the site lacks, so they must not keep the model from learning it.
-    unjudged = known & ~lesson.has_cases
-    if x.single_label and heads and (unjudged & ~old_known).any() and not lacking.any():
-        is_kept = is_kept or judge.is_about_as_right(
-            *(h.logits(judge.features) for h in (lesson.shared, heads["kept"]))
-        )
-    renewed = unjudged | (old_known & discredited)
-    is_forced = not is_kept and not can_carry_over and bool((old_known & discredited).any())
+    # The held-out cases say nothing of a class that they lack, so they must not keep the model from learning it.
+    if x.single_label and heads and (lesson.borrowed & ~old_borrowed).any() and not lacking.any():
+        is_kept = is_kept or judge.is_about_as_right(*(h.logits(judge.features) for h in (lesson.twin, heads["kept"])))
+    is_forced = not is_kept and not can_carry_over and bool(discredited.any())
     if is_forced:
         is_kept, lacking = True, np.zeros_like(lacking)
-    facts: dict[str, Any] = {
+        context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
+
+    taken = ~lacking if is_kept else (lesson.borrowed | discredited) & can_carry_over
+    learnt = {"kept": lesson.twin, "triage": lesson.triage}
+    heads = learnt if taken.all() else _with_classes(heads, learnt, taken)
+    known = np.where(taken, lesson.known, old_known)
+    notes = {
+        "kept": judge.marks(heads["kept"]) if is_kept else marks,
+        "known_classes": _names(x.classes, known),
+        "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
+    }
+    if is_kept or taken.any() or has_failed:
+        packed = {"heads": base64.b64encode(pack_heads(key, heads)).decode()}
+        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, notes | packed)
+    if is_kept:
+        record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
+    return heads, {
+        **notes,
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
         "is_forced": is_forced,
-        "lacking_classes": _names(x.classes, lacking),
-        "renewed_classes": _names(x.classes, unjudged & (can_carry_over and not is_kept)),
-        "frozen_classes": _names(x.classes, unjudged & old_known & (not can_carry_over and not is_kept)),
         "is_softmax": x.single_label,
+        "lacking_classes": _names(x.classes, lacking),
+        "renewed_classes": _names(x.classes, lesson.borrowed & (can_carry_over and not is_kept)),
+        "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
+        "unknown_classes": _names(x.classes, ~known),
+        "judged_classes": _names(x.classes, lesson.judged),
+        "untested_classes": _names(x.classes, known & ~lesson.judged),
+        "export_content": export.content_of(settings.export, x),
     }
-    learnt = {"kept": lesson.shared, "triage": lesson.triage}
-    if is_kept:
-        heads = _with_classes(learnt, heads, lacking) if lacking.any() else learnt
-        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
-        marks = judge.marks(heads["kept"])
-        record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
-        known = known | lacking
-    elif can_carry_over and renewed.any():
-        heads = _with_classes(heads, learnt, renewed)
-        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
-        known = np.where(renewed, known, old_known)
-    else:
-        if has_failed:
-            export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features)
-        known = old_known
-    facts["export_content"] = export.content_of(settings.export, x)
-    unknown = _names(x.classes, ~known)
-    return heads, {**facts, "kept": marks, "known_classes": _names(x.classes, known), "unknown_classes": unknown}
+
+
+def heads_key(context: Context, backbone: Network) -> str:
+    return fingerprint(backbone.identity, context.exchange.classes)
 
 
 def export_stamp(file: Path) -> list[int]:

@@ -7,6 +7,7 @@ carry their labels back, and learning from it would look better than it is.
 from __future__ import annotations
 
 import io
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,6 @@ from zipfile import BadZipFile
 import numpy as np
 from numpy.typing import NDArray
 
-from .. import _disk as disk
 from .._exchange import Exchange
 from .._values import Doubles, Floats
 from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
@@ -35,16 +35,20 @@ MANY_HELD_OUT = 50
 class Lesson:
     """What one round of learning gives."""
 
+    twin: Head
+    """The best of the heads that never saw the held-out cases."""
     shared: Head
-    """The best of the heads that never saw the held-out cases. Its predictions are uploaded."""
+    """Its predictions are uploaded. It is `twin`, unless that would only echo the consensus in a class."""
     triage: Head
     """The same recipe, fitted to all the cases. It never leaves the site."""
     alone: Head
-    """The best head without the consensus, for comparison with `shared`."""
+    """The best head without the consensus, for comparison with `twin`."""
     worth: float
     positives: Doubles
-    has_cases: NDArray[np.bool_]
-    """For each class, whether the site has a positive case, without which it can neither teach nor judge it."""
+    judged: NDArray[np.bool_]
+    """The classes of which the held-out cases have both kinds. In any other they reward a constant answer."""
+    borrowed: NDArray[np.bool_]
+    """The classes that were taken from the consensus unjudged."""
     known: NDArray[np.bool_]
     """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
 
@@ -85,9 +89,9 @@ def learn(
 ) -> tuple[Lesson, HeldOut]:
     single_label = exchange.single_label
     positives = np.nansum(labels[~held_out], axis=0)
-    # Where the site has no positive case, its own cases can neither teach nor judge, so the consensus decides.
-    has_cases = np.nansum(labels, axis=0) > 0
-    unseen = ~has_cases & (not single_label)
+    # Where the site's own cases cannot judge, the consensus decides.
+    judged = (labels[held_out] == 1).any(axis=0) & (labels[held_out] == 0).any(axis=0)
+    unseen = ~judged & (not single_label)
     judge = HeldOut(features[held_out], np.where(unseen, np.nan, labels[held_out]), single_label)
 
     def worths(worth: float) -> Doubles:
@@ -106,24 +110,33 @@ def learn(
     if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
     # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
-    if single_label and not best[1] and (consensus.known & ~has_cases).any():
+    shared = recipes[best]
+    if single_label and not best[1] and (consensus.known & ~judged).any():
         taught = min((recipe for recipe in recipes if recipe[1]), key=lambda recipe: judge.loss(recipes[recipe]))
         if judge.is_about_as_right(recipes[taught].logits(judge.features), recipes[best].logits(judge.features)):
             best = taught
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
-    known = has_cases | (consensus.known & (worths(best[1]) > 0))
-    return Lesson(recipes[best], triage, alone[decay], best[1], positives, has_cases, known), judge
+    from_consensus = consensus.known & (worths(best[1]) > 0)
+    known = (np.nansum(labels, axis=0) > 0) | from_consensus
+    borrowed = from_consensus & ~judged
+    # The site has a voice in a class as soon as it has a case. An unjudged echo would keep a withdrawn lie alive.
+    echoed = borrowed & (positives > 0)
+    if not single_label:
+        shared = Head(np.where(echoed, alone[decay].weights, shared.weights))
+    elif not echoed.any():
+        shared = recipes[best]
+    return Lesson(recipes[best], shared, triage, alone[decay], best[1], positives, judged, borrowed, known), judge
 
 
-def save_heads(file: Path, key: str, **heads: Head) -> None:
-    """`key` names the backbone that they fit."""
+def pack_heads(key: str, heads: Mapping[str, Head]) -> bytes:
+    """`key` names the backbone and the classes that they fit."""
     content = io.BytesIO()
     np.savez(content, key=key, names=list(heads), weights=[head.weights for head in heads.values()])
-    disk.replace(file, content.getvalue())
+    return content.getvalue()
 
 
-def load_heads(file: Path, key: str) -> dict[str, Head]:
+def load_heads(file: Path | io.BytesIO, key: str) -> dict[str, Head]:
     """It is empty if the file is missing, is damaged, or is for another backbone. Heads can be learnt again."""
     try:
         with np.load(file) as saved:

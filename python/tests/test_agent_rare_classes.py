@@ -1,0 +1,117 @@
+"""A class of which the held-out cases have only one kind cannot be judged by them."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from test_agent_triage import triage
+
+import logitx
+from lab import agents, files
+from lab.cluster import Cluster
+from logitx._agent import cases, head, learner
+
+
+class Rare:
+    """Each class is a bright band. The clinic has 60 cases of c0 and c1, and the hospital knows c2 as well."""
+
+    def __init__(self, cluster: Cluster, folder: Path, *flags: str) -> None:
+        self.cluster, self.folder, self.rng = cluster, folder, np.random.default_rng(0)
+        self.exchange = cluster.exchange(*flags, shards=1, items=300)
+        self.kinds = np.arange(300) % 3
+        self.reference = [self.image(f"reference/{n:03}.png", kind) for n, kind in enumerate(self.kinds.tolist())]
+        cluster.run("manifest", "build", folder / "reference", "--items-per-shard", 300, "--match", "*.png")
+        cluster.run("manifest", "pin", folder / "reference", "--exchange", self.exchange)
+        cluster.enrol(self.exchange, folder / "clinic.json")
+        files.write_backbone(folder / "backbone.onnx", "dense")
+        self.own = {self.image(f"own/{n:03}.png", n % 2): n % 2 for n in range(60)}
+        self.label()
+        agents.command(folder, "init", "--receive-only")
+
+    def image(self, name: str, kind: int) -> Path:
+        band = np.arange(8)[:, None] // 3 == kind
+        return files.write_png(self.folder / name, (self.rng.random((8, 8)) + 0.6 * band) / 2)
+
+    def label(self) -> None:
+        labels = np.eye(3, dtype=int)[list(self.own.values())]
+        files.write_cases(self.folder / "cases.csv", list(self.own), ["c0", "c1", "c2"], labels)
+
+    def add_a_case_of_c2_that_is_not_held_out(self) -> None:
+        self.own[self.image("own/rare.png", 2)] = 2
+        self.label()
+        assert not cases.read(self.folder / "cases.csv", logitx.Exchange("x", ("c0", "c1", "c2"), 1, 1))[-1].held_out
+
+    def teach(self, name: str, logits: np.typing.ArrayLike, classes: list[str] | None = None) -> None:
+        file = self.cluster.enrol(self.exchange, self.folder / name / f"{name}.json", "site", "--kind", "hospital")
+        self.teacher = file
+        self.teach_again(logits, classes)
+
+    def teach_again(self, logits: np.typing.ArrayLike, classes: list[str] | None = None) -> None:
+        with logitx.Site(self.teacher) as site:
+            site.submit(site.new_model(1, classes=classes), 0, logits=logits)
+            site.flush()
+
+    def once(self) -> str:
+        return agents.command(self.folder, "run", "--once")
+
+    def flagged(self, column: int, *, among: int) -> float:
+        """The share of new patients of one class in whom the triage model finds that of the column."""
+        found = triage(self.folder / "triage.onnx", self.reference)[:, column] > 0.5
+        return float(found[self.kinds == among].mean())
+
+
+@pytest.mark.parametrize("flags", [(), ("--single-label",)])
+def test_a_clinics_first_case_of_a_class_does_not_make_the_triage_model_miss_it(
+    cluster: Cluster, tmp_path: Path, flags: tuple[str, ...]
+) -> None:
+    clinic = Rare(cluster, tmp_path, *flags)
+    clinic.teach("hospital", np.eye(3)[clinic.kinds] * (3 if flags else 6) - 3)
+    clinic.once()
+    before = clinic.flagged(2, among=2)
+    assert before > 0.9
+    clinic.add_a_case_of_c2_that_is_not_held_out()
+    printed = clinic.once()
+    assert clinic.flagged(2, among=2) > 0.9, f"it was {before}.\n{printed}"
+    assert "That says nothing of c2" in printed
+
+    # Nor does that one case take the place of what was learnt, while the class has no teacher.
+    clinic.teach_again((np.eye(3)[clinic.kinds] * 6 - 3)[:, :2], ["c0", "c1"])
+    printed = clinic.once()
+    assert clinic.flagged(2, among=2) > 0.9, printed
+    assert "too few cases of c2" in printed
+
+    cluster.run("site", "withdraw", "hospital", "--exchange", clinic.exchange)
+    printed = clinic.once()
+    assert "too few cases of c2" not in printed
+    assert clinic.flagged(2, among=2) < 0.9, printed
+
+
+@pytest.mark.parametrize("single_label", [False, True])
+def test_a_site_uploads_no_echo_of_a_class_that_it_cannot_judge(single_label: bool) -> None:
+    rng = np.random.default_rng(0)
+    kinds = np.append(np.arange(60) % 2, 2)
+    features, reference = (
+        (np.eye(3)[of] + rng.normal(size=(len(of), 3)) / 10).astype(np.float32) for of in (kinds, np.arange(300) % 3)
+    )
+    exchange = logitx.Exchange("x", ("a", "b", "c"), 1, 1, single_label=single_label)
+    consensus = head.Consensus(np.ones((1, 3), bool), 3, single_label=single_label)
+    consensus.add(0, reference, (np.eye(3)[np.arange(300) % 3] * 0.7 + 0.1).astype(np.float32))
+    lesson, _ = learner.learn(features, np.eye(3)[kinds], np.arange(61) < 15, consensus, exchange)
+    assert lesson.borrowed.tolist() == [False, False, True]
+    assert np.array_equal(lesson.shared.weights[:, 2], lesson.alone.weights[:, 2])
+
+
+def test_a_table_with_only_the_ones_filled_in_gives_no_model_that_flags_everybody(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = Rare(cluster, tmp_path)
+    clinic.teach("hospital", np.eye(3)[clinic.kinds] * 6 - 3)
+    clinic.once()
+    assert clinic.flagged(0, among=1) < 0.1
+    table = tmp_path / "cases.csv"
+    table.write_text(table.read_text().replace(",0", ","))
+    assert "cases with c0 and none without" in agents.command(tmp_path, "check", ok=False)
+    assert "cases with c0 and none without" in agents.command(tmp_path, "run", "--once", ok=False)
+    assert clinic.flagged(0, among=1) < 0.1
