@@ -51,13 +51,16 @@ var sieges = []siege{
 }
 
 // recordedHello costs a flood nothing to send, and the node as much as any other.
-var recordedHello = sync.OnceValue(func() []byte {
+var recordedHello = sync.OnceValue(func() []byte { return recordHello() })
+
+// recordHello offers the usual curves if none is given.
+func recordHello(curves ...tls.CurveID) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
-	go tls.Client(near, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	go tls.Client(near, &tls.Config{InsecureSkipVerify: true, CurvePreferences: curves}).Handshake()
 	hello := make([]byte, 16<<10)
 	return hello[:must(far.Read(hello))]
-})
+}
 
 func replayHello(c net.Conn) { _, _ = c.Write(recordedHello()) }
 

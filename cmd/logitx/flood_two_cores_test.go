@@ -178,6 +178,41 @@ func TestAStrangerCannotKeepThePortFromAcceptingConnections(t *testing.T) {
 	}
 }
 
+// One stranger keeps as many of the costliest hellos waiting as the port has room for. Replaying them costs it almost nothing.
+func TestAStrangersHandshakesCannotStopTheOthers(t *testing.T) {
+	d, addresses := pinnedNodes(t, 1)
+	hello := recordHello(tls.CurveP521)
+	ctx, stop := context.WithCancel(t.Context())
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer stop()
+	var answered atomic.Int64
+	const waiting = 1600
+	for range waiting {
+		flood.Go(func() {
+			for ctx.Err() == nil {
+				attempt, hangUp := context.WithCancel(ctx)
+				if c, err := dialAsStranger(attempt, addresses[0]); err == nil {
+					_, _ = c.Write(hello)
+					_, _ = c.Read(make([]byte, 1))
+					answered.Add(1)
+				}
+				hangUp()
+			}
+		})
+	}
+	await(t, "the flood's first round", func() bool { return answered.Load() > waiting })
+	var waits []time.Duration
+	for revision := range uint64(5) {
+		took, _ := receiptAfresh(d, revision+1, time.Minute)
+		waits = append(waits, took.Round(time.Millisecond))
+	}
+	t.Logf("a site that connects afresh waited %v", waits)
+	if limit := 3 * time.Second; slices.Max(waits) > limit {
+		t.Errorf("that is more than %v", limit)
+	}
+}
+
 // A site stays within the default quota, and gives one shard a long trail of replaced receipts. Then it asks what became of the first.
 func TestASiteThatAsksAboutItsOldestReceiptCannotStopTheOthers(t *testing.T) {
 	const uploads = 200_000

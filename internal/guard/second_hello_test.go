@@ -48,12 +48,16 @@ func (w *workCounter) work() {
 
 // serveOneAtATime works out handshakes under a limit of one, and returns its address.
 func serveOneAtATime(t *testing.T, config *tls.Config) string {
+	return serve(t, PaceHandshakes(config, 1))
+}
+
+func serve(t *testing.T, paced *tls.Config) string {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { inner.Close() })
-	l := tls.NewListener(Limit(inner, Limits{Connections: 1 << 16, Bytes: 1 << 30}), PaceHandshakes(config, 1))
+	l := tls.NewListener(Limit(inner, Limits{Connections: 1 << 16, Bytes: 1 << 30}), paced)
 	go func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
 			go func() {
