@@ -101,6 +101,23 @@ func (b *patientBody) drain() {
 	_, _ = io.CopyN(io.Discard, b, maxDrainedBytes)
 }
 
+// skipArrivedBody discards a small body, and says whether all of it had arrived. The connection can then take another request.
+func skipArrivedBody(w http.ResponseWriter, r *http.Request) bool {
+	// The deadline is for a sender that has not finished, whose refusal must not wait.
+	const wait = 10 * time.Millisecond
+	if r.ContentLength < 0 || r.ContentLength > smallBodyBytes || r.Header.Get("Expect") != "" {
+		return false
+	}
+	if _, err := r.Body.Read(nil); err != nil {
+		return err == io.EOF // the route has read it, and a deadline would now end net/http's watch on the connection
+	}
+	rc := patiently(w, r).rc
+	_ = rc.SetReadDeadline(time.Now().Add(wait))
+	_, err := io.Copy(io.Discard, r.Body)
+	_ = rc.SetReadDeadline(time.Time{}) // as in Read
+	return err == nil
+}
+
 // dismiss follows the refusal of a whole request. It keeps the body off the link, where it would hold up other
 // refusals and the retries at other nodes. Left unread, it waits on the sender's side.
 func (b *patientBody) dismiss() {

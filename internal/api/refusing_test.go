@@ -183,6 +183,58 @@ func reuseAfterACut(t *testing.T, endIsLate bool) {
 	}
 }
 
+// A node that is short of processor time could not refuse within 5 s if each refusal cost it a handshake.
+func TestACutOffNodeKeepsTheConnectionOfASmallRequestThatItRefuses(t *testing.T) {
+	c := cluster.StartTest(t, cluster.Options{Nodes: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	site := newUploadRig(t, c.Admin(), "x").site
+	need(0, c.WaitSound(ctx))
+	admin := need(client.New(c.Admin(), client.Options{}))
+	defer admin.Close()
+	siteClient := need(client.New(site, client.Options{}))
+	defer siteClient.Close()
+	need(0, siteClient.CallAt(ctx, 0, http.MethodGet, "/v1/exchanges/x/generation", nil, nil)) // so the node knows the token
+	need(c.Begin(ctx, cluster.Fault{Do: cluster.Kill, Target: cluster.Several(2, 3)}))
+	for admin.CallAt(ctx, 0, http.MethodGet, "/readyz", nil, nil) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+
+	// keeps makes the request on a new connection. If the node says that it keeps that, it must take the request again.
+	keeps := func(token, route string, length int, body []byte) bool {
+		conn := shakeHands(t, site, need(net.Dial("tcp", strings.TrimPrefix(site.Addresses[0], "https://"))))
+		replies := bufio.NewReader(conn)
+		for range 2 {
+			need(fmt.Fprintf(conn, "POST /v1/exchanges/x/%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", route, token, length, body))
+			resp := need(http.ReadResponse(replies, nil))
+			reason := need(io.ReadAll(resp.Body))
+			if resp.Body.Close(); !strings.Contains(string(reason), string(wire.NoQuorum)) {
+				t.Fatalf("%s was answered with %s", route, reason)
+			}
+			if resp.Close {
+				return false
+			}
+		}
+		return true
+	}
+	upload := frame(0, 1, rigShape, 0, wire.Plain)
+	lookup := need(json.Marshal(wire.Lookups{Uploads: []wire.Lookup{{Revision: 1}}}))
+	for route, body := range map[string][]byte{"uploads": upload, "lookups": lookup} {
+		// A node that is held up at the wrong moment may close one.
+		for tries := 1; !keeps(site.Token, route, len(body), body); tries++ {
+			if tries == 20 {
+				t.Fatalf("every refusal of %s closed its connection", route)
+			}
+		}
+	}
+	if keeps(site.Token, "uploads", len(upload)+1, upload) {
+		t.Error("a connection was kept in the middle of a body")
+	}
+	if keeps("unknown", "uploads", len(upload), upload) {
+		t.Error("a stranger's connection was kept")
+	}
+}
+
 func TestAClientThatPrefersHTTP2IsServedHTTP1(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin()
 	c := httpClient(admin)
