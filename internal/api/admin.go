@@ -113,7 +113,8 @@ func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error
 func (a *API) readers(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	return describe(a, w, c, func(e *exchange.Exchange) wire.Readers {
 		readers := make([]wire.Reader, len(e.Readers))
-		for id, r := range e.Readers {
+		for id := range e.Readers {
+			r := e.TestedReader(uint32(id))
 			readers[id] = wire.Reader{Name: r.Name, Revoked: r.Revoked}
 		}
 		return wire.Readers{Readers: readers}

@@ -6,11 +6,11 @@ import (
 	"slices"
 )
 
-// A Place is one number or boolean in memory.
+// A Place is one number, boolean or string in memory.
 type Place struct {
 	// Path leads to it, without indices or keys, as in ".pages.receipts.Version".
 	Path string
-	// Flip flips its lowest bit.
+	// Flip flips its lowest bit, or that of its last byte.
 	Flip func()
 }
 
@@ -62,7 +62,7 @@ func (w *walker) walk(v reflect.Value, path string) {
 			}})
 		}
 	default:
-		if v.Kind() == reflect.Bool || v.CanInt() || v.CanUint() {
+		if v.Kind() == reflect.Bool || v.CanInt() || v.CanUint() || v.Kind() == reflect.String && v.Len() > 0 {
 			w.places = append(w.places, Place{path, func() { v.Set(flipped(v)) }})
 		}
 	}
@@ -75,6 +75,10 @@ func flipped(v reflect.Value) reflect.Value {
 		other.SetInt(v.Int() ^ 1)
 	case v.CanUint():
 		other.SetUint(v.Uint() ^ 1)
+	case v.Kind() == reflect.String:
+		text := []byte(v.String())
+		text[len(text)-1] ^= 1
+		other.SetString(string(text))
 	default:
 		other.SetBool(!v.Bool())
 	}

@@ -52,7 +52,15 @@ type Keyed[T any] struct {
 type Archived struct {
 	Era uint32
 	Row
+	// Seal is the low half of the Hash that the row had when it left its slot. It is saved with the row.
+	Seal uint32
 }
+
+// NewArchived seals a row.
+func NewArchived(era uint32, r Row) Archived { return Archived{era, r, uint32(r.Hash())} }
+
+// Intact must be asked before each use. A node compares its archive with the state's sums only every few hours.
+func (a *Archived) Intact() bool { return a.Seal == uint32(a.Hash()) }
 
 // Forgotten says that an exchange's archive before FirstEra is past the horizon.
 type Forgotten struct{ Exchange, FirstEra uint32 }
@@ -73,7 +81,7 @@ func (c *Changes) archive(era uint32, r Row) {
 		c.lastArchived = make([]int32, 1<<slotHashBits)
 	}
 	key := slotHash(r.Exchange, r.Shard, r.Site)
-	c.Archived.Add(Archived{era, c.keep(r)})
+	c.Archived.Add(NewArchived(era, c.keep(r)))
 	c.archivedBefore = append(c.archivedBefore, c.lastArchived[key])
 	c.lastArchived[key] = int32(c.Archived.Len())
 }
@@ -114,11 +122,13 @@ func (s *State) TakeChanges() *Changes {
 }
 
 func (e *Exchange) saveProgress() {
+	e.sealProgress()
 	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
 }
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
+	e.Sites[id].seal = e.Sites[id].checksum()
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
 	if i, ok := c.siteRows[key]; ok {
@@ -132,5 +142,6 @@ func (e *Exchange) saveSite(id uint32) {
 }
 
 func (e *Exchange) saveReader(id uint32) {
+	e.seals.readers[id] = accountLayout.Of(0, &e.Readers[id])
 	e.state.changes.Readers = append(e.state.changes.Readers, Keyed[Account]{e.ID, id, e.Readers[id]})
 }

@@ -39,6 +39,7 @@ type Exchange struct {
 	calibrations []keptCalibration // by id
 	bar          bar
 	pools        pools
+	seals        seals
 }
 
 // Charter is what is fixed when an exchange is created. Its settings have every default filled in.
@@ -80,6 +81,7 @@ func (c *Charter) Shape() wire.Shape {
 
 // Describe gives what any participant may know. The validation labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
+	e.testSettings()
 	settings := e.Settings
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
 	return wire.Exchange{
@@ -105,6 +107,9 @@ func (s *State) addExchange(c Charter) *Exchange {
 		Validation: new(ValidationSet), pools: pools{regions: map[string]int{}},
 		siteIDs: map[string]uint32{}, readerIDs: map[string]uint32{}, shards: make([]shard, c.Shards),
 	}
+	e.seals.charter = charterLayout.Of(0, &e.Charter)
+	e.sealProgress()
+	e.sealValidation()
 	s.Exchanges, s.byName[c.Name] = append(s.Exchanges, e), e
 	return e
 }

@@ -48,6 +48,9 @@ func (h *harness) apply(c exchange.Command) exchange.Outcome {
 	if ours, theirs := h.state.Hashes, h.replica.Hashes; ours.State != theirs.State {
 		h.t.Fatalf("saving or restarting has changed the state's hash:\n%+v\n%+v", ours, theirs)
 	}
+	if refusal := h.state.TestEverySeal(); refusal != nil {
+		h.t.Fatalf("a command has changed something and not sealed it again: %+v", c)
+	}
 	for _, u := range h.state.TakeUses() {
 		if u.UntilMs == 0 {
 			h.uses[u.Digest]++
@@ -154,7 +157,9 @@ func (h *harness) restart() {
 }
 
 func (h *harness) Search(ex, shard uint32, searches []exchange.Search) error {
-	h.state.SearchRecent(ex, shard, searches)
+	if err := h.state.SearchRecent(ex, shard, searches); err != nil {
+		return err
+	}
 	for _, a := range slices.Backward(h.archived) {
 		for i := range searches {
 			if s := &searches[i]; a.Exchange == ex && a.Shard == shard && a.Site == s.Site && s.Wants(&a.Receipt) {

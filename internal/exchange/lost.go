@@ -173,7 +173,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 				e.newVersion(sh)
 			}
 			e.end(number, i, Lost)
-			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: sh.receipt(i).Version, Site: e.Sites[seat.site].Name}
+			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: sh.receipt(i).Version, Site: e.testedName(seat.site)}
 			lost = append(lost, id)
 			bySite[seat.site] = append(bySite[seat.site], id.String())
 		}
@@ -183,7 +183,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(bySite)) {
-		site, receipts := e.Sites[id], bySite[id]
+		site, receipts := e.testedSite(id), bySite[id]
 		site.LostReceipts += uint64(len(receipts))
 		e.saveSite(id)
 		what := fmt.Sprintf("%s: lost, because no node has the content: %s", site.Name, strings.Join(receipts, ", "))

@@ -103,6 +103,7 @@ func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
 		return wire.Refuse(wire.Conflict, "the report of quality is out of date")
 	}
 	e := s.Exchanges[c.Exchange]
+	e.testSettings()
 	e.voidQualityReports()
 	for _, f := range c.Sites {
 		e.setFindings(f.Site, f.Findings)
@@ -136,7 +137,7 @@ func (e *Exchange) voidQualityReports() {
 }
 
 func (e *Exchange) setFindings(id uint32, findings Findings) {
-	if e.Sites[id].Findings != findings {
+	if e.testedSite(id).Findings != findings {
 		e.Sites[id].Findings = findings
 		e.saveSite(id)
 	}

@@ -178,6 +178,7 @@ func (e *Exchange) endEra(era uint32) {
 			noted = site.ArchiveTotals[n-1].Archived
 		}
 		if site.Archived != noted {
+			e.testedSite(uint32(id))
 			site.ArchiveTotals = append(slices.Clip(site.ArchiveTotals), ArchiveTotal{era, site.Archived})
 			e.saveSite(uint32(id))
 		}
@@ -188,6 +189,7 @@ func (e *Exchange) endEra(era uint32) {
 func (e *Exchange) refundForgotten() {
 	for id, site := range e.Sites {
 		for len(site.ArchiveTotals) > 0 && site.ArchiveTotals[0].Era < e.FirstEra {
+			e.testedSite(uint32(id))
 			site.Forgotten = site.ArchiveTotals[0].Archived
 			site.ArchiveTotals = site.ArchiveTotals[1:]
 			e.saveSite(uint32(id))

@@ -9,6 +9,10 @@ import (
 // long, and a shard's generation is overwritten much sooner, without a trace. So each slot, each calibration, and each shard's
 // number and generation, also have a seal. Whoever reads them for a version or a verdict, or changes them, tests it first.
 //
+// So have an exchange's settings, its validation set, and each site and reader. Whatever saves one of those seals it again.
+// A command tests each only once, and must do so before it changes it. Recognise tests those of the caller, with which
+// each request and most commands begin.
+//
 // Seals are no part of the state: they are neither saved nor hashed.
 
 // CheckIntact refuses once a seal has been found broken, and from then on. It is to be called after a read, under the same lock.
@@ -18,6 +22,10 @@ func (s *State) CheckIntact() *wire.Refusal {
 	}
 	return wire.Refuse(wire.Unavailable, "this node's state has changed in its memory, so it answers nothing more")
 }
+
+// Spoil is for a broken seal that was found outside the state. The mark should differ between nodes.
+// It is safe for concurrent readers.
+func (s *State) Spoil(mark uint32) { s.expect(0, seal.Sum(mark|1)) }
 
 func (s *State) isSpoilt() bool { return s.spoilt.Load() != 0 }
 
@@ -65,3 +73,83 @@ func (e *Exchange) testSeat(sh *shard, i int) {
 
 // testPage tests the mark by which a search for changes skips a page.
 func (e *Exchange) testPage(p *page) { e.state.expect(p.seal, seal.Sum(0).With(p.changedIn)) }
+
+var (
+	charterLayout    = seal.LayoutOf[Charter]()
+	progressLayout   = seal.LayoutOf[Progress]()
+	validationLayout = seal.LayoutOf[ValidationSet]()
+	profileLayout    = seal.LayoutOf[Profile]()
+	accountLayout    = seal.LayoutOf[Account]()
+)
+
+// seals has those of an exchange's own rows.
+type seals struct {
+	charter, progress seal.Sum
+	// The labels may be a megabyte, and few need them, so validationHead covers the rest of the set.
+	validation, validationHead seal.Sum
+	readers                    []seal.Sum
+	// testedIn is the last command that tested the settings.
+	testedIn uint64
+}
+
+// isTested says whether the command that is being applied has made a test already, and notes that it has now.
+func (s *State) isTested(in *uint64) bool {
+	if !s.applying {
+		return false
+	}
+	was := *in == s.commands
+	*in = s.commands
+	return was
+}
+
+func (e *Exchange) sealProgress() { e.seals.progress = progressLayout.Of(0, &e.Progress) }
+
+func (e *Exchange) sealValidation() {
+	e.seals.validation, e.seals.validationHead = validationLayout.Of(0, e.Validation), e.Validation.headChecksum()
+}
+
+func (v *ValidationSet) headChecksum() seal.Sum {
+	return seal.Sum(0).WithText(v.Name).With(uint64(v.Serial), uint64(len(v.Labels)))
+}
+
+// testSettings tests all that Describe gives.
+func (e *Exchange) testSettings() {
+	if e.state.isTested(&e.seals.testedIn) {
+		return
+	}
+	e.state.expect(e.seals.charter, charterLayout.Of(0, &e.Charter))
+	e.state.expect(e.seals.progress, progressLayout.Of(0, &e.Progress))
+	e.state.expect(e.seals.validationHead, e.Validation.headChecksum())
+}
+
+// TestedValidation gives the validation set to one who will use its labels.
+func (e *Exchange) TestedValidation() *ValidationSet {
+	e.state.expect(e.seals.validation, validationLayout.Of(0, e.Validation))
+	return e.Validation
+}
+
+func (s *Site) checksum() seal.Sum {
+	return profileLayout.Of(0, &s.Profile).With(uint64(s.pool), uint64(s.group))
+}
+
+// testedSite is for whoever is about to change a site, or to answer from it.
+func (e *Exchange) testedSite(id uint32) *Site {
+	s := e.Sites[id]
+	if !e.state.isTested(&s.testedIn) {
+		e.state.expect(s.seal, s.checksum())
+	}
+	return s
+}
+
+// testedName is for lists, which would take too long if they tested the whole of each site.
+func (e *Exchange) testedName(site uint32) string {
+	s := e.Sites[site]
+	e.state.expect(s.nameSeal, seal.Sum(0).WithText(s.Name))
+	return s.Name
+}
+
+// TestedReader gives a reader's account.
+func (e *Exchange) TestedReader(id uint32) *Account {
+	e.state.expect(e.seals.readers[id], accountLayout.Of(0, &e.Readers[id]))
+	return &e.Readers[id]
+}

@@ -1,11 +1,12 @@
 package exchange
 
 import (
+	"errors"
+	"math"
 	"reflect"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/bitflip"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -90,13 +91,160 @@ func TestACalibrationInWhichABitHasFlippedIsNotUsedForLabels(t *testing.T) {
 }
 
 func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-C2", "nothing has noticed") {
-		return
-	}
 	s := hashedState(3, 1)
 	e := s.Exchanges[0]
 	e.Sites[1].Name = "site-5"
 	if name := e.Standing(1).Name; name != "site-1" && s.CheckIntact() == nil {
 		t.Errorf("site-1 is served as %s, and nothing has noticed", name)
+	}
+}
+
+// TestEverySeal lets the tests of the rules show that no command breaks one.
+func (s *State) TestEverySeal() *wire.Refusal {
+	for hash := range s.tokens {
+		s.Principal(hash)
+	}
+	for _, e := range s.Exchanges {
+		e.testSettings()
+		e.TestedValidation()
+		for id := range uint32(len(e.Sites)) {
+			e.testedSite(id)
+			e.testedName(id)
+		}
+		for id := range uint32(len(e.Readers)) {
+			e.TestedReader(id)
+		}
+	}
+	return s.CheckIntact()
+}
+
+// scoredState has a validation set, and site 1 has a score, a plan and a model.
+func scoredState() *State {
+	s := hashedState(3, 1)
+	s.Apply(actOn(s, Act{Validation: &wire.ValidationSet{Name: "set", Labels: []byte{0, 1, 1, 0}}}))
+	s.Apply(scoreOfSite(s, 3))
+	s.Apply(Command{Planned: &Planned{By: siteOne, Plan: []byte{1}}})
+	s.Apply(Command{Made: &Made{By: siteOne, Models: wire.Models{Models: []wire.Model{{Revision: 9, Generation: 1}}}}})
+	return s
+}
+
+var siteOne = Principal{Role: wire.RoleSite, ID: 1}
+
+func actOn(s *State, a Act) Command {
+	a.By, _ = s.Principal(wire.HashToken("admin"))
+	a.Exchange, a.ActID = "x", ActID{StampMs: s.ClockMs, Nonce: 100 + s.Acts}
+	return Command{Act: &a}
+}
+
+func scoreOfSite(s *State, revision uint64) Command {
+	request := ScoreRequest{By: siteOne, ValidationSerial: 1, Revision: revision, Generation: 1}
+	return Command{RecordScore: &RecordScore{ScoreRequest: request, Scale: []uint8{12, 12}, Offset: []int8{1, 1}, Losses: []uint32{500, 600}}}
+}
+
+func settingsAndSite(s *State) []bitflip.Place {
+	e := s.Exchanges[0]
+	var places []bitflip.Place
+	for _, root := range []any{&e.Charter, &e.Progress, e.Validation, &e.Sites[1].Profile, &e.Sites[1].pool, &e.Readers[0]} {
+		places = append(places, bitflip.Places(root)...)
+	}
+	return places
+}
+
+// Each value of the settings, a site and a reader is spoilt in turn, long before a pass would come to it.
+func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
+	reads := map[string]func(s *State, e *Exchange) any{
+		"the description":    func(_ *State, e *Exchange) any { return e.Describe() },
+		"the validation set": func(_ *State, e *Exchange) any { return e.TestedValidation() },
+		"the site":           func(_ *State, e *Exchange) any { return e.DescribeSite(1) },
+		"the standing":       func(_ *State, e *Exchange) any { return e.Standing(1) },
+		"the reader":         func(_ *State, e *Exchange) any { return e.TestedReader(0) },
+		"the site's token": func(s *State, _ *Exchange) any {
+			p, _ := s.Principal(wire.HashToken("site-1"))
+			return []any{p, s.Recognise(p)}
+		},
+		"a verdict": func(s *State, _ *Exchange) any { return s.Admit(&Upload{Site: 1, Revision: 4, Generation: 1}) },
+		"the list": func(_ *State, e *Exchange) any {
+			var v Version
+			return []any{e.Newest(0, &v), &v}
+		},
+		"the changes": func(_ *State, e *Exchange) any {
+			var v Version
+			e.ListedSince(0, 0, &v)
+			return &v
+		},
+		"the past": func(_ *State, e *Exchange) any {
+			past, _ := e.Past(0)
+			return past.trails
+		},
+	}
+	right := scoredState()
+	if site := right.Exchanges[0].Sites[1]; len(site.Scores) == 0 || len(site.Models.Asked) == 0 {
+		t.Fatalf("the site is not as the test needs it: %+v", site.Profile)
+	}
+	for name, read := range reads {
+		want := read(right, right.Exchanges[0])
+		for i := range settingsAndSite(right) {
+			s := scoredState()
+			place := settingsAndSite(s)[i]
+			place.Flip()
+			e, _ := s.Exchange("x") // as every request does
+			if s.CheckIntact() == nil && !reflect.DeepEqual(read(s, e), want) && s.CheckIntact() == nil {
+				t.Errorf("after a flip in %s, %s is wrong and nothing has noticed", place.Path, name)
+			}
+		}
+	}
+	if refusal := right.TestEverySeal(); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+// A command that changes a site or the settings seals them again, and must not make a wrong value pass for a right one.
+func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
+	commands := map[string]func(s *State) Command{
+		"a score": func(s *State) Command { return scoreOfSite(s, 4) },
+		"a plan":  func(*State) Command { return Command{Planned: &Planned{By: siteOne, After: 1}} },
+		"an upload that drops a class": func(s *State) Command {
+			return Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{{Site: 1, Revision: 4, Generation: 1, Positives: []byte{0, 1}}}}}
+		},
+		"a withdrawal": func(s *State) Command {
+			return actOn(s, Act{Amend: &Amend{Role: wire.RoleSite, Name: "site-1", Amendment: wire.Amendment{Withdraw: new(true)}}})
+		},
+		"a new set": func(s *State) Command {
+			return actOn(s, Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0, 1, 0}}})
+		},
+		"a report": func(s *State) Command {
+			findings := []SiteFindings{{Site: 1, Findings: Findings{DisagreementThousandths: 1}}}
+			return Command{RecordQuality: &RecordQuality{After: s.Exchanges[0].QualityRecords, Sites: findings}}
+		},
+		"the end of an era": func(s *State) Command {
+			s.ClockMs = s.Exchanges[0].eraMs() - 1
+			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
+		},
+	}
+	flips := map[string]func(e *Exchange){
+		"the site":     func(e *Exchange) { e.Sites[1].OwnQuotaBytes ^= 1 << 40 },
+		"the settings": func(e *Exchange) { e.Manifest[0] ^= 1 },
+	}
+	for name, command := range commands {
+		for where, flip := range flips {
+			s := scoredState()
+			flip(s.Exchanges[0])
+			s.Apply(command(s))
+			if s.TestEverySeal() == nil {
+				t.Errorf("after a flip in %s and %s, nothing has noticed", where, name)
+			}
+		}
+	}
+}
+
+func TestAnUnsavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed(t *testing.T) {
+	placesOf := func(s *State) []bitflip.Place { return bitflip.Places(&s.changes.Archived.At(0).Row) }
+	for i := range placesOf(hashedState(1, 1)) {
+		s := hashedState(1, 1)
+		place := placesOf(s)[i]
+		place.Flip()
+		if err := s.SearchRecent(0, 0, []Search{{MaxRevision: 1, MaxVersion: math.MaxUint64}}); !errors.Is(err, ErrRowChanged) {
+			t.Errorf("after a flip in %s, the search gives %v", place.Path, err)
+		}
 	}
 }

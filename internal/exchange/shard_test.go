@@ -44,7 +44,9 @@ func TestManySlotsAreKeptApart(t *testing.T) {
 		for site := range searches {
 			searches[site] = exchange.Search{Site: uint32(site), MaxRevision: 2, MaxVersion: math.MaxUint64}
 		}
-		h.state.SearchRecent(0, shard, searches)
+		if err := h.state.SearchRecent(0, shard, searches); err != nil {
+			t.Fatal(err)
+		}
 		if refusal := e.Newest(shard, &v); refusal != nil || len(v.List) != sites {
 			t.Fatalf("shard %d lists %d: %v", shard, len(v.List), refusal)
 		}

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -19,6 +20,10 @@ type Site struct {
 	// judgeLosses are the losses with which the site is counted in the bar. It is nil if the site is no judge.
 	judgeLosses []uint32
 	weighed     weighed
+	// seal covers the Profile, the group and the pool.
+	seal, nameSeal seal.Sum
+	// testedIn is the last command that tested the seal.
+	testedIn uint64
 }
 
 // Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.
@@ -84,6 +89,7 @@ func (s *Site) Active() bool { return !s.Revoked && !s.Withdrawn }
 // SiteID finds a site by name.
 func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
 	if id, ok := e.siteIDs[name]; ok {
+		e.state.expect(1, seal.Sum(seal.Flag(e.testedName(id) == name)))
 		return id, nil
 	}
 	return 0, wire.Refuse(wire.NotFound, "exchange %s has no site %.80q", e.Name, name)
@@ -91,7 +97,7 @@ func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
 
 // DescribeSite gives what an operator, or the site itself, may know of it.
 func (e *Exchange) DescribeSite(id uint32) wire.Site {
-	s := e.Sites[id]
+	s := e.testedSite(id)
 	d := wire.Site{
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
@@ -112,7 +118,9 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 func (e *Exchange) addSite(p Profile) uint32 {
 	id := uint32(len(e.Sites))
 	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
-	e.pools.place(e.Sites[id])
+	site := e.Sites[id]
+	e.pools.place(site)
+	site.seal, site.nameSeal = site.checksum(), seal.Sum(0).WithText(p.Name)
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }
@@ -120,6 +128,7 @@ func (e *Exchange) addSite(p Profile) uint32 {
 func (e *Exchange) addReader(a Account) uint32 {
 	id := uint32(len(e.Readers))
 	e.Readers, e.readerIDs[a.Name] = append(e.Readers, a), id
+	e.seals.readers = append(e.seals.readers, accountLayout.Of(0, &a))
 	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
 	return id
 }

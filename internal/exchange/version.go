@@ -72,7 +72,7 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	for i, s := range sh.seats {
 		e.testSeat(sh, i)
 		if s.liveGeneration != 0 && !e.state.isSpoilt() { // a wrong site may be out of bounds
-			v.add(e.Sites[s.site].Name, sh.receipt(i), sh.weights(i, n))
+			v.add(e.testedName(s.site), sh.receipt(i), sh.weights(i, n))
 		}
 	}
 	return nil
@@ -101,7 +101,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Fate == Live && r.Version > base {
-				v.add(e.Sites[r.Site].Name, r, p.weights[i*weightBytes:][:weightBytes])
+				v.add(e.testedName(r.Site), r, p.weights[i*weightBytes:][:weightBytes])
 			}
 		}
 	}

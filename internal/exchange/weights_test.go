@@ -29,6 +29,7 @@ func TestAScoreVisitsNoOtherSite(t *testing.T) {
 	all := e.Sites
 	for revision := uint64(1); revision <= 2; revision++ {
 		for id, site := range all {
+			e.Sites = all
 			by, _ := s.Principal(site.TokenHash)
 			loss := uint32(1000 - 100*revision + uint64(id))
 			record := &RecordScore{

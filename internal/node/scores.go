@@ -51,7 +51,7 @@ func takeTurn(ctx context.Context, turns chan struct{}) error {
 // ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
 func (n *Node) ValidationSet(b Barrier, c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
 	err = n.readAfter(b, c, func(e *exchange.Exchange) error {
-		set = e.Validation
+		set = e.TestedValidation()
 		shape = e.ValidationShape()
 		return asError(e.CheckValidationSet(name))
 	})

@@ -65,7 +65,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	recorded := map[uint32]exchange.Findings{}
 	view(source, e, func(e *exchange.Exchange) {
 		cards = e.Scorecards()
-		set = e.Validation
+		set = e.TestedValidation()
 		trend = e.Trend
 		generation = e.Generation
 		for id, site := range e.Sites {

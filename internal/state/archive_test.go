@@ -58,7 +58,7 @@ func TestSearchAgreesWithAList(t *testing.T) {
 		for range 20 {
 			revision += 1 + random.Uint64N(1+revision/20) // through every length of key
 			all = append(all, row(random.Uint32N(2), random.Uint32N(3), random.Uint32N(8), revision))
-			c.Archived.Add(exchange.Archived{Era: save / 25, Row: all[len(all)-1]})
+			c.Archived.Add(exchange.NewArchived(save / 25, all[len(all)-1]))
 		}
 		s.db.archived += volumeRows / 3
 		check(s.Save(&c, Position{}))
@@ -137,7 +137,7 @@ func TestSearchFindsEveryVersionOfALongTrail(t *testing.T) {
 			r := row(0, 1, random.Uint32N(sites), revision)
 			r.Version, r.FirstVersion = uint64(len(all)+1), 1
 			all = append(all, r)
-			c.Archived.Add(exchange.Archived{Row: r})
+			c.Archived.Add(exchange.NewArchived(0, r))
 		}
 		s.db.archived += volumeRows
 		check(s.Save(&c, Position{}))

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const format = 6
+const format = 7
 
 // A key is a kind and then big-endian numbers.
 const (
@@ -157,7 +157,7 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	for i := range inKeyOrder(c.Archived.Len(), func(i int) (*exchange.Row, uint32) { return &c.Archived.At(i).Row, c.Archived.At(i).Era }, false) {
 		r := c.Archived.At(i)
-		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendRow(v[:0], &r.Row)
+		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
 		note(b.Set(k, v, nil))
 	}
 	for _, f := range c.Forgotten {

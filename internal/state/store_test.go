@@ -154,11 +154,11 @@ func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	for revision, era := range []uint32{1: 0, 2: 0, 3: 2, 4: 2, 5: 7} {
 		for neighbour := range uint32(8) {
 			if revision > 0 {
-				c.Archived.Add(exchange.Archived{Era: era, Row: row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))})
+				c.Archived.Add(exchange.NewArchived(era, row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))))
 			}
 		}
 	}
-	c.Archived.Add(exchange.Archived{Era: 5, Row: row(0, 1, 1, 99)})
+	c.Archived.Add(exchange.NewArchived(5, row(0, 1, 1, 99)))
 	check(s.Save(&c, Position{}))
 	back := func(ex, shard uint32, from uint64, want ...uint64) {
 		t.Helper()

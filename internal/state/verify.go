@@ -75,13 +75,10 @@ func scanArchive(db pebble.Reader, visit func(*exchange.Archived) error) error {
 	var rows rowReader
 	var archived exchange.Archived
 	return scan(db, kindArchived, func(k, v []byte) (err error) {
-		ex, invertedEra := be.Uint32(k[1:]), be.Uint32(k[5:])
-		shard, site := be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:])
-		archived.Era = ^invertedEra
-		archived.Row, err = rows.read(ex, shard, site, v)
-		if err != nil {
-			return err
+		if archived.Row, err = rows.readArchived(k, v); err != nil {
+			return fmt.Errorf("%w: %w", ErrArchiveDiffers, err)
 		}
+		archived.Era = ^be.Uint32(k[5:])
 		return visit(&archived)
 	})
 }

@@ -3,6 +3,9 @@ package state
 import (
 	"errors"
 	"log/slog"
+	"math"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +34,35 @@ func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	check(errors.Join(s.db.Delete(it.Key(), pebble.NoSync), it.Close()))
 	if err := <-s.VerifyArchive(t.Context()); !errors.Is(err, ErrArchiveDiffers) {
 		t.Errorf("without one of its rows: %v", err)
+	}
+}
+
+// The row is spoilt on its way to the files, so their checksums are of the wrong bytes.
+func TestASavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed(t *testing.T) {
+	s, n := open(t, newFS()), newNetwork()
+	n.playSecond(2000)
+	n.playSecond(2000)
+	check(s.Save(n.TakeChanges(), Position{Index: 1}))
+	var k, v []byte
+	check(scan(s.db, kindArchived, func(key, value []byte) error {
+		k, v = slices.Clone(key), slices.Clone(value)
+		return nil
+	}))
+	shard, site := be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:])
+	search := func(revision uint64) (*exchange.Row, error) {
+		searches := []exchange.Search{{Site: site, MaxRevision: revision, MaxVersion: math.MaxUint64}}
+		err := s.Search(0, shard, searches)
+		return searches[0].Found, err
+	}
+	revision := must(new(rowReader).readArchived(k, v)).Revision
+	want := must(search(revision))
+	for bit := range 8 * len(v) {
+		v[bit/8] ^= 1 << (bit % 8)
+		check(s.db.Set(k, v, pebble.NoSync))
+		if got, err := search(revision); !errors.Is(err, exchange.ErrRowChanged) && !reflect.DeepEqual(got, want) {
+			t.Fatalf("after a flip in bit %d, the search gives %+v and the error %v", bit, got, err)
+		}
+		v[bit/8] ^= 1 << (bit % 8)
 	}
 }
 
