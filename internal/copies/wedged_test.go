@@ -223,13 +223,13 @@ func TestDisksWithNoSpaceAtAllStillTakeTheLog(t *testing.T) {
 	}
 }
 
-// Scores go into the ledger, which may use the reserve. If they went on, they would take the room that expiry frees.
-func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
+// startScoringLab gives a function that asks node 1 to score a site's first model.
+func startScoringLab(t *testing.T) (*lab, func(site *client.Client) error) {
 	const validationItems = 10
 	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true}, wire.Settings{})
 	_, err := l.admin.ReplaceValidationSet(l.ctx, "xray", wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, shape.Classes*validationItems/2)})
 	l.must(err)
-	score := func(site *client.Client) error {
+	return l, func(site *client.Client) error {
 		content := wire.NewContent(1, []byte{1, 1}, make([]byte, shape.Classes*validationItems))
 		frame := wire.AppendFrame(nil, wire.Frame{Revision: 1, Content: content}, shape.Classes, wire.Plain)
 		request, err := site.NewRequest(l.ctx, 0, http.MethodPut, client.ExchangePath("xray")+"/revisions/1/validation?set=set", bytes.NewReader(frame))
@@ -241,6 +241,11 @@ func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
 		}
 		return response.Body.Close()
 	}
+}
+
+// Scores go into the ledger, which may use the reserve. If they went on, they would take the room that expiry frees.
+func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
+	l, score := startScoringLab(t)
 	full, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.FullDisk, Target: cluster.All, FreeBytes: l.DiskBudget().UploadFloor / 2})
 	l.must(err)
 	var site *client.Client
@@ -256,4 +261,27 @@ func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
 	})
 	l.must(full.End())
 	l.eventually("the same model to be scored", func() error { return score(site) })
+}
+
+// A site sends no upload until its model is scored, so soon no refused upload shows that the disks are still full.
+func TestScoresStayRefusedOnFullDisksThoughNoMoreUploadsCome(t *testing.T) {
+	l, score := startScoringLab(t)
+	site := l.enrol("waiting")
+	full, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.FullDisk, Target: cluster.All, FreeBytes: l.DiskBudget().UploadFloor / 2})
+	l.must(err)
+	l.eventually("an upload to be refused", func() error {
+		answers, err := l.send(1, l.newFrame())
+		if err == nil && (len(answers) == 0 || answers[0].Refusal == nil || answers[0].Refusal.Reason != wire.DiskFull) {
+			err = fmt.Errorf("the answers were %+v", answers)
+		}
+		return err
+	})
+	// Nothing should happen, so there is no event to wait for. A refused upload alone holds scores back for 2 s.
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(100 * time.Millisecond) {
+		if score(site) == nil {
+			t.Fatalf("after %v a model was scored, and the disks are still full", time.Since(began))
+		}
+	}
+	l.must(full.End())
+	l.eventually("the model to be scored", func() error { return score(site) })
 }

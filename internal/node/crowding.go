@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -25,22 +26,50 @@ const (
 type crowdedOut struct {
 	mu    sync.Mutex
 	sites map[exchange.Principal]struct{}
-	// noRoomAt is when this node last found that a shard which it holds had no room for an upload.
+	// noRoomAt is when this node last refused, for lack of room, an upload to a shard that it holds. It is nil once there is room again.
 	noRoomAt atomic.Pointer[time.Time]
 }
 
-// noRoomLasts is how long that finding stands. It is the wait that disk_full asks for, so a site that comes back after it can try again.
-const noRoomLasts = 2 * time.Second
+const (
+	// noRoomLasts is how long that finding stands at least. It is the wait that disk_full asks for, so the uploads that were refused come first.
+	noRoomLasts = 2 * time.Second
+	// askForRoomEvery is how often the nodes are asked after that.
+	askForRoomEvery = 500 * time.Millisecond
+)
 
 // refuseScoreWithoutRoom keeps scores from using up the room that expiry frees for uploads. The site counts as turned away,
-// because it sends no upload until its model is scored. These refusals do not renew the finding: once that has lapsed, a score
-// passes, and the upload after it shows whether there is room.
+// because it sends no upload until its model is scored.
 func (t *crowdedOut) refuseScoreWithoutRoom(site exchange.Principal) error {
-	if at := t.noRoomAt.Load(); at == nil || time.Since(*at) > noRoomLasts {
+	if t.noRoomAt.Load() == nil {
 		return nil
 	}
 	t.add(site)
 	return wire.Refuse(wire.DiskFull, "too few nodes have room for uploads, so no model is scored")
+}
+
+// watchForRoom lets scores pass again. Uploads cannot show when that is due, since their sites are waiting for scores.
+func (n *Node) watchForRoom(ctx context.Context) {
+	for pace.Sleep(ctx, askForRoomEvery) {
+		if at := n.crowdedOut.noRoomAt.Load(); at != nil && time.Since(*at) > noRoomLasts && !n.heldShardsLackRoom(ctx) {
+			n.crowdedOut.noRoomAt.CompareAndSwap(at, nil)
+		}
+	}
+}
+
+// heldShardsLackRoom says whether a full disk is among the reasons why a shard that this node holds can take no upload.
+func (n *Node) heldShardsLackRoom(ctx context.Context) bool {
+	membership := n.Ledger.Membership()
+	var haveRoom []uint64
+	var atFull ledger.Slices
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+		member := membership.Members[i]
+		if polled.err == nil && polled.answer.ShortBytes == 0 {
+			haveRoom = append(haveRoom, member.Replica)
+		} else if polled.err == nil {
+			atFull = atFull.Or(membership.HeldBy(member.Name))
+		}
+	}
+	return !membership.Uncovered(haveRoom).And(atFull).And(membership.HeldBy(n.Self.Name)).IsZero()
 }
 
 func (t *crowdedOut) add(site exchange.Principal) {

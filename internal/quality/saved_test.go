@@ -157,6 +157,24 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 	}
 }
 
+// Only a cut between two items cannot be told from a smaller sample. The checksums of the files are there for that.
+func TestASampleThatIsCutShortIsRefused(t *testing.T) {
+	const classes = 3
+	sample := exchange.EarlierPredictions{Row: 1, Revision: 300, Calibration: 1 << 40, Positives: []byte{1, 0, 2}, Values: []byte{1, 2, 3, 4, 5, 6}}
+	encoded := sample.Append(nil)
+	for length := range len(encoded) {
+		p := &exchange.Predictions{Positives: make([]byte, classes)}
+		if err := p.LoadEarlier(encoded[:length]); length != len(encoded)-classes && (err == nil || len(p.Earlier) > 0) {
+			t.Errorf("the first %d bytes of %d were taken for a sample", length, len(encoded))
+		}
+	}
+	p := &exchange.Predictions{Positives: make([]byte, classes)}
+	check(t, p.LoadEarlier(encoded))
+	if diff := cmp.Diff([]exchange.EarlierPredictions{sample}, p.Earlier); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestPredictionsThatAreCutShortAreRefused(t *testing.T) {
 	p := &exchange.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []exchange.AUROC{7000, exchange.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
 	encoded := exchange.Command{RecordScore: &exchange.RecordScore{Predictions: p}}.Encode()
