@@ -84,10 +84,13 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 // Sites that knew of the earlier side's removals must accept the later side, once the authority has certified it.
 func TestTheSurvivorOfAnOverrideShowsClientsACertificateThatNoEarlierRemovalHasEnded(t *testing.T) {
 	d := newDesk(t)
-	d.overrideTwice(func() {})
-	earlier, shown := must(config.Load(d.file("node1.json"))), must(must(config.Load(d.file("node2.json"))).PublicCertificate())
-	if number, ended := pki.Succession(shown.Leaf), earlier.Retired["node2"]; ended == 0 || number < ended {
-		t.Errorf("the survivor shows the succession %d, and those below %d have ended", number, ended)
+	nodes := d.foundThree()
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.goOnAlone("node1", "admin.json", "node2")
+	file := must(config.Load(d.file("node1.json")))
+	if shown := pki.Succession(must(file.PublicCertificate()).Leaf); shown == 0 || shown != file.Succession {
+		t.Errorf("the survivor shows clients the succession %d, and other nodes %d", shown, file.Succession)
 	}
 }
 

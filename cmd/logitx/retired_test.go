@@ -239,6 +239,22 @@ func TestRemovingANodeThatAnOverrideForgotEndsItsFile(t *testing.T) {
 	}
 }
 
+// A history that has been given up wrote node3's file under a clock that was ahead, and that file has left the set-up directory.
+func TestARemovalEndsAFileOfWhichOnlyTheAuthorityKnows(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGTERM)
+	first := d.setAside()
+	tomorrow, _ := wire.HistoryAt(time.Now().Add(24*time.Hour), 0)
+	ahead := (&roster.Membership{Second: tomorrow, Epoch: 2}).Succession()
+	must(config.AddNode(d.dir, first.Self(), first.Nodes, func(n *config.Node) { n.Succession = ahead }))
+	stolen := d.setAside()
+	ensure(os.Remove(d.file("node3.json")))
+	d.run("node remove node3 --timeout 2m")
+	if d.readsTheState(stolen, "node3") {
+		t.Error("the removed machine's file has read the whole state")
+	}
+}
+
 func TestALeavingNodeIsHeardByOneThatMissedItsRemoval(t *testing.T) {
 	d := newDesk(t)
 	a, hosts := must(local.Addresses(4)), ""

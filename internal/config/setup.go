@@ -25,7 +25,33 @@ type authority struct {
 	AdminTokenHash wire.Digest `json:"admin_token_hash"`
 	// LastHistory is the highest history that a restore or an override is known to have begun under this authority.
 	LastHistory uint32 `json:"last_history,omitempty"`
+	// Successions has, for each name, the highest that a certificate of this cluster has been given, unless that is 0.
+	Successions map[string]uint64 `json:"successions,omitempty"`
 	pki.Authority
+}
+
+// noteSuccession records that a node's certificate has been signed. Its file may be gone by the time that it is to be ended.
+func noteSuccession(dir string, n *Node) error {
+	a, err := readAuthority(dir)
+	if err != nil || n.Succession <= a.Successions[n.Name] {
+		return err
+	}
+	if a.Successions == nil {
+		a.Successions = map[string]uint64{}
+	}
+	a.Successions[n.Name] = n.Succession
+	return WriteJSON(AuthorityFile(dir), a)
+}
+
+// HighestSuccession is that of the certificates for a name, as far as the node's file or the authority's in dir can tell.
+func HighestSuccession(dir, cluster, name string) (succession uint64) {
+	if a, err := readAuthority(dir); err == nil && a.Cluster == cluster {
+		succession = a.Successions[name]
+	}
+	if n, err := readNode(NodeFile(dir, name)); err == nil && n.Cluster == cluster {
+		succession = max(succession, n.Succession)
+	}
+	return succession
 }
 
 // LastHistory returns the highest history that NoteHistory has recorded in an authority's file, or 0.
@@ -72,7 +98,7 @@ func InitUnder(authorityFile, dir string, nodes []Address, edits ...func(*Node))
 	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
 		return wire.Credentials{}, err
 	}
-	a.Cluster = newClusterID()
+	a.Cluster, a.Successions = newClusterID(), nil
 	return a.found(dir, nodes, edits)
 }
 
@@ -122,6 +148,9 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
 	n, err := a.node(self.Name, append(others, self), edits)
 	if err != nil {
+		return "", err
+	}
+	if err := noteSuccession(dir, n); err != nil {
 		return "", err
 	}
 	path = NodeFile(dir, n.Name)
@@ -259,6 +288,9 @@ func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string
 			return changed, err
 		}
 		if err := a.certifyPublic(n); err != nil {
+			return changed, err
+		}
+		if err := noteSuccession(dir, n); err != nil {
 			return changed, err
 		}
 		if err := n.Save(path); err != nil {

@@ -10,6 +10,9 @@ State: fixed as far as is possible.
 
 One case cannot be fixed on the node. If the founder gets back both its disk and its file from before it grew, has no marker, and hears nobody, then all that it can see is the same as after a power cut in a cluster of one, where it must serve. A marker on a second device exposes that disk.
 
+A later reading looked for a fix in the clients, and left it. The founder's new certificate could end its old one, so that sites which had seen it would refuse the old file.
+But that would protect only those sites. And a founder that got its old file back beside running peers would then rejoin and count as sound while sites refused it, so `status` would promise a failure that the cluster could not survive.
+
 **Cost.** After a reboot or power cut, the survivor of an override waits until the other nodes are started or it is overridden again, unless they have been removed or its marker is on a second device. A cluster of one grows only once the founder's file has been copied out again. The status of a node has a new field.
 
 **Test.** `TestAFounderGivesNoSecondVoteUntilItsFileNamesTheNewcomer` and `TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoined`. `TestTheSurvivorOfAnOverrideServesAgainAfterAReboot` had to change, because it demanded the unsafe behaviour. It now demands that the plan and `status` give the warning, removes the dead nodes, and then demands all that it did before. The planted bug that it used to catch is now the right behaviour, and the opposite is planted.

@@ -25,7 +25,8 @@ A retirement is now numbered by the second at which the operator asks, by the cl
 The side that had been stopped advised another override, and accepted one (`TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherCannotOverrideBesideTheLater`). And `node replace` was not covered (`TestOfTwoOverridesThatHaveReplacedEachOtherOnlyOneServes`).
 A second attack found that the notices upset a successor to which the old address had come to lead, so they now count only in an earlier history (`TestANoticeForARemovedMachineIsNotTakenForAMembersReport`).
 It also found that a wrong clock could leave a file valid. So `node remove` and `node replace` now send the succession in the node's file, as the new parameter `succession`, and the retirement passes that (`TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead`).
-A removal without that file at hand still relies on the clock, since nothing else knows what a history that was given up has issued. `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` shows that, and is expected to fail.
+That was held to be all that can be done, but the authority has signed every certificate. So `authority.json` now notes the highest succession of each name, which serves when the node's file is gone (`TestARemovalEndsAFileOfWhichOnlyTheAuthorityKnows`).
+A removal with neither at hand still relies on the clock, since no node knows what a history that was given up has issued. `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` shows that, and is expected to fail.
 
 ## The moments after the earlier side starts
 
