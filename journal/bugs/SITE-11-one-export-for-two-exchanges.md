@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_two_exchanges_do_not_export_to_one_file`, in python/tests/test_agent_triage.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check named one export through symbolic links, `..` and an absolute path, which were all refused, and started two agents on one file at once, of which one reported the clash. It found that a clinic's own model with the name `triage.onnx` was overwritten without a word. That is fixed as [SITE-52](SITE-52-foreign-model-overwritten.md).

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_a_backbone_that_is_replaced_during_a_turn_is_not_exported_with_the_old_ones_head`, `test_an_export_that_differs_from_its_head_does_not_replace_the_last` and `test_an_exported_file_that_is_not_the_kept_model_is_mended`, in python/tests/test_agent_triage.py.
 
 **An independent check** found nothing. The first test passes with either the look at the file or the trial alone, and the others fail without the trial.
+
+**Attack.** An independent check rewrote the backbone in place during a turn with its time kept, did the same to its external weights, changed it and put it back, killed the agent just after the export and just after the heads were saved, and tried a backbone of IR version 3 and one with half-precision features. The exported model had an accuracy above 0.95 every time.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_a_slow_refresh_does_not_put_the_cached_labels_back` and `test_a_late_answer_that_a_shard_has_no_version_does_not_drop_its_labels`, in python/tests/test_reader.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check ran four reader processes on one spool, at two different steps and with answers delayed at random, while a site uploaded 29 versions. None of their 751 reads went back to older labels.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_reordering_classes_does_not_swap_a_data_frames_columns`, in python/tests/test_agent_models.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check killed the agent in the middle of a pass, reordered `classes` and started it again, and then reordered them once more while it ran. Every shard had the right values in both classes each time.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads`, in python/tests/test_agent.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check gave the exchange of a running agent with the built-in learner a first validation set called `initial`, and then another with a different name and size. After each, the agent uploaded a new revision and had it scored, without a restart.

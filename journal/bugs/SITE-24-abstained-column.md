@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_the_column_of_a_class_that_a_model_abstains_from_may_hold_any_numbers`, in python/tests/test_names.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check packed logits whose abstained column held infinities, NaN, huge numbers and values that follow another column, as arrays and reordered DataFrames, for shards and validation, at both steps and with an unreadable row. The bytes never depended on that column.

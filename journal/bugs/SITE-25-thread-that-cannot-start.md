@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_the_sender_goes_on_after_one_thread_could_not_be_started`, in python/tests/test_network.py.
 
 **An independent check** read the fix, and found nothing. A second found that the test had been given 60 s in place of its original 15, and it has 15 s again.
+
+**Attack.** An independent check made half of all starts of threads fail for 15 s, those of requests as well as of lanes (44 failures), while a site submitted 48 models. Afterwards the spool drained without a restart, and every shard listed the last model.

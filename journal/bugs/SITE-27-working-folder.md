@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_a_function_finds_its_weights_when_the_service_runs_it`, in python/tests/test_agent_models.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check ran a function from a subfolder, whose helper loads weights by a relative name, from `/` and from a folder with other weights of that name, with a nearly empty environment and with spaces and `%` in the path. The weights beside the settings were used each time, and a change to them was noticed.

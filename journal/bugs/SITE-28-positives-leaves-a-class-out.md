@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_a_class_that_check_announces_is_heard_though_positives_leaves_it_out`, in python/tests/test_agent_status.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check tried `positives` that were empty, misspelt, for another class, NaN, text, a fraction, `false` and all 0. Each was either refused in words, or uploaded with exactly the classes that `check` had announced.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_status_fails_for_an_agent_that_should_be_running`, in python/tests/test_agent_status.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check stopped a service by SIGTERM, ran `check`, and then damaged and deleted its record, and `status` exited with 1 each time. It found that `status` exited with 0 for a site that uses `run --once` if the record dated its last turn a year ahead, as after the clock is put back. That is fixed as [SITE-56](SITE-56-status-after-the-clock-went-back.md).

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_authorities_that_are_named_for_other_programs_are_not_trusted`, in python/tests/test_network.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check ran `check` and `run --once` behind a proxy that inspects TLS, whose authority was in `SSL_CERT_DIR`, `CURL_CA_BUNDLE` and the two other variables at once. Both refused the certificate and the proxy saw no request, until `LOGITX_CA_BUNDLE` named the authority.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_an_onnx_file_cannot_take_another_file_for_its_weights`, in python/tests/test_agent_models.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check named the credentials in a constant, a branch, a sparse tensor and a function, and by `..`, an absolute path, a null byte and a repeated key, and all were refused. It found that a `FILE.onnx.data` which is a symbolic link to the credentials made them allowed, and logits made of their bytes were published. That is fixed as [SITE-53](SITE-53-link-as-weights.md).

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_a_site_with_many_cases_does_not_take_a_worse_consensus_for_a_lucky_gain`, in python/tests/test_agent_learning.py. The network's test is unchanged, and passed 5 of 5 runs side by side, in each of which both of the hospital's models scored as they do alone.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check simulated 8 sites with 100 held-out cases for 100 rounds of a worse consensus, in which none took it, whereas 3 kept a worse model with the fix switched off. In 18 further runs of 40 rounds with a consensus about as good as the site's own model, some single-label or with four images a patient, 6 still kept a model whose true loss was higher, by at most 6%.

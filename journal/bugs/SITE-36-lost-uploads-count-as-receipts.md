@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** Losses that have not been dealt with count as pending, so `run --once` waits for them and `status` shows them.
 
 **Test.** `test_lost_uploads_that_are_not_yet_sent_again_do_not_count_as_receipts`, in python/tests/test_agent_status.py.
+
+**Attack.** An independent check had the cluster lose a running agent's uploads, cut off either their new sending or the question which they were, and killed the agent, in the second case deleting its spool too. `status` said "waiting" with 3 uploads to be sent (in the second case still beside the old receipts), and the next turn restored every shard.

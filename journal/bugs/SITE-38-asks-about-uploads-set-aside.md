@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_uploads_that_are_set_aside_are_asked_about_once_a_turn`, in python/tests/test_agent_status.py.
 
 **An independent check** showed that one waiting upload beside them brought the questions back. The agent now asks only at the end of a turn, whatever else is pending (`test_uploads_that_are_set_aside_are_not_asked_about_twice_a_second_beside_one_that_waits`). While the site is offline, or until its next turn, `status` counts uploads that are set aside as waiting, and may not say why they wait.
+
+**Attack.** An independent check also watched a withdrawn site with three uploads set aside for 15 s, while its training command hung in the middle of a turn. It sent no request and changed no file of its spool.

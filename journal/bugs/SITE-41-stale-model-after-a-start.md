@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It is judged as soon as the turn has heard the generation. The log is told only at the end of the turn, since a new model may be about to replace the stale one.
 
 **Test.** `test_status_calls_a_stale_model_stale_as_soon_as_a_turn_has_heard_the_generation`.
+
+**Attack.** An independent check deleted the record of a stale model and started the agent with a function that hangs as it loads, and then killed it and started it again with the link down. Both times `status` called the model stale and exited with 1.

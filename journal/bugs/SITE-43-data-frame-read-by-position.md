@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** Any table whose columns have names must have exactly the classes' names.
 
 **Test.** `test_a_data_frame_with_other_names_is_not_read_by_position`.
+
+**Attack.** An independent check returned named outputs in nine other forms, of which dictionaries, a structured array and tables with further, repeated or misspelt columns were not taken for valid. It found that a pivoted table, columns named by an enumeration or by bytes, and a list of `pandas.Series` were still read by position, which swapped the classes. That is fixed as [SITE-55](SITE-55-names-that-are-not-strings.md).

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_the_agent_calls_nobody_but_the_nodes_and_the_archives`, in python/tests/test_agent_privacy.py.
 
 **An independent check** read the fix, and found nothing.
+
+**Attack.** An independent check ran `check` and `run --once` under strace, with `ORT_DISABLE_TELEMETRY=0` in the environment and a function and a training command that each kept a session of ONNX Runtime open for 25 s. Neither connected beyond loopback or wrote to the home folder, whereas the same script without the agent tried a name server and wrote a device id.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_the_guides_clinic_does_not_publish_how_many_cases_it_has`, in python/tests/test_agent_privacy.py.
 
 **An independent check** found nothing. The test fails with the fix taken out.
+
+**Attack.** An independent check ran the learner with 2 and with 30 cases of a class, in a single-label exchange (deleting the record in between) and in a multi-label one with a validation set. The listed counts were the same each time, and the uploads and validation predictions that a proxy recorded in the second had only "not declared" and 0.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_an_onnx_file_cannot_write_a_command_into_the_settings` and `test_other_hostile_metadata_is_refused_in_words`, in python/tests/test_agent_privacy.py.
 
 **An independent check** found nothing. The test fails with the fix taken out.
+
+**Attack.** An independent check gave `init` 3,000 random sets of hostile metadata, and ran `init` and `run --once` on four hostile backbones, one with a `[learn]` section in its file name. None got a command or a foreign key into the settings; a `mean` of 400 digits stopped the turn with an unexpected error.

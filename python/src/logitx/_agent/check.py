@@ -14,10 +14,10 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import items, models, trainers
+from . import export, items, models, trainers
 from .context import Context
 from .downloads import Limits
-from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain, need
+from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
 from .room import Room
 from .settings import ExchangeSettings, Settings
 from .stock import too_many
@@ -95,7 +95,7 @@ class _Trial:
         learner = self._settings.learner
         if learner is None:
             return None
-        need("onnx", "onnx", f"Writing {learner.export}")
+        export.refuse_foreign(learner.export)
         cases = case_table.read(learner.cases, self._context.exchange)
         found = [case for case in cases if case.path.is_file()]
         if len(found) < len(cases):

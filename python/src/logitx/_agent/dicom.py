@@ -1,12 +1,13 @@
 """A DICOM image as a viewer shows it. The sections that are named here are those of the standard's part 3.
 
-Greys go through the standard's formulas here, because pydicom scales its windows to the stored range, inverts them
-after a negative slope, and wraps the index into a table of 8-bit entries.
+Greys and palettes go through the standard's formulas here, because pydicom scales its windows to the stored range,
+inverts them after a negative slope, and wraps the index into a table of 8-bit entries.
 """
 
 from __future__ import annotations
 
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -25,7 +26,9 @@ def read(path: Path) -> Doubles:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
-        colours = pydicom.pixels.apply_color_lut(stored, dataset)
+        if "RedPaletteColorLookupTableData" in dataset:
+            return np.stack([_of_palette(dataset, colour, stored) for colour in ("Red", "Green", "Blue")], axis=-1)
+        colours = pydicom.pixels.apply_color_lut(stored, dataset)  # a segmented one
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
         return np.asarray(stored / (2**dataset.BitsStored - 1))
@@ -33,6 +36,14 @@ def read(path: Path) -> Doubles:
     # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     return 1 - grey if is_inverse else grey
+
+
+def _of_palette(dataset: Any, colour: str, stored: Any) -> Doubles:
+    """One colour of each pixel (C.7.6.3.1.5)."""
+    descriptor, data = (getattr(dataset, f"{colour}PaletteColorLookupTable{part}") for part in ("Descriptor", "Data"))
+    table = SimpleNamespace(LUTDescriptor=descriptor, LUTData=data)
+    entries, brightest = _looked_up(dataset, table, stored.astype(np.float64), -dataset.PixelRepresentation)
+    return entries / brightest
 
 
 def _rescaled(dataset: Any, stored: Doubles) -> tuple[Doubles, float, float]:
@@ -83,7 +94,7 @@ def _looked_up(dataset: Any, table: Any, values: Doubles, lowest: float) -> tupl
     # Entries of 8 bits may each have a word, or be packed two to a word.
     entries = words.astype("<u2").view(np.uint8) if bits == 8 and len(words) < count else words
     if len(entries) < count or entries[:count].max() >= 2**bits:
-        raise ValueError("its table of greys does not match its description")
+        raise ValueError("its table of greys or colours does not match its description")
     places = np.clip(np.rint(values - first), 0, count - 1).astype(np.intp)
     return entries[places].astype(np.float64), 2**bits - 1
 

@@ -68,7 +68,7 @@ def choose(
             heads = {}
         if old and not heads:
             old_logits = old.logits(paths, context.on_progress)
-    except export.OtherExchangeError:
+    except export.ForeignFileError:
         raise
     except ProblemError as error:
         has_failed = True

@@ -10,7 +10,7 @@ import signal
 import sys
 import threading
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -67,15 +67,25 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
     try:
         if hasattr(output, "detach"):
             output = output.detach().cpu().float().numpy()
+        if isinstance(output, list | tuple) and any(hasattr(row, "keys") for row in output):
+            if any(set(row.keys()) != set(classes) and not _is_unnamed(row.keys()) for row in output):
+                return {"unusable": f"its rows name other things than {classes}, which is classes under [model]"}
+            output = [row if _is_unnamed(row.keys()) else [row[name] for name in classes] for row in output]
         columns = list(getattr(output, "columns", ()))
         if set(columns) == set(classes):
             output = output[classes]
-        elif any(isinstance(column, str) for column in columns):
+        elif not _is_unnamed(columns):
             return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
         table = np.asarray(output, np.float32)
     except Exception as error:
         return {"unusable": str(error)}
     return {"shape": table.shape, "values": table.tobytes().hex()}
+
+
+def _is_unnamed(labels: Iterable[Any]) -> bool:
+    """Whether they are only the numbers that pandas gives by default."""
+    given = list(labels)
+    return given == list(range(len(given)))
 
 
 if __name__ == "__main__":
