@@ -145,6 +145,7 @@ func badInput(t *testing.T, r *uploadRig) {
 		{"/v1/exchanges/nowhere/uploads", r.site.Token, wire.UnknownExchange},
 		{"/v1/exchanges", r.site.Token, wire.Forbidden},
 		{"/lookups", r.site.Token, wire.TooLarge},
+		{"//uploads", r.site.Token, wire.NotFound},
 	} {
 		resp, body := r.do(1, "POST", c.path, bytes.Repeat(other, 10_000), "Authorization", "Bearer "+c.token)
 		var got wire.Refusal
