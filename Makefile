@@ -7,7 +7,7 @@ STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
 NARROW := TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
-HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning
+HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions
 OPEN_STALLS := TestOpenStall
 COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
