@@ -3,12 +3,15 @@ package copies
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // trickling is a connection that lets out one small payload's worth at a time, often enough never to seem silent.
@@ -84,4 +87,34 @@ func TestARepairDoesNotWaitForANarrowPeerToDenyWhatIsNoLongerMissing(t *testing.
 	}
 	nodes[0].hold(live)
 	eventually(t, "the repair goes on to the next payload", func() bool { return nodes[0].has(live) })
+}
+
+// The slow peer never falls silent, and does not say that it is slow, as when every receipt needs it.
+func TestARepairDoesNotWaitForAPeerThatTricklesWhileAnotherHasThePayloads(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	items := newItems(4*repairBatchItems, 100) // the batches take turns at the peers
+	for _, n := range nodes[1:] {
+		must(t, n.store.Put(items, 1))
+	}
+	nodes[2].network.Handle(fetchService, func(_ string, conn net.Conn) {
+		request := make([]byte, 4+repairBatchItems*len(wire.Digest{}))
+		if _, err := io.ReadFull(conn, request[:4]); err != nil {
+			return
+		}
+		digests := request[4:][:int(le.Uint32(request))*len(wire.Digest{})]
+		if _, err := io.ReadFull(conn, digests); err != nil {
+			return
+		}
+		for d := range slices.Chunk(digests, len(wire.Digest{})) { // a whole batch takes over a minute
+			err := nodes[2].store.ViewStored(wire.Digest(d), func(data []byte) {
+				_, _ = conn.Write(append(le.AppendUint32(nil, uint32(len(data))), data...))
+			})
+			if err != nil || !pace.Sleep(t.Context(), repairPatience/3) {
+				return
+			}
+		}
+	})
+	nodes[0].hold(items)
+	eventually(t, "the repair is done", func() bool { return nodes[0].has(items) })
 }

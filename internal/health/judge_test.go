@@ -154,6 +154,31 @@ func TestReceiptsAwaitRepairOnlyWithoutAMajorityInSync(t *testing.T) {
 	}
 }
 
+func TestReceiptsAwaitTheRepairThatWouldFreeThemFromAStarvedPeer(t *testing.T) {
+	starve := func(l *Link) { l.Theirs.Processor, l.theirs.Processor = 50*ms, 50*ms }
+	returning := func(delay time.Duration) Sample {
+		return changed(beside(delay, 100*ms), func(s *Sample) {
+			s.Links[0].theirs.OutOfSync = true
+			starve(&s.Links[1])
+		})
+	}
+	if !returning(ms).awaitsRepair(row{}) {
+		t.Error("every receipt needs the starved peer until the other has caught up")
+	}
+	if returning(100 * ms).awaitsRepair(row{}) {
+		t.Error("the repair would fill this node's narrow link")
+	}
+	if returning(ms).awaitsRepair(row{Averages: Averages{Processor: 50 * ms}}) {
+		t.Error("the repair would take this node's processor")
+	}
+	if changed(returning(ms), func(s *Sample) { starve(&s.Links[0]) }).awaitsRepair(row{}) {
+		t.Error("the node that is catching up is starved too")
+	}
+	if changed(returning(ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = false }).awaitsRepair(row{}) {
+		t.Error("no node is catching up")
+	}
+}
+
 func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
 	s := changed(beside(ms, ms), func(s *Sample) { s.Links[0].backlog = time.Second })
 	if s.holdsUpReceipts() {
