@@ -8,4 +8,4 @@ State: fixed.
 
 **Fix.** Such a path under `/v1/` is refused as `not_found`.
 
-**Test.** The path `//uploads` among the bad requests of `internal/api/uploads_test.go`.
+**Test.** The path `//uploads` in `TestUploadsOverHTTP`.
