@@ -33,15 +33,9 @@ func credentialsFile(cmd *cobra.Command) string {
 // endedFile is where commands keep the certificates that they have found to be ended.
 func endedFile(credentialsFile string) string { return credentialsFile + ".ended" }
 
-// trustsItsArgument marks a command whose first argument names a node that the operator has chosen, even if it was removed.
-const trustsItsArgument = "trusts its argument"
-
 // learnEnded gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
 func learnEnded(cmd *cobra.Command, credentials wire.Credentials) *client.Ended {
 	ended := client.LoadEnded(endedFile(credentialsFile(cmd)))
-	if cmd.Annotations[trustsItsArgument] != "" {
-		ended.Except = cmd.Flags().Arg(0)
-	}
 	ended.Ask(cmd.Context(), credentials)
 	return ended
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/ledger/transport"
 	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -23,10 +24,16 @@ import (
 // These tests run the real command, as processes: the test binary becomes logitx when this is set.
 const asLogitx = "LOGITX_TEST_AS_COMMAND"
 
+// patientWithOutsiders is set for a node whose test needs the answers of removed machines, however busy the processors are.
+const patientWithOutsiders = "LOGITX_TEST_PATIENT"
+
 func TestMain(m *testing.M) {
 	// Package knownbug also starts this binary, as a test, and with the same environment.
 	asTest := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test.")
 	if os.Getenv(asLogitx) != "" && !asTest {
+		if os.Getenv(patientWithOutsiders) != "" {
+			transport.OutsiderLimit = time.Minute
+		}
 		main()
 		return
 	}

@@ -29,7 +29,7 @@ func listedSite(d desk, name string) wire.Site {
 	return wire.Site{}
 }
 
-// delayedWay is a way to a node on which the first connection stalls for a while, and loses nothing.
+// delayedWay is a way to a node on which the first connection that bears a token stalls for a while, and loses nothing.
 // What the client sends on it from its turn number heldFrom on is delivered only at release.
 type delayedWay struct {
 	target   string
@@ -41,7 +41,12 @@ type delayedWay struct {
 }
 
 // delayAdmin gives the administrator two addresses, which both lead to the desk's one node through the delay.
-func delayAdmin(d desk, heldFrom int32) *delayedWay {
+func delayAdmin(d desk, heldFrom int32) *delayedWay { return delayAdminAfter(d, 0, heldFrom) }
+
+// delayCommand is delayAdmin for a command that is given both addresses. Its first connection to each only looks at the certificate.
+func delayCommand(d desk, heldFrom int32) *delayedWay { return delayAdminAfter(d, 1, heldFrom) }
+
+func delayAdminAfter(d desk, connections int, heldFrom int32) *delayedWay {
 	admin := must(config.LoadCredentials(d.file("admin.json")))
 	delay := &delayedWay{
 		target: strings.TrimPrefix(admin.Addresses[0], "https://"), heldFrom: heldFrom,
@@ -53,12 +58,12 @@ func delayAdmin(d desk, heldFrom int32) *delayedWay {
 		d.Cleanup(func() { listener.Close() })
 		admin.Addresses = append(admin.Addresses, "https://"+listener.Addr().String())
 		go func() {
-			for {
+			for earlier := 0; ; earlier++ {
 				caller, err := listener.Accept()
 				if err != nil {
 					return
 				}
-				go delay.carry(caller, delay.stalled.CompareAndSwap(false, true))
+				go delay.carry(caller, earlier >= connections && delay.stalled.CompareAndSwap(false, true))
 			}
 		}()
 	}
@@ -127,7 +132,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	}
 	t.Run("a rotation", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 4) // after the handshake, and the questions about the exchange and the point
+		delay := delayCommand(d, 4) // after the handshake, and the questions about the exchange and the point
 		d.run("site rotate mercy --exchange x --out leaked.json")
 		d.run("site rotate mercy --exchange x --out mercy.json")
 		if err := tryToken(t.Context(), d.file("leaked.json"), nil); !wire.IsRefusal(err, wire.BadToken) {
@@ -158,7 +163,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	})
 	t.Run("a withdrawal", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 3) // after the handshake, and the question about the point
+		delay := delayCommand(d, 3) // after the handshake, and the question about the point
 		d.run("site withdraw mercy --exchange x")
 		d.run("site withdraw mercy --exchange x --undo")
 		site := d.client("mercy.json")
@@ -171,7 +176,7 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 	})
 	t.Run("a command that was refused", func(t *testing.T) {
 		d := setUp(t)
-		delay := delayAdmin(d, 3)
+		delay := delayCommand(d, 3)
 		d.fails("site revoke grace --exchange x", "has no site")
 		d.run("site add grace --exchange x --out grace.json")
 		delay.release()

@@ -160,8 +160,17 @@ func (d desk) serveUnheard(node int) {
 	cfg := must(config.Load(d.file("%s.json", name)))
 	cfg.PeerListen = must(local.Addresses(1))[0].Peer
 	ensure(cfg.Save(d.file("%s.json", name)))
-	ensure(os.Remove(d.file("%s.log", name)))
-	d.serve(node)
+	d.servePatiently(node)
+}
+
+// servePatiently starts a node with a new log. It waits for a removed machine that takes its call for as long as need be.
+func (d desk) servePatiently(node int) {
+	log := d.file("node%d.log", node)
+	ensure(os.Remove(log))
+	cmd := d.command(fmt.Sprintf("serve --log-level debug --config node%d.json", node))
+	cmd.Env = append(cmd.Env, patientWithOutsiders+"=1")
+	p := must(local.Start(cmd, log))
+	d.Cleanup(func() { end(p, syscall.SIGTERM) })
 }
 
 // stopsUnanswering demands that node1 hears of an override before it has led anybody.
@@ -220,12 +229,17 @@ func TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfter
 	end(later, syscall.SIGKILL)
 	second := d.read("node2.json")
 	d.write("node1.json", first)
-	d.serve(1)
+	earlier := d.serve(1)
 	await(t, "the next second, by which removals are numbered", func() bool { return time.Now().Unix() > removed })
 	d.run("node remove node2 --timeout 2m --credentials first.json")
 	d.write("node2.json", second)
-	d.serve(2)
-	if !within(time.Minute, func() bool { return strings.Contains(d.read("node2.log"), "does not accept its override") }) {
+	end(earlier, syscall.SIGKILL)
+	d.servePatiently(1) // so that it is not serving yet when it is asked
+	await(t, "node1 to listen", func() bool { return strings.Contains(d.read("node1.log"), "listening") })
+	d.servePatiently(2)
+	logged := func(words string) bool { return strings.Contains(d.read("node2.log"), words) }
+	await(t, "node2 to stop or to lead", func() bool { return logged("does not accept its override") || logged("the ledger has a leader") })
+	if logged("the ledger has a leader") {
 		t.Fatal("both overrides serve")
 	}
 	await(t, "node1 alone to serve", func() bool { return d.passesBarrier("all.json", 1) && !d.passesBarrier("all.json", 2) })

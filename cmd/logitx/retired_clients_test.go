@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,18 +16,23 @@ import (
 	"github.com/lanternway/logitx/internal/pki"
 )
 
-// impersonate answers at a node's address, and notes whether anybody has sent a token.
-func (d desk) impersonate(at *config.Node, shown *tls.Certificate) (gotToken *atomic.Bool) {
-	gotToken = new(atomic.Bool)
-	thief := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+// thief notes whether it has had a request with a token, and one without.
+type thief struct{ gotToken, asked atomic.Bool }
+
+// impersonate answers at a node's address.
+func (d desk) impersonate(at *config.Node, shown *tls.Certificate) *thief {
+	thief := new(thief)
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "" {
-			gotToken.Store(true)
+			thief.gotToken.Store(true)
+		} else {
+			thief.asked.Store(true)
 		}
 	})}
 	port := must(tls.Listen("tcp", at.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
-	go func() { _ = thief.Serve(port) }()
-	d.Cleanup(func() { _ = thief.Close() })
-	return gotToken
+	go func() { _ = server.Serve(port) }()
+	d.Cleanup(func() { _ = server.Close() })
+	return thief
 }
 
 // A second administrator's credentials still have the address of the removed machine.
@@ -47,18 +53,19 @@ func TestACommandWithOldCredentialsGivesARemovedMachineNoToken(t *testing.T) {
 		d.run("status --timeout 2m --credentials old.json")
 		return exists(d.file("old.json.ended"))
 	})
-	gotToken := d.impersonate(stolen, must(stolen.PublicCertificate()))
+	thief := d.impersonate(stolen, must(stolen.PublicCertificate()))
 	d.run("status --wait --timeout 2m --credentials old.json")
 	d.run("doctor --credentials old.json", "removed or replaced")
 	end(nodes[0], syscall.SIGTERM)
 	end(nodes[1], syscall.SIGTERM)
 	d.fails("exchange list --timeout 2s --credentials old.json")
-	if gotToken.Load() {
+	if thief.gotToken.Load() {
 		t.Fatal("the removed machine has been sent the administrator's token")
 	}
-	await(t, "the thief to get the token of a command that has had no word", func() bool {
+	thief.asked.Store(false)
+	await(t, "a command that has had no word to look at the thief's certificate, and to trust it", func() bool {
 		_, _, _ = d.try("exchange list --timeout 2s --credentials untold.json")
-		return gotToken.Load()
+		return thief.gotToken.Load() && thief.asked.Load()
 	})
 }
 
@@ -71,12 +78,12 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 	for _, node := range nodes {
 		end(node, syscall.SIGKILL)
 	}
-	gotToken := d.impersonate(must(config.Load(d.file("node1.json"))), must(stolen.PublicCertificate()))
+	thief := d.impersonate(must(config.Load(d.file("node1.json"))), must(stolen.PublicCertificate()))
 	await(t, "a command to meet the thief", func() bool {
 		_, stderr, _ := d.try("exchange list --timeout 2s")
-		return gotToken.Load() || strings.Contains(stderr, "removed or replaced")
+		return thief.gotToken.Load() || strings.Contains(stderr, "removed or replaced")
 	})
-	if gotToken.Load() {
+	if thief.gotToken.Load() {
 		t.Error("the removed machine has been sent the administrator's token")
 	}
 }
@@ -116,11 +123,72 @@ func TestACommandRefusesARemovedMachineThatShowsTheOperatorsOwnCertificate(t *te
 	d.run("status --wait --timeout 2m --credentials old.json")
 	end(nodes[0], syscall.SIGTERM)
 	end(nodes[1], syscall.SIGTERM)
-	gotToken := d.impersonate(stolen, must(own.TLS()))
+	thief := d.impersonate(stolen, must(own.TLS()))
 	if within(time.Minute, func() bool {
 		_, _, _ = d.try("exchange list --timeout 2s --credentials old.json")
-		return gotToken.Load()
+		return thief.gotToken.Load()
 	}) {
 		t.Error("the removed machine has been sent the administrator's token")
+	}
+}
+
+// node3 has been replaced, and the command knows it. The operator then asks about an override at the NEW node3.
+func TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen := d.setAside()
+	d.write("old.json", d.read("admin.json"))
+	end(nodes[2], syscall.SIGTERM)
+	nodes[2] = d.place("replace", 3)
+	d.survives(1)
+	old := must(config.LoadCredentials(d.file("old.json")))
+	old.Addresses = append(old.Addresses, must(config.Load(d.file("node3.json"))).Self().Public) // as the command advises
+	ensure(config.WriteJSON(d.file("old.json"), old))
+	await(t, "a command to learn of the replacement", func() bool {
+		d.run("status --timeout 2m --credentials old.json")
+		return exists(d.file("old.json.ended"))
+	})
+	thief := d.impersonate(stolen, must(stolen.PublicCertificate()))
+	d.run("status --timeout 2m --credentials old.json")
+	if thief.gotToken.Load() {
+		t.Fatal("even status has sent the token")
+	}
+	for _, node := range nodes {
+		end(node, syscall.SIGKILL)
+	}
+	_, _, _ = d.try("node override node3 --timeout 5s --credentials old.json")
+	if thief.gotToken.Load() {
+		t.Error("the replaced machine has been sent the administrator's token")
+	}
+}
+
+// node3 was removed while it was down. Then the other disks are lost, and the operator overrides at node3, as the help allows.
+// One of the old hosts is started again with an empty disk, to rejoin.
+func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) {
+	d, ok := openBugDesk(t, "SEC-5", "the command refuses the survivor")
+	if !ok {
+		return
+	}
+	nodes := d.foundThree()
+	d.write("all.json", d.read("admin.json"))
+	end(nodes[2], syscall.SIGKILL)
+	onItsHost := d.read("node3.json")
+	d.run("node remove node3 --timeout 2m")
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	ensure(os.RemoveAll(d.file("node1")))
+	d.write("node3.json", onItsHost)
+	d.serve(3)
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node3 --confirm --credentials all.json")
+		return err == nil
+	})
+	d.run("exchange list --timeout 2m --credentials all.json")
+	d.serve(1)
+	if within(time.Minute, func() bool {
+		_, stderr, _ := d.try("exchange list --timeout 3s --credentials all.json")
+		return strings.Contains(stderr, "removed or replaced")
+	}) {
+		t.Error("the command refuses the survivor")
 	}
 }

@@ -15,19 +15,33 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// askLimit is how long Ask waits while most addresses are silent.
-var askLimit = 2 * time.Second
+// Ask waits for askLimit while most addresses are silent. Once most have answered, the rest get stragglerLimit,
+// since those that have answered may all be removed machines.
+var askLimit, stragglerLimit = 2 * time.Second, 500 * time.Millisecond
 
 // Ended knows which machines have been removed or replaced. It takes the authority's word, which is in the
 // certificates that the nodes show, and keeps that in a file. It is safe for concurrent use.
 type Ended struct {
-	// Except names a node whose certificates are accepted all the same.
-	Except string
-
 	path string
 	mu   sync.Mutex
 	// below has, by cluster and name, the succession below which certificates have ended. A restored cluster counts afresh.
 	below map[string]map[string]uint64
+	// excused has, by name, the succession from which certificates are accepted all the same.
+	excused map[string]uint64
+}
+
+// Excuse accepts one machine and its successors, even if they have ended. It is for the node at which the operator overrides.
+func (e *Ended) Excuse(node string, succession uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.excused = map[string]uint64{node: succession}
+}
+
+func (e *Ended) refuses(cluster, node string, succession uint64) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	from, excused := e.excused[node]
+	return succession < e.below[cluster][node] && (!excused || succession < from)
 }
 
 // LoadEnded starts from nothing if the file is missing or damaged.
@@ -55,13 +69,11 @@ func (e *Ended) check(state tls.ConnectionState) error {
 	if cluster == "" {
 		return nil
 	}
-	e.Learn(cluster, pki.Retired(certificate))
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if node != e.Except && pki.Succession(certificate) < e.below[cluster][node] {
+	if e.refuses(cluster, node, pki.Succession(certificate)) {
 		return fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
 			"If an override has gone on from that machine, stop the nodes that it left behind, and delete %s", node, e.path)
 	}
+	e.Learn(cluster, pki.Retired(certificate))
 	return nil
 }
 
@@ -84,7 +96,6 @@ func (e *Ended) Learn(cluster string, retired map[string]uint64) {
 }
 
 // Ask looks at the certificates of the nodes, with no token, so that a removed machine is known before any is sent.
-// It returns once more than half of the addresses have answered, so that a dead node delays nobody.
 func (e *Ended) Ask(ctx context.Context, credentials wire.Credentials) {
 	if len(credentials.Addresses) < 2 { // no node tells against itself
 		return
@@ -106,9 +117,13 @@ func (e *Ended) Ask(ctx context.Context, credentials wire.Credentials) {
 			outcomes <- err
 		}()
 	}
-	for ended, answered := 0, 0; ended < c.Nodes() && 2*answered <= c.Nodes(); ended++ {
-		if <-outcomes == nil {
-			answered++
+	answered := 0
+	for range credentials.Addresses {
+		if <-outcomes != nil {
+			continue
+		}
+		if answered++; answered == c.Nodes()/2+1 {
+			defer time.AfterFunc(stragglerLimit, cancel).Stop()
 		}
 	}
 }

@@ -30,7 +30,7 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 		t.Fatal(err)
 	}
 	ended := LoadEnded(path)
-	ended.Except = "c"
+	ended.Excuse("c", 3)
 	for what, c := range map[string]struct {
 		state   tls.ConnectionState
 		refused bool
@@ -39,7 +39,8 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 		"its certificate for other nodes":   {shows(authority.Peer("one", "b", 6)), true},
 		"its successor":                     {shows(authority.Public("one", "b", 7, nil, "host")), false},
 		"a restored cluster's of that name": {shows(authority.Public("two", "b", 0, nil, "host")), false},
-		"the one chosen for an override":    {shows(authority.Public("one", "c", 0, nil, "host")), false},
+		"the one chosen for an override":    {shows(authority.Public("one", "c", 3, nil, "host")), false},
+		"the machine that it replaced":      {shows(authority.Public("one", "c", 2, nil, "host")), true},
 	} {
 		if err := ended.check(c.state); (err != nil) != c.refused {
 			t.Errorf("%s: got %v", what, err)
@@ -47,17 +48,18 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 	}
 }
 
+// Two of the three addresses lead to removed machines, which answer first.
 func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
-	askLimit = time.Minute
+	askLimit, stragglerLimit = time.Minute, time.Minute
 	authority, err := pki.NewAuthority("one")
 	if err != nil {
 		t.Fatal(err)
 	}
 	credentials := wire.Credentials{CA: authority.Certificate, Token: "secret"}
-	for _, node := range []string{"removed", "a", "b"} {
-		retired := map[string]uint64{"removed": 1}
-		if node == "removed" {
-			retired = nil
+	for _, node := range []string{"a", "b", "member"} {
+		retired, delay := map[string]uint64(nil), time.Duration(0)
+		if node == "member" {
+			retired, delay = map[string]uint64{"a": 1, "b": 1}, 200*time.Millisecond
 		}
 		pair, _ := authority.Public("one", node, 0, retired, "127.0.0.1")
 		shown, err := pair.TLS()
@@ -69,7 +71,10 @@ func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
 				t.Error(node, "has been sent the token")
 			}
 		}))
-		server.TLS = &tls.Config{Certificates: []tls.Certificate{*shown}}
+		server.TLS = &tls.Config{Certificates: []tls.Certificate{*shown}, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(delay)
+			return nil, nil
+		}}
 		server.StartTLS()
 		defer server.Close()
 		credentials.Addresses = append(credentials.Addresses, server.URL)

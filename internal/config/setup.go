@@ -40,7 +40,7 @@ func noteSuccession(dir string, n *Node) error {
 		a.Successions = map[string]uint64{}
 	}
 	a.Successions[n.Name] = n.Succession
-	return WriteJSON(AuthorityFile(dir), a)
+	return a.rewrite(AuthorityFile(dir))
 }
 
 // HighestSuccession is that of the certificates for a name, as far as the node's file or the authority's in dir can tell.
@@ -69,7 +69,16 @@ func NoteHistory(authorityFile string, history uint32) error {
 		return err
 	}
 	a.LastHistory = max(a.LastHistory, history)
-	return WriteJSON(authorityFile, a)
+	return a.rewrite(authorityFile)
+}
+
+// rewrite follows a link, so that a key which is kept elsewhere gets no copy in the link's place.
+func (a authority) rewrite(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(path, a)
 }
 
 // AuthorityFile is where a set-up directory keeps its certificate authority.

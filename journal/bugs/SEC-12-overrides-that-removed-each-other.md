@@ -38,23 +38,29 @@ A removal with neither at hand still relies on the clock, since no node knows wh
 The machine that is asked reads its file before it answers. It has shown its certificate by then, so it is asked twice. The node also waits for a second, in which a leader that it has never heard of can call. That leader reads its file before each call.
 This holds in a cluster that has never been overridden too, since a machine that it has removed may have been.
 
-**Cost.** In a cluster from which a machine has been removed or replaced, a node stands for election 1 s after its start at the earliest. That is 1.5 s if an old address drops packets, and 10 s if it takes the call and is silent, as a frozen process or a thief can.
-The node follows and votes meanwhile, so only a cluster that needs this very node as its leader waits. Every node of an overridden cluster calls the old addresses every 2 s. The peer port has one more service.
+**Cost.** In a cluster from which a machine has been removed or replaced, a node stands for election 1 s after its start at the earliest. That is 2 s if an old address drops packets or is silent.
+The node follows and votes meanwhile, and the wait ends once it hears a leader that serves. So only a cluster that has no leader, and needs this very node for one, waits. Every node of an overridden cluster calls the old addresses every 2 s. The peer port has one more service.
 
 **Test.** `TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherDoesNotServeAtItsStart` and `TestANodeHearsAtItsStartOfTheOverrideOfAMachineThatWasReplaced`. The node listens where no notice reaches it, so that neither depends on timing.
+`TestANodeStandsForElectionOnlyOnceItHasAskedTheOutsiders` has the wait itself. At commit 90e313a the drill `enemies` held in 4 runs of 4 with zones and in 3 of 3 without, which were the numbers fixed beforehand.
+
+**An independent attack** found that the first fix waited 10 s for an address that took the call and was silent, even on a node that was following a leader. A rolling restart and a failure then stopped receipts for 10 s.
+That is mended (`TestASilentAddressOfARemovedMachineDelaysNoElection`). The price is that a rival which takes over 2 s to answer counts as switched off.
+It also found that `authority.json` was replaced by a copy if it was a link, which is mended too.
 
 ## The earlier side removes the later one's survivor afterwards
 
 This was held to have no fix, since each side has been told last to distrust the other. But the authority has seen both removals, and knows their order.
 
 **Fix.** A removal that ends the certificate of a later override's survivor gives the voters certificates that are numbered by the second of that removal. The later side accepts those.
-Its survivor learns from the answer to its question that it is shut out by a side that serves, and stops for good, with its ledger kept. So the operator's last decision wins here too.
+Its survivor learns from the answer to its question that it is shut out, and stops for good, with its ledger kept. So the operator's last decision wins here too.
 If the later side has meanwhile added a node that the earlier one has not removed, that node can stop the earlier side as well, and the operator must choose again.
 
-**Test.** `TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfterwards`.
+**Test.** `TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfterwards`. The attack showed that both served for 2 s if they started together, so the test now starts them so, and the earlier side need not be serving yet.
 
 ## What remains
 
 If the later removal is made without `authority.json`, or for as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
 Both also serve while they cannot reach each other, since a machine that cannot be reached may be dead. An earlier side that is running when the way clears, or when the file is copied out, is called within a few seconds.
+Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s.

@@ -31,8 +31,15 @@ So the word must be carried: the commands write it into the nodes' files, and do
 So `node remove` and `node replace` now put the list into the nodes' public certificates, which the authority signs and every handshake checks. One node is then enough.
 The Python client still takes the word of two nodes, which needs no file to be copied out, but not that of a machine which a certificate has ended. A false accusation so lapses at the first handshake with a member that has its new file.
 It also checks the certificate with each answer, and so leaves a connection that it opened before the word came.
-`logitx` first asks for the nodes' certificates with no token, until most addresses have answered or for 2 s, and keeps the list beside its credentials. An independent check saw the very administrator who had replaced a machine give it the token at a member's address, so `node remove` and `node replace` also write into that list at once (`TestTheAdministratorWhoRemovedAMachineGivesItNoToken`).
-`node override NAME` accepts NAME all the same, since the operator has chosen it, and then forgets the list.
+`logitx` first asks for the nodes' certificates with no token, for 2 s at most, and keeps the list beside its credentials. An independent check saw the very administrator who had replaced a machine give it the token at a member's address, so `node remove` and `node replace` also write into that list at once (`TestTheAdministratorWhoRemovedAMachineGivesItNoToken`).
+`node override NAME` accepts the machine whose file it is given all the same, since the operator has chosen it, and then forgets the list.
+
+**An independent attack** on this found four faults, which are mended. An override sent the token to every machine that had ever had the name (`TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken`).
+Two removed machines could end the first question by answering first, so the others now get 0.5 s more. A site forgot the witnesses in an older `ended.json`. And the list in a certificate that had itself ended was believed.
+It also saw that the first question had disarmed three cases of `TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne`, which held a command's first connection. They now hold the first after that question, and all five were seen to hold a request.
+Two things that it found are left. The authority signs the list that one node gives, so a node that lies can have the members ended. But that node has the administrator's token by then, which calls for a new authority anyway.
+And after an override at a removed machine, an old host's certificate makes clients refuse the survivor, until `node remove` has certified it and its file is copied out. The guide now says to do that first.
+The old host cannot know that its list has been given up, and neither can a client. `TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` is expected to fail.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
 The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
@@ -41,7 +48,7 @@ The issuer must revoke the certificate, or the old host's name must be taken out
 **Cost.** The membership, the node's file and the peer certificate each have a new field, and the ledger's control connection has a new kind of answer. `PUT` and `DELETE /v1/nodes/{name}` answer 200 with a body, not 204.
 A node that is removed and added again must be given its new file, and says so. Nodes' files from before this fix need `logitx renew`, since their certificates name no cluster.
 `GET X/site`, `POST X/models` and `GET X/shards` have the new field `ended`. If an override on a removed machine is all that is left of a cluster, sites that knew of the removal refuse it until their `ended.json` is deleted, and say so.
-A public certificate grows by about 45 bytes for each name that has been retired, and has a new key after each removal. Each `logitx` command opens one more connection to each node, and begins up to 2 s later if most of them are silent.
+A public certificate grows by about 45 bytes for each name that has been retired, and has a new key after each removal. Each `logitx` command opens one more connection to each node, and begins 0.5 s later if one is silent, or 2 s if most are.
 
 **Test.** `TestARemovedNodeCanNeitherReadNorChangeTheCluster` (removed, replaced, and added again), `TestANodeWithAnEmptyDiskRefusesARemovedNode`, `TestARetiredMachineIsToldWhyItIsShutOut`,
 `TestARemovedNodeCannotSpellItsNameAnotherWay`, `TestARemovedNodesFileStaysEndedAfterARestore`, `TestRemovingANodeThatAnOverrideForgotEndsItsFile`,

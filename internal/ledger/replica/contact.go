@@ -78,6 +78,7 @@ func (r *Replica) tickContact() {
 }
 
 func (r *Replica) touch(at int64, settled uint64) {
+	r.askingOutsiders = false // this side serves already, so waiting would only leave it without a leader
 	c := &r.contact
 	if at > c.at {
 		c.at, c.missed = at, 0

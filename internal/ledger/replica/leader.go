@@ -49,10 +49,10 @@ func (r *Replica) tickLeader() {
 	}
 	// The old voter has handed everything over, and any quorum with it is one without it. So its dismissal waits for nothing else.
 	if from, _, moving := r.membership.MovingVote(); moving {
-		if r.quorumStays() {
+		if r.quorumStays(r.membership) {
 			r.proposeMembership(encodeEndOfMove(r.membership.Dismiss(from)))
 		}
-	} else if next := r.nextMembership(); next != nil && (next.HasVotersOf(r.membership) || r.quorumStays()) {
+	} else if next := r.nextMembership(); next != nil && (next.HasVotersOf(r.membership) || r.quorumStays(r.membership) && r.quorumStays(next)) {
 		r.proposeMembership(encodeMembership(next))
 	}
 }

@@ -321,3 +321,16 @@ func TestANodeKeepsItsLedgerIfARenumberedEntryHasSinceBeenTrimmed(t *testing.T) 
 		}
 	}
 }
+
+func TestANodeStandsForElectionOnlyOnceItHasAskedTheOutsiders(t *testing.T) {
+	alone := roster.Found([]roster.Member{{Name: "a", Peer: "a"}})
+	self := alone.Members[0]
+	config := Config{Self: self.Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
+	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Sound)
+	for _, asking := range []bool{true, false} {
+		r.SetAskingOutsiders(asking)
+		if waitOutTheStart(r); r.leads() == asking {
+			t.Errorf("asking: %v; leading: %v", asking, r.leads())
+		}
+	}
+}

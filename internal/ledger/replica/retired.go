@@ -41,6 +41,7 @@ func (r *Replica) Outsiders() (outsiders []roster.Address) {
 }
 
 // SetAskingOutsiders keeps this node from standing for election while the host asks the Outsiders for their Notice.
+// That also ends once the node has heard a leader that serves.
 func (r *Replica) SetAskingOutsiders(asking bool) { r.askingOutsiders = asking }
 
 // Notice tells an outsider which history this node has. shutOut says that this node refuses that machine's certificate.
@@ -69,9 +70,11 @@ func (r *Replica) notifyRemoved() {
 // made. So if it is serving, this node must give way, or both would go on.
 func (r *Replica) hearOfOwnRetirement(from string, report *Report) bool {
 	theirs := report.Membership
-	if !report.Ready || theirs == nil || theirs.Retired[r.Self.Name] <= r.known.Retired[r.Self.Name] {
+	// A machine that this side has retired since its override is heard only if the authority has decided for it. It may be just starting.
+	prevails := report.Ready || report.ShutsOut && r.known.Retired[from] > r.known.FirstSuccession()
+	if !prevails || theirs == nil || theirs.Retired[r.Self.Name] <= r.known.Retired[r.Self.Name] {
 		return false
 	}
-	r.stopForGood(fmt.Sprintf("%s is serving a history in which this machine was removed or replaced, and does not accept its override", from))
+	r.stopForGood(fmt.Sprintf("%s goes on with a history in which this machine was removed or replaced, and does not accept its override", from))
 	return true
 }

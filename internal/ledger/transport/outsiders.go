@@ -9,30 +9,25 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-const (
-	// On historyService the caller sends nothing, and gets a notice.
-	historyService = "ledger/history/1"
-	// outsiderReachLimit allows for the loss of one packet. A machine that takes longer counts as switched off.
-	outsiderReachLimit = 1500 * time.Millisecond
-	// outsiderLimit bounds how long a machine that can be reached, and that may be frozen or a thief's, is waited for.
-	outsiderLimit = 10 * time.Second
-)
+// On historyService the caller sends nothing, and gets a notice.
+const historyService = "ledger/history/1"
+
+// OutsiderLimit allows for the loss of one packet, and leaves an election time to end within 3 s.
+// A machine that takes longer counts as switched off. Only tests change it.
+var OutsiderLimit = 2 * time.Second
 
 // AskOutsider hands the receiver the notice of a machine that is no member, if it answers and its certificate has not ended.
 //
 // The operator may have given it a new certificate only a moment ago. It reads its file when it is asked, but has
 // shown a certificate by then. So it is asked twice, and nothing of its first answer is believed.
 func (t *Transport) AskOutsider(outsider roster.Address) {
-	ctx, cancel := context.WithTimeout(t.ctx, outsiderLimit)
+	ctx, cancel := context.WithTimeout(t.ctx, OutsiderLimit)
 	defer cancel()
 	ask := func(greet func(context.Context, net.Conn, string, string) (net.Conn, error)) ([]byte, error) {
-		reaching, reached := context.WithTimeout(ctx, outsiderReachLimit)
-		defer reached()
-		raw, err := t.network.Reach(reaching, outsider.Name, outsider.Peer)
+		raw, err := t.network.Reach(ctx, outsider.Name, outsider.Peer)
 		if err != nil {
 			return nil, err
 		}
-		t.network.RereadCertificate()
 		c, err := greet(ctx, raw, outsider.Name, historyService)
 		if err != nil {
 			return nil, err

@@ -68,7 +68,7 @@ class Ended:
         signed, by_node = witnesses.get(_AUTHORITY, {}), dict[str, int]()
         for witness, claimed in witnesses.items():
             node, _, number = witness.partition(" ")
-            if number.isdecimal() and int(number) >= signed.get(node, 0):
+            if witness != _AUTHORITY and (int(number) if number.isdecimal() else 0) >= signed.get(node, 0):
                 by_node[node] = max(by_node.get(node, 0), claimed.get(name, 0))
         return max(signed.get(name, 0), sorted([0, 0, *by_node.values()])[-2])
 
@@ -97,7 +97,8 @@ class Ended:
         if not (machine := _machine(certificate)):
             return
         cluster, name, number = machine
-        if signed := _signed_retirements(certificate):
+        ended_by_authority = number < self._claims.get(cluster, {}).get(_AUTHORITY, {}).get(name, 0)
+        if not ended_by_authority and (signed := _signed_retirements(certificate)):
             self._note(cluster, _AUTHORITY, signed)
         if number < self._below(cluster, name):
             raise ConnectionRefusedError(
