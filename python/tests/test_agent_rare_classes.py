@@ -115,3 +115,76 @@ def test_a_table_with_only_the_ones_filled_in_gives_no_model_that_flags_everybod
     assert "cases with c0 and none without" in agents.command(tmp_path, "check", ok=False)
     assert "cases with c0 and none without" in agents.command(tmp_path, "run", "--once", ok=False)
     assert clinic.flagged(0, among=1) < 0.1
+
+
+def add_cases_of_c2(clinic: Rare, number: int, *, held_out: bool) -> None:
+    exchange = logitx.Exchange("x", ("c0", "c1", "c2"), 1, 1)
+    for n in range(1000):
+        clinic.own[path := clinic.image(f"own/rare{n}.png", 2)] = 2
+        clinic.label()
+        if cases.read(clinic.folder / "cases.csv", exchange)[-1].held_out != held_out:
+            del clinic.own[path]
+        elif not (number := number - 1):
+            return
+
+
+def test_a_liar_that_every_held_out_case_refutes_does_not_take_over_a_class(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = Rare(cluster, tmp_path)
+    add_cases_of_c2(clinic, 5, held_out=False)
+    clinic.once()
+    assert clinic.flagged(2, among=0) < 0.1
+    clinic.teach("liar", np.full((300, 1), 6.0), ["c2"])
+    printed = clinic.once()
+    assert clinic.flagged(2, among=0) < 0.1, printed
+
+
+def test_a_weak_teacher_does_not_replace_what_a_clinics_own_cases_taught(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = Rare(cluster, tmp_path)
+    add_cases_of_c2(clinic, 8, held_out=False)
+    clinic.once()
+    before = clinic.flagged(2, among=2)
+    assert before > 0.9
+    clinic.teach("weak", np.full((300, 1), -2.0), ["c2"])
+    printed = clinic.once()
+    assert clinic.flagged(2, among=2) > 0.8, printed
+
+
+def test_a_clinic_whose_only_class_has_no_held_out_case_still_learns_it(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = Rare(cluster, tmp_path)
+    add_cases_of_c2(clinic, 5, held_out=False)
+    labels = np.array([[kind == 2] for kind in clinic.own.values()], int)
+    files.write_cases(tmp_path / "cases.csv", list(clinic.own), ["c2"], labels)
+    printed = clinic.once()
+    assert clinic.flagged(2, among=2) > 0.8, printed
+
+
+@pytest.mark.parametrize("flags", [(), ("--single-label",)])
+@pytest.mark.parametrize("learnt_from", [0, 1])
+@pytest.mark.parametrize("common", [60, 240])
+def test_a_first_held_out_case_does_not_make_the_triage_model_miss_its_class(
+    cluster: Cluster, tmp_path: Path, flags: tuple[str, ...], learnt_from: int, common: int
+) -> None:
+    clinic = Rare(cluster, tmp_path, *flags)
+    clinic.own |= {clinic.image(f"own/{n:03}.png", n % 2): n % 2 for n in range(60, common)}
+    clinic.label()
+    clinic.teach("hospital", np.eye(3)[clinic.kinds] * (3 if flags else 6) - 3)
+    clinic.once()
+    assert clinic.flagged(2, among=2) > 0.9
+    add_cases_of_c2(clinic, 1, held_out=True)
+    if learnt_from:
+        clinic.add_a_case_of_c2_that_is_not_held_out()
+    printed = clinic.once()
+    assert clinic.flagged(2, among=2) > 0.9, printed
+
+
+def test_a_withdrawn_sites_class_goes_though_the_clinics_one_case_is_held_out(cluster: Cluster, tmp_path: Path) -> None:
+    """The liar says that nobody has c2."""
+    clinic = Rare(cluster, tmp_path)
+    clinic.teach("liar", np.full((300, 1), -6.0), ["c2"])
+    clinic.once()
+    lie = triage(tmp_path / "triage.onnx", clinic.reference)[:, 2]
+    add_cases_of_c2(clinic, 1, held_out=True)
+    cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+    for _ in range(2):
+        printed = clinic.once()
+    assert not np.array_equal(triage(tmp_path / "triage.onnx", clinic.reference)[:, 2], lie), printed

@@ -107,7 +107,7 @@ class _Trial:
                 raise ProblemError(f"{sentence} Write each name as it is seen from the table's own folder.")
             self._context.warn(sentence)
         trainers.usable_cases(learner.cases, found, self._context.exchange)
-        self._groups[f"cases of {learner.cases}"] = [case.path for case in found]
+        self._groups[f"cases of {learner.cases}"] = [case.path for case in cases]
         positives = np.nansum(case_table.labels_of(found), axis=0)
         counts = ", ".join(
             f"{n:.0f} of {name}" for name, n in zip(self._context.exchange.classes, positives, strict=True)
@@ -155,7 +155,7 @@ class _Trial:
 
     def _try_on_items(self, network: models.Network) -> str:
         context, settings = self._context, self._settings
-        paths = [path for group in self._groups.values() for path in _sample(group)]
+        paths = [path for group in self._groups.values() for path in _sample([*filter(Path.is_file, group)])]
         if not paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
         if not settings.model.function:
@@ -169,7 +169,7 @@ class _Trial:
             raise ProblemError(f"{unreadable[0]}. Check that the model is meant for such files.")
         failed = {path for path, row in zip(paths, rows, strict=True) if isinstance(row, UnreadableError)}
         for name, group in self._groups.items():
-            if not failed.isdisjoint(group):
+            if not failed.isdisjoint(group) or not all(map(Path.is_file, group)):
                 _refuse_too_many(network, name, group)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
@@ -185,7 +185,7 @@ class _Trial:
 
 def _sample(paths: Sequence[T]) -> Sequence[T]:
     """Files of one kind are often listed together, so these are taken from all over the list."""
-    return paths[:: -(-len(paths) // _TRIED)]
+    return paths[:: max(1, -(-len(paths) // _TRIED))]
 
 
 def _refuse_too_many(network: models.Network, name: str, paths: list[Path]) -> None:

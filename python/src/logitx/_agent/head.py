@@ -88,19 +88,23 @@ class Fitter:
             self._moments[:, classes] /= max(gram[-1, -1], 1)
         self._own_gram = self._x.T @ self._x
 
-    def fit(self, decay: float, worth: Doubles) -> Head:
-        """`decay` pulls weights towards 0. `worth` is, for each class, how many cases the consensus counts as."""
+    def fit(self, decay: float, worth: Doubles, rows: NDArray[np.bool_] | None = None) -> Head:
+        """`decay` pulls weights towards 0. `worth` is, for each class, how many cases the consensus counts as.
+
+        With `rows`, the other cases are left out.
+        """
+        x, labels = (self._x, self._labels) if rows is None else (self._x[rows], self._labels[rows])
         pull = _CURVATURE * worth * self._consensus.known
         decays = np.append(np.full(len(self._unscale) - 1, decay), _BIAS_DECAY)[:, None]
 
         def objective(w: Doubles) -> tuple[float, Doubles]:
-            loss, slopes = _log_loss(self._x @ w, self._labels, single_label=self._single_label)
+            loss, slopes = _log_loss(x @ w, labels, single_label=self._single_label)
             fitted = np.zeros_like(w)
             for classes, gram in zip(self._consensus.groups, self._grams, strict=True):
                 if pull[classes].any():
                     fitted[:, classes] = gram @ w[:, classes]
             loss += float((pull * w * (fitted / 2 - self._moments)).sum() + (decays * w * w).sum() / 2)
-            return loss, self._x.T @ slopes + pull * (fitted - self._moments) + decays * w
+            return loss, x.T @ slopes + pull * (fitted - self._moments) + decays * w
 
         # Features are strongly correlated. Steps that allow for that get there in tens, where others need thousands.
         typical = _CURVATURE * self._own_gram + np.median(pull) * max(self._grams, key=np.trace) + np.diag(decays[:, 0])
@@ -108,7 +112,7 @@ class Fitter:
         weights = self._unscale @ w
         if not self._single_label:
             # Such a class must not come out as "certainly absent".
-            weights[-1, (np.nansum(self._labels, axis=0) == 0) & (pull == 0)] = np.nan
+            weights[-1, (np.nansum(labels, axis=0) == 0) & (pull == 0)] = np.nan
         return Head(weights)
 
 

@@ -48,11 +48,11 @@ def choose(
     lesson: Lesson,
     judge: HeldOut,
     heads: Mapping[str, Head],
-    discredited: NDArray[np.bool_],
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
-    What the file has learnt of a `discredited` class goes in any case, even if the whole file must go with it.
+    A class that the file took unjudged goes once a site that taught it is withdrawn, even if the whole file must go
+    with it. Nothing else would drive a lie out of it.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
@@ -63,9 +63,10 @@ def choose(
     try:
         old = export.present(settings.export, backbone, x, threads)
         notes = old.notes if old else {}
-        heads = load_heads(io.BytesIO(base64.b64decode(notes.get("heads", ""))), key) or heads
+        own_heads = _unpacked(notes.get("heads", ""), key)
+        heads = own_heads or heads
         if not old or (heads and not old.gives(heads["triage"], paths, judge.features)):
-            heads = {}
+            heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
         if old and not heads:
             old_logits = old.logits(paths, context.on_progress)
     except export.ForeignFileError:
@@ -82,27 +83,32 @@ def choose(
         old_logits = heads["triage"].logits(judge.features)
     is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
 
-    new_loss, marks = judge.loss(lesson.twin), record.lesson.get("kept") or notes.get("kept")
     stated = {**record.lesson, **notes}  # the files of earlier releases have no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
-    is_no_worse = True
     if old_logits is not None:
         # A softmax gives a number for every class, also for those that it does not know.
         recorded = np.isin(x.classes, stated.get("known_classes", []))
         old_known = recorded if x.single_label else np.isfinite(old_logits[0])
-        if is_retested:
-            marks = judge.marks(heads["kept"])
-            is_no_worse = new_loss <= marks["loss"]
-        else:
-            file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)
-            is_no_worse = new_loss <= max(marks["loss"] if marks else 0, file_loss)
-    old_borrowed = old_known & np.isin(x.classes, stated.get("borrowed_classes", x.classes))
-    discredited = old_known & discredited
+    old_borrowed = old_known & _borrowed(stated, x.classes)
+    before = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
+    orphaned = _lost_teachers(x.classes, before, record.labels_withdrawals)
+    discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
 
     # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile,
-    # nor exchange it for what the site's first few cases teach.
-    lacking = (old_known & ~lesson.known | old_borrowed & ~lesson.borrowed & ~lesson.judged) & ~discredited
+    # nor exchange it for what the site's first few cases teach, unless that is better.
+    unrenewed = old_borrowed & ~lesson.borrowed & ~lesson.judged
+    dropped = discredited | unrenewed & ~lesson.trial.passed_by(heads["kept"]) if heads else discredited
+    lacking = (old_known & ~lesson.known | unrenewed) & ~dropped
     can_carry_over = bool(heads) and not x.single_label
+    learnt = {"kept": lesson.twin, "triage": lesson.triage}
+    new_loss = judge.loss(_with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
+    marks = judge.marks(heads["kept"]) if is_retested else record.lesson.get("kept") or notes.get("kept")
+    is_no_worse = True
+    if is_retested:
+        is_no_worse = new_loss <= marks["loss"]
+    elif old_logits is not None:
+        file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)
+        is_no_worse = new_loss <= max(marks["loss"] if marks else 0, file_loss)
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
     # The held-out cases say nothing of a class that they lack, so they must not keep the model from learning it.
     if x.single_label and heads and (lesson.borrowed & ~old_borrowed).any() and not lacking.any():
@@ -112,14 +118,14 @@ def choose(
         is_kept, lacking = True, np.zeros_like(lacking)
         context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
 
-    taken = ~lacking if is_kept else (lesson.borrowed | discredited) & can_carry_over
-    learnt = {"kept": lesson.twin, "triage": lesson.triage}
+    taken = ~lacking if is_kept else (lesson.borrowed | dropped) & can_carry_over
     heads = learnt if taken.all() else _with_classes(heads, learnt, taken)
     known = np.where(taken, lesson.known, old_known)
     notes = {
         "kept": judge.marks(heads["kept"]) if is_kept else marks,
         "known_classes": _names(x.classes, known),
         "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
+        "withdrawals": record.labels_withdrawals,
     }
     if is_kept or taken.any() or has_failed:
         packed = {"heads": base64.b64encode(pack_heads(key, heads)).decode()}
@@ -137,10 +143,37 @@ def choose(
         "renewed_classes": _names(x.classes, lesson.borrowed & (can_carry_over and not is_kept)),
         "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
         "unknown_classes": _names(x.classes, ~known),
-        "judged_classes": _names(x.classes, lesson.judged),
         "untested_classes": _names(x.classes, known & ~lesson.judged),
         "export_content": export.content_of(settings.export, x),
     }
+
+
+def _borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
+    """Earlier releases took from the consensus unjudged just the classes of which the site had no case."""
+    return np.isin(classes, facts.get("borrowed_classes", _without_cases(facts, classes)))
+
+
+def has_orphaned_class(context: Context) -> bool:
+    """Whether a site has been withdrawn, since the last round, that taught a class which the site cannot judge."""
+    facts, classes = context.record.lesson, context.exchange.classes
+    unjudged = _borrowed(facts, classes) | np.isin(classes, _without_cases(facts, classes))
+    return bool((unjudged & _lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
+
+
+def _lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mapping[str, int]) -> NDArray[np.bool_]:
+    """For each class, whether a site that taught it was withdrawn between these two marks."""
+    return np.array([now.get(name, 0) != before.get(name, 0) for name in classes])
+
+
+def _without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str]:
+    return [name for name, positives in zip(classes, facts.get("positives", ()), strict=False) if not positives]
+
+
+def _unpacked(text: str, key: str) -> dict[str, Head]:
+    try:
+        return load_heads(io.BytesIO(base64.b64decode(text)), key)
+    except ValueError:
+        return {}
 
 
 def heads_key(context: Context, backbone: Network) -> str:

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from .._exchange import Exchange
 from .._values import Doubles, Floats
+from . import rare
 from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
 
 _DECAYS = (100.0, 10.0, 1.0, 0.1)
@@ -26,7 +27,7 @@ _WORTHS = (3000.0, 300.0, 30.0)
 _TOLERATED_SHARE = 0.05
 """How many more of the held-out cases a softmax may get wrong for the sake of a further class."""
 FEWEST_CASES = 3
-"""Both to learn from and to hold out."""
+"""To learn from, to hold out, and of each kind to judge a class by."""
 MANY_HELD_OUT = 50
 """From this many on, a site has a fair model of its own, and enough cases to tell a real gain from a lucky one."""
 
@@ -45,12 +46,14 @@ class Lesson:
     """The best head without the consensus, for comparison with `twin`."""
     worth: float
     positives: Doubles
+    has_cases: NDArray[np.bool_]
     judged: NDArray[np.bool_]
-    """The classes of which the held-out cases have both kinds. In any other they reward a constant answer."""
+    """The classes of which the held-out cases have a few of both kinds. In any other they reward a constant answer."""
     borrowed: NDArray[np.bool_]
     """The classes that were taken from the consensus unjudged."""
     known: NDArray[np.bool_]
     """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
+    trial: rare.Trial
 
 
 @dataclass(frozen=True)
@@ -89,18 +92,25 @@ def learn(
 ) -> tuple[Lesson, HeldOut]:
     single_label = exchange.single_label
     positives = np.nansum(labels[~held_out], axis=0)
-    # Where the site's own cases cannot judge, the consensus decides.
-    judged = (labels[held_out] == 1).any(axis=0) & (labels[held_out] == 0).any(axis=0)
-    unseen = ~judged & (not single_label)
-    judge = HeldOut(features[held_out], np.where(unseen, np.nan, labels[held_out]), single_label)
+    has_cases = np.nansum(labels, axis=0) > 0
+    judged = np.minimum((labels[held_out] == 1).sum(axis=0), (labels[held_out] == 0).sum(axis=0)) >= FEWEST_CASES
+    trial = rare.Trial(features, labels, has_cases & ~judged, consensus, single_label=single_label)
+    # Where the held-out cases cannot judge, the consensus decides, unless the site's few cases speak against it.
+    wanted = consensus.known & ~judged & trial.passed_by_consensus
+
+    def judge_without(classes: NDArray[np.bool_]) -> HeldOut:
+        masked = np.where(classes & (not single_label), np.nan, labels[held_out])
+        return HeldOut(features[held_out], masked, single_label)
 
     def worths(worth: float) -> Doubles:
-        return np.where(unseen, _WORTHS[0], worth)
+        return np.where(judged | single_label, worth, wanted * _WORTHS[0])
 
+    untaught = ~judged & (positives == 0)
+    judge = judge_without(untaught | wanted)
     fitter = Fitter(features[~held_out], labels[~held_out], consensus, single_label=single_label)
-    alone = {decay: fitter.fit(decay, np.zeros(len(unseen))) for decay in _DECAYS}
-    decay = min(alone, key=lambda tried: judge.loss(alone[tried]))
-    recipes = {(decay, 0.0): fitter.fit(decay, worths(0.0)) if unseen.any() else alone[decay]}
+    alone = {decay: fitter.fit(decay, np.zeros(len(judged))) for decay in _DECAYS}
+    decay = min(alone, key=lambda tried: judge_without(untaught).loss(alone[tried]))
+    recipes = {(decay, 0.0): fitter.fit(decay, worths(0.0)) if worths(0.0).any() else alone[decay]}
     if consensus.known.any():
         # The consensus steadies a head as decay does, so a head that has it needs little of that.
         light = min(decay, 1.0)
@@ -111,14 +121,14 @@ def learn(
         best = decay, 0.0
     # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
     shared = recipes[best]
-    if single_label and not best[1] and (consensus.known & ~judged).any():
+    if single_label and not best[1] and wanted.any():
         taught = min((recipe for recipe in recipes if recipe[1]), key=lambda recipe: judge.loss(recipes[recipe]))
         if judge.is_about_as_right(recipes[taught].logits(judge.features), recipes[best].logits(judge.features)):
             best = taught
     del fitter  # its matrices are most of the memory that learning takes
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
     from_consensus = consensus.known & (worths(best[1]) > 0)
-    known = (np.nansum(labels, axis=0) > 0) | from_consensus
+    known = has_cases | from_consensus
     borrowed = from_consensus & ~judged
     # The site has a voice in a class as soon as it has a case. An unjudged echo would keep a withdrawn lie alive.
     echoed = borrowed & (positives > 0)
@@ -126,7 +136,10 @@ def learn(
         shared = Head(np.where(echoed, alone[decay].weights, shared.weights))
     elif not echoed.any():
         shared = recipes[best]
-    return Lesson(recipes[best], shared, triage, alone[decay], best[1], positives, judged, borrowed, known), judge
+    twin, worth = recipes[best], best[1]
+    return Lesson(
+        twin, shared, triage, alone[decay], worth, positives, has_cases, judged, borrowed, known, trial
+    ), judge
 
 
 def pack_heads(key: str, heads: Mapping[str, Head]) -> bytes:
