@@ -20,3 +20,6 @@ A clinic also drops a class when an honest or long-gone teacher of it is withdra
 **An independent check** showed the bug. An attack on the fix found that any withdrawal let a head which had failed its test replace the site's own classes too. Now only the class changes (`test_another_sites_withdrawal_does_not_make_the_clinics_own_class_worse`).
 A softmax, or a model with an earlier backbone, must still be replaced whole, and `status` says if the new one is worse.
 A cluster knows nothing of uploads that a restore, an override or a fork has undone, so at first withdrawing their site marked no class for them. In any history but the first, a withdrawal now marks every class (`TestAWithdrawalAfterARestoreMarksWhatWasUndone`).
+
+**Attack.** An independent check saw the first of these tests fail with the fix removed, and ran withdrawals at a clinic with one case of the class. If that case was held out, the withdrawn liar's class stayed in the file; if it was not, the withdrawal forced a softmax that had failed its test over one that had never used the consensus.
+Both are fixed, and shown by `test_a_withdrawn_sites_class_goes_though_the_clinics_one_case_is_held_out` and `test_a_withdrawal_forces_no_softmax_over_one_that_never_used_the_consensus`.

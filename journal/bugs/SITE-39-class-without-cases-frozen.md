@@ -13,3 +13,6 @@ An independent attack found that the twin by which the file is judged did not ge
 **Cost.** A clinic that lacks a class which the consensus teaches writes its exported file in every round.
 
 **Test.** `test_a_renewed_class_is_judged_as_it_is_in_the_file`, `test_a_class_that_the_consensus_begins_to_teach_reaches_the_triage_model` and `test_a_liars_class_is_learnt_afresh_once_an_honest_site_teaches_it`.
+
+**Attack.** An independent check found that, since the fix of SITE-45, a lying or weak teacher overwrote a class that the clinic had learnt from five or eight cases of its own, none of them held out. It also found that the test of the twin now passed with the twin's renewal removed, and wrote one with a held-out case that fails without it.
+The first is fixed under SITE-45. The new test is `test_a_renewed_class_is_judged_as_it_is_in_the_file_by_a_held_out_case`.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Such a shard that is submitted again for the same model, after an update of the client, has other values, and gets `conflict`. Its first upload stands.
 
 **Test.** `test_a_class_that_is_not_to_be_uploaded_does_not_leave_the_site`.
+
+**Attack.** An independent check saw the test pass with the fix and fail with the blanking removed. In five kinds of upload of single-label probabilities, it looked at the last value sent for the withheld class, and that was blank each time.

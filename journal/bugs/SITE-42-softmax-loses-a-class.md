@@ -13,3 +13,6 @@ An independent attack showed that a useless consensus then ruined the site's own
 
 **Test.** `test_a_further_class_does_not_let_a_useless_softmax_in`, `test_a_softmax_keeps_a_class_that_the_consensus_still_teaches` and `test_a_softmax_learns_a_class_that_the_consensus_begins_to_teach`.
 These share their set-up with `test_a_softmax_keeps_a_class_while_the_consensus_lacks_it`, whose data and assertions are unchanged.
+
+**Attack.** An independent check saw the test of a newly taught class fail with the fix removed, and ran a softmax at clinics with one or two cases of a class that a hospital teaches. With 240 other cases and two of that class, one of them held out, the model dropped the consensus and found only 47% of that class.
+That is fixed under SITE-45 (`test_a_first_held_out_case_does_not_make_the_triage_model_miss_its_class`).

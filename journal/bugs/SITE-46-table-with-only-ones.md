@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** `check` and each round refuse a table in which a class has cases and none without, and say what to write.
 
 **Test.** `test_a_table_with_only_the_ones_filled_in_gives_no_model_that_flags_everybody`.
+
+**Attack.** An independent check saw the test fail without the fix and pass with it. It also ran a table of 1s with a single 0 in each class, held out or not, beside an honest teacher, and the model flagged under a tenth of the unaffected patients in the class that was measured.

@@ -11,3 +11,6 @@ State: fixed.
 **Cost.** The file grows by twice the head's size, which is under 1 MB for usual backbones.
 
 **Test.** `test_a_useless_head_does_not_replace_the_file_when_the_credentials_get_another_name` and `test_a_softmax_keeps_a_class_when_the_record_is_damaged`.
+
+**Attack.** An independent check saw both tests fail without the fix, and then damaged the record of a clinic whose exchange had withdrawn a site before the clinic's first round. That old withdrawal counted as new, so a class whose teachers were away was lost in both kinds of exchange; one damaged byte in the file's notes also made the round fail.
+Both are fixed: the file now notes the withdrawals too (`test_a_lost_record_does_not_make_an_old_withdrawal_new`).

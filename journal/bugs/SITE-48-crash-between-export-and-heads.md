@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The heads are in the file ([SITE-47](SITE-47-export-without-a-record.md)). Unfinished exports have a name of their own, and the next export deletes them. A model that is forced in is now also a warning, and so is logged.
 
 **Test.** `test_a_crash_just_after_a_class_is_renewed_does_not_freeze_it` and `test_what_a_killed_export_left_is_deleted`.
+
+**Attack.** An independent check read the fix, and saw both tests fail without it and pass with it. It found no fault, but killed no running agent.

@@ -9,3 +9,6 @@ State: fixed.
 **Fix.** The spool's note now says whether the agent's last model came from files.
 
 **Test.** `test_a_new_model_after_the_built_in_learner_is_new`.
+
+**Attack.** An independent check saw the test fail without the fix and pass with it. It found that the new model was still called stale if the record had once been damaged while the site used the built-in learner.
+That is fixed (`test_a_new_model_is_new_though_the_record_was_once_damaged_under_the_learner`).

@@ -11,3 +11,6 @@ State: fixed.
 **Cost.** `check` can then take as long as reading all the cases. A list that is only just over the limit can still pass, if the sample has none of its bad files.
 
 **Test.** `test_check_does_not_call_cases_ready_that_a_turn_refuses`.
+
+**Attack.** An independent check saw the test fail without the fix and pass with it. It found that `check` still said that all was ready with 5 missing and 5 unreadable cases of 60, which a turn counts together and refuses.
+That is fixed (`test_check_counts_missing_and_unreadable_cases_together`).

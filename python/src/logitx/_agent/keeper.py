@@ -102,9 +102,10 @@ def choose(
     can_carry_over = bool(heads) and not x.single_label
     learnt = {"kept": lesson.twin, "triage": lesson.triage}
     new_loss = judge.loss(_with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
-    marks = judge.marks(heads["kept"]) if is_retested else record.lesson.get("kept") or notes.get("kept")
+    marks = record.lesson.get("kept") or notes.get("kept")
     is_no_worse = True
     if is_retested:
+        marks = judge.marks(heads["kept"])
         is_no_worse = new_loss <= marks["loss"]
     elif old_logits is not None:
         file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)

@@ -136,10 +136,8 @@ def learn(
         shared = Head(np.where(echoed, alone[decay].weights, shared.weights))
     elif not echoed.any():
         shared = recipes[best]
-    twin, worth = recipes[best], best[1]
-    return Lesson(
-        twin, shared, triage, alone[decay], worth, positives, has_cases, judged, borrowed, known, trial
-    ), judge
+    heads = recipes[best], shared, triage, alone[decay]
+    return Lesson(*heads, best[1], positives, has_cases, judged, borrowed, known, trial), judge
 
 
 def pack_heads(key: str, heads: Mapping[str, Head]) -> bytes:
