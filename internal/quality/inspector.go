@@ -34,6 +34,8 @@ const (
 	// roundBudget is how many payloads a round may read before it begins no further look, however many sites there are
 	// and however fast they upload. It allows 400 screenings a second. A payload counts once for each mostValues bytes.
 	roundBudget = 400
+	// sparingBudget takes its place on a node that must spare its processors, where the looks are also taken one at a time.
+	sparingBudget = roundBudget / 10
 	// lookers is how many looks may be under way at once. With zones they mostly wait for other nodes.
 	lookers = 8
 	// roundTimeout keeps a node that does not answer from holding up the findings that do not need it.
@@ -67,6 +69,9 @@ func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
 // An Inspector measures quality on the leader. It remembers only when it last looked at what. All that it has found
 // is in the ledger, so a new leader's Inspector carries on from there.
 type Inspector struct {
+	// MustSpare, if set, says whether the node is short of processor time. It is asked before each look.
+	MustSpare func() bool
+
 	source  Source
 	watches map[*exchange.Exchange]*watch
 }
@@ -142,7 +147,7 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 		in.watches = watches
 	})
 	slices.SortStableFunc(tasks, func(a, b *task) int { return a.dueAt.Compare(b.dueAt) })
-	carryOut(ctx, tasks)
+	in.carryOut(ctx, tasks)
 	for _, t := range tasks {
 		if t.verdict != nil {
 			t.watch.note(t, now)
@@ -198,14 +203,20 @@ func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now ti
 }
 
 // carryOut takes as many of the looks, in order, as the round's budget and time allow.
-func carryOut(ctx context.Context, tasks []*task) {
+func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	var next, spent atomic.Int64
 	var working sync.WaitGroup
-	for range min(lookers, len(tasks)) {
+	mayGoOn := func(looker int) bool {
+		if in.MustSpare != nil && in.MustSpare() {
+			return looker == 0 && spent.Load() < sparingBudget
+		}
+		return spent.Load() < roundBudget
+	}
+	for looker := range min(lookers, len(tasks)) {
 		working.Go(func() {
-			for spent.Load() < roundBudget && ctx.Err() == nil {
+			for mayGoOn(looker) && ctx.Err() == nil {
 				i := int(next.Add(1)) - 1
 				if i >= len(tasks) {
 					return

@@ -399,6 +399,24 @@ func TestARoundReadsABoundedNumberOfPayloadsAndHospitalsComeFirst(t *testing.T) 
 	n.want(warnings{"hospital": far, "clinic": far})
 }
 
+func TestANodeThatMustSpareItsProcessorsTakesShortRoundsAndStillWarns(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 4, Shards: 1, Items: 200, Spread: 1.2})
+	n.inspector.MustSpare = func() bool { return true }
+	n.publishHonest(3, 100)
+	n.publish("clinic", n.Shuffled(n.Honest(51, 0.6)))
+	const mostInOneLook = (screeningPeers + 1) + (1+closeUploads)*(closePeers+1)
+	for range 20 {
+		n.reads.Store(0)
+		n.wait(RoundEvery)
+		if reads := n.reads.Load(); reads > sparingBudget+mostInOneLook {
+			t.Fatalf("one round read %d payloads", reads)
+		}
+	}
+	if len(n.warnings()["clinic"]) == 0 {
+		t.Error("the faulty clinic has not been named")
+	}
+}
+
 // BenchmarkScreening times the look at a sound site, at the size of the chest X-ray exchange.
 func BenchmarkScreening(b *testing.B) {
 	n := newNetwork(b, &qualitytest.Task{Classes: 14, Shards: 2, Items: 500, ValidationItems: 2000, Spread: 1.2})
