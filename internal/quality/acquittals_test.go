@@ -2,10 +2,10 @@ package quality
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -176,9 +176,6 @@ func TestAFaultIsNamedBehindASecondScore(t *testing.T) {
 }
 
 func TestAClinicThatPlantsFindingsIsNamedBehindASecondScore(t *testing.T) {
-	if knownbug.Expect(t, "LIAR-2", "is not named") {
-		return
-	}
 	n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
 	n.publishHonest(5, 0)
 	honest := n.Honest(50, 0.6)
@@ -189,5 +186,29 @@ func TestAClinicThatPlantsFindingsIsNamedBehindASecondScore(t *testing.T) {
 	n.wait(idleInterval + promised)
 	if got := n.warnings(); got["clinic"] == nil {
 		t.Errorf("the clinic is not named: %v", got)
+	}
+}
+
+// The clinic's model is sure of one item in a hundred wherever it looks, and the sample of its predictions has none of those.
+func TestRareValuesThatASampleLeavesOutAreNotTakenForPlantedOnes(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+	n.publishHonest(5, 0)
+	spiky := func(shard int) []byte {
+		values := matrix{n.Honest(50, 0.6)(shard), n.Classes}
+		for item := 1; item < values.items(); item += 96 {
+			values.row(0)[item] = 6 * valuesPerLogit
+		}
+		return values.values
+	}
+	n.score("clinic", spiky)
+	n.score("clinic", spiky)
+	n.revisions["clinic"]--
+	n.upload("clinic", spiky, 0, n.Shards)
+	if sample, _ := n.exchange().Sample(n.site("clinic").ID, 0, 0); slices.Contains(sample.Own.Predictions.Values, 6*valuesPerLogit) {
+		t.Fatal("the set-up is wrong: the sample has such a value")
+	}
+	n.wait(idleInterval + promised)
+	if got := n.warnings(); got["clinic"] != nil {
+		t.Errorf("the warnings are %v", got)
 	}
 }

@@ -312,7 +312,7 @@ func TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether(t *testing.T) {
 func TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit(t *testing.T) {
 	for _, fellows := range []int{4, 0} {
 		t.Run(fmt.Sprint(fellows, " other clinics"), func(t *testing.T) {
-			// Alone, it looks just like a clinic that has been offline while the hospitals learnt something.
+			// Alone, and with classes that do not go together, it looks just like a clinic that has been offline while the hospitals learnt something.
 			if fellows == 0 && knownbug.Expect(t, "RULE-2", "is not named") {
 				return
 			}
@@ -325,6 +325,37 @@ func TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit(t *testing.T) {
 			n.wait(promised)
 			if got := n.warnings(); got["clinic"] == nil || len(got) > 1 {
 				t.Errorf("the faulty clinic alone is not named: %v", got)
+			}
+		})
+	}
+}
+
+// No other clinic is on the shards, but the clinic's own predictions show how its classes should go together.
+func TestALoneClinicIsNamedIfItsUploadsAreUnlikeItsOwnModel(t *testing.T) {
+	task := usualTask()
+	model := func(i uint64) qualitytest.Model { return alike(task, task.Honest(i, 0.6)) }
+	apart := func(i uint64) qualitytest.Model { return task.InFirstClass(task.Shuffled(model(i)), model(i)) }
+	for name, c := range map[string]struct {
+		hospitals func(uint64) qualitytest.Model
+		clinic    qualitytest.Model
+		want      []wire.WarningKind
+	}{
+		"the clinic has a class out of order":  {model, apart(50), []wire.WarningKind{wire.WarnCannotBeJudged}},
+		"the hospitals have changed the class": {apart, model(50), nil},
+		"the classes go together in nobody's uploads": {
+			func(i uint64) qualitytest.Model { return task.Honest(i, 0.6) }, task.Honest(50, 1.5), nil,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, task)
+			n.publishEach("h", 5, model)
+			for i := range uint64(5) {
+				n.inherit(fmt.Sprint("h", i), c.hospitals(i))
+			}
+			n.publish("clinic", qualitytest.OnShards(model(50), c.clinic))
+			n.wait(promised)
+			if got := n.warnings(); !slices.Equal(got["clinic"], c.want) {
+				t.Errorf("the warnings are %v", got)
 			}
 		})
 	}

@@ -58,7 +58,8 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	slices.SortStableFunc(judged, func(a, b int) int { return cmp.Compare(usual[a], usual[b]) })
 	var first, second misfit // a class that has left its place has displaced another
 	var gains []float64
-	for _, class := range judged[:min(len(judged), mostSuspects)] {
+	suspects := judged[:min(len(judged), mostSuspects)]
+	for _, class := range suspects {
 		var best misfit
 		for _, place := range judged {
 			gains = gains[:0]
@@ -88,8 +89,48 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	if second.evidence > worst.evidence {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
+	if own.Hospital { // a clinic's first models can look just as swapped by accident
+		if swap := findSwap(own, peers, fits, suspects); swap.evidence > worst.evidence {
+			worst = swap
+		}
+	}
 	worst.evidence /= misfitBar(own.upload.items())
 	return worst, judged
+}
+
+// findSwap finds two classes whose difference runs against the difference of the same two at the peers. That leaves out
+// what the two have in common, and so shows a swap of classes that are much alike.
+func findSwap(own *party, peers []*party, fits [][]float64, suspects []int) (worst misfit) {
+	var contrasts []float64
+	for k, a := range suspects {
+		for _, b := range suspects[:k] {
+			contrasts = contrasts[:0]
+			doubters := 0
+			for i, peer := range peers {
+				if 2*doubters >= len(peers) {
+					break // the upper median can no longer be under 0
+				}
+				if !math.IsNaN(fits[a][i] + fits[b][i]) {
+					z := contrast(own, peer, a, b)
+					contrasts = append(contrasts, z)
+					if z >= 0 {
+						doubters++
+					}
+				}
+			}
+			if reversed := -upperMedian(contrasts) - leastContrast; len(contrasts) >= fewestPeers && reversed > worst.evidence {
+				worst = misfit{a, b, reversed}
+			}
+		}
+	}
+	return worst
+}
+
+// contrast is the fit between two parties of class a less class b, each in its own standard deviations.
+func contrast(x, y *party, a, b int) float64 {
+	covariance := classCorrelation(x, a, y, a) + classCorrelation(x, b, y, b) - classCorrelation(x, a, y, b) - classCorrelation(x, b, y, a)
+	variance := func(p *party) float64 { return 2 - 2*min(classCorrelation(p, a, p, b), highestCorrelation) }
+	return fisher(covariance / math.Sqrt(variance(x)*variance(y)))
 }
 
 // misfitBar is the gain in fit that chance does not explain on so many items.
@@ -97,9 +138,15 @@ func misfitBar(items int) float64 {
 	return max(leastMisfit, misfitErrors*math.Sqrt(2/float64(items)))
 }
 
-// fit is Fisher's z of a correlation, whose error does not depend on its size.
+// fit is Fisher's z of the correlation of one class of a's upload with one of b's.
 func fit(a *party, ofA int, b *party, ofB int) float64 {
-	// Two sites may run the very same model, and rounding must not make much of that.
-	const highest = 0.98
-	return math.Atanh(min(max(classCorrelation(a, ofA, b, ofB), -highest), highest))
+	return fisher(classCorrelation(a, ofA, b, ofB))
+}
+
+// Two sites may run the very same model, and rounding must not make much of a correlation above highestCorrelation.
+const highestCorrelation = 0.98
+
+// fisher gives Fisher's z of a correlation, whose error does not depend on its size.
+func fisher(correlation float64) float64 {
+	return math.Atanh(min(max(correlation, -highestCorrelation), highestCorrelation))
 }

@@ -48,6 +48,25 @@ func TestClassesThatAreOutOfPlaceEverywhereAreNamed(t *testing.T) {
 	}
 }
 
+// alike makes a model's first two classes go together, as findings do. They then correlate by 0.9.
+func alike(task *qualitytest.Task, m qualitytest.Model) qualitytest.Model {
+	return mixOf(0.62, m, reordered(task, m, 1, 0))
+}
+
+func TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed(t *testing.T) {
+	for setting, task := range map[string]*qualitytest.Task{"with a validation set": usualTask(), "without": withoutValidation()} {
+		t.Run(setting, func(t *testing.T) {
+			n := newNetwork(t, task)
+			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return alike(task, n.Honest(i, 0.6)) })
+			honest := alike(task, n.Honest(50, 0.6))
+			n.publish("hospital", reordered(task, honest, 1, 0))
+			n.want(warnings{"hospital": {wire.WarnFarFromOthers}})
+			n.publish("hospital", honest)
+			n.want(warnings{})
+		})
+	}
+}
+
 func TestAModelThatMerelyMissesAClassIsNotTakenForOneOutOfOrder(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(5, 0)

@@ -161,6 +161,7 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 func TestASampleThatIsCutShortIsRefused(t *testing.T) {
 	const classes = 3
 	sample := exchange.EarlierPredictions{Row: 1, Revision: 300, Calibration: 1 << 40, Positives: []byte{1, 0, 2}, Values: []byte{1, 2, 3, 4, 5, 6}}
+	sample.Bounds = exchange.Bounds{Items: 2000, Lowest: []byte{0, 2, 4}, Highest: []byte{3, 5, 7}}
 	encoded := sample.Append(nil)
 	for length := range len(encoded) {
 		p := &exchange.Predictions{Positives: make([]byte, classes)}

@@ -45,6 +45,14 @@ const (
 	leastFit     = 0.5
 	leastMisfit  = 0.15
 	misfitErrors = 3.0
+	// leastContrast takes the place of leastFit for the reverse of the difference between two classes.
+	// A sound hospital's first models have reached 0.46 there, on 200 items.
+	leastContrast = 0.4
+
+	// A class is unlike its own model if its correlation with another of the site's classes differs between the upload and
+	// the predictions by leastChange more than the peers' does, and by changeErrors standard errors.
+	leastChange  = 0.3
+	changeErrors = 5.0
 
 	// leastOffset is in logits.
 	leastOffset = 1.2
@@ -172,9 +180,12 @@ func (c *comparison) wildClass(s strictness) (worst int, found bool) {
 	case basisOtherModels, basisInherited:
 		s *= 2
 	}
+	above := func(share, expected float64, amongItems int) bool {
+		return share > 2*expected+float64(s)*leastWild && evidenceOfExcess(share, c.items, expected, amongItems) > float64(s)*wildEvidence
+	}
 	for class, e := range c.byClass {
-		tooMany := e.wild > 2*e.expectedWild+float64(s)*leastWild &&
-			evidenceOfExcess(e.wild, c.items, e.expectedWild, c.validationItems) > float64(s)*wildEvidence
+		tooMany := above(e.wild, e.expectedWild, c.validationItems) ||
+			c.boundedItems > 0 && above(e.unheardOf, e.expectedUnheardOf, c.boundedItems)
 		if tooMany && (!found || e.wild > c.byClass[worst].wild) {
 			worst = class
 			found = true

@@ -20,6 +20,7 @@ func TestADirectoryWithAnEarlierLogIsRefusedUntouched(t *testing.T) {
 	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log1")
 	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log2")
 	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log3")
+	requireRefusedUntouched(t, LedgerDir, "0000000000000000-31b7e9075756de7b.log4")
 }
 
 func TestADirectoryWithEarlierPayloadsIsRefusedUntouched(t *testing.T) {
