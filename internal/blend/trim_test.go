@@ -88,53 +88,55 @@ func aurocOf(exact []byte, truth []bool) float64 {
 
 // All are honest. One clinic knows the class, and the others hardly do.
 func TestWhatOneClinicKnowsReachesTheLabels(t *testing.T) {
-	if knownbug.Expect(t, "LIAR-10", "the specialist is held back") {
-		return
-	}
 	const items = 2000
 	for _, c := range []struct {
 		name                     string
 		weakSignal               float64
 		weakCode, weakQ, expertQ byte
 	}{
-		{"no validation set, the others declare one case", 0.2, wire.OnePositiveCode, 128, 128},
-		{"validation set, the others have quality 1", 1.2, wire.OnePositiveCode + 1, 1, 128},
+		{"no validation set and the others declare one case", 0.2, wire.OnePositiveCode, 128, 128},
+		{"a validation set and the others have quality 1", 1.2, wire.OnePositiveCode + 1, 1, 128},
 	} {
-		var got []float64
-		for _, others := range []int{1, 2, 5} {
-			r := rand.New(rand.NewPCG(1, 2))
-			truth := make([]bool, items)
-			for i := range truth {
-				truth[i] = r.Float64() < 0.05
+		t.Run(c.name, func(t *testing.T) {
+			if c.weakQ == c.expertQ && knownbug.Expect(t, "LIAR-10", "the specialist is held back") {
+				return
 			}
-			var uploads []Upload
-			var values [][]byte
-			add := func(signal float64, code, quality byte) {
-				v := make([]byte, items)
-				for i := range v {
-					x := r.NormFloat64()
-					if truth[i] {
-						x += signal
-					}
-					v[i] = byte(int8(8 * (signal*x - signal*signal/2 - 3))) // calibrated
+			var got []float64
+			for _, others := range []int{1, 2, 5} {
+				r := rand.New(rand.NewPCG(1, 2))
+				truth := make([]bool, items)
+				for i := range truth {
+					truth[i] = r.Float64() < 0.05
 				}
-				uploads, values = append(uploads, Upload{Generation: 1, Pool: 1, Positives: []byte{code}, Quality: []byte{quality}}), append(values, v)
+				var uploads []Upload
+				var values [][]byte
+				add := func(signal float64, code, quality byte) {
+					v := make([]byte, items)
+					for i := range v {
+						x := r.NormFloat64()
+						if truth[i] {
+							x += signal
+						}
+						v[i] = byte(int8(8 * (signal*x - signal*signal/2 - 3))) // calibrated
+					}
+					uploads, values = append(uploads, Upload{Generation: 1, Pool: 1, Positives: []byte{code}, Quality: []byte{quality}}), append(values, v)
+				}
+				add(2.5, wire.OnePositiveCode+3, c.expertQ)
+				for range others {
+					add(c.weakSignal, c.weakCode, c.weakQ)
+				}
+				e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, uploads, values)
+				if err != nil {
+					t.Fatal(err)
+				}
+				got = append(got, aurocOf(e.Labels.Exact, truth))
 			}
-			add(2.5, wire.OnePositiveCode+3, c.expertQ)
-			for range others {
-				add(c.weakSignal, c.weakCode, c.weakQ)
+			if words := fmt.Sprintf("%s: AUROC with 1, 2 and 5 others: %.3f", c.name, got); got[1] < got[0]-0.03 {
+				t.Error("the specialist is held back:", words)
+			} else {
+				t.Log(words)
 			}
-			e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, uploads, values)
-			if err != nil {
-				t.Fatal(err)
-			}
-			got = append(got, aurocOf(e.Labels.Exact, truth))
-		}
-		if words := fmt.Sprintf("%s: AUROC with 1, 2 and 5 others: %.3f", c.name, got); got[1] < got[0]-0.03 {
-			t.Error("the specialist is held back:", words)
-		} else {
-			t.Log(words)
-		}
+		})
 	}
 }
 

@@ -11,7 +11,10 @@ In nine casts of real models, each with and without its liar, the cluster's AURO
 
 Making each clinic a voice would have let one region capture classes that are safe. Trimming stops one clinic, and not two that lie alike. In the NumPy copy one clinic still took a class to 0.53 where the other clinics were weak, and to 0.58 where eleven weak regions stood beside the one that knew it. The operator is still warned of too few voices.
 
-An independent check found that the second clinic need not lie. The bounds are taken over all clinics that answer, so one that has no score and whose logits are far too high sets the upper bound for the liar. With made-up models the liar then took a class from 0.788 to 0.723 beside a clinic that was trained with `pos_weight`, and to 0.641 beside an untrained one. We tried taking the bounds from the skilled clinics alone, on 186 cases in the NumPy copy, and 12 were clearly worse. Three liars of one region that know the validation labels are then the only skilled clinics, and take a class that twelve regions know from 0.732 to 0.339. So the rule was left as it is.
+An independent check found that the second clinic need not lie. The bounds are taken over all clinics that answer, so one that has no score and whose logits are far too high sets the upper bound for the liar. With made-up models the liar then took a class from 0.788 to 0.723 beside a clinic that was trained with `pos_weight`, and to 0.641 beside an untrained one. We tried taking the bounds from the skilled clinics alone, on 186 cases in the NumPy copy, and 12 were clearly worse. Three liars of one region that know the validation labels are then the only skilled clinics, and take a class that twelve regions know from 0.732 to 0.339.
+
+A second attempt held only the skilled clinics to the skilled clinics' bounds, and the others to those of all. With real models and an unscored, shifted clinic, a crude liar then left 0.725 where it leaves 0.668, and the three liars gained nothing.
+But it holds a lone specialist back still further, by up to 0.012, and was clearly worse for that in 2 of the 493 cases and in 8 of the 24 that were made for [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md). So the rule was left as it is. It is the best candidate, should the rule be changed again.
 
 **Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases. [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md) is a worse one.
 While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.

@@ -6,10 +6,19 @@ State: partly fixed.
 
 **Cause.** Findings go together in real X-rays, so the model's mean AUROC stays over the 0.55 of `no_skill`, and nothing judged it class by class.
 
-**Fix.** Each class of an upload is now correlated with each of its peers' classes. The site gets `far_from_others` for a class if two of its classes each fit another place better than their own, and better than that place's own class does, or if one runs against the peers'. More than half of the peers must bear that out, and only those with a quality weight in the class count: without that, five inverted hospitals had the three sound ones named. Where all uploads are from scored models, the validation predictions must show it too, or two liars that pass validation could have a third site named. That test at first asked more of a small validation set, and an independent check showed that it hid a swap with 100 items or fewer. It now has the uploads' threshold. The studies were not repeated after that. It needs no labels, so it works without a validation set, and the site is told. In a class that only clinics know, they take the place of the peers; an independent check found that missing at first.
-Warning of a class that is far behind the hospitals' would have named every honest clinic that does not see a disease. Two classes that are very much alike can still be swapped unnoticed, because the difference is then within the chance of one shard. So can the classes of a model that correlates with its peers by under about 0.6 even when it is in order. A lower threshold found those, but named two sound clinics for a while in seven runs of the learning study.
+**Fix.** Each class of an upload is now correlated with each of its peers' classes. The site gets `far_from_others` for a class if two of its classes each fit another place better than their own, and better than that place's own class does, or if one runs against the peers'. More than half of the peers must bear that out, and only those with a quality weight in the class count: without that, five inverted hospitals had the three sound ones named. Where all uploads are from scored models, the validation predictions must show it too, or two liars that pass validation could have a third site named. That test at first asked more of a small validation set, and an independent check showed that it hid a swap with 100 items or fewer. It now has the uploads' threshold. It needs no labels, so it works without a validation set, and the site is told. In a class that only clinics know, they take the place of the peers; an independent check found that missing at first.
+Warning of a class that is far behind the hospitals' would have named every honest clinic that does not see a disease.
+
+Real classes are so alike that this found only 11 swaps of 24. So the difference between each two classes of a hospital is also correlated with that between the same two at its peers, which leaves out what the two have in common. A swap reverses it, and 22 of the 24 are now named.
+
+A clinic's swap of classes that are much alike is still missed, and so is a misplaced class of a model that correlates with its peers by under about 0.6 even when it is in order. Three attempts failed:
+
+- A lower threshold named two sound clinics for a while in seven runs of the learning study.
+- A lower threshold only for classes that have taken each other's places passed the test below. But with weak real models it named only 4 swaps of 48.
+- The test of differences, applied to clinics at a threshold low enough for weak models, named a sound clinic in three short runs of six. The first model of a sound clinic has guessed at its rare classes, and can have two of them the wrong way round by accident.
+  Such models reached 0.82 in Fisher's z, where the usual swap in a weak real model gives 0.42, so no threshold lies between the two.
 
 **Cost.** A look at a site does more arithmetic, on the leader only.
 
 **Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
-`TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
+`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` has the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.

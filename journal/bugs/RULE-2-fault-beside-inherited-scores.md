@@ -10,9 +10,15 @@ State: partly fixed.
 
 A first form of this accused nine sound clinics in a run of the learning study, and an independent check showed why: hospitals that learn together move away from a clinic that has been offline. So a fault that is neither gross nor one of wild values gives `cannot_be_judged`, whose sentence asks for the hospitals' scores too. A clinic gets it only if two scored clinics on the shard find fault with it as well. [The measurements](../quality.md#peers-that-inherit-and-classes-out-of-place) have the false warnings before and after.
 
-What is left is a small fault, or one in a single class, of a clinic that has no such fellows. No comparison can mend that: its uploads and its peers' are the same as if the hospitals had learnt something new, and the clinic had not.
+A clinic with no such fellows is also held against itself. Findings go together, and nothing that the hospitals learn changes how they do so in the clinic's own model.
+So it is named if the class that disagrees correlates with another of its classes quite differently than in its validation predictions, unless the peers' classes have changed as much.
+With real models, a lone clinic with one class out of order was [named in 24 runs of 24](../quality.md#a-lone-clinic-planted-findings-and-swaps), where it had been in none.
+
+What is left is a lone clinic's fault that keeps those correlations: a small shift, or disorder in a class that goes with no other.
+No comparison of the live uploads can mend the second. Shuffle that class in the clinic's upload, or shuffle it the other way in all of the hospitals'. The two sets of uploads differ only in the order of that class's items, and in the second the clinic is sound.
 
 **Cost.** An honest hospital that falls behind peers which inherit can get `cannot_be_judged`. A clinic with no such fellows, whose uploads are still related to the hospitals', is named at four times the expected distance, where it was at two.
 
 **Test.** `TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit`. `TestAnHonestSiteIsNotNamedForWhatItsPeersDoWithoutAScore` and `TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether` have the honest sites.
-The lone clinic's case of `TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit` is expected to fail.
+`TestALoneClinicIsNamedIfItsUploadsAreUnlikeItsOwnModel` has the clinic that is held against itself.
+The lone clinic's case of `TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit`, whose classes are independent, is expected to fail.
