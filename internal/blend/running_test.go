@@ -13,7 +13,7 @@ import (
 func TestRunningAgreesWithNaiveTwin(t *testing.T) {
 	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 2}, {0, 45, 16}, {22, 20, 1}, {60, 3, 1}, {2, 30, 4}} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
-		running := NewRunning(w.shape, w.halfLife)
+		running := NewTwins(w.shape, w.halfLife)
 		bound := 7 * max(w.halfLife, 1)
 		generation := bound + 1
 		live := map[uint32]Upload{}

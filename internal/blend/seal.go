@@ -9,8 +9,8 @@ import (
 // Labels and sums may be kept for days, and nodes do not compare them with each other. So each is sealed when it is
 // made, and its seal is tested before it is used again.
 
-// ErrChanged means that sums are no longer as they were left, which only bad memory can cause.
-var ErrChanged = errors.New("sums that were kept have changed in memory")
+// ErrChanged means that sums are no longer as they were left, or that two blends of one list differ, which only bad memory can cause.
+var ErrChanged = errors.New("what labels are made from has changed in memory")
 
 // NewLabels seals labels, and keeps the slices.
 func NewLabels(present, exact []byte) *Labels {

@@ -117,7 +117,7 @@ func (e *Exchange) internCalibration(site uint32, scale []uint8, offset []int8) 
 func (e *Exchange) addCalibration(row CalibrationRow) {
 	id := row.Calibration.ID
 	e.calibrations = append(e.calibrations, keptCalibration{id: id, row: row, seal: calibrationChecksum(id, row.Calibration)})
-	e.Sites[row.Site].Calibrations++
+	e.count(row.Site, func(s *Site) { s.Calibrations++ })
 }
 
 func (e *Exchange) mustFindCalibration(id wire.CalibrationID) *keptCalibration {
@@ -155,7 +155,7 @@ func (e *Exchange) dropCalibrations() {
 		if kept.row.DropInEra == 0 || kept.row.DropInEra > e.FirstEra {
 			return false
 		}
-		e.Sites[kept.row.Site].Calibrations--
+		e.count(kept.row.Site, func(s *Site) { s.Calibrations-- })
 		changes.DroppedCalibrations = append(changes.DroppedCalibrations, DroppedCalibration{Exchange: e.ID, ID: kept.id})
 		return true
 	})

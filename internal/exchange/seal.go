@@ -132,11 +132,32 @@ func (s *Site) checksum() seal.Sum {
 	return profileLayout.Of(0, &s.Profile).With(uint64(s.pool), uint64(s.group))
 }
 
+func (s *Site) countChecksum() seal.Sum {
+	return seal.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
+		s.Live, s.Retained, s.Archived, s.Calibrations)
+}
+
+// count is the only way to change a site's Activity or Usage.
+func (e *Exchange) count(id uint32, change func(*Site)) {
+	s := e.Sites[id]
+	e.state.expect(s.countSeal, s.countChecksum())
+	change(s)
+	s.countSeal = s.countChecksum()
+}
+
+func (w *weighed) checksum() seal.Sum {
+	return seal.Of(seal.Of(0, w.weights), w.yielded).With(w.scoredRevision, w.barSerial)
+}
+
+// testBar tests what quality weights are worked out from.
+func (e *Exchange) testBar() { e.state.expect(e.bar.seal, seal.Of(0, e.bar.thresholds)) }
+
 // testedSite is for whoever is about to change a site, or to answer from it.
 func (e *Exchange) testedSite(id uint32) *Site {
 	s := e.Sites[id]
 	if !e.state.isTested(&s.testedIn) {
 		e.state.expect(s.seal, s.checksum())
+		e.state.expect(s.countSeal, s.countChecksum())
 	}
 	return s
 }

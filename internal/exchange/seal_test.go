@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/bitflip"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -107,6 +108,7 @@ func (s *State) TestEverySeal() *wire.Refusal {
 	for _, e := range s.Exchanges {
 		e.testSettings()
 		e.TestedValidation()
+		e.testBar()
 		for id := range uint32(len(e.Sites)) {
 			e.testedSite(id)
 			e.testedName(id)
@@ -144,7 +146,8 @@ func scoreOfSite(s *State, revision uint64) Command {
 func settingsAndSite(s *State) []bitflip.Place {
 	e := s.Exchanges[0]
 	var places []bitflip.Place
-	for _, root := range []any{&e.Charter, &e.Progress, e.Validation, &e.Sites[1].Profile, &e.Sites[1].pool, &e.Readers[0]} {
+	site := e.Sites[1]
+	for _, root := range []any{&e.Charter, &e.Progress, e.Validation, &e.bar.thresholds, &site.Profile, &site.Activity, &site.Usage, &site.pool, &e.Readers[0]} {
 		places = append(places, bitflip.Places(root)...)
 	}
 	return places
@@ -223,6 +226,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 	}
 	flips := map[string]func(e *Exchange){
 		"the site":     func(e *Exchange) { e.Sites[1].OwnQuotaBytes ^= 1 << 40 },
+		"its counts":   func(e *Exchange) { e.Sites[1].Receipts ^= 1 << 40 },
 		"the settings": func(e *Exchange) { e.Manifest[0] ^= 1 },
 	}
 	for name, command := range commands {
@@ -234,6 +238,33 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 				t.Errorf("after a flip in %s and %s, nothing has noticed", where, name)
 			}
 		}
+	}
+}
+
+func TestRememberedWeightsInWhichABitHasFlippedReachNoReceipt(t *testing.T) {
+	s := scoredState()
+	s.Submit(s.ClockMs, []Upload{{Site: 1, Revision: 4, Generation: 1, Positives: []byte{1, 1}}})
+	s.Exchanges[0].Sites[1].weighed.weights[0] ^= 4
+	s.Submit(s.ClockMs, []Upload{{Site: 1, Revision: 5, Generation: 1, Positives: []byte{1, 1}}})
+	if s.CheckIntact() == nil {
+		t.Error("an upload has been given a wrong weight, and nothing has noticed")
+	}
+}
+
+// A key that has gone astray can be told from one that never was there only by going through the whole index, which
+// would let any stranger make a node do that.
+func TestATokenInWhoseIndexABitHasFlippedIsNotRefused(t *testing.T) {
+	if knownbug.Expect(t, "KNOWN-C2", "nothing has noticed") {
+		return
+	}
+	s := hashedState(3, 1)
+	hash := wire.HashToken("site-1")
+	astray := hash
+	astray[0] ^= 1
+	s.tokens[astray] = s.tokens[hash]
+	delete(s.tokens, hash)
+	if _, known := s.Principal(hash); !known && s.CheckIntact() == nil {
+		t.Error("a valid token is unknown, and nothing has noticed")
 	}
 }
 

@@ -20,8 +20,8 @@ type Site struct {
 	// judgeLosses are the losses with which the site is counted in the bar. It is nil if the site is no judge.
 	judgeLosses []uint32
 	weighed     weighed
-	// seal covers the Profile, the group and the pool.
-	seal, nameSeal seal.Sum
+	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
+	seal, nameSeal, countSeal seal.Sum
 	// testedIn is the last command that tested the seal.
 	testedIn uint64
 }
@@ -120,7 +120,7 @@ func (e *Exchange) addSite(p Profile) uint32 {
 	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
 	site := e.Sites[id]
 	e.pools.place(site)
-	site.seal, site.nameSeal = site.checksum(), seal.Sum(0).WithText(p.Name)
+	site.seal, site.nameSeal, site.countSeal = site.checksum(), seal.Sum(0).WithText(p.Name), site.countChecksum()
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }

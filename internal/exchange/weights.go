@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,6 +29,7 @@ type bar struct {
 	judges []scoring.Judges
 	// thresholds is what follows from the judges of each class.
 	thresholds []thresholds
+	seal       seal.Sum // of those
 	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
 }
@@ -51,6 +53,7 @@ func (e *Exchange) setBar() {
 	if e.bar.judges == nil {
 		e.bar.judges = make([]scoring.Judges, len(e.Classes))
 		e.bar.thresholds = make([]thresholds, len(e.Classes))
+		e.bar.seal = seal.Of(0, e.bar.thresholds)
 	}
 	for id := range e.Sites {
 		e.recountJudge(uint32(id))
@@ -93,6 +96,7 @@ func (b *bar) setThresholds() {
 			b.serial++
 		}
 	}
+	b.seal = seal.Of(0, b.thresholds)
 }
 
 // yieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
@@ -121,6 +125,7 @@ func yield(positives []byte, classes []uint16) {
 
 // appendQualityWeights appends the weight that a score earns now in each class. The score is nil for a model that has none.
 func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score) []byte {
+	e.testBar()
 	first := len(weights)
 	for class := range e.Classes {
 		var weight byte
@@ -150,6 +155,7 @@ type weighed struct {
 	// weights is empty if nothing is remembered.
 	weights []byte
 	yielded []uint16
+	seal    seal.Sum
 }
 
 func (w *weighed) forget() { w.weights = w.weights[:0] }
@@ -176,7 +182,9 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 			scoredRevision: scoredRevision, barSerial: e.bar.serial,
 			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),
 		}
+		known.seal = known.checksum()
 	}
+	e.state.expect(known.seal, known.checksum())
 	yield(weights, known.yielded)
 	copy(weights[len(u.Positives):], known.weights)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -78,6 +79,29 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 		if !slices.EqualFunc(spoilt.answers(), sound.answers(), bytes.Equal) {
 			t.Fatalf("after a flip in %s, the node serves another next version than its peer", path)
 		}
+	}
+}
+
+// An answer must be copied at least once after its last test, if only into the socket. Here the bit flips before the first copy.
+func TestABitThatFlipsAfterTheLastTestIsNotServed(t *testing.T) {
+	if knownbug.Expect(t, "KNOWN-C1", "nothing has noticed") {
+		return
+	}
+	c := newCrowd(startCluster(t, 1)[0], 2, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	read := func(flip byte) (answer []byte, err error) {
+		barrier, err := c.Barrier()
+		require(t, err)
+		err = c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, node.Query{Labels: wire.ExactLabels}, func(v *wire.Version) {
+			v.Labels[0] ^= flip
+			answer = wire.AppendVersion(nil, v)
+		})
+		return answer, err
+	}
+	want, err := read(0)
+	require(t, err)
+	if got, err := read(4); err == nil && !bytes.Equal(got, want) {
+		t.Error("wrong labels were served, and nothing has noticed")
 	}
 }
 

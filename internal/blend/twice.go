@@ -1,0 +1,88 @@
+package blend
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// No seal covers sums while they are being changed, and a bit that flips then would be sealed with them. So a node works
+// out all labels twice, in separate memory, and uses them only if both agree. Each payload is still fetched only once.
+
+// Twice is Blend, but fails with ErrChanged if a second blend differs.
+func Twice(shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return inStep(fetch, func(_ int, fetch Fetch) (*Labels, error) { return Blend(shape, halfLife, uploads, fetch) })
+}
+
+// Twins have the methods of a Running, and fail with ErrChanged if two of those differ.
+type Twins struct{ both [2]*Running }
+
+// NewTwins is NewRunning.
+func NewTwins(shape wire.Shape, halfLife uint32) *Twins {
+	return &Twins{[2]*Running{NewRunning(shape, halfLife), NewRunning(shape, halfLife)}}
+}
+
+// Bytes is about how much memory they hold.
+func (t *Twins) Bytes() int64 { return t.both[0].Bytes() + t.both[1].Bytes() }
+
+// IsFor says whether they were made for these settings.
+func (t *Twins) IsFor(shape wire.Shape, halfLife uint32) bool {
+	return t.both[0].IsFor(shape, halfLife)
+}
+
+// Release lets other blends use their memory.
+func (t *Twins) Release() {
+	t.both[0].Release()
+	t.both[1].Release()
+}
+
+// Become is Running.Become.
+func (t *Twins) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
+	return inStep(fetch, func(twin int, fetch Fetch) (*Labels, error) { return t.both[twin].Become(uploads, fetch) })
+}
+
+// Advance is Running.Advance.
+func (t *Twins) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return inStep(fetch, func(twin int, fetch Fetch) (*Labels, error) { return t.both[twin].Advance(left, uploads, fetch) })
+}
+
+// A request is a call of a Fetch that is waiting for its twin's.
+type request struct {
+	digests []wire.Digest
+	use     func(int, wire.Content)
+	err     error
+}
+
+// inStep runs work for twins 0 and 1, which must ask for the same payloads in the same order.
+func inStep(fetch Fetch, work func(twin int, fetch Fetch) (*Labels, error)) (*Labels, error) {
+	var second *Labels
+	var secondErr error
+	next, stop := iter.Pull(func(yield func(*request) bool) {
+		second, secondErr = work(1, func(digests []wire.Digest, use func(int, wire.Content)) error {
+			r := &request{digests: digests, use: use, err: ErrChanged}
+			yield(r)
+			return r.err
+		})
+	})
+	defer stop()
+	first, err := work(0, func(digests []wire.Digest, use func(int, wire.Content)) error {
+		r, asked := next()
+		if !asked || !slices.Equal(r.digests, digests) {
+			return ErrChanged
+		}
+		r.err = fetch(digests, func(i int, content wire.Content) {
+			use(i, content)
+			r.use(i, content)
+		})
+		return r.err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The seals are compared too, since the first labels are to be tested against theirs from now on.
+	if _, asksMore := next(); asksMore || secondErr != nil || first.seal != second.seal || !slices.Equal(first.Exact, second.Exact) {
+		return nil, ErrChanged
+	}
+	return first, nil
+}
