@@ -9,12 +9,12 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/transport"
 )
 
+// With this limit no timing is needed to see a wait for a silent machine.
+func init() { transport.OutsiderLimit = time.Hour }
+
 // Something at a removed machine's address takes calls and is silent, as a frozen process does. It needs no certificate.
 // The followers are restarted in turn, each once the cluster is whole again, and then the leader is killed.
 func TestASilentAddressOfARemovedMachineDelaysNoElection(t *testing.T) {
-	limit := transport.OutsiderLimit
-	transport.OutsiderLimit = time.Hour // so that no timing is needed to see the wait
-	t.Cleanup(func() { transport.OutsiderLimit = limit })
 	c := newCluster(t, 4, 0)
 	leader, followers := c.leader()
 	removed := followers[2]
