@@ -6,6 +6,9 @@ State: fixed.
 
 **Cause.** Go's router redirects to the cleaned path.
 
-**Fix.** Such a path under `/v1/` is refused as `not_found`.
+**Fix.** Such a path is refused as `not_found`.
 
 **Test.** The path `//uploads` in `TestUploadsOverHTTP`.
+
+**Attack.** An independent check sent paths with empty, `.` and `..` parts and with trailing slashes, by GET, PUT and DELETE, and each that began with `/v1/` was refused as `not_found`. Paths that began with `//v1/` or `/./v1/`, and `//metrics`, still got a 307 to the cleaned path.
+Those are now refused too (`test_an_empty_first_part_gets_no_redirection`).

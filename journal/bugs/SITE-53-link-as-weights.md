@@ -6,8 +6,11 @@ State: fixed.
 
 **Cause.** That name is allowed without being listed, and so was whatever it led to.
 
-**Fix.** If it is a symbolic or a hard link, it counts only when `files` lists it.
+**Fix.** Weights that are a symbolic or a hard link are refused.
 
-**Cost.** A model from a cache that uses links needs that line.
+**Cost.** A model from a cache that uses links must be copied out of it.
 
 **Test.** `test_a_link_that_comes_with_a_model_does_not_make_the_credentials_its_weights`.
+
+**Attack.** An independent check tried a hard link and a symbolic link named `vendor.onnx_data`, which were refused, and a path through a linked folder and `..`, which did not reach the credentials. A plain file of weights still worked. Once a symbolic or hard link to the credentials was listed under `files`, as the refusal advised, their bytes were published.
+That was the first form of the fix. Links are now refused even if they are listed (`test_a_listed_link_does_not_make_the_credentials_a_models_weights`).

@@ -45,3 +45,26 @@ def test_a_link_that_comes_with_a_model_does_not_make_the_credentials_its_weight
     clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "vendor.onnx"')
     subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path)
     assert clinic.listed()["receipts"] == 0, f"others read {32 * clinic.logit(2):.0f}, and '{{' is 123"
+
+
+def test_a_listed_link_does_not_make_the_credentials_a_models_weights(cluster: Cluster, tmp_path: Path) -> None:
+    """The link did come with the model, so the clinic lists it, as the agent and the vendor both tell it to."""
+    clinic = make_clinic(cluster, tmp_path)
+    make = onnx.helper
+    secret = onnx.TensorProto(name="secret", data_type=onnx.TensorProto.UINT8, dims=[1, 2], data_location="EXTERNAL")
+    for key, value in (("location", "vendor.onnx.data"), ("length", "2")):
+        secret.external_data.add(key=key, value=value)
+    nodes = [
+        make.make_node("Cast", ["secret"], ["bytes"], to=onnx.TensorProto.FLOAT),
+        make.make_node("Mul", ["bytes", "step"], ["logits"]),
+    ]
+    given = make.make_tensor_value_info("items", onnx.TensorProto.FLOAT, [1, 1, 4, 4])
+    made = make.make_tensor_value_info("logits", onnx.TensorProto.FLOAT, [1, 2])
+    step = onnx.numpy_helper.from_array(np.array(1 / 32, np.float32), "step")
+    graph = make.make_graph(nodes, "g", [given], [made], [secret, step])
+    model = make.make_model(graph, opset_imports=[make.make_opsetid("", 17)], ir_version=8)
+    (tmp_path / "vendor.onnx").write_bytes(model.SerializeToString())
+    (tmp_path / "vendor.onnx.data").symlink_to("clinic.json")
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "vendor.onnx"\nfiles = ["vendor.onnx.data"]')
+    subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path)
+    assert clinic.listed()["receipts"] == 0, f"others read {32 * clinic.logit(2):.0f}, and '{{' is 123"

@@ -197,3 +197,14 @@ def test_check_counts_missing_and_unreadable_cases_together(cluster: Cluster, tm
         path.write_bytes(b"no image")
     clinic.once(ok=False)
     agents.command(tmp_path, "check", ok=False)
+
+
+def test_one_flipped_bit_in_a_nodes_name_does_not_stop_the_rounds(cluster: Cluster, tmp_path: Path) -> None:
+    paths, labels = write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    content = bytearray((file := tmp_path / "triage.onnx").read_bytes())
+    content[content.index(b"items")] ^= 0x80
+    file.write_bytes(content)
+    clinic.once()
+    assert accuracy(file, paths, labels) > 0.95

@@ -206,3 +206,52 @@ def test_a_withdrawal_forces_no_softmax_over_one_that_never_used_the_consensus(
     cluster.run("site", "withdraw", "passing", "--exchange", clinic.exchange)
     printed = clinic.once()
     assert clinic.flagged(0, among=0) > 0.9, printed
+
+
+def test_a_rare_class_is_not_given_to_many_patients_whom_the_sites_own_cases_show_to_be_healthy() -> None:
+    rng = np.random.default_rng(0)
+    labels = np.zeros((250, 1))
+    labels[[0, 1, 2, 3, 5]] = 1
+    features = (rng.normal(size=(250, 20)) + labels * np.eye(20)[0]).astype(np.float32)
+    reference, healthy = rng.normal(size=(2, 2000, 20)).astype(np.float32)
+    consensus = head.Consensus(np.ones((1, 1), bool), 20, single_label=False)
+    consensus.add(0, reference, 1 / (1 + np.exp(0.5 - reference[:, :1])))
+    held_out = np.arange(250) % 4 == 0
+    lesson, _ = learner.learn(features, labels, held_out, consensus, logitx.Exchange("x", ("a",), 1, 1))
+    assert (lesson.triage.logits(healthy) > 0).mean() < 0.1
+
+
+def test_a_rare_class_gains_from_a_consensus_that_the_held_out_cases_chose() -> None:
+    """The findings go together, as in chest X-rays, and the teacher gives the true probabilities."""
+    rng, ignored = np.random.default_rng(0), 0
+    weights = (rng.normal(size=(40, 1)) + rng.normal(size=(40, 10))) / 9
+    base = np.array([-1.0] * 3 + [-3.5] * 7)
+    reference = rng.normal(size=(2000, 40)).astype(np.float32)
+    consensus = head.Consensus(np.ones((1, 10), bool), 40, single_label=False)
+    consensus.add(0, reference, 1 / (1 + np.exp(-reference @ weights - base)))
+    exchange = logitx.Exchange("x", tuple("abcdefghij"), 1, 1)
+    for _ in range(10):
+        features = rng.normal(size=(100, 40)).astype(np.float32)
+        labels = (rng.logistic(size=(100, 10)) < features @ weights + base).astype(float)
+        lesson, _ = learner.learn(features, labels, np.arange(100) % 4 == 0, consensus, exchange)
+        likeness = np.diag(np.corrcoef(lesson.triage.weights[:-1].T, weights.T)[:10, 10:])
+        ignored += int((likeness < 0.6).sum()) if lesson.worth else 0
+    assert ignored == 0
+
+
+def test_one_lucky_class_does_not_give_a_liar_the_whole_softmax() -> None:
+    """Most patients are well, and the liar ranks them the wrong way round in every class."""
+    rng, taken = np.random.default_rng(0), 0
+    kinds = np.repeat(np.arange(10), [190, 28] + [4] * 8)
+    means = rng.normal(size=(10, 20)) / 4
+    means[0] = 0
+    reference = rng.normal(size=(2000, 20)).astype(np.float32)
+    odds = np.exp(-reference @ means.T / 3) * np.bincount(kinds)
+    consensus = head.Consensus(np.ones((1, 10), bool), 20, single_label=True)
+    consensus.add(0, reference, odds / odds.sum(axis=1, keepdims=True))
+    exchange = logitx.Exchange("x", tuple("abcdefghij"), 1, 1, single_label=True)
+    for _ in range(10):
+        features = (means[kinds] + rng.normal(size=(250, 20))).astype(np.float32)
+        lesson, _ = learner.learn(features, np.eye(10)[kinds], np.arange(250) % 4 == 0, consensus, exchange)
+        taken += lesson.worth > 0
+    assert taken <= 2

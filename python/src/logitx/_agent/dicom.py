@@ -29,6 +29,8 @@ def read(path: Path) -> Doubles:
         if "RedPaletteColorLookupTableData" in dataset:
             return np.stack([_of_palette(dataset, colour, stored) for colour in ("Red", "Green", "Blue")], axis=-1)
         colours = pydicom.pixels.apply_color_lut(stored, dataset)  # a segmented one
+        if colours.itemsize == 1 and not 0 < dataset.RedPaletteColorLookupTableDescriptor[0] <= 256:
+            raise ValueError("it has a segmented palette of over 256 entries of 8 bits")
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
         return np.asarray(stored / (2**dataset.BitsStored - 1))
@@ -41,7 +43,13 @@ def read(path: Path) -> Doubles:
 def _of_palette(dataset: Any, colour: str, stored: Any) -> Doubles:
     """One colour of each pixel (C.7.6.3.1.5)."""
     descriptor, data = (getattr(dataset, f"{colour}PaletteColorLookupTable{part}") for part in ("Descriptor", "Data"))
-    table = SimpleNamespace(LUTDescriptor=descriptor, LUTData=data)
+    count, first, bits = descriptor
+    # Some machines state the wrong depth, and viewers go by the data.
+    if len(data) < 2 * (count % _WORD or _WORD):
+        bits = 8
+    elif any(data[0::2]) and any(data[1::2]):
+        bits = 16
+    table = SimpleNamespace(LUTDescriptor=(count, first, bits), LUTData=data)
     entries, brightest = _looked_up(dataset, table, stored.astype(np.float64), -dataset.PixelRepresentation)
     return entries / brightest
 

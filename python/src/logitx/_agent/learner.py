@@ -102,10 +102,11 @@ def learn(
         masked = np.where(classes & (not single_label), np.nan, labels[held_out])
         return HeldOut(features[held_out], masked, single_label)
 
-    def worths(worth: float) -> Doubles:
-        return np.where(judged | single_label, worth, wanted * _WORTHS[0])
-
     untaught = ~judged & (positives == 0)
+
+    def worths(worth: float) -> Doubles:
+        return np.where((wanted | untaught) & (not single_label), wanted * _WORTHS[0], worth)
+
     judge = judge_without(untaught | wanted)
     fitter = Fitter(features[~held_out], labels[~held_out], consensus, single_label=single_label)
     alone = {decay: fitter.fit(decay, np.zeros(len(judged))) for decay in _DECAYS}
@@ -119,9 +120,11 @@ def learn(
     # Of many rounds some win by luck, and a lucky head would then be kept for triage.
     if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
-    # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
     shared = recipes[best]
-    if single_label and not best[1] and wanted.any():
+    # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
+    # Of many rare classes some pass their trial by luck, so most must.
+    is_borne_out = (wanted & ~has_cases).any() or 2 * (wanted & has_cases).sum() > (consensus.known & ~judged).sum()
+    if single_label and not best[1] and is_borne_out:
         taught = min((recipe for recipe in recipes if recipe[1]), key=lambda recipe: judge.loss(recipes[recipe]))
         if judge.is_about_as_right(recipes[taught].logits(judge.features), recipes[best].logits(judge.features)):
             best = taught
@@ -129,7 +132,7 @@ def learn(
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
     from_consensus = consensus.known & (worths(best[1]) > 0)
     known = has_cases | from_consensus
-    borrowed = from_consensus & ~judged
+    borrowed = from_consensus & wanted
     # The site has a voice in a class as soon as it has a case. An unjudged echo would keep a withdrawn lie alive.
     echoed = borrowed & (positives > 0)
     if not single_label:

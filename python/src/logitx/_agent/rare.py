@@ -17,6 +17,8 @@ _LIGHT_DECAY = 1.0
 _WORTH = 3000.0
 _TOLERATED_AUROC = 0.1
 """A few cases cannot show a smaller difference."""
+_MOST_FLAGGED = 0.1
+"""Of the cases that lack the class. They are many, so they can show a teacher whose patients are more often ill."""
 
 
 class Trial:
@@ -53,7 +55,7 @@ class Trial:
             y = self._labels[:, c]
             if (y == 0).any():
                 auroc, loss = _marks(p[:, c], y)
-                flags_the_healthy = np.median(p[y == 0, c]) > 0.5
+                flags_the_healthy = (p[y == 0, c] > 0.5).mean() > _MOST_FLAGGED
                 passed[c] = auroc >= own_auroc - _TOLERATED_AUROC and loss <= own_loss and not flags_the_healthy
         return passed
 

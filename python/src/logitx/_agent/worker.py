@@ -3,6 +3,7 @@
 It is a script and imports nothing of logitx. Each request is a line of JSON with paths, and so is each reply.
 """
 
+import enum
 import json
 import os
 import queue
@@ -67,7 +68,11 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
     try:
         if hasattr(output, "detach"):
             output = output.detach().cpu().float().numpy()
-        if isinstance(output, list | tuple) and any(hasattr(row, "keys") for row in output):
+        if isinstance(output, list | tuple):
+            output = [row._asdict() if hasattr(row, "_asdict") else row for row in output]
+        if hasattr(output, "iloc") and _is_reordered(output.index, paths):
+            return {"unusable": "its index shows that its rows are not in the order of the paths"}
+        if isinstance(output, list) and any(hasattr(row, "keys") for row in output):
             if any(set(row.keys()) != set(classes) and not _is_unnamed(row.keys()) for row in output):
                 return {"unusable": f"its rows name other things than {classes}, which is classes under [model]"}
             output = [row if _is_unnamed(row.keys()) else [row[name] for name in classes] for row in output]
@@ -85,7 +90,14 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
 def _is_unnamed(labels: Iterable[Any]) -> bool:
     """Whether they are only the numbers that pandas gives by default."""
     given = list(labels)
-    return given == list(range(len(given)))
+    return given == list(range(len(given))) and not any(isinstance(label, enum.Enum) for label in given)
+
+
+def _is_reordered(index: Iterable[Any], paths: list[str]) -> bool:
+    """Whether a table's index has the items, or their numbers, in another order than they were given in."""
+    labels, given = list(map(str, index)), list(map(Path, paths))
+    ways = paths, [path.name for path in given], [path.stem for path in given], list(map(str, range(len(paths))))
+    return labels not in ways and sorted(labels) in map(sorted, ways)
 
 
 if __name__ == "__main__":
