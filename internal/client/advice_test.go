@@ -147,6 +147,66 @@ func TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne(t *testing.T) {
 	}
 }
 
+// Such a leader may still answer a lookup just before it finds that it is slow.
+func TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow(t *testing.T) {
+	t.Parallel()
+	const impatience = 4
+	var askedAt atomic.Pointer[time.Time]
+	c := &fakeCluster{
+		saysSlow: func(node int) bool { return node == 0 && askedAt.Load() != nil },
+		onRequest: func(node int, r *http.Request) *wire.Refusal {
+			if node == 0 && strings.HasSuffix(r.URL.Path, "/lookups") {
+				askedAt.CompareAndSwap(nil, new(time.Now()))
+			} else if node != 0 && askedAt.Load() == nil {
+				return wire.Refuse(wire.NoQuorum, "")
+			}
+			return nil
+		},
+		onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+			if node == 0 {
+				<-t.Context().Done()
+			}
+			return nil
+		},
+	}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u.impatience = impatience
+	last := make(chan Attempt, 1)
+	u.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{1, last}})
+	var running sync.WaitGroup
+	running.Go(func() { _ = u.Run(t.Context(), nil) })
+	t.Cleanup(running.Wait)
+	<-last
+	// The watch may have taken one step off the impatience.
+	if stayed := time.Since(*askedAt.Load()); stayed >= busyGrace<<(impatience-1) {
+		t.Errorf("the site left %v after the node had turned slow", stayed)
+	}
+}
+
+// Its own node, and the third, answer nothing until they have replaced the slow leader.
+func TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode(t *testing.T) {
+	t.Parallel()
+	c := &fakeCluster{
+		saysSlow: func(node int) bool { return node == 0 },
+		onRequest: func(node int, _ *http.Request) *wire.Refusal {
+			if node != 0 {
+				<-t.Context().Done()
+			}
+			return nil
+		},
+	}
+	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	began := time.Now()
+	n, err := u.search(t.Context(), u.route(0, 1), []*Upload{{Revision: 1, Generation: 1, Body: &testBody{1, make(chan Attempt, 1)}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.discard()
+	if took := time.Since(began); n.node != 0 || took < silence {
+		t.Errorf("the site chose node %d after %v", n.node, took)
+	}
+}
+
 // The site can reach only node 0, which is slow, and its first connection there has gone silent for good.
 func TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther(t *testing.T) {
 	t.Parallel()
