@@ -27,30 +27,41 @@ func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
 
 // returnsInTime reboots the last node but one, while a fault slows the last.
 func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
-	w := threeNodes().Workload
-	w.Cluster.Nodes = nodes
-	var took time.Duration
-	faults := func(ctx context.Context, c *cluster.Cluster, _ time.Time) ([]cluster.Span, error) {
+	soundInTime(t, nodes, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		slow, err := c.Begin(ctx, slowing)
 		if err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		pace.Sleep(ctx, 5*time.Second)
 		reboot, err := c.Begin(ctx, cluster.Fault{Do: cluster.CleanReboot, Target: strconv.Itoa(nodes - 1)})
 		if err != nil {
+			return 0, nil, err
+		}
+		return nodes - 1, slow.End, reboot.End()
+	})
+}
+
+// soundInTime times how long a node needs to be sound once setBack has returned, and then calls end.
+func soundInTime(t *testing.T, nodes int, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+	w := threeNodes().Workload
+	w.Cluster.Nodes = nodes
+	var took time.Duration
+	faults := func(ctx context.Context, c *cluster.Cluster, _ time.Time) ([]cluster.Span, error) {
+		node, end, err := setBack(ctx, c)
+		if err != nil {
 			return nil, err
 		}
-		err = reboot.End()
 		began := time.Now()
-		err = errors.Join(err, c.WaitNode(ctx, nodes-1, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound }))
+		err = c.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound })
 		took = time.Since(began)
-		return nil, errors.Join(err, slow.End())
+		return nil, errors.Join(err, end())
 	}
 	r, err := bench.Run(t.Context(), w, bench.Options{Faults: faults, Configure: func(o *cluster.Options) { o.AllFaults = true }})
 	if err != nil {
 		t.Fatal(err)
 	}
 	judgeLimits(t, r.Violations)
+	t.Logf("the node was sound after %v", took)
 	if took > gapLimit {
 		t.Fatalf("%s: the node was sound after %v", missedLimit, took)
 	}

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -169,6 +170,31 @@ func TestOpenStallOfANodeThatReturnsBesideAStarvedOne(t *testing.T) {
 		return
 	}
 	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
+}
+
+// These two stage what was going on when LOAD-3's longest waits were seen.
+func TestOpenStallOfDisksThatAreAllSaturated(t *testing.T) {
+	s := threeNodes(
+		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Slow, Target: cluster.All, By: 120 * time.Millisecond},
+		cluster.Fault{At: 5 * time.Second, For: time.Second, Do: cluster.Wipe, Target: cluster.Leader},
+	)
+	s.Workload.Cluster.DiskMBPerS = 4
+	playWithinLimits(t, "LOAD-3", s)
+}
+
+func TestOpenStallOfANodeWhoseNarrowLinkHasHealed(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectSometimes(t, "LOAD-3", missedLimit) {
+		return
+	}
+	soundInTime(t, 3, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+		narrow, err := c.Begin(ctx, cluster.Fault{Do: cluster.Throttle, Target: "3", Kbit: 1000})
+		if err != nil {
+			return 0, nil, err
+		}
+		pace.Sleep(ctx, 10*time.Second)
+		return 3, func() error { return nil }, narrow.End()
+	})
 }
 
 func TestOpenStallOfScoresOnFullDisks(t *testing.T) {
