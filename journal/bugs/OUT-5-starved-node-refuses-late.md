@@ -6,14 +6,22 @@ State: partly fixed.
 
 **Cause.** A node refused after 40 ticks without a majority. Those are 2 s, but a process skips the ticks in which it does not run, so a starved one needed 40 turns on a processor.
 
+[The sixth check](../sixth-check.md) met a second cause at 3f8d2f7: 473 refusals were late, the slowest at 5.55 s, and 70 uploads were hung up on with no reason.
+Every refusal of a request with a body closed its connection, so each cost a new handshake. The check makes about 400 requests a second of the starved node, whatever that advises.
+A trace showed about 1,750 handshakes in the queue, which is all that the port has room for. The requests behind them were refused late, and the port closed some to make room.
+
 **Fix.** It also refuses once 2.5 s have passed, counting skipped ticks. One pause counts for at most 1.75 s, so a node that wakes has time to hear its peers first.
+A retryable refusal now keeps the connection, if the caller has shown a valid token and all of a body of at most 64 KiB has arrived.
+
+We played `starved-then-cut` three times in each run, at `-rate 1500 -disk 1500M -seed 8106`, with two runs sharing five cores.
+Before that change, the two runs had 301 and 2,598 hang-ups, and refusals of up to 5.4 and 5.9 s. After it, two runs broke no rule, and their slowest refusals took 3.6 and 4.5 s.
 
 **What stays open.** A process that does not run cannot refuse. Torture lets a starved process overdraw its allowance, and then stops it until that is paid off. At 0.03 cores, 0.2 s of work on several cores cost it 6.5 s in one piece, as a trace showed.
 That run and one more of five broke the limit, when one pause still counted for only 0.75 s. With 1.75 s, five runs of five refused in time.
-[The sixth check](../sixth-check.md) still met it at 3f8d2f7, with 3 ms of every 100: 473 refusals were late, the slowest at 5.55 s, and 70 uploads were hung up on with no reason, which the fifth had not seen.
+Nor can a node refuse more callers than it has time to shake hands with. Callers that open connections faster than that still fill its port.
 
-**Cost.** A node that is paused for seconds during an election refuses a little sooner, and its clients try another.
+**Cost.** A node that is paused for seconds during an election refuses a little sooner, and its clients try another. The refusal of a small request whose body is still on its way leaves 10 ms later.
 
-**Test.** `TestAStarvedNodeThatIsCutOffRefusesByTheClock` and `TestOneLongPauseDoesNotMakeAFollowerRefuse`. `TestOpenStallOfAStarvedNodeThatIsCutOff` is expected to fail at times.
+**Test.** `TestAStarvedNodeThatIsCutOffRefusesByTheClock`, `TestOneLongPauseDoesNotMakeAFollowerRefuse` and `TestACutOffNodeKeepsTheConnectionOfASmallRequestThatItRefuses`. `TestOpenStallOfAStarvedNodeThatIsCutOff` is expected to fail at times.
 
-**Independent check.** It found nothing, and saw the tests fail with the fix taken out.
+**Independent check** of the first fix. It found nothing, and saw the tests fail with the fix taken out.

@@ -25,6 +25,10 @@ func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
 	returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
 }
 
+func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
+	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
+}
+
 // returnsInTime reboots the last node but one, while a fault slows the last.
 func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
 	soundInTime(t, nodes, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {

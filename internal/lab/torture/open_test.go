@@ -164,14 +164,6 @@ func TestOpenStallOfAFailureUnderOverload(t *testing.T) {
 	runWithinLimits(t, "KNOWN-A10", "overload-failover.toml", 0.16, func(w *workload.Workload) { w.Cluster.DiskMBPerS = 40 })
 }
 
-func TestOpenStallOfANodeThatReturnsBesideAStarvedOne(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectSometimes(t, "OUT-9", missedLimit) {
-		return
-	}
-	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
-}
-
 // These two stage what was going on when LOAD-3's longest waits were seen.
 func TestOpenStallOfDisksThatAreAllSaturated(t *testing.T) {
 	s := threeNodes(
