@@ -16,7 +16,8 @@ import (
 
 const (
 	pageBytes = 4096
-	// A segment with more than maxHoles pages that fail is on a disk that is failing as a whole.
+	// A segment with more than maxHoles pages that fail may be on a disk that is failing as a whole, and that can take
+	// seconds over each. No more of it is read.
 	maxHoles = 8
 )
 
@@ -28,21 +29,23 @@ type contents struct {
 	cause error
 }
 
-// readAround fills data a page at a time.
-func readAround(f io.ReaderAt, data []byte, counters *integrity.Counters) (contents, error) {
+// readAround fills data a page at a time. With too many holes it fails, or in a rescue takes all the rest for holes.
+func readAround(f io.ReaderAt, data []byte, rescue bool, counters *integrity.Counters) (contents, error) {
 	c := contents{data: data}
 	for at := 0; at < len(data); at += pageBytes {
 		page := data[at:min(at+pageBytes, len(data))]
-		n, err := integrity.ReadAt(f, page, int64(at), counters)
-		if n == len(page) {
-			continue
-		}
-		if len(c.holes) == maxHoles || !integrity.BlamesDisk(err) {
-			return contents{}, integrity.Unreadable(err)
+		if len(c.holes) <= maxHoles {
+			n, err := integrity.ReadAt(f, page, int64(at), counters)
+			if n == len(page) {
+				continue
+			}
+			c.cause = integrity.Unreadable(err)
+			if len(c.holes) == maxHoles && !rescue || !integrity.BlamesDisk(err) {
+				return contents{}, c.cause
+			}
 		}
 		clear(page)
 		c.holes = append(c.holes, int64(at))
-		c.cause = integrity.Unreadable(err)
 	}
 	return c, nil
 }
