@@ -11,14 +11,25 @@ than its peers for the same version, and counted no mismatch. Wrong sums also sp
 What fails is made again from the state and the payloads, and the node logs an error. Labels that a peer has made travel with their checksum.
 The labels and sums that were saved on the disk for a restart are gone, with the folder `labels/` and the package `diskcache`, since a file could outlast the process that had spoilt it.
 
-A bit that flips in the arithmetic itself, between the test of its inputs and the checksum of its result, is still not noticed. Only blending every version twice would find that.
+A bit that flipped in the middle of a blend was still sealed with the result. So a node now blends every version twice, in separate memory and from one fetch of each payload, and keeps two sets of sums.
+If the results differ it logs an error, and starts again or tells the reader to. The copy of the newest list is tested too, once the blend has ended.
+A wrong archived row could be served until the archive was next verified, which takes hours. Each row now gets a checksum as it leaves its slot, which is saved with it and tested at every reading. A node that finds one wrong stops, as in [KNOWN-C2](KNOWN-C2-overwritten-wrong-version.md).
+
+**What stays open.** Some test is the last, and the answer must be copied after it, if only into the socket. A further test moves that moment and cannot remove it; one in the client would move it into the client's memory.
+`TestABitThatFlipsAfterTheLastTestIsNotServed` flips a bit there, and is expected to fail. The same holds of the inputs that both blends share: a payload between its checksum and its use, and a list that was copied for an earlier version, an export or a peer.
+A flip in an archived row's key can hide the row, so that a search finds an older one or none, until the archive is next verified. Only memory with error correction closes all of these.
 
 **Cost.** The first reads after a reboot are slow again: about 14 minutes for all shards at full size on a cold disk of 3,000 reads a second, by estimate.
 With saved labels that took 1.8 s if nothing had changed, and over 100 s otherwise. Each read now also passes once over the labels, and over the list if it asks for that, and each new version twice over the sums.
 That cost was not measured. The peers' service `labels` went from format 3 to 4.
+The second blend and the seals of KNOWN-C2 were measured together, on one machine of 32 cores, in three runs each against commit 1e9e935. `headline.toml --duration 20s` kept up, with a p99 of 48 to 50 ms against 43, 46 and 146.
+Its nodes took 218 to 221 s of processor time against 185, 187 and 262, and at most 814 MB against 643. In `crowd.toml --duration 12s` they answered 925 to 1,310 reads a second, against 754, 1,358 and 1,450.
+The budget for sums and lists rose from 256 to 448 MiB, so that about as many shards fit. An archived row takes four more bytes, and the state has format 7.
 
 **Test.** `TestABitThatFlipsInCachedLabelsIsFound` and `TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound` flip a bit in each field that a node keeps, and compare its answers with a peer's.
-`TestSumsInWhichABitHasFlippedGiveNoWrongLabels` does so for every number in some sums.
+`TestSumsInWhichABitHasFlippedGiveNoWrongLabels` does so for every number in some sums, and `TestABitThatFlipsInTheMiddleOfABlendGivesNoWrongLabels` while they are being changed.
+The archive has `TestAnUnsavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed` and `TestASavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed`.
+`TestRunningAgreesWithNaiveTwin` and the tests of the cache now use both sets of sums, and tests that make archived rows by hand seal them.
 The tests of the saved files went with those files, as did the step of `TestRunningAgreesWithNaiveTwin` that saved and loaded the sums. Two planted bugs in the saved files gave way to two in the checksums.
 
 **An independent attack** read each use of the cache, and found nothing.
