@@ -58,7 +58,7 @@ func TestSearchAgreesWithAList(t *testing.T) {
 		for range 20 {
 			revision += 1 + random.Uint64N(1+revision/20) // through every length of key
 			all = append(all, row(random.Uint32N(2), random.Uint32N(3), random.Uint32N(8), revision))
-			c.Archived.Add(exchange.NewArchived(save / 25, all[len(all)-1]))
+			c.Archived.Add(exchange.NewArchived(save/25, all[len(all)-1]))
 		}
 		s.db.archived += volumeRows / 3
 		check(s.Save(&c, Position{}))
