@@ -223,29 +223,31 @@ func TestDisksWithNoSpaceAtAllStillTakeTheLog(t *testing.T) {
 	}
 }
 
-// startScoringLab gives a function that asks node 1 to score a site's first model.
-func startScoringLab(t *testing.T) (*lab, func(site *client.Client) error) {
-	const validationItems = 10
-	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true}, wire.Settings{})
+const validationItems = 10
+
+func (l *lab) addValidationSet() {
 	_, err := l.admin.ReplaceValidationSet(l.ctx, "xray", wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, shape.Classes*validationItems/2)})
 	l.must(err)
-	return l, func(site *client.Client) error {
-		content := wire.NewContent(1, []byte{1, 1}, make([]byte, shape.Classes*validationItems))
-		frame := wire.AppendFrame(nil, wire.Frame{Revision: 1, Content: content}, shape.Classes, wire.Plain)
-		request, err := site.NewRequest(l.ctx, 0, http.MethodPut, client.ExchangePath("xray")+"/revisions/1/validation?set=set", bytes.NewReader(frame))
-		l.must(err)
-		request.Header.Set("Content-Type", wire.MediaUploads)
-		response, err := site.Send(request)
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
+}
+
+// score asks a node to score a site's first model.
+func (l *lab) score(node int, site *client.Client) error {
+	content := wire.NewContent(1, []byte{1, 1}, make([]byte, shape.Classes*validationItems))
+	frame := wire.AppendFrame(nil, wire.Frame{Revision: 1, Content: content}, shape.Classes, wire.Plain)
+	request, err := site.NewRequest(l.ctx, node-1, http.MethodPut, client.ExchangePath("xray")+"/revisions/1/validation?set=set", bytes.NewReader(frame))
+	l.must(err)
+	request.Header.Set("Content-Type", wire.MediaUploads)
+	response, err := site.Send(request)
+	if err != nil {
+		return err
 	}
+	return response.Body.Close()
 }
 
 // Scores go into the ledger, which may use the reserve. If they went on, they would take the room that expiry frees.
 func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
-	l, score := startScoringLab(t)
+	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true}, wire.Settings{})
+	l.addValidationSet()
 	full, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.FullDisk, Target: cluster.All, FreeBytes: l.DiskBudget().UploadFloor / 2})
 	l.must(err)
 	var site *client.Client
@@ -254,18 +256,19 @@ func TestNoModelIsScoredWhileUploadsHaveNoRoom(t *testing.T) {
 		sites++
 		site = l.enrol(fmt.Sprint("site-", sites))
 		_, _ = l.send(1, l.newFrame()) // so that the node finds that there is no room
-		if err := score(site); !wire.IsRefusal(err, wire.DiskFull) {
+		if err := l.score(1, site); !wire.IsRefusal(err, wire.DiskFull) {
 			return fmt.Errorf("the answer was %v", err)
 		}
 		return nil
 	})
 	l.must(full.End())
-	l.eventually("the same model to be scored", func() error { return score(site) })
+	l.eventually("the same model to be scored", func() error { return l.score(1, site) })
 }
 
 // A site sends no upload until its model is scored, so soon no refused upload shows that the disks are still full.
 func TestScoresStayRefusedOnFullDisksThoughNoMoreUploadsCome(t *testing.T) {
-	l, score := startScoringLab(t)
+	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true}, wire.Settings{})
+	l.addValidationSet()
 	site := l.enrol("waiting")
 	full, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.FullDisk, Target: cluster.All, FreeBytes: l.DiskBudget().UploadFloor / 2})
 	l.must(err)
@@ -278,10 +281,46 @@ func TestScoresStayRefusedOnFullDisksThoughNoMoreUploadsCome(t *testing.T) {
 	})
 	// Nothing should happen, so there is no event to wait for. A refused upload alone holds scores back for 2 s.
 	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(100 * time.Millisecond) {
-		if score(site) == nil {
+		if l.score(1, site) == nil {
 			t.Fatalf("after %v a model was scored, and the disks are still full", time.Since(began))
 		}
 	}
 	l.must(full.End())
-	l.eventually("the model to be scored", func() error { return score(site) })
+	l.eventually("the model to be scored", func() error { return l.score(1, site) })
+}
+
+// These full disks leave some shards with room, although every node holds a shard that has none.
+func TestAModelIsScoredWhileSomeShardsHaveRoom(t *testing.T) {
+	const nodes = 7
+	l := startLabInZones(t, nodes, 3)
+	l.addValidationSet()
+	site := l.enrol("waiting")
+	full := []int{1, 2, 3, 5}
+	for _, node := range full {
+		l.begin(cluster.FullDisk, node)
+	}
+	l.awaitStatus(len(full), 0)
+	for node := 1; node <= nodes; node++ {
+		l.eventually("receipts and refusals for lack of room", func() error {
+			var frames []wire.Frame
+			for range 64 {
+				frames = append(frames, l.newFrame())
+			}
+			answers, err := l.send(node, frames...)
+			for _, a := range answers {
+				if a.Receipt == nil && a.Refusal.Reason != wire.DiskFull {
+					return a.Refusal
+				}
+			}
+			return err
+		})
+	}
+	l.eventually("some node to score the model", func() (err error) {
+		for node := 1; node <= nodes; node++ {
+			if err = l.score(node, site); err == nil {
+				break
+			}
+		}
+		return err
+	})
 }

@@ -162,6 +162,13 @@ func (e *Exchange) testedSite(id uint32) *Site {
 	return s
 }
 
+// testSites is for reports that go through all of them.
+func (e *Exchange) testSites() {
+	for id := range e.Sites {
+		e.testedSite(uint32(id))
+	}
+}
+
 // testedName is for lists, which would take too long if they tested the whole of each site.
 func (e *Exchange) testedName(site uint32) string {
 	s := e.Sites[site]

@@ -279,3 +279,20 @@ func TestAnUnsavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed(t *testing.T) 
 		}
 	}
 }
+
+// An administrator's request tests the exchange's settings, but no site.
+func TestAReportOfQualityInWhichABitHasFlippedIsNotServed(t *testing.T) {
+	want := scoredState().Exchanges[0].DescribeQuality()
+	for where, flip := range map[string]func(e *Exchange){
+		"a site's name":         func(e *Exchange) { e.Sites[1].Name = "site-5" },
+		"a site's findings":     func(e *Exchange) { e.Sites[1].Findings.DisagreementThousandths ^= 1 << 12 },
+		"the validation labels": func(e *Exchange) { e.Validation.Labels[0] ^= 1 },
+	} {
+		s := scoredState()
+		flip(s.Exchanges[0])
+		e, _ := s.Exchange("x")
+		if !reflect.DeepEqual(e.DescribeQuality(), want) && s.CheckIntact() == nil {
+			t.Errorf("after a flip in %s, the report is wrong and nothing has noticed", where)
+		}
+	}
+}

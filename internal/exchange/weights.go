@@ -192,7 +192,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 // Weigh gives what a site's upload of a revision would be listed with now, if it declared no positives.
 // It is for those who apply the rule to something other than uploads, and changes nothing.
 func (e *Exchange) Weigh(id uint32, revision uint64) wire.Listed {
-	site := e.Sites[id]
+	site := e.testedSite(id)
 	score := e.scoreOf(site, revision)
 	listed := wire.Listed{
 		Site: site.Name, Revision: revision, Pool: site.pool, Group: site.group,

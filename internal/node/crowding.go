@@ -56,7 +56,8 @@ func (n *Node) watchForRoom(ctx context.Context) {
 	}
 }
 
-// heldShardsLackRoom says whether a full disk is among the reasons why a shard that this node holds can take no upload.
+// heldShardsLackRoom says whether no shard that this node holds can take an upload, and a full disk is among the reasons.
+// With zones some may have room, and their sites need scores.
 func (n *Node) heldShardsLackRoom(ctx context.Context) bool {
 	membership := n.Ledger.Membership()
 	var haveRoom []uint64
@@ -69,7 +70,8 @@ func (n *Node) heldShardsLackRoom(ctx context.Context) bool {
 			atFull = atFull.Or(membership.HeldBy(member.Name))
 		}
 	}
-	return !membership.Uncovered(haveRoom).And(atFull).And(membership.HeldBy(n.Self.Name)).IsZero()
+	held := membership.HeldBy(n.Self.Name)
+	return held.Without(membership.Uncovered(haveRoom)).IsZero() && !held.And(atFull).IsZero()
 }
 
 func (t *crowdedOut) add(site exchange.Principal) {

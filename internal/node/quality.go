@@ -72,6 +72,9 @@ func (s inspected) Contents(ctx context.Context, shard uint32, digests []wire.Di
 }
 
 func (s inspected) Record(ctx context.Context, report *exchange.RecordQuality) error {
+	if refusal := s.n.checkIntact(); refusal != nil { // or what it has found from wrong values would reach every node
+		return refusal
+	}
 	_, err := s.n.propose(ctx, s.n.Ledger.Propose, exchange.Command{RecordQuality: report})
 	return err
 }

@@ -53,7 +53,7 @@ func (s *Store) Snapshot() (Position, io.ReadCloser, error) {
 	if err != nil {
 		return Position{}, nil, errors.Join(err, snap.Close())
 	}
-	return h.Position, s.db.stream(snap), nil
+	return h.Position, s.stream(snap), nil
 }
 
 // SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows.
@@ -68,14 +68,19 @@ func (s *Store) SnapshotWithUses(use func(exchange.Use)) (io.ReadCloser, error) 
 	if err != nil {
 		return nil, errors.Join(err, snap.Close())
 	}
-	return s.db.stream(snap), nil
+	return s.stream(snap), nil
 }
 
-func (d *database) stream(snap *pebble.Snapshot) io.ReadCloser {
+func (s *Store) stream(snap *pebble.Snapshot) io.ReadCloser {
+	d := s.db
 	r, w := io.Pipe()
 	d.readers.Go(func() {
 		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
-		w.CloseWithError(errors.Join(writeRows(w, snap), snap.Close()))
+		err := writeRows(w, snap)
+		if errors.Is(err, exchange.ErrRowChanged) { // every later snapshot would fail too
+			s.condemn(d, fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
+		w.CloseWithError(errors.Join(err, snap.Close()))
 	})
 	return r
 }
@@ -89,10 +94,13 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	w := bufio.NewWriterSize(io.MultiWriter(to, sum), 256<<10)
 	err = w.WriteByte(format)
 	var row []byte
+	var rows rowReader
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
 		row = be.AppendUint32(be.AppendUint32(row[:0], uint32(len(it.Key()))), uint32(len(it.Value())))
 		row = append(append(row, it.Key()...), it.Value()...)
-		_, err = w.Write(row)
+		if err = rows.testIfArchived(row[8:8+len(it.Key())], row[8+len(it.Key()):]); err == nil {
+			_, err = w.Write(row)
+		}
 	}
 	if err = errors.Join(err, it.Close()); err != nil {
 		return err
@@ -151,6 +159,7 @@ func CheckSnapshotFormat(first byte) error {
 func readRows(db *pebble.DB, from io.Reader) error {
 	in, sum := bufio.NewReaderSize(from, 256<<10), crc32.NewIEEE()
 	var buf []byte
+	var rows rowReader
 	read := func(n int) error {
 		buf = slices.Grow(buf[:0], n)[:n]
 		_, err := io.ReadFull(in, buf)
@@ -177,6 +186,9 @@ func readRows(db *pebble.DB, from io.Reader) error {
 			return errors.New("a row is impossibly long")
 		}
 		if err := read(keyBytes + valueBytes); err != nil {
+			return err
+		}
+		if err := rows.testIfArchived(buf[:keyBytes], buf[keyBytes:]); err != nil {
 			return err
 		}
 		if err := b.Set(buf[:keyBytes], buf[keyBytes:], nil); err != nil {

@@ -107,3 +107,28 @@ func BenchmarkVerifyArchive(b *testing.B) {
 	}
 	b.ReportMetric(float64(s.db.archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
+
+// The row was spoilt on its way to one node's files. A snapshot must not hand it on to a sound node, or to a backup.
+func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T) {
+	s, n := open(t, newFS()), newNetwork()
+	n.playSecond(2000)
+	n.playSecond(2000)
+	check(s.Save(n.TakeChanges(), Position{Index: 1}))
+	var k, v []byte
+	check(scan(s.db, kindArchived, func(key, value []byte) error {
+		k, v = slices.Clone(key), slices.Clone(value)
+		return nil
+	}))
+	v[sealBytes] ^= 1
+	check(s.db.Set(k, v, pebble.NoSync))
+	_, rows, err := s.Snapshot()
+	check(err)
+	defer rows.Close()
+	sound := open(t, newFS())
+	if _, _, err := sound.Restore(rows); err == nil {
+		t.Errorf("a sound node has taken the row, and now finds: %v", <-sound.VerifyArchive(t.Context()))
+	}
+	if s.db.damaged() == nil {
+		t.Error("the sender does not know that it needs another node's state")
+	}
+}

@@ -33,3 +33,5 @@ The archive has `TestAnUnsavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed` a
 The tests of the saved files went with those files, as did the step of `TestRunningAgreesWithNaiveTwin` that saved and loaded the sums. Two planted bugs in the saved files gave way to two in the checksums.
 
 **An independent attack** read each use of the cache, and found nothing.
+A later one found that a wrong archived row still travelled in snapshots and backups, and would stop the nodes that took it. Both ends now test each row, and a sender that finds one wrong takes its saved state for damaged
+(`TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot`).

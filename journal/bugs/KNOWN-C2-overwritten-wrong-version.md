@@ -23,3 +23,4 @@ The later ones have `TestASitesNameInWhichABitHasFlippedIsNotServed`, `TestSetti
 A false alarm would stop every node, so the tests of the rules test every seal after each command. `TestAScoreVisitsNoOtherSite` now puts the other sites back before it looks a token up, which is outside the score that it watches.
 
 **An independent attack** showed that the first fix covered only reads: a retry still got a wrong receipt, and `status` said nothing. Both are mended, and tested by `TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped`.
+A later one found that the report of quality tested no site (`TestAReportOfQualityInWhichABitHasFlippedIsNotServed`), which is mended. It found no false alarm in about 200,000 random commands and 3,227 restarts.
