@@ -8,5 +8,6 @@ State: open.
 
 **Fix.** None is aimed at it. Since [STALL-10](STALL-10-narrow-link-that-receipts-need.md), a Go site has less in flight at a crowded node, and so less to send again.
 Two more tries did not show it. On nine cores that ran nothing else, `workloads/overload-failover.toml` had a longest gap of 1.4 s at scale 0.16 on disks of 40 MB/s, and 1.6 s at scale 0.3 on disks of 20 MB/s.
+It does show with 9,000 sites on nodes of one core each, where a leader that was frozen for 2 s cost 8.1 s. [LOAD-2](LOAD-2-crowded-shards.md) has that run, and what its handshakes cost.
 
 **Test.** `TestOpenStallOfAFailureUnderOverload` stages the first, and may fail, but has never been seen to. The second needs many machines, and has no test.

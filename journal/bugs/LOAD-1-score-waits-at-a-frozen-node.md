@@ -15,3 +15,5 @@ That alone left 3.7 s, since the uploads' handshake came after the second score.
 **Cost.** A score that is held up by lost packets is sometimes sent twice.
 
 **Test.** `TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience` and `TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience`. The workload then had gaps of 2.4, 2.0 and 2.5 s with the seeds 1 to 3, with the definition of a gap unchanged.
+
+`python -m lab.beside` froze the leader of three for 10 s under 24 Python sites. In its one run, the longest gap was 1.5 s on fast links and 0.7 s by satellite, beyond what that link explains. A starved leader gave the same figures.

@@ -7,7 +7,7 @@ State: partly fixed.
 **Cause.** There were two. On a node, a read's turn lapsed after 25 ms, long before a read of a crowded shard was done, so any number ran at once. And the generator's readers share its process with the sites:
 rebuilding thousands of long lists at once took nearly all of its 14 cores, with the nodes' cores half idle. Either way sites waited for a second, dialled other nodes, and their handshakes then kept the overload going.
 
-**Fix.** Reads of a shard with 1,024 sites or more have their own turns, on a quarter of the cores, and so has a blend of such a shard from nothing. While uploads take over 250 ms or goroutines wait for a processor,
+**Fix.** Reads of a shard with 1,024 sites or more have their own turns, on a quarter of the cores. Reads of it by number have as many again, and so has a blend of such a shard from nothing. While uploads take over 250 ms or goroutines wait for a processor,
 each turn is followed by a rest of up to 20 times its length, and at most a second. A read that gets no turn in 2 s is refused as `overloaded`, which both clients wait out.
 
 The generator now keeps its work on such lists to half of its cores. That changes the tool that showed the bug: its readers of long lists are slower, though they ask for the same reads. A read is recorded as done when its answer has arrived, so the check is no less strict.
@@ -31,10 +31,17 @@ With 32 cores shared by all, two runs of `crowd.toml` had gaps of 1.0 s and 0.6 
 
 **What stays open** is in the last two rows. Nodes that can only just carry 9,000 sites do not recover once those have begun to dial, and that needs no crowd of readers. It is like [KNOWN-A10](KNOWN-A10-failure-under-overload.md).
 
-**Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. Newest and earlier versions share those turns, and they also rest when uploads are late because of a disk or a link.
+Two later runs of `crowd.toml` for 20 s gave the generator six cores, and confined each node to one only after the prefill. Both had a gap of 1.0 s, one at 1e9e935 and one after the later fixes, so those get no credit for it.
+A third, with the later fixes and the leader frozen for 2 s, had 8.1 s. Its sites dialled again, which cost each node about 5 s more of handshakes, at about 0.55 ms each, on a core that was nearly full.
+A site that hears nothing for a second opens a new connection even to ask its own node. No fix for that has been tried.
+
+**Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. They also rest when uploads are late because of a disk or a link.
+Since reads by number got their own turns, reads of crowded shards can take twice the processor time with which the table above was measured.
 
 That made [an old test](TEST-7-crowded-reads-outlast-their-wait.md) fail on a busy machine.
 
-**Test.** `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
+**Test.** `TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
 
 **An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.
+A later one found that one token's reads by number left another a 25th of its reads of the newest version, since the two shared their turns. That is mended too.
+One token can still do much the same by asking for the labels of 128 crowded shards at once: another then had 72 reads in place of 899. Tokens take turns by the request, so the other is slowed and not stopped.

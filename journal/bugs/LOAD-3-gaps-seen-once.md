@@ -9,8 +9,10 @@ State: open.
 - A node went on catching up for 23 s after its narrow link had healed (KNOWN-U2).
 - [The inventory](../inventory.md#waits-that-were-not-traced) has seven more (KNOWN-U3 to U8, and U11).
 
-**Cause.** None has been traced.
+**Cause.** None has been traced. The 125 s came at a load average of over 600. A repair that waits for one slow batch, as in [OUT-9](OUT-9-late-return-beside-a-starved-node.md), might explain the 23 s, but nothing shows that.
 
 **Fix.** None has been tried.
 
-**Test.** There is none, since no run is known that shows them again.
+**Test.** No run is known that shows them again, so two tests stage the cases of the longest. They are allowed to fail, but have not been seen to.
+`TestOpenStallOfDisksThatAreAllSaturated` wipes the leader while every disk is slow and writes at most 4 MB/s. Its first two runs had gaps of 2.2 and 2.1 s.
+`TestOpenStallOfANodeWhoseNarrowLinkHasHealed` holds a node to 1 Mbit/s for 10 s. In its first two runs the node was sound 0.3 and 0.8 s after that ended.

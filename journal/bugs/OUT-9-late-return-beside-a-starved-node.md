@@ -3,7 +3,7 @@
 State: fixed.
 
 **How it showed.** In [the sixth check](../sixth-check.md), one node of three had 3 ms of every 100, and another rebooted cleanly. It had its marker back and knew the leader within half a second, but refused as `catching_up` for 11 s, until the leader itself rebooted.
-The command is `crosscheck local -compressible -rate 600 -seed 9314 -faults reboot-by-starved,reboot-by-starved`. It shows when two such runs share four or five cores, and hardly with nine to itself.
+The command is `crosscheck local -compressible -rate 600 -seed 9314 -faults reboot-by-starved,reboot-by-starved`. It shows when two such runs share four or five cores. It did not in ten reboots when two runs shared nine.
 
 **Cause.** Traces of the repair's batches showed two. The repair goes in passes, so one slow batch holds up all that follow.
 

@@ -4,12 +4,13 @@ State: partly fixed. It stays open where the node behind that link is also starv
 
 **How it showed.** After the fixes of STALL-1 to STALL-5 and STALL-8, seed 940041 failed 3 runs of 9 with up to 4.9 s, though it had passed 32 of 32 at 33f31e5. Seed 6100170 failed 1 of 8, with 5.2 s. No run lost a receipt or gave a wrong answer.
 
-**Cause.** Traces of the nodes' health and of the waiting sites showed four. None showed the second sync of KNOWN-B6.
+**Cause.** Traces of the nodes' health and of the waiting sites showed five. None showed the second sync of KNOWN-B6.
 
 1. The limit on reads grew by up to a quarter in each round in which the probes were under 20 ms late. It reached 4 MB/s on a link of 2.4. Since STALL-3 it then fell by only 6% a round, so receipts nearly stopped for 1.5 s. This part was a step back.
 2. The Go client had no window for scores. A site scored twenty models ahead of its uploads, and each score is 4 kB in the log.
 3. The Go client filled a window that it had earned before the fault. A crowded node answers one upload of each site in a round of 0.3 s, so twelve that had to go again took over 3 s.
 4. **Open.** While no receipt needs a slow node, its peers go on filling their connections to it. If another node then fails, every new payload queues behind that. In one run of 6100170 the node was both narrow and starved, it took in under 0.8 MB/s, and its peers' pushes were up to 8 s late.
+5. If the starved node led, its looks at uploads stopped receipts for 2 s at a time. That was behind a later wait of 2.8 s in 6100170, and [STALL-11](STALL-11-starved-majority.md) has its fix.
 
 **Fix.** The limit grows fast only while the probes show no queue at all, and halves in 0.2 s once a receipt has taken 0.75 s. On a link of unlimited speed, a score waits until the site's queue has been sent.
 If its round trip is short too, a site has at most two more new uploads in flight than the node has answered in about the last half second.

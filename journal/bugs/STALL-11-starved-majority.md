@@ -10,8 +10,12 @@ State: partly fixed.
 - Every node spent about a third on handshakes, most of them for readers. Reads piled up and each opened a connection, and each read that was answered elsewhere closed one.
 - Scores ran ahead of the uploads, as in [STALL-10](STALL-10-narrow-link-that-receipts-need.md).
 
-**Fix.** While a leader is short of processor time and receipts are slow, it looks at uploads only every 10 s. A Go reader opens connections to a node the more slowly, the longer its handshakes take.
+**Fix.** While a leader is short of processor time and receipts are slow, it looks at uploads seldom. A Go reader opens connections to a node the more slowly, the longer its handshakes take.
 The Python reader needs no such rule, by reading: it has at most eight reads open, and lets one that has been overtaken finish, which keeps its connection. It has not been timed beside starved nodes.
+
+At first the leader took one full round of looks every 10 s, but only while it was waiting for a processor. A trace of seed 6100170 showed that this ended as soon as it rested, so it took a round every 4 s, and each stopped its receipts for about 2 s.
+Now a sign of starvation counts for 10 s. Meanwhile a round has a tenth of the budget, takes one look at a time, and is followed by a rest of ten times its length, from 1 to 10 s.
+The table is from before that change, and [the last runs](../stall-runs.md) are from after it.
 
 | seed | longest gaps in s, with the fixes |
 | --- | --- |
@@ -22,9 +26,10 @@ The Python reader needs no such rule, by reading: it has at most eight reads ope
 **What stays open.** A starved node runs once in 0.1 s, so each of the eight or so steps of a receipt can take that long, and a score and its upload take about 2 s in all. One more failure leaves little of the 3 s.
 The node is also no better protected from readers that do not space their handshakes, since it cannot tell a reader from a site before one. Without the readers' part, 550100018 still had 4.4 to 5.5 s in three runs, and 550100003 had 3.5 and 3.6 s.
 
-**Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.
+**Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s, or several minutes if it has a fraction of a core. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.
 
-**Test.** `TestAStarvedLeaderInspectsSeldomButNeverStops`, `TestWorkGivesWayOnlyWhileAStarvedNodeHasReceiptsToGive` and `TestAReaderSparesASlowNodeAStormOfHandshakes`.
+**Test.** `TestAStarvedLeaderInspectsSeldomButNeverStops`, `TestANodeRemembersThatItWasStarved`, `TestANodeThatMustSpareItsProcessorsTakesShortRoundsAndStillWarns`, `TestWorkGivesWayOnlyWhileAStarvedNodeHasReceiptsToGive` and `TestAReaderSparesASlowNodeAStormOfHandshakes`.
 `TestOpenStallOfAWipeAmongStarvedNodes` plays 550100018, and is expected to fail at times. `TestOpenStallOfAPowerCutAmongStarvedNodes` has too little slack, and may fail too.
+`TestAStarvedLeaderInspectsSeldomButNeverStops` changed with the rests: it now tells the leader how long each round took. It has its old limit of five or six rounds a minute for rounds of a second, and has a new case for rounds of 10 ms.
 
 **Independent check.** It pointed out the cost to the warnings, which docs/quality.md now states, and that the node itself is unchanged against readers.

@@ -10,8 +10,24 @@ Meanwhile it alone answered a site's lookup. The Go client took it for merely bu
 **Fix.** A site gives no such grace to a node that says that it is slow, unless all the others have said so too. The Python client already goes on asking the others. The fixes of [STALL-11](STALL-11-starved-majority.md) and [OUT-4](OUT-4-leader-paused-again-and-again.md) help too.
 The seed then passed 12 runs of 12, with 1.6 to 2.3 s. Without its later faults, five runs had 2.1 to 3.3 s, and two were still over the limit.
 
-**What stays open.** A site may leave its starved node after 1.1 s, for the leader just before that calls itself slow. It then needs 1.5 s to leave the leader, and 0.8 s for a receipt from a third starved node. That is 3.4 s, as one run showed.
+The records of the waiting sites then showed two more ways in which the old leader kept them, since it alone answers lookups until it has been replaced.
 
-**Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`. `TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` are expected to fail at times.
+- A site that asked just before it called itself slow gave it the whole 1.5 s. A site now asks for the node's advice three more times during that grace.
+- A site that asked just afterwards moved to it as a last resort after 0.3 s, just as the election ended. With uploads in doubt, a site now gives the other nodes a second longer.
+
+The Python client needs neither change, by reading: it asks again whenever its node is overdue, and never takes a slow node in the place of another.
+
+| seed 330109013 without its later faults | longest gaps in s |
+| --- | --- |
+| before both changes | 1.9, 2.8, 2.8, 3.0, 3.0, 3.1, 3.2, 3.3 |
+| with the first | 1.5, 2.1, 2.1, 2.1, 2.3, 2.8, 3.3, 3.6 |
+| with both | 1.9, 2.0, 2.0, 2.2, 2.3, 2.3, 2.4, 2.6 |
+
+**What stays open.** The 3.6 s had neither cause. That site's uploads had waited 0.6 s when the fault began, the leader gave up after 0.8 s, the election needed a second term and 1 s, and the first receipts then took 1.2 s on a starved node.
+So a failed first election among such nodes can still break the limit.
+
+**Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
+
+**Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`, `TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow` and `TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode`. `TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` are expected to fail at times.
 
 **Independent check.** It found that the first fix left a site for ever without receipts if it could reach only the slow node, and its connection there had died. The slow node is now the last resort again: `TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther`.
