@@ -44,7 +44,7 @@ The goal for the first four rows is to be within 0.04 of the experts alone.
 | only 24 clinics answer, one crude | 0.730 | 0.727 | 0.728 | 0.692 |
 | hospitals weak, 24 good clinics | 0.729 | 0.701 | 0.718 | 0.645 |
 
-The last column is an earlier experiment, with another draw of the clinics.
+The last column is an earlier experiment, with another draw of the clinics. The command gave the same figures under trimming and offsets, at commit 1e9e935.
 
 **Beside blind hospitals the first round misses the goal, by 0.01.** A receipt's numbers are fixed when it is issued, and a hospital cannot yield before five clinics have been scored.
 Each shard mends when its hospitals upload it again, which for a working hospital is its next model.
@@ -77,6 +77,9 @@ with eight hospitals and 24 weak clinics unless the row says otherwise. *Informe
 
 Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/security.md) quotes the higher figure.
 The cost of the 30 crude clinics in a weak class depends on how the weak sites are drawn. Six draws in NumPy gave 75 to 103, and the draw in `network.minorities` gives 110, in NumPy and through the cluster alike.
+
+Under trimming and offsets, at commit 1e9e935, `network.minorities` gave 19 for the 30 of 54 clinics, 110 for the weak class, and 34 and 101 for the three hospitals.
+At f5a3647, random extremes cost 11 through the cluster, and 30 of 90 tuned clinics 13. The other rows were not run again.
 
 **The prototype did not try two hospitals that know the reference labels, and upload their opposite.** They cost 0.13 on average over five orders, and 0.30 when they are scored first.
 In memory the same attack went from 0.022 to 0.073 when settled, and from 0.080 to 0.31 in that order. We think that two such liars bend a weak median far enough to agree with it, but did not check.

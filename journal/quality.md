@@ -125,6 +125,23 @@ The hospital that planted a finding there was not named at the end by either. Th
 On the real models, `network.real_predictions` gave the same AUROCs at both e81d01a and 5926363 in all 28 cases, and named every liar that it had named.
 Two early forms of the test for misplaced classes named sound hospitals beside broken or colluding ones. LIAR-8's file has both mends. After the second, the three cases of crude collusion were run again. One sound hospital had a passing warning beside three colluders, where runs of earlier releases had none and two.
 
+## A lone clinic, planted findings and swaps
+
+Commit f5a3647 added three tests, for what was left of [RULE-2](bugs/RULE-2-fault-beside-inherited-scores.md), [LIAR-2](bugs/LIAR-2-later-score-removes-a-warning.md) and [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md).
+Each case ran 24 times against the real rules and the real inspector, in one process. Seven real models were the hospitals and the eighth the site, on eight shards of 500, and every run had another draw of the rows, the models and the classes.
+
+| case | named at 1e9e935 | named with the new tests |
+| --- | --- | --- |
+| the hospitals inherit their scores, and a lone clinic has one class out of order | 0 | 24 |
+| the same, but the clinic is sound, and the hospitals have improved together | 0 | 0 |
+| a clinic plants a finding on 1% of items, behind a second score | 0 | 24 |
+| the same clinic is sound | 0 | 0 |
+| a hospital has two classes swapped, in its predictions too | 11 | 22 |
+| the same, with a model that keeps only 0.6 of its signal | 0 | 0 |
+| either hospital is sound | 0 | 0 |
+
+No other site was named in any of these runs. [real-predictions.md](real-predictions.md#the-same-cases-at-two-commits) has the comparison through a cluster, and [the learning study](learning-study.md#under-trimming-and-offsets) the sites that learn.
+
 ## Where the predictions live
 
 | option | why not |

@@ -18,7 +18,7 @@ the validation set, and the figures are the macro AUROC of the published labels 
 Each case runs in five orders of arrival: best first, worst first, and three at random. This is the first round, which is the rule's worst time, since each site gets all its receipts before the next
 is scored. A *cost* is the loss against the same order with no fault. A site counts as *named* if `logitx exchange quality` had a warning for it at any time in the 10 s after the last upload.
 The command took 13 minutes on a busy shared 32-core machine, and exits with 1 if a goal is missed in any order.
-The figures are for [the present vote](minorities.md), against which the liars were tuned again.
+The figures are for [the present vote](minorities.md), against which the liars were tuned again. They are [the same under trimming and offsets](#the-same-cases-at-two-commits), at commit f5a3647.
 
 ## The goals
 
@@ -77,6 +77,26 @@ The counts of named sites are sums over the five orders.
 - **Three colluding hospitals** ruin the labels if they are scored first (0.33), since they then set the bar and the honest hospitals sit out.
   Liars that know the reference labels do still worse: two of them cost up to 0.30.
 - **With no validation set** the consensus is below the best single model. When exactly half of the hospitals are shifted, both halves get the warning `offset`, since nothing says which is right.
+
+## The same cases at two commits
+
+We ran all 28 cases in all five orders at 33f31e5, and at f5a3647, which has trimming, offsets and the present warnings. The case of probabilities as validation logits is [no longer possible](bugs/TEST-6-studies-stop-at-a-refused-case.md).
+Each case had a cluster of its own, on five busy cores. All 140 AUROCs were exactly the same. In 25 cases so was the set of sites that each order named, and those include every single crude liar.
+Permuted and inverted hospitals now get `far_from_others` as well as `no_skill`.
+
+The other three cases depend on which uploads the leader samples, and when. So each was run seven times at each commit, in the five orders:
+
+| case | at 33f31e5 | at f5a3647 |
+| --- | --- | --- |
+| the hospital that plants a finding is named, of 35 | 14 | 19 |
+| half use `pos_weight` with no validation set, and are named, of 140 | 138 | 138 |
+| three crude colluders are named, of 105 | 105 | 105 |
+| sound hospitals are named beside them, of 175 | 10 | 13 |
+
+The sound hospitals are named only if the colluders come first, and only while those are most of their peers. In 35 more runs of that order the count was 36 at 33f31e5 and 73 at f5a3647, so we looked closer.
+Both commits name the fourth, fifth and sixth hospital as they arrive, and clear them once the seventh has uploaded. The count has only those that are still named after the eighth has, so it depends on fractions of a second.
+Watched from the first arrival, ten runs had 28 sound hospitals named at 33f31e5 and 30 at f5a3647, of which the last was cleared 0.8 s and 1.8 s after the last upload.
+In one process, with the same schedule for both, the two commits named the same number of sound hospitals for exactly as many rounds, in 40 runs.
 
 ## The liars
 
