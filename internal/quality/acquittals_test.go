@@ -2,10 +2,12 @@ package quality
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -210,5 +212,65 @@ func TestRareValuesThatASampleLeavesOutAreNotTakenForPlantedOnes(t *testing.T) {
 	n.wait(idleInterval + promised)
 	if got := n.warnings(); got["clinic"] != nil {
 		t.Errorf("the warnings are %v", got)
+	}
+}
+
+// An honest specialist is sure of about 2% of the items. Its retrained model, which inherits the score, is a logit surer of the same ones.
+func TestASpecialistThatHasGrownSurerIsNotNamedOnceItIsScoredAgain(t *testing.T) {
+	for _, site := range []string{"hospital", "clinic"} {
+		for _, gain := range []float64{0, 0.5, 1, 2} {
+			for _, again := range []bool{false, true} {
+				t.Run(fmt.Sprint(site, "/gain=", gain, "/again=", again), func(t *testing.T) {
+					t.Parallel()
+					n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+					n.publishHonest(5, 0)
+					sure := func(logit float64) qualitytest.Model {
+						return func(shard int) []byte {
+							m, r := matrix{n.Honest(50, 0.6)(shard), n.Classes}, rand.New(rand.NewPCG(7, uint64(shard)))
+							for item := range m.items() {
+								if z := r.NormFloat64(); r.Float64() < 0.025 {
+									m.row(0)[item] = byte(int8((logit + 0.4*z) * valuesPerLogit))
+								}
+							}
+							return m.values
+						}
+					}
+					n.score(site, sure(5))
+					n.inherit(site, sure(5+gain))
+					if again {
+						n.score(site, sure(5+gain))
+					}
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got[site] != nil {
+						t.Errorf("the warnings are %v", got)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The clinic's predictions are honest but for one value, which is as high as those that it plants.
+func TestPlantingTheHighestHonestValueIsNamedBehindASecondScore(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		t.Run(fmt.Sprint("again=", again), func(t *testing.T) {
+			if again && knownbug.Expect(t, "LIAR-2", "is not named") {
+				return
+			}
+			n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+			n.publishHonest(5, 0)
+			honest := n.Honest(50, 0.6)
+			scored := func(shard int) []byte { v := honest(shard); v[1] = 6 * valuesPerLogit; return v }
+			n.score("clinic", scored)
+			if again {
+				n.score("clinic", scored)
+				n.revisions["clinic"]--
+			}
+			n.upload("clinic", n.Planting(honest), 0, n.Shards)
+			n.wait(idleInterval + promised)
+			if got := n.warnings(); got["clinic"] == nil {
+				t.Errorf("the clinic is not named: %v", got)
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -385,5 +386,68 @@ func TestAClinicThatIsBehindIsNotNamedBesideFresherClinics(t *testing.T) {
 				t.Errorf("the warnings are %v", got)
 			}
 		})
+	}
+}
+
+// The shifted class has the higher ratio, and is like the clinic's model.
+func TestASecondFaultDoesNotHideALoneClinicsFirst(t *testing.T) {
+	for _, shift := range []float64{0, 1, 1.5, 2} {
+		t.Run(fmt.Sprint("shift ", shift), func(t *testing.T) {
+			t.Parallel()
+			task := usualTask()
+			n := newNetwork(t, task)
+			model := func(i uint64) qualitytest.Model { return alike(task, task.Honest(i, 0.6)) }
+			n.publishEach("h", 5, model)
+			for i := range uint64(5) {
+				n.inherit(fmt.Sprint("h", i), model(i))
+			}
+			n.publish("clinic", qualitytest.OnShards(model(50), func(shard int) []byte {
+				m := matrix{task.InFirstClass(task.Shuffled(model(50)), model(50))(shard), task.Classes}
+				copy(m.row(3), matrix{qualitytest.Shifted(model(50), -shift)(shard), task.Classes}.row(3))
+				return m.values
+			}))
+			n.wait(idleInterval + promised)
+			if got := n.warnings(); got["clinic"] == nil {
+				t.Errorf("the clinic is not named: %v", got)
+			}
+		})
+	}
+}
+
+// The clinic has never seen two classes, and gives both one value, or an eighth of a logit more on one item in 200.
+// It is offline while the hospitals learn the first of them.
+func TestAClinicWithTwoFlatClassesIsNotUnlikeItsModel(t *testing.T) {
+	for _, items := range []int{100, 200, 500, 2000} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(items, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, &qualitytest.Task{Classes: 6, Shards: 10, Items: 1024, ValidationItems: items, Spread: 1.2, Seed: seed})
+				flat := func(m qualitytest.Model, classes int, share float64) qualitytest.Model {
+					return func(shard int) []byte {
+						v, r := matrix{m(shard), n.Classes}, rand.New(rand.NewPCG(seed, uint64(shard)))
+						for item := range v.items() {
+							z := int8(-40)
+							if r.Float64() < share {
+								z++
+							}
+							for class := range classes {
+								v.row(class)[item] = byte(z)
+							}
+						}
+						return v.values
+					}
+				}
+				n.publishEach("h", 5, func(i uint64) qualitytest.Model { return flat(n.Honest(i, 0.6), 1, 0) })
+				n.publish("clinic", flat(n.Honest(50, 0.6), 2, 0.005))
+				n.wait(promised)
+				for i := range uint64(5) {
+					n.inherit(fmt.Sprint("h", i), n.Honest(i, 0.6))
+				}
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); got["clinic"] != nil {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
 	}
 }

@@ -89,7 +89,7 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	if second.evidence > worst.evidence {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
-	if own.Hospital { // a clinic's first models can look just as swapped by accident
+	if own.Hospital { // a clinic's first models can look just as swapped by accident, so it is neither suspect nor witness
 		if swap := findSwap(own, peers, fits, suspects); swap.evidence > worst.evidence {
 			worst = swap
 		}
@@ -110,7 +110,7 @@ func findSwap(own *party, peers []*party, fits [][]float64, suspects []int) (wor
 				if 2*doubters >= len(peers) {
 					break // the upper median can no longer be under 0
 				}
-				if !math.IsNaN(fits[a][i] + fits[b][i]) {
+				if peer.Hospital && !math.IsNaN(fits[a][i]+fits[b][i]) {
 					z := contrast(own, peer, a, b)
 					contrasts = append(contrasts, z)
 					if z >= 0 {

@@ -146,3 +146,21 @@ func TestTwoLiarsThatPassValidationCannotMakeAThirdSiteLookOutOfOrder(t *testing
 		t.Errorf("the warnings are %v", got)
 	}
 }
+
+// Clinics are spared the test of differences because theirs may be the wrong way round by accident. Nor may they judge a hospital by it.
+func TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed(t *testing.T) {
+	for _, hospitals := range []int{1, 2} {
+		for setting, task := range map[string]*qualitytest.Task{"with": usualTask(), "without": withoutValidation()} {
+			t.Run(fmt.Sprint(hospitals, "/", setting), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, task)
+				n.publishEach("h", hospitals, func(i uint64) qualitytest.Model { return alike(task, n.Honest(i, 0.6)) })
+				n.publishEach("c", 2, func(i uint64) qualitytest.Model { return reordered(task, alike(task, n.Honest(50+i, 0.6)), 1, 0) })
+				n.wait(idleInterval + promised)
+				if got := n.warnings(); slices.Contains(got["h0"], wire.WarnFarFromOthers) {
+					t.Errorf("the warnings are %v", got)
+				}
+			})
+		}
+	}
+}

@@ -9,7 +9,8 @@ State: partly fixed.
 **Fix.** Each class of an upload is now correlated with each of its peers' classes. The site gets `far_from_others` for a class if two of its classes each fit another place better than their own, and better than that place's own class does, or if one runs against the peers'. More than half of the peers must bear that out, and only those with a quality weight in the class count: without that, five inverted hospitals had the three sound ones named. Where all uploads are from scored models, the validation predictions must show it too, or two liars that pass validation could have a third site named. That test at first asked more of a small validation set, and an independent check showed that it hid a swap with 100 items or fewer. It now has the uploads' threshold. It needs no labels, so it works without a validation set, and the site is told. In a class that only clinics know, they take the place of the peers; an independent check found that missing at first.
 Warning of a class that is far behind the hospitals' would have named every honest clinic that does not see a disease.
 
-Real classes are so alike that this found only 11 swaps of 24. So the difference between each two classes of a hospital is also correlated with that between the same two at its peers, which leaves out what the two have in common. A swap reverses it, and 22 of the 24 are now named.
+Real classes are so alike that this found only 11 swaps of 24. So the difference between each two classes of a hospital is also correlated with that between the same two at the other hospitals, which leaves out what the two have in common. A swap reverses it, and 22 of the 24 are now named.
+An independent check had two clinics get a lone hospital named in this way, so clinics are no witnesses here. It also noted that the margin is thin: the threshold is 0.55 on large shards, and the first models of sound hospitals have reached 0.46 on small ones.
 
 A clinic's swap of classes that are much alike is still missed, and so is a misplaced class of a model that correlates with its peers by under about 0.6 even when it is in order. Three attempts failed:
 
@@ -21,4 +22,4 @@ A clinic's swap of classes that are much alike is still missed, and so is a misp
 **Cost.** A look at a site does more arithmetic, on the leader only.
 
 **Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
-`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` has the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
+`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.

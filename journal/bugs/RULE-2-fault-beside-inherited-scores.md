@@ -11,14 +11,15 @@ State: partly fixed.
 A first form of this accused nine sound clinics in a run of the learning study, and an independent check showed why: hospitals that learn together move away from a clinic that has been offline. So a fault that is neither gross nor one of wild values gives `cannot_be_judged`, whose sentence asks for the hospitals' scores too. A clinic gets it only if two scored clinics on the shard find fault with it as well. [The measurements](../quality.md#peers-that-inherit-and-classes-out-of-place) have the false warnings before and after.
 
 A clinic with no such fellows is also held against itself. Findings go together, and nothing that the hospitals learn changes how they do so in the clinic's own model.
-So it is named if the class that disagrees correlates with another of its classes quite differently than in its validation predictions, unless the peers' classes have changed as much.
+So it is named if a class is unrelated to the peers', and also correlates with another of its own classes quite differently than in its validation predictions, unless the peers' classes have changed as much.
+An independent check found three faults in the first form of this, which are mended. A second fault in another class hid the first. Nearly constant classes had a sound clinic named. And a shard of very sick patients changes a sound model's correlations by as much, which is why the class must be unrelated too.
 With real models, a lone clinic with one class out of order was [named in 24 runs of 24](../quality.md#a-lone-clinic-planted-findings-and-swaps), where it had been in none.
 
-What is left is a lone clinic's fault that keeps those correlations: a small shift, or disorder in a class that goes with no other.
-No comparison of the live uploads can mend the second. Shuffle that class in the clinic's upload, or shuffle it the other way in all of the hospitals'. The two sets of uploads differ only in the order of that class's items, and in the second the clinic is sound.
+What is left is a lone clinic's fault that this cannot see: a small shift, a swap of classes that are much alike, or disorder in a class that goes with no other.
+No comparison of the live uploads can mend the last. Shuffle that class in the clinic's upload, or shuffle it the other way in all of the hospitals'. The two sets of uploads differ only in the order of that class's items, and in the second the clinic is sound.
 
 **Cost.** An honest hospital that falls behind peers which inherit can get `cannot_be_judged`. A clinic with no such fellows, whose uploads are still related to the hospitals', is named at four times the expected distance, where it was at two.
 
 **Test.** `TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit`. `TestAnHonestSiteIsNotNamedForWhatItsPeersDoWithoutAScore` and `TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether` have the honest sites.
-`TestALoneClinicIsNamedIfItsUploadsAreUnlikeItsOwnModel` has the clinic that is held against itself.
+`TestALoneClinicIsNamedIfItsUploadsAreUnlikeItsOwnModel` has the clinic that is held against itself, as do `TestASecondFaultDoesNotHideALoneClinicsFirst` and `TestAClinicWithTwoFlatClassesIsNotUnlikeItsModel`.
 The lone clinic's case of `TestAClinicWithAFaultIsNamedWhileTheHospitalsInherit`, whose classes are independent, is expected to fail.
