@@ -110,11 +110,10 @@ const nearQuotaPercent = 90
 
 // SitesNearQuota names the sites that can upload and have used most of their quota.
 func (e *Exchange) SitesNearQuota() (names []string) {
-	e.testSites()
 	for id, site := range e.Sites {
 		used, _ := e.UsedBytes(uint32(id))
 		if site.Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(uint32(id)) {
-			names = append(names, site.Name)
+			names = append(names, e.testedSite(uint32(id)).Name)
 		}
 	}
 	return names

@@ -162,7 +162,7 @@ func (e *Exchange) testedSite(id uint32) *Site {
 	return s
 }
 
-// testSites is for reports that go through all of them.
+// testSites is for a report of all of them. With 20,000 it takes tens of milliseconds, so status tests only those that it names.
 func (e *Exchange) testSites() {
 	for id := range e.Sites {
 		e.testedSite(uint32(id))

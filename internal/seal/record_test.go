@@ -26,8 +26,9 @@ type row struct {
 
 func newRecord() *record {
 	return &record{
+		flag: true, wide: 1 << 40, digest: [3]byte{1, 2, 3},
 		name: strings.Clone("site"), limit: new(uint32(0)), plain: []uint16{1, 2},
-		rows: []row{{losses: []uint32{3}}, {name: strings.Clone("b"), losses: []uint32{4, 5}}},
+		rows: []row{{small: 1, losses: []uint32{3}}, {name: strings.Clone("b"), losses: []uint32{4, 5}}},
 	}
 }
 

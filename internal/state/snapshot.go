@@ -188,8 +188,8 @@ func readRows(db *pebble.DB, from io.Reader) error {
 		if err := read(keyBytes + valueBytes); err != nil {
 			return err
 		}
-		if err := rows.testIfArchived(buf[:keyBytes], buf[keyBytes:]); err != nil {
-			return err
+		if rows.testIfArchived(buf[:keyBytes], buf[keyBytes:]) != nil {
+			return errors.New("the checksum of a row of its archive does not match")
 		}
 		if err := b.Set(buf[:keyBytes], buf[keyBytes:], nil); err != nil {
 			return err
