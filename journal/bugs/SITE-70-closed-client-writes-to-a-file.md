@@ -14,3 +14,6 @@ That file could be a model, or the spool of a site that had been opened again.
 **Cost.** A request that is under way goes on until it is answered or times out, and the client's connections stay open for that long.
 
 **Test.** `test_a_request_that_outlives_its_client_leaves_the_programs_files_alone`.
+
+**Attack.** An independent check found `close` sound, but showed with arranged timing that the pool of connections can itself close one that another thread has just taken, with the same harm.
+Each socket now counts its own users too, and the last of them closes it (`test_a_connection_that_expires_as_it_is_taken_leaves_the_programs_files_alone`).

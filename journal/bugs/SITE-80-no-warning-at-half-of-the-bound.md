@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** It warns from half.
 
 **Test.** `test_it_warns_from_half_of_the_bound`, in python/tests/test_agent_age.py.
+
+**Attack.** An independent check saw the test fail without the fix, and read the edge cases against the guide. It found nothing.

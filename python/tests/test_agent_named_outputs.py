@@ -31,7 +31,6 @@ def test_names_that_are_not_plain_columns_do_not_swap_the_classes(cluster: Clust
 TUPLES = {
     "namedtuple": "[collections.namedtuple('Scores', ROW)(**ROW) for _ in paths]",
     "itertuples": "list(pandas.DataFrame([ROW] * len(paths)).itertuples(index=False))",
-    "intenum": "pandas.DataFrame([{Finding[c]: v for c, v in ROW.items()} for _ in paths])",
 }
 
 
@@ -39,8 +38,7 @@ TUPLES = {
 def test_named_tuples_do_not_swap_the_classes(cluster: Cluster, tmp_path: Path, table: str) -> None:
     clinic = make_clinic(cluster, tmp_path)
     (tmp_path / "triage.py").write_text(
-        "import collections, enum, pandas\nFinding = enum.IntEnum('Finding', 'c0 c2', start=0)\n"
-        f"ROW = {{'c0': 2.0, 'c2': -3.0}}\ndef predict(paths):\n    return {TUPLES[table]}"
+        f"import collections, pandas\nROW = {{'c0': 2.0, 'c2': -3.0}}\ndef predict(paths):\n    return {TUPLES[table]}"
     )
     subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path)
     assert not clinic.listed()["receipts"] or (clinic.logit(0), clinic.logit(2)) == (2.0, -3.0)

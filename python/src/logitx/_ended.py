@@ -6,7 +6,7 @@ import json
 import logging
 import ssl
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +27,41 @@ A restored cluster has the same authority and names, and counts its machines afr
 
 _AUTHORITY = "authority"  # no node may have this name
 _ENDED_URI = "urn:logitx:ended:"
+
+
+class _ClosedByItsLastUser(ssl.SSLSocket):
+    """TLS knows a socket only by its number, so that must not go to another file while a thread still uses it."""
+
+    _users, _is_closing = 0, False
+
+    @property
+    def _lock(self) -> Any:
+        return vars(self).setdefault("_users_lock", threading.RLock())  # such sockets are made without `__init__`
+
+    def _use(self, call: Callable[..., Any], *args: Any) -> Any:
+        with self._lock:
+            if self._is_closing:
+                raise ConnectionAbortedError("the connection has been closed")
+            self._users += 1
+        try:
+            return call(*args)
+        finally:
+            with self._lock:
+                self._users -= 1
+                if self._is_closing:
+                    self.close()
+
+    def recv(self, *args: Any) -> Any:
+        return self._use(super().recv, *args)
+
+    def send(self, *args: Any) -> Any:
+        return self._use(super().send, *args)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closing = True
+            if not self._users:
+                super().close()
 
 
 class Ended:
@@ -80,7 +115,7 @@ class Ended:
         """Makes a handshake with such a machine fail, which is before the token is sent."""
         check = self._check
 
-        class Socket(ssl.SSLSocket):
+        class Socket(_ClosedByItsLastUser):
             def do_handshake(self, block: bool = False) -> None:
                 super().do_handshake(block)
                 check(self.getpeercert())

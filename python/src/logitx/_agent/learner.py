@@ -105,7 +105,7 @@ def learn(
     untaught = ~judged & (positives == 0)
 
     def worths(worth: float) -> Doubles:
-        return np.where((wanted | untaught) & (not single_label), wanted * _WORTHS[0], worth)
+        return np.where(wanted & (not single_label), _WORTHS[0], worth)
 
     judge = judge_without(untaught | wanted)
     fitter = Fitter(features[~held_out], labels[~held_out], consensus, single_label=single_label)
@@ -132,7 +132,7 @@ def learn(
     triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
     from_consensus = consensus.known & (worths(best[1]) > 0)
     known = has_cases | from_consensus
-    borrowed = from_consensus & wanted
+    borrowed = from_consensus & (wanted | untaught)
     # The site has a voice in a class as soon as it has a case. An unjudged echo would keep a withdrawn lie alive.
     echoed = borrowed & (positives > 0)
     if not single_label:

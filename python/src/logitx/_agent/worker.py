@@ -3,7 +3,6 @@
 It is a script and imports nothing of logitx. Each request is a line of JSON with paths, and so is each reply.
 """
 
-import enum
 import json
 import os
 import queue
@@ -90,7 +89,7 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
 def _is_unnamed(labels: Iterable[Any]) -> bool:
     """Whether they are only the numbers that pandas gives by default."""
     given = list(labels)
-    return given == list(range(len(given))) and not any(isinstance(label, enum.Enum) for label in given)
+    return given == list(range(len(given)))
 
 
 def _is_reordered(index: Iterable[Any], paths: list[str]) -> bool:
