@@ -197,6 +197,27 @@ func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.
 	}
 }
 
+func TestAnUncalibratedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	labels := n.Labels()
+	clear(labels[:n.ValidationItems])
+	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "first", Labels: labels}})
+	halfShifted := func(i uint64) qualitytest.Model {
+		return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
+	}
+	n.publishEach("h", 6, halfShifted)
+	n.want(warnings{theExchange: {wire.WarnClassUncalibrated}})
+
+	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "second", Labels: labels}})
+	n.wait(idleInterval)
+	n.want(warnings{theExchange: {wire.WarnClassUncalibrated}})
+	replaceValidation(n) // this set has cases of the class, but no hospital has been calibrated by it yet
+	n.want(warnings{theExchange: {wire.WarnClassUncalibrated}})
+
+	n.publishEach("h", 6, halfShifted)
+	n.want(warnings{})
+}
+
 // The site that is judged has not changed since it was scored. Whatever its peers have become, it is not to blame.
 func TestAnHonestSiteIsNotNamedForWhatItsPeersDoWithoutAScore(t *testing.T) {
 	for change, next := range map[string]func(n *network, i uint64) qualitytest.Model{
