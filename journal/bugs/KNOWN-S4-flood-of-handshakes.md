@@ -17,3 +17,5 @@ The site above then had its receipt in 10 to 20 ms. The peer port has the same t
 
 **Test.** `TestAStrangersHandshakesCannotStopTheOthers` fails without the fix. `TestASiteDoesNotWaitBehindAllTheHandshakesOfAnotherAddress` and `TestTheSitesOfOneCarrierDoNotEachWaitForARoundOfAFloodsAddresses` count the turns.
 `TestASiteDoesNotWaitBehindAllTheHandshakesOfItsOwnAddress` is expected to fail.
+
+**Independent check.** It found nothing, and saw a test of the turns fail with the fix taken out.

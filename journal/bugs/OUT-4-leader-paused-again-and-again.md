@@ -18,5 +18,6 @@ With pauses of 0.4 to 0.64 s of the one node, ten runs then had gaps of 1.2 to 2
 
 **Test.** `TestASlowLeaderThatIsPausedAgainAndAgainGivesUpTheLeadByTheClock`, `TestFollowersDoNotWaitForALeaderThatStepsDownAndIsPaused` and `TestAnAnswerSaysThatTheNodeHasTurnedSlowSinceTheRequestCame`.
 `TestOpenStallOfALeaderThatStutters` is the schedule that showed the 3.6 and 3.9 s. It may still fail, as may `TestOpenStallOfALeaderThatIsPausedAgainAndAgain`, which is unchanged.
+Each passed five more runs of five. They stay marked only because of the arithmetic above.
 
 **Independent check.** It found nothing, and saw the tests fail with the fix taken out.

@@ -14,14 +14,15 @@ A trace showed about 1,750 handshakes in the queue, which is all that the port h
 A retryable refusal now keeps the connection, if the caller has shown a valid token and all of a body of at most 64 KiB has arrived.
 
 We played `starved-then-cut` three times in each run, at `-rate 1500 -disk 1500M -seed 8106`, with two runs sharing five cores.
-Before that change, the two runs had 301 and 2,598 hang-ups, and refusals of up to 5.4 and 5.9 s. After it, two runs broke no rule, and their slowest refusals took 3.6 and 4.5 s.
+Before that change, the two runs had 301 and 2,598 hang-ups, and refusals of up to 5.4 and 5.9 s. After it, four runs had no hang-up. Their slowest refusals took 3.6, 4.5, 4.7 and 5.8 s, so the last still broke the limit, 182 times.
 
 **What stays open.** A process that does not run cannot refuse. Torture lets a starved process overdraw its allowance, and then stops it until that is paid off. At 0.03 cores, 0.2 s of work on several cores cost it 6.5 s in one piece, as a trace showed.
 That run and one more of five broke the limit, when one pause still counted for only 0.75 s. With 1.75 s, five runs of five refused in time.
-Nor can a node refuse more callers than it has time to shake hands with. Callers that open connections faster than that still fill its port.
+Nor can a node refuse more callers than it has time to shake hands with. The check's requests take up to 5 s there even before the cut, and callers that open connections fast enough can still fill its port.
 
 **Cost.** A node that is paused for seconds during an election refuses a little sooner, and its clients try another. The refusal of a small request whose body is still on its way leaves 10 ms later.
 
 **Test.** `TestAStarvedNodeThatIsCutOffRefusesByTheClock`, `TestOneLongPauseDoesNotMakeAFollowerRefuse` and `TestACutOffNodeKeepsTheConnectionOfASmallRequestThatItRefuses`. `TestOpenStallOfAStarvedNodeThatIsCutOff` is expected to fail at times.
 
 **Independent check** of the first fix. It found nothing, and saw the tests fail with the fix taken out.
+Another sent about 9,500 refused requests whose bodies were themselves requests, cut at random. No kept connection took a body for a request, or got stuck.

@@ -17,9 +17,11 @@ A node does not hold back a repair that would free the receipts from a starved p
 | --- | --- | --- | --- |
 | before | 8 | 3 | 5.1 s |
 | with only the second cause mended | 24 | 6 | 9.9 s |
-| with both mended | 16 | 0 | 1.7 s |
+| with both mended | 24 | 0 | 1.7 s |
 
 **Cost.** The last batch of a pass on a narrow link may be asked of two peers. They work from its two ends, so little is sent twice.
 
 **Test.** `TestARepairDoesNotWaitForAPeerThatTricklesWhileAnotherHasThePayloads` and `TestReceiptsAwaitTheRepairThatWouldFreeThemFromAStarvedPeer` both fail without the fix.
-`TestANodeReturnsInTimeBesideAStarvedOne` was allowed to fail under another name, and must now pass. It also passed without the fix, so it shows nothing of this bug.
+`TestANodeReturnsInTimeBesideAStarvedOne` was allowed to fail under another name, and must now pass. It passed 12 runs of 12, with 1.9 to 2.0 s. It also passed without the fix, so it shows nothing of this bug.
+
+**Independent check.** It found no bug, and saw the first test fail with the fix taken out. It noted that with zones a peer that does not hold a shard may be asked first, which costs a round trip.

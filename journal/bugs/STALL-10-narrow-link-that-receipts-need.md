@@ -27,6 +27,7 @@ No fix for the fourth cause has been tried. A link would have to hold back the p
 
 The 6.2 s had the fourth cause. In the run with 4.6 s the process of the sites was itself held up for 1.3 s, while a score waited at a paused node.
 Five runs before the fixes are too few to say whether this seed has become worse.
+With the fifth cause mended too, 940041 and 6100170 each passed [16 runs of 16](../stall-runs.md), with up to 2.7 and 2.4 s. The fourth did not show in them.
 
 **Cost.** A burst of uploads from an idle Go site takes a few more round trips, as do its new uploads after a failover. Reads regain a healed link a little later.
 

@@ -23,7 +23,7 @@ The table is from before that change, and [the last runs](../stall-runs.md) are 
 | 550100018 | 2.2 to 3.3 in 8 runs, five clusters at once; three were over the limit |
 | 550100003 | 1.6 to 2.9 in 7 runs, likewise |
 
-**What stays open.** A starved node runs once in 0.1 s, so each of the eight or so steps of a receipt can take that long, and a score and its upload take about 2 s in all. One more failure leaves little of the 3 s.
+**What stays open.** A starved node runs once in 0.1 s, so each of the eight or so steps of a receipt can take that long, and a score and its upload take about 2 s in all. One more failure leaves little of the 3 s: 550100018 passed 14 of its last 16 runs, and had 3.3 and 3.6 s in the others.
 The node is also no better protected from readers that do not space their handshakes, since it cannot tell a reader from a site before one. Without the readers' part, 550100018 still had 4.4 to 5.5 s in three runs, and 550100003 had 3.5 and 3.6 s.
 
 **Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s, or several minutes if it has a fraction of a core. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.

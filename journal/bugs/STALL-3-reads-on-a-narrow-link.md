@@ -15,3 +15,4 @@ and the Go client sends nothing new behind an overdue upload.
 
 **What stays open.** There is little slack. With four of those tests at once on nine cores, the challenge took about 16 to 19 s before the fixes of STALL-10, and 15 to 17 s after them.
 Seed 220106007 then failed 1 run of 2, by the labels of one shard in 400. No receipt was late in it.
+It passed [its last 16 runs](../stall-runs.md), but nothing has been done since that is aimed at this bug.

@@ -12,3 +12,4 @@ The seed then passed 15 runs of 15, with gaps of 1.3 to 2.9 s. In the longest, a
 
 **Test.** `TestAProposalThatWaitsForItsCommitIsNotAppendedAgain` and `TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent`.
 The collapse was too rare for 15 runs to show that it is gone, and they leave too little slack. So `TestOpenStallOfAPowerCutBehindNarrowLinks` still plays the seed, and may fail.
+In [the last 16 runs](../stall-runs.md) it failed once, with 3.4 s, and four more had 2.9 s. That run had no collapse, only receipts that came in rounds of up to 0.9 s.

@@ -24,10 +24,11 @@ The Python client needs neither change, by reading: it asks again whenever its n
 | with both | 1.9, 2.0, 2.0, 2.2, 2.3, 2.3, 2.4, 2.6 |
 
 **What stays open.** The 3.6 s had neither cause. That site's uploads had waited 0.6 s when the fault began, the leader gave up after 0.8 s, the election needed a second term and 1 s, and the first receipts then took 1.2 s on a starved node.
-So a failed first election among such nodes can still break the limit.
+So a failed first election among such nodes can still break the limit. The whole seed passed [its last 16 runs](../stall-runs.md).
 
 **Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
 
 **Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`, `TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow` and `TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode`. `TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` are expected to fail at times.
 
 **Independent check.** It found that the first fix left a site for ever without receipts if it could reach only the slow node, and its connection there had died. The slow node is now the last resort again: `TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther`.
+Another found nothing in the two later changes.

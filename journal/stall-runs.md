@@ -1,0 +1,38 @@
+# The last runs of the seeds and workloads that stalled
+
+These are all the runs of the code at df0b05f. Their number was fixed beforehand, and none was repeated. Six ran at once on nine cores that ran nothing else, with the data in memory.
+A gap is `longest_gap_s`, and its limit is 3 s. No run broke any other rule.
+
+| torture seed | passed | the longest gap of each run, in s |
+| --- | --- | --- |
+| 220106007 | 16 of 16 | 1.22, 1.13, 1.10, 1.06, 1.41, 1.26, 1.41, 1.66, 0.99, 1.02, 1.10, 1.31, 1.13, 1.13, 1.16, 0.96 |
+| 220106606 | 16 of 16 | 1.54, 1.31, 1.49, 1.85, 1.64, 1.50, 1.47, 1.76, 1.36, 1.92, 1.53, 1.70, 1.72, 1.79, 1.58, 1.80 |
+| 330108601 | 15 of 16 | 2.28, 2.71, 1.36, 2.07, 1.62, 2.91, **3.42**, 1.74, 1.75, 1.39, 2.89, 1.62, 2.91, 2.61, 1.91, 2.88 |
+| 330109013 | 16 of 16 | 1.82, 1.94, 2.21, 1.94, 2.25, 2.19, 2.09, 2.14, 2.24, 2.04, 2.00, 1.81, 2.43, 1.30, 1.93, 1.90 |
+| 330109104 | 16 of 16 | 1.87, 1.85, 1.74, 1.78, 1.79, 1.88, 1.94, 1.69, 1.94, 2.03, 1.71, 1.67, 1.85, 1.64, 1.71, 1.86 |
+| 6100170 | 16 of 16 | 1.81, 2.21, 1.62, 1.70, 2.39, 1.58, 1.59, 1.55, 1.63, 1.64, 1.57, 2.10, 1.58, 1.58, 1.70, 1.80 |
+| 940041 | 16 of 16 | 1.62, 1.79, 2.50, 2.69, 1.53, 1.41, 1.45, 1.47, 1.91, 1.92, 1.74, 1.55, 1.66, 1.89, 1.46, 1.61 |
+| 550100018 | 14 of 16 | **3.31**, 2.94, 3.00, 2.19, 2.58, **3.65**, 2.21, 2.37, 1.91, 1.86, 1.93, 2.41, 1.95, 2.40, 2.28, 2.11 |
+
+| workload | the longest gap with each of the seeds 3101 to 3105, in s |
+| --- | --- |
+| `silent-leader.toml` | 2.77, 2.17, 2.40, 2.81, 2.48 |
+| `frozen.toml` | 2.65, 2.62, 2.65, 2.58, 2.67 |
+
+The records show where the three long waits went. The third run of 550100018 only just passed, with 2.998 s.
+
+- **330108601, 3.42 s** ([STALL-7](bugs/STALL-7-repeated-proposals.md)). All five links were narrow, and the site's upload had waited 1 s when the leader lost power. The site had a new node 0.5 s later.
+  Receipts then came in rounds of 0.4 to 0.9 s, and that upload was in the third.
+- **550100018, 3.31 and 3.65 s** ([STALL-11](bugs/STALL-11-starved-majority.md)). All five nodes were starved and two were away, so every receipt needed the other three.
+  The site's score took 1.8 and 1.3 s, and the upload that had to follow it 1.5 and 2.3 s.
+
+## Runs on the way there
+
+| code | seed | longest gaps in s |
+| --- | --- | --- |
+| before the inspector's short rounds | 550100018 | 1.8, 1.9, 1.9, 2.0, 2.1, 2.1, 2.1, 2.2, 2.4 |
+| the same | 6100170 | 1.6, 1.6, 1.7, 1.8, 1.9, 2.0, 2.2, 2.8, **3.1**; in the run with 2.8, the labels of 32 shards also took over 20 s |
+| with them | 6100170 | 1.6 in all six |
+| the same | 330109013 | 1.9, 2.0, 2.0, 2.0, 2.1, 2.3 |
+
+So 550100018 had longer gaps in its last runs than in these. Those ran beside other seeds and the workloads, and these mostly beside copies of themselves. We have not shown that this is the reason.
