@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -170,5 +171,18 @@ func TestAnAuthorityThatIsKeptElsewhereStaysThere(t *testing.T) {
 	must(0, NoteHistory(AuthorityFile(dir), 9))
 	if _, err := os.Readlink(AuthorityFile(dir)); err != nil || must(LastHistory(vault)) != 9 {
 		t.Error("the link has been replaced by a copy of the key")
+	}
+}
+
+// "node remove" writes into the files whatever one node has answered, and that may be the machine which is being removed.
+func TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp(t *testing.T) {
+	if knownbug.Expect(t, "SEC-5", "the authority has ended a member") {
+		return
+	}
+	dir, _, north, _ := setUp(t)
+	must(EditNodes(dir, north.Cluster, func(n *Node) { n.Retired = map[string]uint64{"south": 1 << 50} }))
+	_ = CertifyRetirements(dir, north.Cluster)
+	if pki.Retired(must(north.PublicCertificate()).Leaf)["south"] != 0 {
+		t.Error("the authority has ended a member")
 	}
 }

@@ -42,7 +42,7 @@ This holds in a cluster that has never been overridden too, since a machine that
 The node follows and votes meanwhile, and the wait ends once it hears a leader that serves. So only a cluster that has no leader, and needs this very node for one, waits. Every node of an overridden cluster calls the old addresses every 2 s. The peer port has one more service.
 
 **Test.** `TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherDoesNotServeAtItsStart` and `TestANodeHearsAtItsStartOfTheOverrideOfAMachineThatWasReplaced`. The node listens where no notice reaches it, so that neither depends on timing.
-`TestANodeStandsForElectionOnlyOnceItHasAskedTheOutsiders` has the wait itself. At commit 90e313a the drill `enemies` held in 4 runs of 4 with zones and in 3 of 3 without, which were the numbers fixed beforehand.
+`TestANodeStandsForElectionOnlyOnceItHasAskedTheOutsiders` has the wait itself. At commit 90e313a the drill `enemies` held in 4 runs of 4 with zones and in 3 of 3 without, which were the numbers fixed beforehand. After the mends below it held in two more with zones and one without, at 6924b46.
 
 **An independent attack** found that the first fix waited 10 s for an address that took the call and was silent, even on a node that was following a leader. A rolling restart and a failure then stopped receipts for 10 s.
 That is mended (`TestASilentAddressOfARemovedMachineDelaysNoElection`). The price is that a rival which takes over 2 s to answer counts as switched off.
@@ -63,4 +63,4 @@ If the later side has meanwhile added a node that the earlier one has not remove
 If the later removal is made without `authority.json`, or for as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
 Both also serve while they cannot reach each other, since a machine that cannot be reached may be dead. An earlier side that is running when the way clears, or when the file is copied out, is called within a few seconds.
-Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s.
+Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s. No test shows that.

@@ -37,7 +37,7 @@ It also checks the certificate with each answer, and so leaves a connection that
 **An independent attack** on this found four faults, which are mended. An override sent the token to every machine that had ever had the name (`TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken`).
 Two removed machines could end the first question by answering first, so the others now get 0.5 s more. A site forgot the witnesses in an older `ended.json`. And the list in a certificate that had itself ended was believed.
 It also saw that the first question had disarmed three cases of `TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne`, which held a command's first connection. They now hold the first after that question, and all five were seen to hold a request.
-Two things that it found are left. The authority signs the list that one node gives, so a node that lies can have the members ended. But that node has the administrator's token by then, which calls for a new authority anyway.
+Two things that it found are left. The authority signs the list that one node gives, so a node that lies can have the members ended. But that node has the administrator's token by then, which calls for a new authority anyway. `TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp` is expected to fail.
 And after an override at a removed machine, an old host's certificate makes clients refuse the survivor, until `node remove` has certified it and its file is copied out. The guide now says to do that first.
 The old host cannot know that its list has been given up, and neither can a client. `TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` is expected to fail.
 
