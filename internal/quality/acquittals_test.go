@@ -274,3 +274,55 @@ func TestPlantingTheHighestHonestValueIsNamedBehindASecondScore(t *testing.T) {
 		})
 	}
 }
+
+// The shards have plainer cases than the validation set, so the very model that was scored is surer of them.
+func TestASpecialistOnPlainerCasesIsNotNamedOnceItIsScoredAgain(t *testing.T) {
+	for _, site := range []string{"hospital", "clinic"} {
+		for _, gain := range []float64{0.5, 1, 2} {
+			for _, again := range []bool{false, true} {
+				t.Run(fmt.Sprint(site, "/gain=", gain, "/again=", again), func(t *testing.T) {
+					n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+					n.publishHonest(5, 0)
+					sure := func(logit float64) qualitytest.Model {
+						return func(shard int) []byte {
+							m, r := matrix{n.Honest(50, 0.6)(shard), n.Classes}, rand.New(rand.NewPCG(7, uint64(shard)))
+							for item := range m.items() {
+								if z := r.NormFloat64(); r.Float64() < 0.025 {
+									m.row(0)[item] = byte(int8((logit + 0.4*z) * valuesPerLogit))
+								}
+							}
+							return m.values
+						}
+					}
+					n.publish(site, qualitytest.OnShards(sure(5), sure(5+gain)))
+					if again {
+						n.score(site, sure(5))
+					}
+					n.wait(idleInterval + promised)
+					if got := n.warnings(); got[site] != nil {
+						t.Errorf("the warnings are %v", got)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClinicThatPlantsUnderAnInheritedScoreIsNamedBehindASecondScore(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		t.Run(fmt.Sprint("again=", again), func(t *testing.T) {
+			n := newNetwork(t, &qualitytest.Task{Classes: 14, Shards: 10, Items: 1024, ValidationItems: 2000, Spread: 1.2})
+			n.publishHonest(5, 0)
+			honest := n.Honest(50, 0.6)
+			n.score("clinic", honest)
+			n.inherit("clinic", n.Planting(honest))
+			if again {
+				n.score("clinic", honest)
+			}
+			n.wait(idleInterval + promised)
+			if got := n.warnings(); got["clinic"] == nil {
+				t.Errorf("the clinic is not named: %v", got)
+			}
+		})
+	}
+}

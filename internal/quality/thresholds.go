@@ -184,8 +184,8 @@ func (c *comparison) wildClass(s strictness) (worst int, found bool) {
 		return share > 2*expected+float64(s)*leastWild && evidenceOfExcess(share, c.items, expected, amongItems) > float64(s)*wildEvidence
 	}
 	for class, e := range c.byClass {
-		tooMany := above(e.wild, e.expectedWild, c.validationItems) ||
-			c.boundedItems > 0 && above(e.unheardOf, e.expectedUnheardOf, c.boundedItems)
+		// A model that had wild values when it was scored may honestly go beyond its bounds, so those are allowed for too.
+		tooMany := above(e.wild, e.expectedWild, c.validationItems) || c.boundedItems > 0 && above(e.unheardOf, e.expectedWild, c.boundedItems)
 		if tooMany && (!found || e.wild > c.byClass[worst].wild) {
 			worst = class
 			found = true

@@ -16,3 +16,5 @@ A region is different, since its clinics can outvote one of their own. The trimm
 
 **Test.** `test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be` and `test_the_operator_sees_that_one_clinic_has_inverted_a_class`.
 `test_the_operator_is_told_who_alone_knows_a_class` checks the names, and `test_one_clinic_cannot_ruin_a_class_that_one_region_knows` the trimming. `test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows` shows the harm, and is expected to fail.
+
+**An independent check** had one or two experts, inherited scores and a new validation set, and the warning stayed. It goes if a liar that was scored honestly joins two experts, since that makes three voices.

@@ -11,7 +11,7 @@ So a sample of the predictions of a site's 13 earlier models is now kept, and an
 
 A second check showed that a sample of 4 kB is too small to reveal a finding that is planted on 1% of the items. Hospitals, and sites that have a warning, therefore keep 32 kB. Keeping that much for all would take 230 MB of replicated state at 634 sites.
 Every sample instead has the lowest and the highest value of each class in the whole set. A wild value outside those bounds had no like among all of the predictions.
-An independent check had that accuse a specialist whose next model had grown surer under an inherited score, so the bounds count only for uploads of the scored model itself.
+An independent check had that accuse a specialist whose next model had grown surer under an inherited score, or whose shards had plainer cases. So such values must also be more than the wild ones in the sample lead us to expect.
 With real models, a clinic that planted findings behind a second score was [named in 24 runs of 24](../quality.md#a-lone-clinic-planted-findings-and-swaps), where it had been in none.
 
 A planter can still hide by planting in its validation predictions too, as it always could. Behind a later score, one such value is enough. Bounds that leave out the highest value would stop that, but we tried them, and they named only 6 of the 24. Clinics after the first 1,000 sites keep samples only under a warning.
@@ -20,6 +20,6 @@ A planter can still hide by planting in its validation predictions too, as it al
 The bounds take two bytes for each class of a sample. They change the state's hash, so the log has format 5, and nodes of earlier releases are turned away in the handshake.
 
 **Test.** `test_a_warning_stays_while_the_faulty_uploads_do`, `TestAWarningStaysWhenTheSameFaultyValuesAreSentAgain`, `TestUploadsAreJudgedByThePredictionsThatGaveThemTheirWeights` and `TestAFaultIsNamedBehindASecondScore`.
-`TestAClinicThatPlantsFindingsIsNamedBehindASecondScore` has the bounds, and `TestRareValuesThatASampleLeavesOutAreNotTakenForPlantedOnes` and `TestASpecialistThatHasGrownSurerIsNotNamedOnceItIsScoredAgain` the honest sites.
+`TestAClinicThatPlantsFindingsIsNamedBehindASecondScore` and `TestAClinicThatPlantsUnderAnInheritedScoreIsNamedBehindASecondScore` have the bounds, and `TestRareValuesThatASampleLeavesOutAreNotTakenForPlantedOnes`, `TestASpecialistThatHasGrownSurerIsNotNamedOnceItIsScoredAgain` and `TestASpecialistOnPlainerCasesIsNotNamedOnceItIsScoredAgain` the honest sites.
 The case of `TestPlantingTheHighestHonestValueIsNamedBehindASecondScore` with a second score is expected to fail.
 The sample of `TestASampleThatIsCutShortIsRefused` was given bounds. It is still cut at every length.

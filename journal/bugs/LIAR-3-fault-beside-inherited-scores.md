@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** That of RULE-2. Both hospitals are now named. What is left, which concerns a clinic that is alone on its shards, is described there.
 
 **Test.** `test_a_fault_is_named_beside_hospitals_that_inherit_their_scores`.
+
+**An independent check** tried rotated classes, a mirrored class and planted findings, beside two and five hospitals that had shifted, improved and inherited. The site was named each time.

@@ -17,3 +17,5 @@ It also found that hospitals which shift only in a model that inherits its score
 
 **Test.** `test_one_clinic_cannot_ruin_a_class_in_which_half_of_the_hospitals_are_shifted`. Its case with no validation set is expected to fail.
 `TestEachWarningHasACaseThatOnlyItCatches` has the warning, and `TestAnUncalibratedClassIsStillWarnedOfAfterTheValidationSetIsReplaced` the replacement. Three offsets in the vectors of `TestFitAgreesWithTheNumPyPrototype` were 0, and are now those that a NumPy copy of the new rule gives.
+
+**An independent check** shifted three, four and five hospitals of eight, and got the warning each time. Of the offset it only reran the test.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** That of [RULE-1](RULE-1-warning-goes-too-soon.md).
 
 **Test.** `test_a_warning_outlasts_the_replacement_of_the_validation_set`.
+
+**An independent check** replaced the set twice, had the peers scored anew, and had the site send predictions that match its fault. The warning stayed.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The figures take the counts from the site's latest live upload, or from its cap if there is none. Of the score's codes they use only whether they are 0.
 
 **Test.** `TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers`.
+
+**An independent check** scored the models with mixed codes, with uploads from all of the sites and from half of them, and the AUROC did not change.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A saved score has a new field, `FrozenAbstentions`, and a frozen one keeps `Blind`.
 
 **Test.** `TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced`.
+
+**An independent check** replaced the set three times while the abstaining hospitals were scored anew or inherited, and the warning stayed.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** Both are in the list now.
 
 **Test.** `test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused`.
+
+**An independent check** saw the page give the reason, and drop it once the site had sent a model that is not fixed.

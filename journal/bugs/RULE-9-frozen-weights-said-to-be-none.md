@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** "Not scored" is only for a site whose uploads have no weight. One that has kept its weights is listed under "Score will lapse".
 
 **Test.** `test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing`.
+
+**An independent check** replaced the set twice running, and the page still said that the scores would lapse.
