@@ -17,6 +17,8 @@ Clinics gain 0.19 AUROC, and add to the consensus only in a class that the hospi
 "What clinics add", "Mistakes and attacks" and "Broken sites" were run under [the present vote](minorities.md): 3,457,803 receipts in 170 runs on 8-core virtual machines, none lost or doubled.
 The other sections are from the vote before it. With eight hospitals and no fault the two agree within 0.001 in every row; with three, the student now has 0.845 where it had 0.847.
 
+All of those are from before the rule had trimming and offsets. [Part of the study has been run again since](#under-trimming-and-offsets).
+
 [real-predictions.md](real-predictions.md) tests the rule on real models, which do not learn.
 
 ## The set-up
@@ -162,6 +164,39 @@ and they plan their lie again in every tick.
 - **When most hospitals are broken, sound sites are named too.** The labels hold, because the five inverted hospitals sit out. But the warnings compare a site with all of the hospitals on its shard, and about six sound sites a run ended with one.
 - **The planted finding was never named,** and achieved nothing: 7.1% of the planted items reached their class's top 5%, against 7.5% with no fault.
 - **Beside a faulty site, sound sites can have a warning for a while.** With the crude hospital there were 61 such warnings in five runs, 53 of them `no_skill`, and none was left at the end.
+
+## Under trimming and offsets
+
+At commit f5a3647 we ran "What clinics add" again with all five seeds, and eight other arms with seed 1: 361,477 receipts in 38 runs, none lost or doubled.
+Two or three runs shared five cores with other work, so **sites got far fewer turns than in the tables above, and not as many in each arm.** These figures cannot show an effect of the rule of under about 0.01.
+
+| case | turns of a hospital, of 60 | student, all classes | student, nodule | share of pooling's gain | the share before |
+| --- | --- | --- | --- | --- | --- |
+| all see every disease | 26 to 35 | 0.847 ± 0.009 | 0.847 ± 0.022 | | |
+| the same, with no clinics | 56 to 59 | 0.852 ± 0.008 | 0.850 ± 0.024 | | |
+| only clinics see one | 24 to 34 | 0.843 ± 0.009 | 0.799 ± 0.030 | 0.90 ± 0.04 | 0.91 |
+| the same, and the hospitals answer it all the same | 16 to 23 | 0.831 ± 0.009 | 0.711 ± 0.046 | 0.63 ± 0.14 | 0.61 |
+| only satellite clinics see it | 16 to 22 | 0.834 ± 0.011 | 0.745 ± 0.037 | 0.80 ± 0.09 | 0.88 |
+
+The arm with no clinics had its usual turns, and gave its earlier figures. In the first arm clinics gained 0.182 ± 0.007, and the student ended 0.015 behind pooled data. We think that the lower figures are due to the turns, but have not shown it.
+No site had a warning at any time in these runs.
+
+The attacks had fewer turns still than their run with no fault, so the table gives no change.
+
+| case, with seed 1 | consensus, last 20 ticks | faulty sites named at the end | sound sites named at the end |
+| --- | --- | --- | --- |
+| no fault | 0.862 |  | 0 |
+| 30% of clinics lie crudely, informed | 0.852 | 10 of 10 | 0 |
+| a hospital lies crudely, informed | 0.852 | 1 of 1 | 0 |
+| a hospital, aimed | 0.834 | 1 of 1 | 0 |
+| a hospital, aimed and quiet | 0.838 | 0 of 1 | 0 |
+| two hospitals at the edge | 0.838 | 2 of 2 | 0 |
+| a hospital knows the reference labels | 0.805 | 1 of 1 | 0 |
+| three hospitals lie crudely, informed | 0.452 | 3 of 3 | 34 |
+
+At 2f6f1c3 three of those ran side by side, with 18 or 19 turns each. The crude hospital then cost 0.008 and the aimed one 0.018, where the five seeds with all of their turns had given 0.002 and 0.014.
+With hospitals that inherit their scores, one of which plants a finding, sound sites had 12 warnings, [as before](quality.md#peers-that-inherit-and-classes-out-of-place).
+The other attacks, and the sections on broken sites, rounds, staleness and 634 sites, have not been run again.
 
 ## Broken sites, with too few hospitals
 

@@ -130,7 +130,7 @@ Two early forms of the test for misplaced classes named sound hospitals beside b
 Commit f5a3647 added three tests, for what was left of [RULE-2](bugs/RULE-2-fault-beside-inherited-scores.md), [LIAR-2](bugs/LIAR-2-later-score-removes-a-warning.md) and [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md).
 Each case ran 24 times against the real rules and the real inspector, in one process. Seven real models were the hospitals and the eighth the site, on eight shards of 500, and every run had another draw of the rows, the models and the classes.
 
-| case | named at 1e9e935 | named with the new tests |
+| case | named at 1e9e935 | named at 2f6f1c3 |
 | --- | --- | --- |
 | the hospitals inherit their scores, and a lone clinic has one class out of order | 0 | 24 |
 | the same, but the clinic is sound, and the hospitals have improved together | 0 | 0 |

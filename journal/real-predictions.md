@@ -18,7 +18,7 @@ the validation set, and the figures are the macro AUROC of the published labels 
 Each case runs in five orders of arrival: best first, worst first, and three at random. This is the first round, which is the rule's worst time, since each site gets all its receipts before the next
 is scored. A *cost* is the loss against the same order with no fault. A site counts as *named* if `logitx exchange quality` had a warning for it at any time in the 10 s after the last upload.
 The command took 13 minutes on a busy shared 32-core machine, and exits with 1 if a goal is missed in any order.
-The figures are for [the present vote](minorities.md), against which the liars were tuned again. They are [the same under trimming and offsets](#the-same-cases-at-two-commits), at commit f5a3647.
+The figures are for [the present vote](minorities.md), against which the liars were tuned again. They are [the same under trimming and offsets](#the-same-cases-at-two-commits), at commits f5a3647 and 2f6f1c3.
 
 ## The goals
 
@@ -97,6 +97,8 @@ The sound hospitals are named only if the colluders come first, and only while t
 Both commits name the fourth, fifth and sixth hospital as they arrive, and clear them once the seventh has uploaded. The count has only those that are still named after the eighth has, so it depends on fractions of a second.
 Watched from the first arrival, ten runs had 28 sound hospitals named at 33f31e5 and 30 at f5a3647, of which the last was cleared 0.8 s and 1.8 s after the last upload.
 In one process, with the same schedule for both, the two commits named the same number of sound hospitals for exactly as many rounds, in 40 runs.
+
+The warnings were mended once more after that, so all 28 cases ran again at 2f6f1c3. Every AUROC was the same again, and so were the sites that were named, but for the planter (2 of 5) and the sound hospitals beside three colluders (1).
 
 ## The liars
 
