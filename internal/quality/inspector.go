@@ -98,6 +98,7 @@ type siteWatch struct {
 	last            sighting
 	settled, failed bool
 	ratioRecordedAt time.Time
+	screened        uint32
 }
 
 // A sighting is when a look was taken, and how many receipts there were by then.
@@ -194,7 +195,7 @@ func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now ti
 		tasks = append(tasks, &task{
 			look: look{
 				source: source, exchange: e, shape: e.Shape(), site: uint32(id), known: site.Findings.Fault,
-				latestFirst: latest,
+				latestFirst: latest, screened: w.sites[id].screened,
 			},
 			dueAt: dueAt, watch: w, findings: site.Findings, receipts: site.Receipts,
 		})
@@ -235,7 +236,7 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 func (w *watch) note(t *task, now time.Time) {
 	seen := &w.sites[t.site]
 	seen.last = sighting{now, w.receipts}
-	seen.settled = t.verdict.settled
+	seen.settled, seen.screened = t.verdict.settled, t.screened
 	seen.failed = t.failedReads > 0
 	if t.latestFirst {
 		seen.latest = sighting{now, t.receipts}

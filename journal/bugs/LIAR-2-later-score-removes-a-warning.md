@@ -9,6 +9,8 @@ State: partly fixed.
 **Fix.** That of [RULE-1](RULE-1-warning-goes-too-soon.md) keeps a warning that has been given. An independent check got round it: a named site sent the same faulty values as a second model, and had a third scored at once.
 So a sample of the predictions of a site's 13 earlier models is now kept, and an upload is judged by the predictions that gave it its weights. The receipt's calibration says which those are, so a late score that matches the fault hides nothing either. Thirteen outlast the eight scores that can still weigh an upload by more than a generation.
 
+A site that then sent one sound shard went unnamed for a while in about one run of sixty, because the looks at random kept choosing that shard. A look at random now passes over the shard that the last look screened.
+
 A second check showed that a sample of 4 kB is too small to reveal a finding that is planted on 1% of the items. Hospitals, and sites that have a warning, therefore keep 32 kB. Keeping that much for all would take 230 MB of replicated state at 634 sites.
 Every sample instead has the lowest and the highest value of each class in the whole set. A wild value outside those bounds had no like among all of the predictions.
 An independent check had that accuse a specialist whose next model had grown surer under an inherited score, or whose shards had plainer cases. So such values must also be more than the wild ones in the sample lead us to expect.
