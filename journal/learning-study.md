@@ -195,6 +195,8 @@ The attacks had fewer turns still than their run with no fault, so the table giv
 | three hospitals lie crudely, informed | 0.452 | 3 of 3 | 34 |
 
 At 2f6f1c3 three of those ran side by side, with 18 or 19 turns each. The crude hospital then cost 0.008 and the aimed one 0.018, where the five seeds with all of their turns had given 0.002 and 0.014.
+Beside the crude hospital, 33f31e5 and 2f6f1c3 ran side by side once, and the labels had 0.857 and 0.854. No sound site was named at the end, but 11 and 14 were for a while.
+Five of the later commit's warnings were `far_from_others` for a misplaced class, all in the first four ticks, which the earlier one cannot give.
 With hospitals that inherit their scores, one of which plants a finding, sound sites had 12 warnings, [as before](quality.md#peers-that-inherit-and-classes-out-of-place).
 The other attacks, and the sections on broken sites, rounds, staleness and 634 sites, have not been run again.
 

@@ -19,7 +19,7 @@ A clinic's swap of classes that are much alike is still missed, and so is a misp
 - The test of differences, applied to clinics at a threshold low enough for weak models, named a sound clinic in three short runs of six. The first model of a sound clinic has guessed at its rare classes, and can have two of them the wrong way round by accident.
   Such models reached 0.82 in Fisher's z, where the usual swap in a weak real model gives 0.42, so no threshold lies between the two.
 
-**Cost.** A look at a site does more arithmetic, on the leader only.
+**Cost.** A look at a site does more arithmetic, on the leader only. Beside a crude hospital that knows the validation labels, [up to five sound sites](../learning-study.md#under-trimming-and-offsets) had this warning for their first models in the learning study. We have not found why.
 
 **Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
 `TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
