@@ -99,6 +99,7 @@ Watched from the first arrival, ten runs had 28 sound hospitals named at 33f31e5
 In one process, with the same schedule for both, the two commits named the same number of sound hospitals for exactly as many rounds, in 40 runs.
 
 The warnings were mended once more after that, so all 28 cases ran again at 2f6f1c3. Every AUROC was the same again, and so were the sites that were named, but for the planter (2 of 5) and the sound hospitals beside three colluders (1).
+So it was at c53a2bf, after a last change in the choice of shards, where those two counts were 3 and 2.
 
 ## The liars
 
