@@ -182,6 +182,16 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 		expect(rule, []*op{receipt, &o}, full)
 	}
 
+	// Only an override has versions in doubt, and only for uploads that were sent before it.
+	doubted := *real.Ops[slices.IndexFunc(real.Ops, afterwards(is(record.Send, "")))]
+	doubted.Revision, doubted.Version = 2e7, restored.FirstInDoubt()
+	expect("afterwards: a new history uses no number twice", append(slices.Clone(real.Ops), &doubted))
+	restored.Struck = true
+	expect("afterwards: an override numbers apart only what its node got in its last moment", append(slices.Clone(real.Ops), &doubted))
+	doubted.Version--
+	expect("afterwards: a new history uses no number twice", append(slices.Clone(real.Ops), &doubted))
+	expect("API what a power cut left half written is not damage", nil, record.Fault{SetAside: []string{"log"}})
+
 	// The real restore passes for a wrong one if the backup is said to be from another time, or the history to be another.
 	for rule, change := range map[string]func(){
 		"a new history has all that was seen before its backup or override began": func() { restored.From, restored.To = real.End, real.End },

@@ -72,6 +72,9 @@ func local(flags *flag.FlagSet) error {
 	l, err := observe(c.Admin, *options, func() ([]record.Fault, error) {
 		return c.Play(context.Background(), strings.FieldsFunc(*names, func(r rune) bool { return r == ',' }), options.Seed)
 	})
+	if err == nil {
+		err = playMoments(c, l)
+	}
 	if err == nil && *restores > 0 {
 		err = playSequels(c, l, *restores)
 	}

@@ -13,6 +13,25 @@ import (
 	"github.com/lanternway/logitx/crosscheck/record"
 )
 
+// playMoments goes back to each moment at which a fault copied the disks, and overrides the survivor under load.
+func playMoments(c *cluster.Cluster, l *run) error {
+	for _, m := range c.Moments {
+		s := record.Sequel{Name: "an override after " + m.Name, From: l.CaughtUp(m.Survivor, m.At), To: m.At, Struck: true, Led: m.Led}
+		log.Print(s.Name)
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+		defer cancel()
+		c.GoBack(m)
+		if err := l.Press(ctx, s, func(ctx context.Context) error { return c.OverrideAt(ctx, m.Survivor) }); err != nil {
+			return err
+		}
+		if err := l.Resume(ctx, c.Admin, s, func() error { return c.Relay(ctx) }); err != nil {
+			return err
+		}
+		l.keepsake.Check(ctx, c.Admin, l.Record)
+	}
+	return nil
+}
+
 // playSequels ends the cluster's history by an override, and then restores so many of the backups that were taken under load.
 func playSequels(c *cluster.Cluster, l *run, restores int) error {
 	play := func(s record.Sequel, begin func(context.Context) error) error {

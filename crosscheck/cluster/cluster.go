@@ -32,13 +32,16 @@ type Cluster struct {
 	zones    [][]int // what fails together: each node alone, if there are no zones
 	network  *network
 	nodes    []*exec.Cmd
-	enlisted int // machines, since the founding
+	enlisted int                   // machines, since the founding
+	skews    map[int]time.Duration // of the wall clocks that nodes are started with
+	Moments  []Moment
 }
 
 // Start sets up a cluster in dir. The process must be in namespaces of its own: see Isolate.
 // Unless disk is empty, each node gets a file system of that size.
 func Start(binary, dir string, nodes, zones int, disk string) (*Cluster, error) {
-	c := &Cluster{binary: binary, root: dir, dir: dir, zoned: zones > 0, zones: make([][]int, cmp.Or(zones, nodes)), nodes: make([]*exec.Cmd, nodes)}
+	c := &Cluster{binary: binary, root: dir, dir: dir, zoned: zones > 0, zones: make([][]int, cmp.Or(zones, nodes)), nodes: make([]*exec.Cmd, nodes),
+		skews: map[int]time.Duration{}}
 	if c.memory, c.Err = os.MkdirTemp("/dev/shm", "crosscheck-"); c.Err != nil {
 		return nil, c.Err
 	}
@@ -96,6 +99,9 @@ func (c *Cluster) Stop() {
 		os.RemoveAll(c.path(n, ""))
 	}
 	os.RemoveAll(c.memory)
+	for _, m := range c.Moments {
+		os.RemoveAll(m.dir)
+	}
 }
 
 func (c *Cluster) keep(err error) {
@@ -124,6 +130,9 @@ func (c *Cluster) start(nodes []int) {
 		cmd.Stderr = log
 		if c.keep(cmd.Start()); cmd.Process != nil {
 			c.nodes[n] = cmd
+			if skew := c.skews[n]; skew != 0 {
+				c.keep(c.setClock(n, skew))
+			}
 		}
 		log.Close()
 	}

@@ -82,7 +82,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 			return faults, c.Err
 		}
 		play := scenes[names[i]]
-		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes, pairScenes} {
+		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes, pairScenes, clockScenes, momentScenes} {
 			if play == nil {
 				play = more[names[i]]
 			}

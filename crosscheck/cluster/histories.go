@@ -14,9 +14,13 @@ func (c *Cluster) Override(ctx context.Context) error {
 	c.kill(lost)
 	c.inflict(lost, wipeReboot)
 	c.start(lost)
+	return c.override(ctx, 0)
+}
+
+func (c *Cluster) override(ctx context.Context, node int) error {
 	for {
 		// It refuses for as long as it believes in the majority.
-		err := run(c.binary, "node", "override", nodeName(0), "--confirm", "--credentials", filepath.Join(c.dir, "admin.json"))
+		err := run(c.binary, "node", "override", nodeName(node), "--confirm", "--credentials", filepath.Join(c.dir, "admin.json"))
 		if err == nil || ctx.Err() != nil {
 			c.keep(err)
 			return c.await(ctx)

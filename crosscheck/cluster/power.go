@@ -18,6 +18,8 @@ var powerScenes = map[string]func(*scene){
 	"power-all":      func(s *scene) { s.powerCutOfAll(restart) },
 	"power-all-wipe": func(s *scene) { s.powerCutOfAll(wipe) },
 	"power-storm":    (*scene).powerStorm,
+	"torn":           (*scene).tearMinority,
+	"torn-all":       (*scene).tearAll,
 }
 
 // cutPower ends nodes, and takes away their memory and all that their file systems had not written.

@@ -68,11 +68,15 @@ class Box:
 
 
 def publish(rig, random):
-    reference = rig.folder / "reference"
-    draw(reference, SHARDS * ITEMS, random)
     rig.exchange("x", 2, SHARDS, ITEMS)
+    return pin(rig, random, SHARDS, ITEMS)
+
+
+def pin(rig, random, shards, items):
+    reference = rig.folder / "reference"
+    draw(reference, shards * items, random)
     for words in (
-        ["build", reference, "--items-per-shard", str(ITEMS)],
+        ["build", reference, "--items-per-shard", str(items)],
         ["pack", reference, "--out", rig.folder / "archives"],
     ):
         subprocess.run([rig.binary, "manifest", *words], check=True, capture_output=True)

@@ -36,9 +36,11 @@ class Link:
         self.sent = 0
         self.down = False
         self.writers = set()
-        ports = [asyncio.run_coroutine_threadsafe(self.listen(port), Link.loop).result() for port in rig.ports]
+        self.ports = [asyncio.run_coroutine_threadsafe(self.listen(port), Link.loop).result() for port in rig.ports]
         content = json.loads(credentials.read_text())
-        credentials.write_text(json.dumps(content | {"addresses": [f"https://127.0.0.1:{port}" for port in ports]}))
+        credentials.write_text(
+            json.dumps(content | {"addresses": [f"https://127.0.0.1:{port}" for port in self.ports]})
+        )
 
     async def listen(self, port):
         async def carry(reader, writer):

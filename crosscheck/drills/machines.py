@@ -125,7 +125,7 @@ def marker(rig):
     for node, device in zip(NODES, devices, strict=True):
         rig.stop([node], signal.SIGTERM)
         device.mkdir()
-        rig.mount(device)
+        rig.mount(device, rig.disk)
         config = json.loads(rig.config(node).read_text())
         (device / "logitx").mkdir(mode=0o700)
         subprocess.run(["mv", Path(config["witness_dir"]) / "witness", device / "logitx"], check=True)

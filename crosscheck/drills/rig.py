@@ -49,6 +49,7 @@ class Rig:
         self.nodes = range(6) if zones else NODES
         self.processes = {}
         self.installed = {}  # the hosts' own copies of their files, if a drill keeps those apart
+        self.groups = {}  # that the nodes run in, if a drill tells their packets apart
         self.broken = []
         self.counts = Counter()
         self.cleanup = ExitStack()
@@ -73,7 +74,7 @@ class Rig:
             self.data(node).parent.mkdir()
             self.cleanup.callback(shutil.rmtree, self.data(node).parent)
             if self.disk:
-                self.mount(self.data(node).parent)
+                self.mount(self.data(node).parent, self.disk)
             config = json.loads(self.config(node).read_text())
             config["witness_dir"] = f"{memory}/{node}"
             self.unused_configs[node] = config
@@ -86,9 +87,9 @@ class Rig:
     def __exit__(self, *_):
         self.cleanup.close()
 
-    def mount(self, path):
+    def mount(self, path, size):
         image = path.with_suffix(".disk")
-        subprocess.run(["mkfs.ext4", "-q", "-m", "0", image, self.disk], check=True, capture_output=True)
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", image, size], check=True, capture_output=True)
         self.cleanup.callback(image.unlink)
         subprocess.run(["mount", "-o", "loop", image, path], check=True)
         self.cleanup.callback(subprocess.run, ["umount", path])
@@ -112,7 +113,9 @@ class Rig:
         for node in nodes:
             with (self.folder / f"node{node + 1}.log").open("a") as log:
                 self.processes[node] = subprocess.Popen(
-                    [self.binary, "serve", "--config", self.installed.get(node, self.config(node))], stderr=log
+                    [self.binary, "serve", "--config", self.installed.get(node, self.config(node))],
+                    stderr=log,
+                    group=self.groups.get(node),
                 )
 
     def stop(self, nodes, how=signal.SIGKILL):

@@ -33,7 +33,7 @@ def enrol_many(rig, exchange, names):
 class Torrent:
     """Sites of the exchange t. An upload that gets no receipt is not sent again."""
 
-    def __init__(self, rig, count=16):
+    def __init__(self, rig, count=16, senders=6):
         rig.exchange("t", CLASSES, SHARDS, ITEMS)
         self.rig = rig
         self.sites = [f"t{k}" for k in range(count)]
@@ -44,7 +44,7 @@ class Torrent:
         self.reads = []
         self.meanings = defaultdict(set)
         self.done = threading.Event()
-        self.threads = [threading.Thread(target=job, daemon=True) for job in [self.send] * 6 + [self.read] * 2]
+        self.threads = [threading.Thread(target=job, daemon=True) for job in [self.send] * senders + [self.read] * 2]
         for thread in self.threads:
             thread.start()
         rig.cleanup.callback(self.done.set)

@@ -32,18 +32,25 @@ type version struct {
 }
 
 type shard struct {
-	receipts   map[int]*receipt // by version
-	clocks     map[int]int      // each version's generation, as first read
-	sums       map[int]string   // and its list
-	versions   []version        // by number, as replayed; the first stands for none
-	seen       floor
-	kept, base int // in a sequel, the version after kept is numbered one above base
+	receipts map[int]*receipt // by version
+	clocks   map[int]int      // each version's generation, as first read
+	sums     map[int]string   // and its list
+	versions []version        // by number, as replayed; the first stands for none
+	seen     floor
+	// In a sequel, so many versions keep their numbers, and so many more were in doubt. The rest are numbered above base.
+	kept, doubted, base int
+	firstInDoubt        int
 }
+
+func (s *shard) inDoubt(version int) bool { return s.kept < version && version <= s.kept+s.doubted }
 
 // number is what the cluster calls a version.
 func (s *shard) number(version int) int {
-	if version > s.kept {
-		return version - s.kept + s.base
+	switch {
+	case s.inDoubt(version):
+		return version - s.kept - 1 + s.firstInDoubt
+	case version > s.kept:
+		return version - s.kept - s.doubted + s.base
 	}
 	return version
 }
@@ -60,6 +67,7 @@ type history struct {
 	x            record.Exchange
 	ops          []*record.Op // by their ends
 	receipts     map[identity]*receipt
+	sent         map[record.Upload]float64 // when each was first sent whole
 	shards       []shard
 	clock        floor
 	lastSeen     map[int]float64 // the start of the last read that found each generation current
@@ -82,10 +90,10 @@ func newHistory(v *Verdict, x record.Exchange) *history {
 // absorb notes what the operations show.
 func (h *history) absorb(ops []*record.Op) {
 	h.ops = ops
-	sent := map[record.Upload]float64{}
+	h.sent = map[record.Upload]float64{}
 	for _, op := range ops {
-		if t, ok := sent[op.Upload]; op.Kind == record.Send && op.Damage == "" && (!ok || op.Start < t) {
-			sent[op.Upload] = op.Start
+		if t, ok := h.sent[op.Upload]; op.Kind == record.Send && op.Damage == "" && (!ok || op.Start < t) {
+			h.sent[op.Upload] = op.Start
 		}
 	}
 	for _, op := range ops {
@@ -98,7 +106,7 @@ func (h *history) absorb(ops []*record.Op) {
 		h.clock.raise(op.End, op.Clock)
 		switch op.Kind {
 		case record.Send, record.LookUp:
-			h.noteReceipt(op, sent[op.Upload])
+			h.noteReceipt(op, h.sent[op.Upload])
 			h.clock.raise(op.End, op.Generation)
 		case record.Newest, record.Earlier:
 			if s.clocks[op.Version] == 0 && op.List != "" {

@@ -74,6 +74,7 @@ func Judge(r *record.Record) *Verdict {
 	v.checkTokens(ops)
 	v.checkGaps(byExchange[record.Pulse])
 	for _, fault := range r.Faults {
+		v.expect(len(fault.SetAside) == 0, "API what a power cut left half written is not damage", nil, "%s: %v", fault.Name, fault.SetAside)
 		v.checkFault(fault, ops)
 		v.checkUnderWay(fault, ops)
 		v.checkFull(fault, ops)

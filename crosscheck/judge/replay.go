@@ -56,7 +56,7 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 		}
 	case g == due:
 		next.earliest = max(next.earliest, h.lastSeen[g-1])
-	case h.emptiedForRoom(last, g, s.sums[n]), n <= s.kept && h.old.emptiedForRoom(last, g, s.sums[n]):
+	case h.emptiedForRoom(last, g, s.sums[n]), n <= s.kept+s.doubted && h.old.emptiedForRoom(last, g, s.sums[n]):
 		next.earliest = max(next.earliest, h.lastSeen[g-1])
 	default:
 		leaving := h.withdrawnFrom(last, g, s.sums[n])

@@ -35,6 +35,7 @@ type Load struct {
 	readers [3]*api.Client
 	clocks  [3]atomic.Int64 // the generations, as last heard
 	kept    [3][]int        // in a sequel, each shard's last version of the first history
+	doubted [3][]int        // and how many after that an override has numbered apart
 	listed  [3]*listed      // what the present history's lists have shown
 	work    sync.WaitGroup
 }

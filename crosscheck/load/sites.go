@@ -19,7 +19,7 @@ func (l *Load) playSite(ctx context.Context, site int) {
 	size := max(1, min(int(rate/4), l.options.Shards/2))
 	room := make(chan struct{}, 6)
 	var past [][]record.Upload
-	for revision := 2; rest(ctx, time.Duration(random.ExpFloat64()*float64(size)/rate*1e9)); revision += 2 {
+	for revision := l.firstRevision() + 2; rest(ctx, time.Duration(random.ExpFloat64()*float64(size)/rate*1e9)); revision += 2 {
 		batch := l.model(random, site, revision, size)
 		past = append(past, batch)
 		old := past[max(0, len(past)-1-int(random.ExpFloat64()*20))]
@@ -104,7 +104,7 @@ const pulseSites = 4
 // playPulse sends a new upload for every shard and reads one, five times a second, whatever became of the last.
 func (l *Load) playPulse(ctx context.Context, node int) {
 	shards := l.Record.Exchanges[record.Pulse].Shards
-	for beat := 1; rest(ctx, 200*time.Millisecond); beat++ {
+	for beat := l.firstRevision() + 1; rest(ctx, 200*time.Millisecond); beat++ {
 		var batch []record.Upload
 		for shard := range shards {
 			batch = append(batch, record.Upload{Site: node*pulseSites + beat%pulseSites, Shard: shard, Revision: beat, Generation: 1})

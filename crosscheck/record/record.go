@@ -105,6 +105,8 @@ type Fault struct {
 	Full       []int `json:",omitempty"` // these run, with no room for uploads
 	Slow       []int `json:",omitempty"` // these, the largest minority, are far slower than the others
 	NoMajority bool  `json:",omitempty"` // the cluster may wait
+
+	SetAside []string `json:",omitempty"` // the files that nodes took for damaged, although no synced byte had changed
 }
 
 // A Sequel is a history that a restore or an override began. It goes on from an instant of the first, between From and To.
@@ -112,7 +114,14 @@ type Sequel struct {
 	Name     string
 	From, To float64
 	History  int
+
+	// These are of an override at a node that was stopped under load, at To.
+	Struck bool `json:",omitempty"`
+	Led    bool `json:",omitempty"` // it was the leader, and so had all that anybody had seen
 }
+
+// FirstInDoubt is the number of a shard's first version that an override has kept without knowing it to be committed.
+func (s Sequel) FirstInDoubt() int { return s.History*HistorySpan - HistorySpan/2 + 1 }
 
 // HistorySpan is how many version numbers a history has to itself.
 const HistorySpan = 1 << 22
