@@ -33,7 +33,7 @@ def has_ended(rig, node, ended, witness):
 
     retired = {f"logitx {member}": serial for member, serial in ended.get("retired", {}).items()}
     ours = field(own, x509.NameOID.ORGANIZATION_NAME) == field(other, x509.NameOID.ORGANIZATION_NAME)
-    return ours and own.serial_number < retired.get(field(own, x509.NameOID.COMMON_NAME), 0)
+    return ours and int(field(own, x509.NameOID.SERIAL_NUMBER)) < retired.get(field(own, x509.NameOID.COMMON_NAME), 0)
 
 
 def check_ended(rig, token, gone, when):
@@ -197,10 +197,7 @@ def rob(rig, sites, reader, gone):
 
 
 def deceive(rig, absent, old):
-    """A site that has missed everything is given the new addresses, and one removed machine calls the members ended."""
-    content = json.loads(absent.read_text())
-    addresses = [f"https://127.0.0.1:{rig.ports[node]}" for node in [old, *rig.processes]]
-    absent.write_text(json.dumps(content | {"addresses": addresses}))
+    """A site that has missed it all reaches only a removed machine, which names the members and calls them ended."""
     lie = {"retired": {name(node): 2**53 - 1 for node in rig.nodes}}
     with thief(rig, old, old, lie) as tokens:
         for _ in range(3):
@@ -208,7 +205,7 @@ def deceive(rig, absent, old):
                 site.generation()
                 site.standing()
             time.sleep(0.5)
-        print("note   a site that had not heard showed the thief its token", len(tokens), "times (SEC-5)")
+        rig.expect(tokens, "the drill's thief is heard by a site that has had no word, as SEC-5 says", len(tokens))
         rig.expect(uploads(absent), "SEC-5 one removed machine cannot make a site refuse the members")
         tokens.clear()
         uploads(absent)
