@@ -175,6 +175,7 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	for rule, o := range map[string]op{
 		"API the status counts a full disk as failed":                               {Kind: record.Status, Full: []int{0}, Survives: 1},
 		"API with too little room, a new upload is refused as disk_full within 5 s": {Kind: record.Send, Exchange: record.Pulse, Reason: "overloaded", Status: 429},
+		"API with too little room, no new model is scored":                          {Kind: record.Score},
 		"API with too little room, retries go on":                                   {Kind: record.Send, Reason: "disk_full", Status: 503},
 		"API with too little room, reads go on":                                     {Kind: record.Newest, Reason: "disk_full", Status: 503},
 	} {

@@ -29,6 +29,8 @@ func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
 			named := !slices.ContainsFunc(f.Full, func(node int) bool { return !slices.Contains(op.Full, node) })
 			v.expect(named && !op.Healthy && op.Survives == 0 && op.Serving != f.NoMajority, "API the status counts a full disk as failed", op, "")
 		case !f.NoMajority:
+		case op.Kind == record.Score && op.Exchange == record.Busy && within: // whose models are each sent once
+			v.expect(!wasScored(op), "API with too little room, no new model is scored", op, "")
 		case op.Kind == record.Send && op.Exchange == record.Pulse:
 			// The docs give no time for this, so it is that of a cut-off node.
 			if op.Start+refuseS < f.End {
