@@ -73,7 +73,10 @@ def flipped(rig):
     rig.processes[node].send_signal(signal.SIGSTOP)
     count = overwrite(rig.processes[node], b"whose-name-is-rare", b"whose-name-is-rard")
     rig.processes[node].send_signal(signal.SIGCONT)
+    served = [json.dumps(rig.get(node, path)) for path in [f"{X}/shards/0?list=true", f"{X}/sites"] * 10]
     rig.expect(count > 0, "the drill flipped a bit", count)
+    rig.expect(not any("is-rard" in answer for answer in served[::2]), "B5 no list has the wrong name meanwhile")
+    rig.expect(not any("is-rard" in answer for answer in served[1::2]), "G2 nor has the list of sites")
     other = (node + 1) % len(NODES)
     rig.expect_within(
         5,

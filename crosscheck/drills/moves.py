@@ -8,13 +8,14 @@ import ssl
 import subprocess
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import logitx
 import numpy as np
 from cryptography import x509
 
 from crowd import SHAPE, X
+from outback import both_ways, dropping
 from recoveries import await_health, begin, copy_out, name, new_machine, step
 
 
@@ -54,7 +55,7 @@ def check_ended(rig, token, gone, when):
 
 
 @contextmanager
-def thief(rig, file_of, at, lie=None):
+def thief(rig, file_of, at, lie=None, gang=()):
     """Listens at one machine's address with another's certificate, and notes each token that it is shown.
 
     With a lie, it passes requests on to a member, and puts the lie in place of `ended`.
@@ -70,7 +71,7 @@ def thief(rig, file_of, at, lie=None):
                 status, body = rig.get(next(iter(rig.processes)), self.path, token)
                 body = body | {
                     "ended": lie,
-                    "addresses": [f"https://127.0.0.1:{rig.ports[at]}", *body.get("addresses", [])],
+                    "addresses": [f"https://127.0.0.1:{rig.ports[n]}" for n in [*gang, *rig.processes]],
                 }
             data = json.dumps(body).encode()
             self.send_response(status)
@@ -116,7 +117,11 @@ def token_of(file):
 
 def moved(rig):
     crowd, torrent = begin(rig)
-    visitor, absent, reader = rig.enrol("visitor", "x"), rig.enrol("absent", "x"), rig.folder / "reader.json"
+    visitor, absent, reader = (
+        rig.enrol("visitor", "x"),
+        [rig.enrol(f"absent{k}", "x") for k in (0, 1)],
+        rig.folder / "reader.json",
+    )
     rig.command("reader", "add", "reader", "--exchange", "x", "--out", reader)
     first_admin = shutil.copy(rig.folder / "admin.json", rig.folder / "first-admin.json")
     token, gone = token_of(visitor), []
@@ -149,7 +154,9 @@ def moved(rig):
     await_health(rig)
     check_ended(rig, token, gone, "after a restart")
     rob(rig, [visitor, *crowd.files], reader, gone)
-    deceive(rig, absent, gone[0])
+    deceive(rig, absent[0], gone[:1])
+    deceive(rig, absent[1], gone[:2])
+    one_word(rig, gone[0])
     with thief(rig, gone[0], gone[0]) as tokens:
         subprocess.run([rig.binary, "status", "--timeout", "3s", "--credentials", first_admin], capture_output=True)
     print("note   a copy of admin.json from before the moves showed the thief its token", len(tokens), "times (SEC-5)")
@@ -196,17 +203,43 @@ def rob(rig, sites, reader, gone):
     rig.expect(all(uploads(site) for site in sites), "the sites go on once the members are back")
 
 
-def deceive(rig, absent, old):
-    """A site that has missed it all reaches only a removed machine, which names the members and calls them ended."""
+def deceive(rig, absent, thieves):
+    """A site that has missed it all reaches only removed machines, which name the members and call them ended."""
     lie = {"retired": {name(node): 2**53 - 1 for node in rig.nodes}}
-    with thief(rig, old, old, lie) as tokens:
-        for _ in range(3):
-            with logitx.Site(absent) as site:
+    with ExitStack() as stack:
+        heard = [stack.enter_context(thief(rig, old, old, lie, thieves)) for old in thieves]
+        for _ in range(6):
+            with logitx.Site(absent) as site, suppress(logitx.SetupError, logitx.UnreachableError):
                 site.generation()
                 site.standing()
-            time.sleep(0.5)
-        rig.expect(tokens, "the drill's thief is heard by a site that has had no word, as SEC-5 says", len(tokens))
-        rig.expect(uploads(absent), "SEC-5 one removed machine cannot make a site refuse the members")
-        tokens.clear()
+            time.sleep(0.3)
+        rig.expect(any(heard), "a site that has had no word believes the drill's thieves", [len(h) for h in heard])
+        rig.expect(uploads(absent), f"SEC-5 {len(thieves)} removed machines cannot make a site refuse the members")
+        for tokens in heard:
+            tokens.clear()
         uploads(absent)
-    rig.expect(not tokens, "SEC-5 once that site has reached the members, it refuses the thief", len(tokens))
+    rig.expect(not any(heard), "SEC-5 once that site has reached the members, it refuses the thieves")
+
+
+def one_word(rig, old):
+    """A site and the command with a reader's file can reach only one member, and then a thief at its address."""
+    member, reader = next(iter(rig.processes)), rig.folder / "lone-reader.json"
+    rig.command("reader", "add", "lone-reader", "--exchange", "x", "--out", reader)
+    site = rig.enrol("lone", "x")
+    for file in (site, reader):
+        address = f"https://127.0.0.1:{rig.ports[member]}"
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"addresses": [address]}))
+
+    def call(timeout_s):
+        export = ["export", "--exchange", "x", rig.folder / f"export{timeout_s}", "--timeout", f"{timeout_s}s"]
+        status = subprocess.run([rig.binary, *export, "--credentials", reader], capture_output=True).returncode
+        return uploads(site, timeout_s), status == 0
+
+    with dropping(*both_ways([rig.ports[node] for node in rig.processes if node != member])):
+        rig.expect(call(20) == (True, True), "Y8 one address that works is enough")
+        rig.stop([member])
+        with thief(rig, old, member) as tokens:
+            call(3)
+    rig.start([member])
+    shown = [file.name for file in (site, reader) if token_of(file) in tokens]
+    rig.expect(not shown, "SEC-5 a client that has reached any one node refuses the old machine", shown or "")

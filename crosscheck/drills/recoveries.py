@@ -285,7 +285,7 @@ def enemies(rig):
         survivor = newest(rig, rival)
         undone.append((cut, override(rig, survivor)))
         remove_the_dead(rig, torrent, survivor, [node for nodes in others(rig, survivor) for node in nodes])
-        time.sleep(2)
+        time.sleep(2 * (1 - rival))
     rig.start(earlier)
     time.sleep(10)
     for when in ("within 10 s", "after a restart"):
@@ -299,6 +299,32 @@ def enemies(rig):
     rig.expect('"t:' in salvage(rig, 0), "F9 salvage lists the earlier side's receipts")
     settle(rig, crowd, "Y6")
     torrent.finish(undone, AFTER_AN_OVERRIDE)
+
+
+def joining(rig):
+    """One node is dead and a new one is about to get a vote, when another reboots cleanly."""
+    crowd, torrent = begin(rig)
+    for turn, delay_s in enumerate([0, 0.1, 0.2, 0.3, 0.45, 0.6]):
+        rig.stop([2])
+        torrent.expect_receipts("beside the dead node")
+        rebooting = (rig.leader() + turn) % 2
+        new = add(rig, 0)
+        copy_out(rig, [0, 1, 2])
+        rig.start([new])
+        time.sleep(delay_s)
+        rig.stop([rebooting], signal.SIGUSR2)
+        Path(rig.unused_configs[rebooting]["witness_dir"], "witness").unlink(missing_ok=True)
+        time.sleep(1)
+        rig.start([rebooting])
+        torrent.expect_receipts(f"F3 after a clean reboot {delay_s} s into a joining", limit_s=10)
+        rig.start([2])
+        await_health(rig)
+        step(rig, "node", "remove", name(new))
+        rig.stop([new])
+        copy_out(rig, [0, 1, 2])
+        await_health(rig)
+    settle(rig, crowd, "F7")
+    torrent.finish()
 
 
 def members(rig):

@@ -109,7 +109,7 @@ def away(rig):
 
     for age in (4, 6):
         said = at(age)
-        warned = len(box.listed()) == SHARDS and "stale" in said[2]
+        warned = len(box.listed()) == SHARDS and "too old" in said[2]
         rig.expect(warned, f"N3 status warns from half of the bound: at {age} of 8", said)
     past = at(10)
     rig.expect(not box.listed(), "B11 N3 past the bound the model has left every shard", box.listed())
