@@ -140,7 +140,13 @@ func (s *sequel) checkInstant(h *history, kept []int, ops []*record.Op) {
 	s.expect(s.lastKept < s.firstLost, oneInstant, nil, "an upload is kept that was sent %.3f s after one that is lost had its receipt", s.lastKept-s.firstLost)
 	// One generation may have ended since, but no second without uploads.
 	if i := slices.IndexFunc(ops, func(op *record.Op) bool { return op.Kind == record.Instant && op.Reason == "" }); i >= 0 {
-		s.expect(ops[i].Clock >= old.clock.at(s.From) && ops[i].Clock-1 <= old.ceiling(s.To), oneInstant, ops[i], "the generation was %d", old.clock.at(s.From))
+		first := ops[i]
+		for _, op := range ops { // under load, uploads may have come before that read, and their versions then show the generation
+			if s.Struck && op.Kind == record.Earlier && op.Reason == "" && op.Version > s.History*record.HistorySpan && op.Clock < first.Clock {
+				first = op
+			}
+		}
+		s.expect(first.Clock >= old.clock.at(s.From) && first.Clock-1 <= old.ceiling(s.To), oneInstant, first, "the generation was %d", old.clock.at(s.From))
 	}
 }
 
