@@ -45,7 +45,10 @@ func playSequels(c *cluster.Cluster, l *run, restores int) error {
 		l.keepsake.Check(ctx, c.Admin, l.Record)
 		return err
 	}
-	err := play(record.Sequel{Name: "an override", From: record.Now(), To: record.Now()}, c.Override)
+	var err error
+	if len(c.Moments) == 0 { // or the first history has ended already, and the judge holds every sequel against that one
+		err = play(record.Sequel{Name: "an override", From: record.Now(), To: record.Now()}, c.Override)
+	}
 	for i := 1; i <= restores && err == nil; i++ {
 		backups := struckBackups(l.Record, []string{record.Slow, record.Quick}[i%2])
 		if len(backups) == 0 { // few slow ones outlive their node
