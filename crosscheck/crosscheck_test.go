@@ -175,12 +175,23 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	for rule, o := range map[string]op{
 		"API the status counts a full disk as failed":                               {Kind: record.Status, Full: []int{0}, Survives: 1},
 		"API with too little room, a new upload is refused as disk_full within 5 s": {Kind: record.Send, Exchange: record.Pulse, Reason: "overloaded", Status: 429},
+		"API with too little room, no new model is scored":                          {Kind: record.Score},
 		"API with too little room, retries go on":                                   {Kind: record.Send, Reason: "disk_full", Status: 503},
 		"API with too little room, reads go on":                                     {Kind: record.Newest, Reason: "disk_full", Status: 503},
 	} {
 		o.Start, o.End = now+5, now+5.1
 		expect(rule, []*op{receipt, &o}, full)
 	}
+
+	// Only an override has versions in doubt, and only for uploads that were sent before it.
+	doubted := *real.Ops[slices.IndexFunc(real.Ops, afterwards(is(record.Send, "")))]
+	doubted.Revision, doubted.Version = 2e7, restored.FirstInDoubt()
+	expect("afterwards: a new history uses no number twice", append(slices.Clone(real.Ops), &doubted))
+	restored.Struck = true
+	expect("afterwards: an override numbers apart only what its node got in its last moment", append(slices.Clone(real.Ops), &doubted))
+	doubted.Version--
+	expect("afterwards: a new history uses no number twice", append(slices.Clone(real.Ops), &doubted))
+	expect("API what a power cut left half written is not damage", nil, record.Fault{SetAside: []string{"log"}})
 
 	// The real restore passes for a wrong one if the backup is said to be from another time, or the history to be another.
 	for rule, change := range map[string]func(){
