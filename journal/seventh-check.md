@@ -62,7 +62,8 @@ All three worked again in a second fresh clone, at ff6a2a0. The demo then took 1
 
 ## Our own mistakes, and changes to the checker
 
-None of these changes has been read by somebody else yet.
+Somebody else read the changes to the checker. They found them as strict as before, but for two, which were then mended as they proposed.
+The third change below let the generation jump between a new history's first version and its first read, which is now bounded. And `flipped` began its 5 s only after reads that also set off the alarm, so it is now played both with and without them.
 
 1. **The numbers in doubt** (m1). We took the documents' "from" literally, and the judge now requires one more. It allows such numbers only after the new faults, and forbids them as before after any other override or restore.
 2. **`not_found`** is now a documented form, but only for a fate that is asked in a later history. For a receipt that was kept it still breaks the rule on fates.

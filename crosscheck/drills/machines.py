@@ -64,7 +64,16 @@ def overwrite(process, old, new):
 
 
 def flipped(rig):
-    """One bit of a site's name flips in the memory of the leader."""
+    """One bit of a site's name flips in the memory of the leader, and nobody asks it for that name."""
+    _flip(rig, reads=0)
+
+
+def flipped_read(rig):
+    """The same, but the name is asked for at once."""
+    _flip(rig, reads=10)
+
+
+def _flip(rig, reads):
     rig.exchange("x", 3, 4, 100)
     rig.upload(rig.site("a-site-whose-name-is-rare", "x"), {0: np.ones((100, 3))})
     bystander = Bystander(rig)
@@ -73,13 +82,14 @@ def flipped(rig):
     rig.processes[node].send_signal(signal.SIGSTOP)
     count = overwrite(rig.processes[node], b"whose-name-is-rare", b"whose-name-is-rard")
     rig.processes[node].send_signal(signal.SIGCONT)
-    served = [json.dumps(rig.get(node, path)) for path in [f"{X}/shards/0?list=true", f"{X}/sites"] * 10]
+    flipped_at = time.monotonic()
+    served = [json.dumps(rig.get(node, path)) for path in [f"{X}/shards/0?list=true", f"{X}/sites"] * reads]
     rig.expect(count > 0, "the drill flipped a bit", count)
     rig.expect(not any("is-rard" in answer for answer in served[::2]), "B5 no list has the wrong name meanwhile")
     rig.expect(not any("is-rard" in answer for answer in served[1::2]), "G2 nor has the list of sites")
     other = (node + 1) % len(NODES)
     rig.expect_within(
-        5,
+        5 - (time.monotonic() - flipped_at),
         "G2 the status names the node",
         lambda: "diverged" in json.dumps(rig.get(other, "/v1/status")[1].get("nodes")),
     )

@@ -147,6 +147,8 @@ func (s *sequel) checkInstant(h *history, kept []int, ops []*record.Op) {
 			}
 		}
 		s.expect(first.Clock >= old.clock.at(s.From) && first.Clock-1 <= old.ceiling(s.To), oneInstant, first, "the generation was %d", old.clock.at(s.From))
+		// The history's own clock is judged only from that read on.
+		s.expect(float64(ops[i].Clock-first.Clock) <= 1+(ops[i].End-s.From)/old.x.PeriodS, oneInstant, ops[i], "the generation had been %d", first.Clock)
 	}
 }
 
