@@ -5,11 +5,14 @@ from pathlib import Path
 
 import numpy as np
 import onnx
+import onnxruntime
+import pytest
 from test_agent import make_clinic
 from test_agent_triage import make_learner, write_cases
 
 from lab import agents, files
 from lab.cluster import Cluster
+from logitx._agent import export
 
 
 def test_a_clinics_own_model_that_is_called_triage_is_not_overwritten(cluster: Cluster, tmp_path: Path) -> None:
@@ -68,3 +71,11 @@ def test_a_listed_link_does_not_make_the_credentials_a_models_weights(cluster: C
     clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "vendor.onnx"\nfiles = ["vendor.onnx.data"]')
     subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path)
     assert clinic.listed()["receipts"] == 0, f"others read {32 * clinic.logit(2):.0f}, and '{{' is 123"
+
+
+def test_a_model_in_the_runtimes_own_format_is_not_taken_for_a_damaged_export(tmp_path: Path) -> None:
+    options = onnxruntime.SessionOptions()
+    options.optimized_model_filepath = str(tmp_path / "own.ort")
+    onnxruntime.InferenceSession(files.write_backbone(tmp_path / "own.onnx", "dense"), options)
+    with pytest.raises(export.ForeignFileError):
+        export.refuse_foreign((tmp_path / "own.ort").rename(tmp_path / "triage.onnx"))
