@@ -60,6 +60,14 @@ We made a fresh clone with empty caches of Go and pip, and used two cores. At 48
 
 All three worked again in a second fresh clone, at ff6a2a0. The demo then took 117 s, and none of its 9,375 receipts was lost or doubled.
 
+## A repeat after the last fixes
+
+At 1bf4b8a, which has the last change to the server and the clients, the authors played 11 of this check's runs and 43 of its drills side by side on 32 cores, with seeds from 9501 and a limit of 430 s. Fifty held.
+
+- The run of `power-by-dead` showed OUT-3, as it must.
+- The runs with five nodes and with zones had not finished when the time ended, so they were not judged.
+- `outback` without zones stopped after 6 s by a mistake of the drill, which read a site's record before that site had made it. The drill now makes the empty file first. With zones it held.
+
 ## Our own mistakes, and changes to the checker
 
 Somebody else read the changes to the checker. They found them as strict as before, but for two, which were then mended as they proposed.
