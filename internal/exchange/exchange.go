@@ -32,8 +32,8 @@ type Exchange struct {
 	Validation *ValidationSet
 
 	state        *State
-	siteIDs      map[string]uint32
-	readerIDs    map[string]uint32
+	siteIDs      index[string, uint32]
+	readerIDs    index[string, uint32]
 	shards       []shard
 	windows      []Window          // by UntilMs
 	calibrations []keptCalibration // by id
@@ -104,13 +104,14 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 func (s *State) addExchange(c Charter) *Exchange {
 	e := &Exchange{
 		Charter: c, Progress: Progress{Generation: 1}, state: s,
-		Validation: new(ValidationSet), pools: pools{regions: map[string]int{}},
-		siteIDs: map[string]uint32{}, readerIDs: map[string]uint32{}, shards: make([]shard, c.Shards),
+		Validation: new(ValidationSet), pools: pools{regions: newIndex[string, int]()},
+		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
 	e.seals.charter = charterLayout.Of(0, &e.Charter)
 	e.sealProgress()
 	e.sealValidation()
-	s.Exchanges, s.byName[c.Name] = append(s.Exchanges, e), e
+	s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
+	s.Exchanges = append(s.Exchanges, e)
 	return e
 }
 

@@ -10,22 +10,22 @@ type pools struct {
 	hospitals int
 	// regions numbers the regions from 0, in the order in which each had its first clinic enrolled.
 	// A clinic with no region is a region of its own. Otherwise an exchange of such clinics would be one voice, with no vote.
-	regions    map[string]int
+	regions    index[string, int]
 	nextRegion int
 }
 
 // place gives a site that has just been added its group or the pool of its region, for good.
-func (p *pools) place(site *Site) {
+func (p *pools) place(s *State, site *Site) {
 	if site.Kind == wire.Hospital {
 		site.group = uint8(p.hospitals % wire.HospitalGroups)
 		p.hospitals++
 		return
 	}
-	region, known := p.regions[site.Region]
+	region, known := p.regions.find(s, site.Region)
 	if !known || site.Region == "" {
 		region = p.nextRegion
 		p.nextRegion++
-		p.regions[site.Region] = region
+		p.regions.set(site.Region, region)
 	}
 	site.pool = uint8(1 + region%wire.MaxPools)
 }

@@ -5,9 +5,9 @@ import (
 	"math"
 	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/lanternway/logitx/internal/bitflip"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -102,7 +102,7 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 
 // TestEverySeal lets the tests of the rules show that no command breaks one.
 func (s *State) TestEverySeal() *wire.Refusal {
-	for hash := range s.tokens {
+	for hash := range s.tokens.first {
 		s.Principal(hash)
 	}
 	for _, e := range s.Exchanges {
@@ -251,20 +251,25 @@ func TestRememberedWeightsInWhichABitHasFlippedReachNoReceipt(t *testing.T) {
 	}
 }
 
-// A key that has gone astray can be told from one that never was there only by going through the whole index, which
-// would let any stranger make a node do that.
 func TestATokenInWhoseIndexABitHasFlippedIsNotRefused(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-C2", "nothing has noticed") {
-		return
-	}
 	s := hashedState(3, 1)
 	hash := wire.HashToken("site-1")
 	astray := hash
 	astray[0] ^= 1
-	s.tokens[astray] = s.tokens[hash]
-	delete(s.tokens, hash)
+	s.tokens.first[astray] = s.tokens.first[hash]
+	delete(s.tokens.first, hash)
 	if _, known := s.Principal(hash); !known && s.CheckIntact() == nil {
 		t.Error("a valid token is unknown, and nothing has noticed")
+	}
+}
+
+// The bit flips in the bytes of the name, which the site shares with whatever else has not copied them.
+func TestANameInWhoseIndexABitHasFlippedIsNotCalledUnknown(t *testing.T) {
+	s := hashedState(3, 1)
+	e := s.Exchanges[0]
+	*unsafe.StringData(e.Sites[1].Name) ^= 1
+	if _, refusal := e.SiteID("site-1"); refusal != nil && s.CheckIntact() == nil {
+		t.Error("an enrolled site is unknown, and nothing has noticed")
 	}
 }
 

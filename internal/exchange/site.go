@@ -88,8 +88,7 @@ func (s *Site) Active() bool { return !s.Revoked && !s.Withdrawn }
 
 // SiteID finds a site by name.
 func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
-	if id, ok := e.siteIDs[name]; ok {
-		e.state.expect(1, seal.Sum(seal.Flag(e.testedName(id) == name)))
+	if id, ok := e.siteIDs.find(e.state, name); ok {
 		return id, nil
 	}
 	return 0, wire.Refuse(wire.NotFound, "exchange %s has no site %.80q", e.Name, name)
@@ -117,9 +116,10 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 
 func (e *Exchange) addSite(p Profile) uint32 {
 	id := uint32(len(e.Sites))
-	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
+	e.Sites = append(e.Sites, &Site{Profile: p})
+	e.siteIDs.set(p.Name, id)
 	site := e.Sites[id]
-	e.pools.place(site)
+	e.pools.place(e.state, site)
 	site.seal, site.nameSeal, site.countSeal = site.checksum(), seal.Sum(0).WithText(p.Name), site.countChecksum()
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
@@ -127,7 +127,8 @@ func (e *Exchange) addSite(p Profile) uint32 {
 
 func (e *Exchange) addReader(a Account) uint32 {
 	id := uint32(len(e.Readers))
-	e.Readers, e.readerIDs[a.Name] = append(e.Readers, a), id
+	e.Readers = append(e.Readers, a)
+	e.readerIDs.set(a.Name, id)
 	e.seals.readers = append(e.seals.readers, accountLayout.Of(0, &a))
 	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
 	return id
