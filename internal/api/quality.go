@@ -26,6 +26,9 @@ func (a *API) reportQuality(r metrics.Report) {
 			names, warnings := e.WarnedSites()
 			exchanges = append(exchanges, summary{e.Name, e.DescribeFigures(), len(names), warnings})
 		}
+		if s.CheckIntact() != nil {
+			exchanges = nil
+		}
 	})
 	for _, e := range exchanges {
 		r := r.With("exchange", e.name)

@@ -2,8 +2,10 @@
 package bitflip
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // A Place is one number, boolean or string in memory.
@@ -54,12 +56,21 @@ func (w *walker) walk(v reflect.Value, path string) {
 			w.walk(v.Index(i), path)
 		}
 	case reflect.Map:
-		for _, key := range v.MapKeys() {
-			value := v.MapIndex(key)
-			w.places = append(w.places, Place{path + ".value", func() { v.SetMapIndex(key, flipped(value)) }}, Place{path + ".key", func() {
-				v.SetMapIndex(key, reflect.Value{})
-				v.SetMapIndex(flipped(key), value)
-			}})
+		keys := v.MapKeys()
+		slices.SortFunc(keys, func(a, b reflect.Value) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+		for _, key := range keys {
+			// Neither can be changed where it lies, so the entry is replaced by a copy that has been changed.
+			otherKey, otherValue := copyOf(key), copyOf(v.MapIndex(key))
+			entry := walker{skipped: w.skipped}
+			entry.walk(otherValue, path+".value")
+			entry.walk(otherKey, path+".key")
+			for _, p := range entry.places {
+				w.places = append(w.places, Place{p.Path, func() {
+					v.SetMapIndex(otherKey, reflect.Value{})
+					p.Flip()
+					v.SetMapIndex(otherKey, otherValue)
+				}})
+			}
 		}
 	default:
 		if v.Kind() == reflect.Bool || v.CanInt() || v.CanUint() || v.Kind() == reflect.String && v.Len() > 0 {
@@ -82,5 +93,11 @@ func flipped(v reflect.Value) reflect.Value {
 	default:
 		other.SetBool(!v.Bool())
 	}
+	return other
+}
+
+func copyOf(v reflect.Value) reflect.Value {
+	other := reflect.New(v.Type()).Elem()
+	other.Set(v)
 	return other
 }

@@ -46,13 +46,16 @@ type keptCalibration struct {
 	// uses counts the scores and slots that name it. It follows from those, so it is not saved.
 	uses uint32
 	row  CalibrationRow
-	// seal covers the id and the map, which never change.
 	seal seal.Sum
 }
 
-func calibrationChecksum(id wire.CalibrationID, c *wire.Calibration) seal.Sum {
-	return seal.Of(seal.Of(0, c.Scale), c.Offset).With(uint64(id), uint64(c.ID))
+func (k *keptCalibration) checksum() seal.Sum {
+	c := k.row.Calibration
+	return seal.Of(seal.Of(0, c.Scale), c.Offset).With(
+		uint64(k.id), uint64(c.ID), uint64(k.uses), uint64(k.row.Exchange), uint64(k.row.Site), uint64(k.row.DropInEra))
 }
+
+func (e *Exchange) testCalibration(k *keptCalibration) { e.state.expect(k.seal, k.checksum()) }
 
 // findCalibration is nil for the identity, and for an id that is not kept.
 func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
@@ -69,6 +72,9 @@ func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 	}
 	i, found := slices.BinarySearchFunc(e.calibrations, id, func(k keptCalibration, id wire.CalibrationID) int { return cmp.Compare(k.id, id) })
 	if !found {
+		for near := max(i-1, 0); near <= i && near < len(e.calibrations); near++ { // as in findTested
+			e.testCalibration(&e.calibrations[near])
+		}
 		return nil
 	}
 	return &e.calibrations[i]
@@ -77,7 +83,7 @@ func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 // Calibration is nil for the identity, and for an id that is not kept. The result may be used outside the state's lock.
 func (e *Exchange) Calibration(id wire.CalibrationID) *wire.Calibration {
 	if kept := e.findCalibration(id); kept != nil {
-		e.state.expect(kept.seal, calibrationChecksum(kept.id, kept.row.Calibration))
+		e.testCalibration(kept)
 		return kept.row.Calibration
 	}
 	return nil
@@ -115,8 +121,9 @@ func (e *Exchange) internCalibration(site uint32, scale []uint8, offset []int8) 
 
 // addCalibration expects an id above all that are kept.
 func (e *Exchange) addCalibration(row CalibrationRow) {
-	id := row.Calibration.ID
-	e.calibrations = append(e.calibrations, keptCalibration{id: id, row: row, seal: calibrationChecksum(id, row.Calibration)})
+	kept := keptCalibration{id: row.Calibration.ID, row: row}
+	kept.seal = kept.checksum()
+	e.calibrations = append(e.calibrations, kept)
 	e.count(row.Site, func(s *Site) { s.Calibrations++ })
 }
 
@@ -125,13 +132,16 @@ func (e *Exchange) mustFindCalibration(id wire.CalibrationID) *keptCalibration {
 	if kept == nil {
 		panic(fmt.Sprintf("exchange %s names calibration %d, and does not have it", e.Name, id))
 	}
+	e.testCalibration(kept)
 	return kept
 }
 
 // useCalibration notes that one more score or slot names a calibration.
 func (e *Exchange) useCalibration(id wire.CalibrationID) {
 	if id != wire.Identity {
-		e.mustFindCalibration(id).uses++
+		kept := e.mustFindCalibration(id)
+		kept.uses++
+		kept.seal = kept.checksum()
 	}
 }
 
@@ -146,6 +156,7 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 		kept.row.DropInEra = e.era() + 1
 		e.state.changes.Calibrations = append(e.state.changes.Calibrations, kept.row)
 	}
+	kept.seal = kept.checksum()
 }
 
 // dropCalibrations drops those that only forgotten rows of the archive named.
@@ -155,6 +166,7 @@ func (e *Exchange) dropCalibrations() {
 		if kept.row.DropInEra == 0 || kept.row.DropInEra > e.FirstEra {
 			return false
 		}
+		e.testCalibration(&kept)
 		e.count(kept.row.Site, func(s *Site) { s.Calibrations-- })
 		changes.DroppedCalibrations = append(changes.DroppedCalibrations, DroppedCalibration{Exchange: e.ID, ID: kept.id})
 		return true

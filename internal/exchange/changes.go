@@ -95,7 +95,7 @@ func (s *State) copyEnded(n int) {
 	rest := max(len(s.ended)-n, 0)
 	for _, at := range s.ended[rest:] {
 		e := s.Exchanges[at.exchange]
-		i, _ := e.shards[at.shard].find(at.site)
+		i, _ := e.findTested(&e.shards[at.shard], at.site)
 		s.changes.Slots.Add(s.changes.keep(e.row(at.shard, i)))
 	}
 	s.ended = s.ended[:rest]
@@ -128,7 +128,7 @@ func (e *Exchange) saveProgress() {
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
-	e.Sites[id].seal = e.Sites[id].checksum()
+	e.Sites[id].sealProfile()
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
 	if i, ok := c.siteRows[key]; ok {

@@ -35,7 +35,7 @@ type Exchange struct {
 	siteIDs      index[string, uint32]
 	readerIDs    index[string, uint32]
 	shards       []shard
-	windows      []Window          // by UntilMs
+	windows      []openWindow      // by UntilMs
 	calibrations []keptCalibration // by id
 	bar          bar
 	pools        pools
@@ -110,6 +110,7 @@ func (s *State) addExchange(c Charter) *Exchange {
 	e.seals.charter = charterLayout.Of(0, &e.Charter)
 	e.sealProgress()
 	e.sealValidation()
+	e.holdTrend(Trend{})
 	s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
 	s.Exchanges = append(s.Exchanges, e)
 	return e

@@ -166,6 +166,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 		sh := &e.shards[number]
 		before := len(lost)
 		for i, seat := range sh.seats {
+			e.testSeat(sh, i)
 			if seat.liveGeneration == 0 || !gone[sh.receipt(i).Digest] {
 				continue
 			}
@@ -194,12 +195,12 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 
 // LostSlots gives a site's lost receipts, by shard, except those that a later upload has made up for.
 func (e *Exchange) LostSlots(site uint32) (lost []Row) {
-	if e.Sites[site].LostReceipts == 0 {
+	if e.testedSite(site).LostReceipts == 0 {
 		return nil
 	}
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		if i, found := sh.find(site); found && sh.receipt(i).Fate == Lost {
+		if i, found := e.findTested(sh, site); found && sh.receipt(i).Fate == Lost {
 			lost = append(lost, Row{Exchange: e.ID, Shard: number, Receipt: *sh.receipt(i)})
 		}
 	}
@@ -212,6 +213,7 @@ func (s *State) EachLive(report func(Row)) {
 		for number := range e.Shards {
 			sh := &e.shards[number]
 			for i, seat := range sh.seats {
+				e.testSeat(sh, i)
 				if seat.liveGeneration != 0 {
 					report(Row{Exchange: e.ID, Shard: number, Receipt: *sh.receipt(i)})
 				}

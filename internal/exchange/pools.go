@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -12,10 +13,17 @@ type pools struct {
 	// A clinic with no region is a region of its own. Otherwise an exchange of such clinics would be one voice, with no vote.
 	regions    index[string, int]
 	nextRegion int
+	seal       seal.Sum // of the two counts
+}
+
+func (p *pools) checksum() seal.Sum {
+	return seal.Sum(0).With(uint64(p.hospitals), uint64(p.nextRegion))
 }
 
 // place gives a site that has just been added its group or the pool of its region, for good.
 func (p *pools) place(s *State, site *Site) {
+	s.expect(p.seal, p.checksum())
+	defer func() { p.seal = p.checksum() }()
 	if site.Kind == wire.Hospital {
 		site.group = uint8(p.hospitals % wire.HospitalGroups)
 		p.hospitals++

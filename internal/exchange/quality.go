@@ -144,7 +144,7 @@ func (e *Exchange) setFindings(id uint32, findings Findings) {
 }
 
 func (e *Exchange) setTrend(trend Trend) {
-	e.Trend = trend
+	e.holdTrend(trend)
 	e.state.changes.Trends = append(e.state.changes.Trends, Keyed[Trend]{Exchange: e.ID, Value: trend})
 }
 
@@ -175,7 +175,7 @@ func (e *Exchange) mostPoints() int { return min(max(4096/len(e.Classes), 16), 2
 // If that makes too many, it drops the point that leaves the smallest gap for its age. The first point and the newest
 // ones therefore stay, and those between thin out evenly on a logarithmic scale.
 func (e *Exchange) withPoint(f Figures) []Figures {
-	points := slices.DeleteFunc(slices.Clone(e.Trend.Points), func(p Figures) bool { return p.Generation >= f.Generation })
+	points := slices.DeleteFunc(slices.Clone(e.TestedTrend().Points), func(p Figures) bool { return p.Generation >= f.Generation })
 	points = append(points, f)
 	if len(points) <= e.mostPoints() {
 		return points

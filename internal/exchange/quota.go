@@ -98,6 +98,7 @@ func (e *Exchange) UsedBytes(site uint32) (used, inArchive uint64) {
 
 // PayloadBytes is what all the sites are charged for the payloads that the exchange needs.
 func (e *Exchange) PayloadBytes() uint64 {
+	e.TestSitesBriefly()
 	var payloads uint64
 	for _, s := range e.Sites {
 		payloads += s.Live + s.Retained
@@ -110,6 +111,7 @@ const nearQuotaPercent = 90
 
 // SitesNearQuota names the sites that can upload and have used most of their quota.
 func (e *Exchange) SitesNearQuota() (names []string) {
+	e.TestSitesBriefly()
 	for id, site := range e.Sites {
 		used, _ := e.UsedBytes(uint32(id))
 		if site.Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(uint32(id)) {
@@ -121,6 +123,7 @@ func (e *Exchange) SitesNearQuota() (names []string) {
 
 // ArchivedReceipts counts the rows of all sites that are still in the archive.
 func (e *Exchange) ArchivedReceipts() (rows uint64) {
+	e.TestSitesBriefly()
 	for _, site := range e.Sites {
 		rows += site.ArchivedReceipts()
 	}

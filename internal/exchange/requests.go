@@ -89,6 +89,7 @@ func (s *State) refuseOvertaken() *wire.Refusal {
 
 // LatestRequestAbout gives the latest request that is remembered to change a node, or else the zero value.
 func (s *State) LatestRequestAbout(node string) Request {
+	s.testRequests()
 	for _, r := range slices.Backward(s.Requests) {
 		if r.Node == node {
 			return r
@@ -138,6 +139,8 @@ func (s *State) rememberRequest(a *Act, refusal *wire.Refusal) {
 }
 
 func (s *State) forgetOldRequests() {
+	s.testRequests()
+	defer s.sealRequests()
 	for len(s.Requests) > 0 && s.Requests[0].AtMs+requestsLastMs < s.ClockMs {
 		s.Requests = s.Requests[1:]
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -35,9 +36,21 @@ func (r *recentShards) note(shard uint32, receipt *Receipt) {
 	}
 }
 
+func (e *Exchange) testedRecent(site uint32) *recentShards {
+	s := e.Sites[site]
+	e.state.expect(s.recentSeal, seal.Of(0, s.recent[:]))
+	return &s.recent
+}
+
+func (e *Exchange) noteRecent(shard uint32, r *Receipt) {
+	recent := e.testedRecent(r.Site)
+	recent.note(shard, r)
+	e.Sites[r.Site].recentSeal = seal.Of(0, recent[:])
+}
+
 // RecentShards lists a few shards that a site has lately uploaded, the latest first.
 func (e *Exchange) RecentShards(site uint32) []uint32 {
-	recent := e.Sites[site].recent
+	recent := *e.testedRecent(site)
 	slices.SortFunc(recent[:], func(a, b recentShard) int { return b.compare(a) })
 	var shards []uint32
 	for _, r := range recent {
@@ -62,7 +75,7 @@ func (e *Exchange) NextShardOf(site, from uint32) (shard uint32, found bool) {
 
 func (e *Exchange) liveSeat(site, shard uint32) (seat int, live bool) {
 	sh := &e.shards[shard]
-	seat, found := sh.find(site)
+	seat, found := e.findTested(sh, site)
 	return seat, found && sh.seats[seat].liveGeneration != 0
 }
 
@@ -104,10 +117,12 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 		return Sample{}, false
 	}
 	sh := &e.shards[shard]
+	e.testLiveGenerations(sh)
 	var hospitals, clinics []int
 	for k := range sh.seats {
 		i := (k + int(shard)) % len(sh.seats) // other shards get other peers
 		peer := e.Sites[sh.seats[i].site]
+		e.testBriefly(peer)
 		switch {
 		case i == own || sh.seats[i].liveGeneration == 0 || !peer.Active():
 		case peer.Kind == wire.Hospital:
@@ -144,18 +159,19 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 		return sampled
 	}
 	sample := Sample{Shard: shard, Own: e.sampled(shard, own), Peers: best(peers), Fellows: best(fellows)}
-	sample.Own.Predictions = e.Sites[site].predictionsBehind(sample.Own.Revision, sh.receipt(own).Calibration)
+	sample.Own.Predictions = e.predictionsBehind(e.Sites[site], sample.Own.Revision, sh.receipt(own).Calibration)
 	return sample, true
 }
 
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {
+	e.testSeat(&e.shards[shard], seat)
 	row := e.row(shard, seat)
-	site := e.Sites[row.Site]
+	site := e.testedSite(row.Site)
 	score := e.scoreOf(site, row.Revision)
 	return Sampled{
 		Hospital: site.Kind == wire.Hospital, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
 		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Quality: slices.Clone(row.Weights[len(e.Classes):]),
-		Predictions: site.predictions,
+		Predictions: e.testedPredictions(site),
 		Inherited:   score != nil && score.Revision != row.Revision,
 	}
 }

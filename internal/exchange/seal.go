@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -13,10 +14,14 @@ import (
 // A command tests each only once, and must do so before it changes it. Recognise tests those of the caller, with which
 // each request and most commands begin.
 //
+// All else that an answer follows from has one too, down to what is only worked out from the rest.
+// TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer tries every field.
+//
 // Seals are no part of the state: they are neither saved nor hashed.
 
 // CheckIntact refuses once a seal has been found broken, and from then on. It is to be called after a read, under the same lock.
 func (s *State) CheckIntact() *wire.Refusal {
+	s.testMeta()
 	if !s.isSpoilt() {
 		return nil
 	}
@@ -37,9 +42,23 @@ func (s *State) expect(sealed, found seal.Sum) {
 	}
 }
 
+func (s *State) metaChecksum() seal.Sum {
+	meta := s.Meta
+	meta.Requests, meta.Hashes = nil, Hashes{}
+	return metaLayout.Of(0, &meta)
+}
+
+func (s *State) sealMeta() { s.metaSeal = s.metaChecksum() }
+
+func (s *State) testMeta() { s.expect(s.metaSeal, s.metaChecksum()) }
+
+func (s *State) sealRequests() { s.requestsSeal = requestsLayout.Of(0, &s.Requests) }
+
+func (s *State) testRequests() { s.expect(s.requestsSeal, requestsLayout.Of(0, &s.Requests)) }
+
 // versionChecksum is 0 for a shard that has had no upload.
 func (sh *shard) versionChecksum() seal.Sum {
-	return seal.Sum(0).With(sh.version, uint64(sh.generation))
+	return seal.Sum(0).With(sh.version, uint64(sh.generation), seal.Flag(sh.mayHoldStale))
 }
 
 func (sh *shard) setVersion(number uint64, generation uint32) {
@@ -49,6 +68,35 @@ func (sh *shard) setVersion(number uint64, generation uint32) {
 }
 
 func (e *Exchange) testVersion(sh *shard) { e.state.expect(sh.seal, sh.versionChecksum()) }
+
+func (e *Exchange) setMayHoldStale(sh *shard, may bool) {
+	e.testVersion(sh)
+	sh.mayHoldStale = may
+	sh.seal = sh.versionChecksum()
+}
+
+func (sh *shard) setLiveGeneration(i int, generation uint32) {
+	sh.liveSum += generation - sh.seats[i].liveGeneration
+	sh.seats[i].liveGeneration = generation
+}
+
+// testLiveGenerations is for those who pass over most of a shard's seats for what their generations say.
+func (e *Exchange) testLiveGenerations(sh *shard) {
+	var sum uint32
+	for _, s := range sh.seats {
+		sum += s.liveGeneration
+	}
+	e.state.expect(seal.Sum(sh.liveSum), seal.Sum(sum))
+}
+
+// findTested is shard.find, and has tested the seat. A seat whose site is wrong misleads the search, which then ends next to it.
+func (e *Exchange) findTested(sh *shard, site uint32) (int, bool) {
+	i, found := sh.find(site)
+	for near := max(i-1, 0); near <= i && near < len(sh.seats); near++ {
+		e.testSeat(sh, near)
+	}
+	return i, found
+}
 
 // slotChecksum covers the receipt at a place in a page, and its weights.
 func (e *Exchange) slotChecksum(p *page, at int) seal.Sum {
@@ -75,16 +123,22 @@ func (e *Exchange) testSeat(sh *shard, i int) {
 func (e *Exchange) testPage(p *page) { e.state.expect(p.seal, seal.Sum(0).With(p.changedIn)) }
 
 var (
-	charterLayout    = seal.LayoutOf[Charter]()
-	progressLayout   = seal.LayoutOf[Progress]()
-	validationLayout = seal.LayoutOf[ValidationSet]()
-	profileLayout    = seal.LayoutOf[Profile]()
-	accountLayout    = seal.LayoutOf[Account]()
+	charterLayout     = seal.LayoutOf[Charter]()
+	progressLayout    = seal.LayoutOf[Progress]()
+	validationLayout  = seal.LayoutOf[ValidationSet]()
+	profileLayout     = seal.LayoutOf[Profile]()
+	accountLayout     = seal.LayoutOf[Account]()
+	metaLayout        = seal.LayoutOf[Meta]()
+	requestsLayout    = seal.LayoutOf[[]Request]()
+	trendLayout       = seal.LayoutOf[Trend]()
+	predictionsLayout = seal.LayoutOf[Predictions]()
+	earlierLayout     = seal.LayoutOf[[]EarlierPredictions]()
+	judgesLayout      = seal.LayoutOf[[]scoring.Judges]()
 )
 
 // seals has those of an exchange's own rows.
 type seals struct {
-	charter, progress seal.Sum
+	charter, progress, trend seal.Sum
 	// The labels may be a megabyte, and few need them, so validationHead covers the rest of the set.
 	validation, validationHead seal.Sum
 	readers                    []seal.Sum
@@ -132,6 +186,30 @@ func (s *Site) checksum() seal.Sum {
 	return profileLayout.Of(0, &s.Profile).With(uint64(s.pool), uint64(s.group))
 }
 
+// briefChecksum covers what is asked of every site by those who go through all of them.
+func (s *Site) briefChecksum() seal.Sum {
+	return seal.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
+		seal.Flag(s.Revoked), seal.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts)
+}
+
+func (s *Site) sealProfile() {
+	s.seal = s.checksum()
+	s.briefSeal = s.briefChecksum()
+}
+
+// testBriefly tests what briefChecksum and countChecksum cover. It is not for a site that the present command has changed.
+func (e *Exchange) testBriefly(s *Site) {
+	e.state.expect(s.briefSeal, s.briefChecksum())
+	e.state.expect(s.countSeal, s.countChecksum())
+}
+
+// TestSitesBriefly is for totals over the sites, and for searches among them.
+func (e *Exchange) TestSitesBriefly() {
+	for _, s := range e.Sites {
+		e.testBriefly(s)
+	}
+}
+
 func (s *Site) countChecksum() seal.Sum {
 	return seal.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
 		s.Live, s.Retained, s.Archived, s.Calibrations)
@@ -150,7 +228,59 @@ func (w *weighed) checksum() seal.Sum {
 }
 
 // testBar tests what quality weights are worked out from.
-func (e *Exchange) testBar() { e.state.expect(e.bar.seal, seal.Of(0, e.bar.thresholds)) }
+func (e *Exchange) testBar() { e.state.expect(e.bar.seal, e.bar.checksum()) }
+
+func (b *bar) checksum() seal.Sum { return seal.Of(0, b.thresholds).With(b.serial) }
+
+// changeBar is the only way to change the bar.
+func (e *Exchange) changeBar(change func()) {
+	e.testBar()
+	e.state.expect(e.bar.judgesSeal, judgesLayout.Of(0, &e.bar.judges))
+	change()
+	e.bar.seal = e.bar.checksum()
+	e.bar.judgesSeal = judgesLayout.Of(0, &e.bar.judges)
+}
+
+func (e *Exchange) holdTrend(trend Trend) {
+	e.Trend = trend
+	e.seals.trend = trendLayout.Of(0, &e.Trend)
+}
+
+// TestedTrend gives the trend.
+func (e *Exchange) TestedTrend() Trend {
+	e.state.expect(e.seals.trend, trendLayout.Of(0, &e.Trend))
+	return e.Trend
+}
+
+// checksum leaves out the earlier predictions, which are larger and seldom needed. It is 0 for nil.
+func (p *Predictions) checksum() seal.Sum {
+	if p == nil {
+		return 0
+	}
+	newest := *p
+	newest.Earlier = nil
+	return predictionsLayout.Of(0, &newest)
+}
+
+func (s *Site) holdPredictions(p *Predictions) {
+	s.predictions = p
+	s.predictionsSeal = p.checksum()
+	if p != nil {
+		s.earlierSeal = earlierLayout.Of(0, &p.Earlier)
+	}
+}
+
+// testedPredictions gives a site's predictions, or nil. It has not tested their Earlier.
+func (e *Exchange) testedPredictions(s *Site) *Predictions {
+	e.state.expect(s.predictionsSeal, s.predictions.checksum())
+	return s.predictions
+}
+
+// testedEarlier is for a site that has predictions.
+func (e *Exchange) testedEarlier(s *Site) []EarlierPredictions {
+	e.state.expect(s.earlierSeal, earlierLayout.Of(0, &s.predictions.Earlier))
+	return s.predictions.Earlier
+}
 
 // testedSite is for whoever is about to change a site, or to answer from it.
 func (e *Exchange) testedSite(id uint32) *Site {
@@ -162,7 +292,7 @@ func (e *Exchange) testedSite(id uint32) *Site {
 	return s
 }
 
-// testSites is for a report of all of them. With 20,000 it takes tens of milliseconds, so status tests only those that it names.
+// testSites is for a report of all of them. With 20,000 it takes tens of milliseconds, so status tests them only briefly.
 func (e *Exchange) testSites() {
 	for id := range e.Sites {
 		e.testedSite(uint32(id))

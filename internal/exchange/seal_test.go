@@ -102,16 +102,35 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 
 // TestEverySeal lets the tests of the rules show that no command breaks one.
 func (s *State) TestEverySeal() *wire.Refusal {
+	s.testRequests()
 	for hash := range s.tokens.first {
 		s.Principal(hash)
 	}
 	for _, e := range s.Exchanges {
 		e.testSettings()
 		e.TestedValidation()
-		e.testBar()
+		e.changeBar(func() {})
+		e.TestedTrend()
+		e.TestSitesBriefly()
+		e.state.expect(e.pools.seal, e.pools.checksum())
+		for i := range e.windows {
+			e.testWindow(&e.windows[i])
+			e.isSaved(&e.windows[i])
+		}
+		for i := range e.calibrations {
+			e.testCalibration(&e.calibrations[i])
+		}
+		for i := range e.shards {
+			e.testVersion(&e.shards[i])
+			e.testLiveGenerations(&e.shards[i])
+		}
 		for id := range uint32(len(e.Sites)) {
 			e.testedSite(id)
 			e.testedName(id)
+			e.testedRecent(id)
+			if e.testedPredictions(e.Sites[id]) != nil {
+				e.testedEarlier(e.Sites[id])
+			}
 		}
 		for id := range uint32(len(e.Readers)) {
 			e.TestedReader(id)
@@ -221,6 +240,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 		},
 		"the end of an era": func(s *State) Command {
 			s.ClockMs = s.Exchanges[0].eraMs() - 1
+			s.sealMeta()
 			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
 		},
 	}

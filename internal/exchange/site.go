@@ -21,7 +21,8 @@ type Site struct {
 	judgeLosses []uint32
 	weighed     weighed
 	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
-	seal, nameSeal, countSeal seal.Sum
+	seal, nameSeal, briefSeal, countSeal     seal.Sum
+	predictionsSeal, earlierSeal, recentSeal seal.Sum
 	// testedIn is the last command that tested the seal.
 	testedIn uint64
 }
@@ -120,7 +121,10 @@ func (e *Exchange) addSite(p Profile) uint32 {
 	e.siteIDs.set(p.Name, id)
 	site := e.Sites[id]
 	e.pools.place(e.state, site)
-	site.seal, site.nameSeal, site.countSeal = site.checksum(), seal.Sum(0).WithText(p.Name), site.countChecksum()
+	site.sealProfile()
+	site.nameSeal = seal.Sum(0).WithText(p.Name)
+	site.countSeal = site.countChecksum()
+	site.recentSeal = seal.Of(0, site.recent[:])
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }
@@ -139,7 +143,7 @@ func (e *Exchange) withdraw(site uint32) {
 	e.forgetQualityOf(site)
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		if i, ok := sh.find(site); ok && sh.seats[i].liveGeneration != 0 {
+		if i, ok := e.findTested(sh, site); ok && sh.seats[i].liveGeneration != 0 {
 			e.retire(number, i, Withdrawn)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -34,20 +35,40 @@ type Staging struct {
 	AtMs  uint64
 }
 
+type stagedBytes struct {
+	bytes []byte
+	seal  seal.Sum
+}
+
+func (b stagedBytes) with(more []byte) stagedBytes {
+	return stagedBytes{append(b.bytes, more...), seal.Of(b.seal, more)}
+}
+
+// stagedOf has tested that none of the bytes have gone astray.
+func (s *State) stagedOf(of wire.Digest) stagedBytes {
+	var arrived uint32
+	if i := slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.Of == of }); i >= 0 {
+		arrived = s.Stagings[i].Bytes
+	}
+	s.expect(seal.Sum(arrived), seal.Sum(len(s.staged[of].bytes)))
+	return s.staged[of]
+}
+
 // Staged says how many bytes of an action have arrived.
-func (s *State) Staged(of wire.Digest) int { return len(s.staged[of]) }
+func (s *State) Staged(of wire.Digest) int { return len(s.stagedOf(of).bytes) }
 
 // stage takes what is new in a piece, unless that would leave a hole. Several nodes may be staging the same action.
 func (s *State) stage(p *Piece) {
-	held, offset := s.staged[p.Of], int(p.Offset)
-	if offset > len(held) || offset+len(p.Bytes) <= len(held) {
+	staged := s.stagedOf(p.Of)
+	held, offset := len(staged.bytes), int(p.Offset)
+	if offset > held || offset+len(p.Bytes) <= held {
 		return
 	}
-	all := append(held, p.Bytes[len(held)-offset:]...)
-	s.staged[p.Of] = all
-	s.changes.Pieces = append(s.changes.Pieces, Piece{Of: p.Of, Offset: uint32(len(held)), Bytes: slices.Clone(all[len(held):])})
+	fresh := p.Bytes[held-offset:]
+	s.staged[p.Of] = staged.with(fresh)
+	s.changes.Pieces = append(s.changes.Pieces, Piece{Of: p.Of, Offset: uint32(held), Bytes: slices.Clone(fresh)})
 	others := slices.DeleteFunc(slices.Clone(s.Stagings), func(other Staging) bool { return other.Of == p.Of })
-	s.Stagings = append(others, Staging{Of: p.Of, Bytes: uint32(len(all)), AtMs: s.ClockMs})
+	s.Stagings = append(others, Staging{Of: p.Of, Bytes: uint32(held + len(fresh)), AtMs: s.ClockMs})
 	s.dropOldStagings()
 }
 
@@ -73,7 +94,9 @@ func (s *State) dropStaging(of wire.Digest) {
 
 // withStagedAction gives the act that a names, as if it had come in one entry.
 func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
-	encoded := s.staged[*a.Staged]
+	staged := s.stagedOf(*a.Staged)
+	encoded := staged.bytes
+	s.expect(staged.seal, seal.Of(0, encoded))
 	if sha256.Sum256(encoded) != *a.Staged {
 		s.dropStaging(*a.Staged)
 		return nil, wire.Refuse(wire.Unavailable, "the parts of the command did not all reach the ledger in time")

@@ -29,9 +29,10 @@ type bar struct {
 	judges []scoring.Judges
 	// thresholds is what follows from the judges of each class.
 	thresholds []thresholds
-	seal       seal.Sum // of those
 	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
+	// seal covers the thresholds and the serial.
+	seal, judgesSeal seal.Sum
 }
 
 // thresholds has the results of the methods of scoring.Judges with these names.
@@ -46,31 +47,38 @@ func (s *Site) mayJudge() bool {
 }
 
 func (e *Exchange) setBar() {
-	e.bar.serial++
-	if !e.hasValidationSet() {
-		return
-	}
-	if e.bar.judges == nil {
-		e.bar.judges = make([]scoring.Judges, len(e.Classes))
-		e.bar.thresholds = make([]thresholds, len(e.Classes))
-		e.bar.seal = seal.Of(0, e.bar.thresholds)
-	}
-	for id := range e.Sites {
-		e.recountJudge(uint32(id))
-	}
-	e.bar.setThresholds()
+	e.changeBar(func() {
+		e.bar.serial++
+		if !e.hasValidationSet() {
+			return
+		}
+		if e.bar.judges == nil {
+			e.bar.judges = make([]scoring.Judges, len(e.Classes))
+			e.bar.thresholds = make([]thresholds, len(e.Classes))
+		}
+		for id := range e.Sites {
+			e.recountJudge(uint32(id))
+		}
+		e.bar.setThresholds()
+	})
 }
 
 // setBarAfterScore is setBar for when only one site has changed. It visits no other, because a thousand clinics
 // may be scored within seconds, and every exchange waits while a score is applied.
 func (e *Exchange) setBarAfterScore(site uint32) {
-	e.recountJudge(site)
-	e.bar.setThresholds()
+	e.changeBar(func() {
+		e.recountJudge(site)
+		e.bar.setThresholds()
+	})
 }
 
 // recountJudge replaces the losses with which a site is counted by those that it has now.
 func (e *Exchange) recountJudge(id uint32) {
 	site := e.Sites[id]
+	if len(site.Scores) == 0 {
+		return
+	}
+	e.testedSite(id)
 	var losses []uint32
 	if score := e.NewestScore(id); score != nil && site.mayJudge() {
 		losses = score.Losses
@@ -96,7 +104,6 @@ func (b *bar) setThresholds() {
 			b.serial++
 		}
 	}
-	b.seal = seal.Of(0, b.thresholds)
 }
 
 // yieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
@@ -176,6 +183,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	for class, code := range u.Positives {
 		weights[class] = min(code, limit)
 	}
+	e.testBar()
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.barSerial != e.bar.serial {
 		*known = weighed{

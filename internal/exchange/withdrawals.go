@@ -26,7 +26,7 @@ func (e *Exchange) markWithdrawal(site uint32) {
 		taught[class] = true
 	}
 	for number := range e.Shards {
-		if i, ok := e.shards[number].find(site); ok {
+		if i, ok := e.findTested(&e.shards[number], site); ok {
 			for class, positives := range e.row(number, i).Weights[:len(taught)] {
 				taught[class] = taught[class] || positives != 0
 			}

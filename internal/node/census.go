@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/census"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -23,9 +25,12 @@ const (
 type latestCensus struct {
 	sync.Mutex
 	coverage wire.Coverage
+	seal     seal.Sum
 	taken    time.Time
 	visited  int
 }
+
+var coverageLayout = seal.LayoutOf[wire.Coverage]()
 
 // Coverage says who is on each shard of the caller's exchange. The result is shared, and must not be modified.
 func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
@@ -35,7 +40,7 @@ func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 	}
 	coverage, ok := n.coverageOf(key, coverageAgePerVisit)
 	if !ok {
-		return coverage, wire.Refuse(wire.Unavailable, "node %s began a new history while it was counting", n.Self.Name)
+		return coverage, cmp.Or(n.checkIntact(), wire.Refuse(wire.Unavailable, "node %s began a new history while it was counting", n.Self.Name))
 	}
 	return coverage, nil
 }
@@ -57,13 +62,13 @@ func (n *Node) Shortages() map[string]wire.Shortage {
 	return shortages
 }
 
-// coverageOf fails only if the exchange has gone, which an override can bring about.
+// coverageOf fails only if the exchange has gone, which an override can bring about, or if the state has changed in memory.
 func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage wire.Coverage, ok bool) {
 	entry, _ := n.censuses.LoadOrStore(key, new(latestCensus))
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) {
+	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.seal == coverageLayout.Of(0, &latest.coverage) {
 		return latest.coverage, true
 	}
 	var count *census.Census
@@ -77,12 +82,14 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage 
 				count = census.New(s.Exchanges[key.exchange])
 			}
 			done = count.Continue(s.Exchanges[key.exchange])
+			ok = s.CheckIntact() == nil
 		})
 		if !ok {
 			return wire.Coverage{}, false
 		}
 	}
 	latest.coverage = count.Result()
+	latest.seal = coverageLayout.Of(0, &latest.coverage)
 	latest.taken = time.Now()
 	latest.visited = count.Visited
 	return latest.coverage, true

@@ -66,7 +66,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	view(source, e, func(e *exchange.Exchange) {
 		cards = e.Scorecards()
 		set = e.TestedValidation()
-		trend = e.Trend
+		trend = e.TestedTrend()
 		generation = e.Generation
 		for id, site := range e.Sites {
 			if site.Findings != (exchange.Findings{}) {
