@@ -124,6 +124,7 @@ func (e *Exchange) addCalibration(row CalibrationRow) {
 	kept := keptCalibration{id: row.Calibration.ID, row: row}
 	kept.seal = kept.checksum()
 	e.calibrations = append(e.calibrations, kept)
+	e.state.rowsSum.add(row.hash())
 	e.count(row.Site, func(s *Site) { s.Calibrations++ })
 }
 
@@ -153,7 +154,9 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 	kept := e.mustFindCalibration(id)
 	kept.uses--
 	if kept.uses == 0 {
+		before := kept.row.hash()
 		kept.row.DropInEra = e.era() + 1
+		e.state.rowsSum.add(kept.row.hash() - before)
 		e.state.changes.Calibrations = append(e.state.changes.Calibrations, kept.row)
 	}
 	kept.seal = kept.checksum()
@@ -167,6 +170,7 @@ func (e *Exchange) dropCalibrations() {
 			return false
 		}
 		e.testCalibration(&kept)
+		e.state.rowsSum.add(-kept.row.hash())
 		e.count(kept.row.Site, func(s *Site) { s.Calibrations-- })
 		changes.DroppedCalibrations = append(changes.DroppedCalibrations, DroppedCalibration{Exchange: e.ID, ID: kept.id})
 		return true

@@ -7,7 +7,9 @@ import (
 // Changes is what commands have changed, as rows to save. A later row replaces an earlier one with the
 // same key. Loading the saved rows gives back the same State.
 type Changes struct {
-	Meta        Meta
+	Meta Meta
+	// Checksum is that of all rows, once these have been saved. Rows that are made by hand have none.
+	Checksum    Checksum
 	Charters    []Charter
 	Progress    []Keyed[Progress]
 	Sites       []Keyed[Profile]
@@ -115,6 +117,7 @@ func (s *State) TakeChanges() *Changes {
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	c.Meta.Hashes = s.Hashes.clone()
+	c.Checksum = s.Checksum()
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)
 	}
@@ -123,7 +126,9 @@ func (s *State) TakeChanges() *Changes {
 
 func (e *Exchange) saveProgress() {
 	e.sealProgress()
-	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
+	row := Keyed[Progress]{Exchange: e.ID, Value: e.Progress}
+	e.state.replaceRow(&e.hashes.progress, row.hash())
+	e.state.changes.Progress = append(e.state.changes.Progress, row)
 }
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
@@ -131,6 +136,7 @@ func (e *Exchange) saveSite(id uint32) {
 	e.Sites[id].sealProfile()
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
+	e.state.replaceRow(&e.Sites[id].profileHash, row.hash())
 	if i, ok := c.siteRows[key]; ok {
 		c.Sites[i] = row
 		return
@@ -143,5 +149,7 @@ func (e *Exchange) saveSite(id uint32) {
 
 func (e *Exchange) saveReader(id uint32) {
 	e.seals.readers[id] = accountLayout.Of(0, &e.Readers[id])
-	e.state.changes.Readers = append(e.state.changes.Readers, Keyed[Account]{e.ID, id, e.Readers[id]})
+	row := Keyed[Account]{e.ID, id, e.Readers[id]}
+	e.state.replaceRow(&e.hashes.readers[id], row.hash())
+	e.state.changes.Readers = append(e.state.changes.Readers, row)
 }

@@ -40,6 +40,11 @@ type Exchange struct {
 	bar          bar
 	pools        pools
 	seals        seals
+	// hashes are those with which its own rows count in the Checksum.
+	hashes struct {
+		progress, validation, trend sum
+		readers                     []sum
+	}
 }
 
 // Charter is what is fixed when an exchange is created. Its settings have every default filled in.
@@ -108,6 +113,7 @@ func (s *State) addExchange(c Charter) *Exchange {
 		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
 	e.seals.charter = charterLayout.Of(0, &e.Charter)
+	s.rowsSum.add(c.hash())
 	e.sealProgress()
 	e.sealValidation()
 	e.holdTrend(Trend{})

@@ -208,6 +208,8 @@ func playAfter(s *flipScript, read string, answer func(to, text string)) {
 	for _, read := range slices.Sorted(maps.Keys(flipReads)) {
 		ask(read, " at the end")
 	}
+	s.Hashes = Hashes{} // they follow from all the rest, and give no answer
+	give("the checksum of the rows", s.TakeChanges().Checksum)
 }
 
 // Each field of the state is spoilt in turn, whether or not it is saved, so one that is added later is tried too.
@@ -227,7 +229,7 @@ func TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer(t *testing.T) {
 	for _, read := range plays {
 		playAfter(newFlipScript(), read, func(to, text string) { want[to] = text })
 	}
-	if len(want) != 2*len(flipReads)+2*len(flipCommands) {
+	if len(want) != 2*len(flipReads)+2*len(flipCommands)+1 {
 		t.Fatalf("with no flip, there are only the answers to %q", slices.Sorted(maps.Keys(want)))
 	}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {

@@ -180,15 +180,15 @@ func (r *Row) Hash() uint64 {
 	return xxhash.Sum64(r.appendCanonical(room[:0]))
 }
 
-// archived adds a row to the sum of its bucket.
-func (h *Hashes) archived(era uint32, r *Row) {
+// archived adds the hash of a row to the sum of its bucket.
+func (h *Hashes) archived(exchange, era uint32, hash uint64) {
 	for i := len(h.Archive) - 1; i >= 0; i-- {
-		if bucket := &h.Archive[i]; bucket.Exchange == r.Exchange && bucket.Era == era {
-			bucket.Sum += r.Hash()
+		if bucket := &h.Archive[i]; bucket.Exchange == exchange && bucket.Era == era {
+			bucket.Sum += hash
 			return
 		}
 	}
-	h.Archive = append(h.Archive, BucketHash{Exchange: r.Exchange, Era: era, Sum: r.Hash()})
+	h.Archive = append(h.Archive, BucketHash{Exchange: exchange, Era: era, Sum: hash})
 }
 
 // forgot drops the sums of an exchange's buckets from before an era.

@@ -179,8 +179,8 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 		"Validations", "Calibrations", "DroppedCalibrations",
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
-	// Meta has the digest of what Pieces make up, and they are checked against it before they take any effect.
-	leftOut := []string{"Acts", "Uses", "Pieces"}
+	// Meta has the digest of what Pieces make up, and they are checked against it before they take any effect. Checksum is no row.
+	leftOut := []string{"Acts", "Uses", "Pieces", "Checksum"}
 	for field := range reflect.TypeFor[Changes]().Fields() {
 		if field.IsExported() && !slices.Contains(hashed, field.Name) && !slices.Contains(leftOut, field.Name) {
 			t.Errorf("Changes.%s is new: hash its rows in check, only where there are any, and then list it here", field.Name)
@@ -194,6 +194,6 @@ func BenchmarkRowHash(b *testing.B) {
 	row := Row{Weights: make([]byte, 2*14)}
 	for b.Loop() {
 		row.Revision++
-		hashes.archived(0, &row)
+		hashes.archived(0, 0, row.Hash())
 	}
 }

@@ -145,7 +145,9 @@ func (e *Exchange) setFindings(id uint32, findings Findings) {
 
 func (e *Exchange) setTrend(trend Trend) {
 	e.holdTrend(trend)
-	e.state.changes.Trends = append(e.state.changes.Trends, Keyed[Trend]{Exchange: e.ID, Value: trend})
+	row := Keyed[Trend]{Exchange: e.ID, Value: trend}
+	e.state.replaceRow(&e.hashes.trend, row.hash())
+	e.state.changes.Trends = append(e.state.changes.Trends, row)
 }
 
 // forgetQualityOf is for a site that has been withdrawn.

@@ -23,6 +23,8 @@ type Site struct {
 	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
 	seal, nameSeal, briefSeal, countSeal     seal.Sum
 	predictionsSeal, earlierSeal, recentSeal seal.Sum
+	// These are as in Exchange.hashes.
+	profileHash, predictionsHash sum
 	// testedIn is the last command that tested the seal.
 	testedIn uint64
 }
@@ -133,6 +135,7 @@ func (e *Exchange) addReader(a Account) uint32 {
 	id := uint32(len(e.Readers))
 	e.Readers = append(e.Readers, a)
 	e.readerIDs.set(a.Name, id)
+	e.hashes.readers = append(e.hashes.readers, sum{})
 	e.seals.readers = append(e.seals.readers, accountLayout.Of(0, &a))
 	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
 	return id

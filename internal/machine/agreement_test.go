@@ -76,6 +76,9 @@ func requireSameState(t *testing.T, a, b *rig) {
 	if a.state.Hashes.State != b.state.Hashes.State {
 		t.Fatalf("the hashes differ at entry %d", a.index)
 	}
+	if a.state.Checksum() != b.state.Checksum() || a.state.CheckIntact() != nil || b.state.CheckIntact() != nil {
+		t.Fatalf("the checksums differ, or a seal is broken, at entry %d", a.index)
+	}
 	// The stores have no payloads, so each that is in use counts as missing.
 	if a.payloads.Stats().Missing != b.payloads.Stats().Missing {
 		t.Fatalf("other payloads are in use at entry %d", a.index)

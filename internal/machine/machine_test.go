@@ -124,7 +124,7 @@ func TestNobodyWaitsForTheStoreWhileASnapshotArrives(t *testing.T) {
 	must(io.CopyN(sender, rows, 1))
 
 	saved := make(chan struct{})
-	go behind.Saved(func(*state.Store) { close(saved) })
+	go behind.Saved(func(*state.Store) error { close(saved); return nil })
 	select {
 	case <-saved:
 	case <-time.After(time.Minute):

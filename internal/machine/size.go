@@ -11,9 +11,11 @@ func (m *Machine) Size() state.Size {
 	return state.Size{}
 }
 
-// measure keeps the last figures if it fails. The store reports its own damage.
-func (m *Machine) measure(store *state.Store) {
-	if size, err := store.Size(); err == nil {
+// measure keeps the last figures if it fails.
+func (m *Machine) measure(store *state.Store) error {
+	size, err := store.Size()
+	if err == nil {
 		m.size.Store(&size)
 	}
+	return err
 }

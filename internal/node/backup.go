@@ -33,8 +33,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	defer resumeCollection()
 	live := map[uint32][]wire.Digest{}
 	var rows io.ReadCloser
-	var err error
-	n.Machine.Saved(func(s *state.Store) {
+	err := n.Machine.Saved(func(s *state.Store) (err error) {
 		var last uint32
 		rows, err = s.SnapshotWithUses(func(u exchange.Use) {
 			if u.Shard != last { // they come by shard, and room to grow would be half as much again
@@ -43,6 +42,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 			live[u.Shard] = append(live[u.Shard], u.Digest)
 			head.Uploads++
 		})
+		return err
 	})
 	if err != nil {
 		return n.refusal(err)

@@ -19,7 +19,7 @@ import (
 	"github.com/lanternway/logitx/internal/integrity"
 )
 
-// ErrDamaged means that the state's files were read, and are not those that were written. No other error does.
+// ErrDamaged means that the state's files or rows were read, and are not those that were written. No other error does.
 var ErrDamaged = errors.New("the saved state is damaged")
 
 // pebbleFormat is the format of Pebble's files. Pebble moves a database up to the format that it is asked for, and

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -42,6 +43,8 @@ var knownKinds = []byte{
 	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
+const slotKeyBytes = 1 + 3*4
+
 var be = binary.BigEndian
 
 var errMalformed = errors.New("a row is not in the format that this release reads")
@@ -58,6 +61,8 @@ type head struct {
 	Meta     exchange.Meta
 	// Archived counts the rows that the archive has ever been given.
 	Archived uint64
+	// Checksum covers the head too.
+	Checksum exchange.Checksum `json:",omitzero"`
 }
 
 func key(dst []byte, kind byte, numbers ...uint32) []byte {
@@ -74,6 +79,31 @@ func calibrationKey(dst []byte, ex uint32, id wire.CalibrationID) []byte {
 
 func pieceKey(of wire.Digest, offset uint32) []byte {
 	return be.AppendUint32(append([]byte{kindPiece}, of[:]...), offset)
+}
+
+// keyOf gives the key of a row that is saved as JSON.
+func keyOf(dst []byte, row any) []byte {
+	switch r := row.(type) {
+	case head:
+		return key(dst, kindHead)
+	case wire.Act:
+		return be.AppendUint64(key(dst, kindAct), r.Number)
+	case exchange.Charter:
+		return key(dst, kindCharter, r.ID)
+	case exchange.Keyed[exchange.Progress]:
+		return key(dst, kindProgress, r.Exchange)
+	case exchange.Keyed[exchange.Profile]:
+		return key(dst, kindSite, r.Exchange, r.ID)
+	case exchange.Keyed[exchange.Account]:
+		return key(dst, kindReader, r.Exchange, r.ID)
+	case exchange.Keyed[exchange.ValidationSet]:
+		return key(dst, kindValidation, r.Exchange)
+	case exchange.Keyed[exchange.Trend]:
+		return key(dst, kindTrend, r.Exchange)
+	case exchange.CalibrationRow:
+		return calibrationKey(dst, r.Exchange, r.Calibration.ID)
+	}
+	panic(fmt.Sprintf("a %T has no key", row))
 }
 
 // Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
@@ -93,39 +123,44 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 			errs = append(errs, err)
 		}
 	}
-	setJSON := func(k []byte, row any) {
+	setJSON := func(row any) {
 		v, err := json.Marshal(row)
+		k = keyOf(k, row)
 		note(errors.Join(err, b.Set(k, v, nil)))
 	}
 	volume := uint32(s.db.archived / volumeRows)
 	s.db.archived += uint64(c.Archived.Len())
-	setJSON(key(k, kindHead), head{format, at, c.Meta, s.db.archived})
-	for _, a := range c.Acts {
-		setJSON(be.AppendUint64(key(k, kindAct), a.Number), a)
+	h := head{Format: format, Position: at, Meta: c.Meta, Archived: s.db.archived}
+	if c.Checksum != (exchange.Checksum{}) {
+		h.Checksum = h.withOwn(c.Checksum)
+	}
+	setJSON(h)
+	for _, r := range c.Acts {
+		setJSON(r)
 	}
 	for _, r := range c.Charters {
-		setJSON(key(k, kindCharter, r.ID), r)
+		setJSON(r)
 	}
 	for _, r := range c.Progress {
-		setJSON(key(k, kindProgress, r.Exchange), r)
+		setJSON(r)
 	}
 	for _, r := range c.Sites {
-		setJSON(key(k, kindSite, r.Exchange, r.ID), r)
+		setJSON(r)
 	}
 	for _, r := range c.Readers {
-		setJSON(key(k, kindReader, r.Exchange, r.ID), r)
+		setJSON(r)
 	}
 	for _, r := range c.Validations {
-		setJSON(key(k, kindValidation, r.Exchange), r)
+		setJSON(r)
 	}
 	for _, r := range c.Calibrations {
-		setJSON(calibrationKey(k, r.Exchange, r.Calibration.ID), r)
+		setJSON(r)
 	}
 	for _, r := range c.DroppedCalibrations {
 		note(b.Delete(calibrationKey(k, r.Exchange, r.ID), nil))
 	}
 	for _, r := range c.Trends {
-		setJSON(key(k, kindTrend, r.Exchange), r)
+		setJSON(r)
 	}
 	for _, r := range c.Predictions {
 		if r.Value == nil {
@@ -189,16 +224,24 @@ func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
 }
 
 func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
-	return scan(db, kind, func(_, v []byte) error {
+	return scan(db, kind, func(k, v []byte) error {
 		var row T
-		err := strictjson.Unmarshal(v, &row)
+		if err := strictjson.Unmarshal(v, &row); err != nil {
+			return err
+		}
+		if !bytes.Equal(k, keyOf(nil, row)) { // rows are loaded in the order of their keys
+			return errRowsChanged
+		}
 		*rows = append(*rows, row)
-		return err
+		return nil
 	})
 }
 
 func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predictions]) error {
 	return scan(db, kindPredictions, func(k, v []byte) error {
+		if len(k) < len(key(nil, kindPredictions, 0, 0)) {
+			return errMalformed
+		}
 		ex, site := be.Uint32(k[1:]), be.Uint32(k[5:])
 		if isSample := len(k) > len(key(nil, kindPredictions, ex, site)); isSample {
 			last := len(*rows) - 1
@@ -226,6 +269,9 @@ func scanPieces(db pebble.Reader, rows *[]exchange.Piece) error {
 func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
 	var rows rowReader
 	return scan(db, kindSlot, func(k, v []byte) error {
+		if len(k) != slotKeyBytes {
+			return errMalformed
+		}
 		r, err := rows.read(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
 		if err != nil {
 			return err
@@ -272,37 +318,44 @@ func checkKinds(db pebble.Reader) error {
 	return it.Close()
 }
 
-// Load reads the state, and where it stands. It fails with ErrDamaged only if a file does not match its checksums.
-// A row that cannot be decoded has passed those, so it is as some release wrote it.
+// Load reads the state, and where it stands. It fails with ErrDamaged only if a file, or the sum of the rows, does not match its checksum.
+// A row that cannot be decoded may be as some other release wrote it.
 func (s *Store) Load() (*exchange.State, Position, error) {
 	st, at, err := s.db.load()
 	return st, at, s.db.classify(err)
 }
 
 func (d *database) load() (*exchange.State, Position, error) {
-	h, err := readHead(d)
+	h, c, err := readChecked(d)
 	if err != nil {
 		return nil, Position{}, err
 	}
 	d.archived = h.Archived
-	c := exchange.Changes{Meta: h.Meta}
-	err = errors.Join(checkKinds(d), scanJSON(d, kindCharter, &c.Charters), scanJSON(d, kindProgress, &c.Progress),
-		scanJSON(d, kindSite, &c.Sites), scanJSON(d, kindReader, &c.Readers), scanWindows(d, &c.Windows),
-		scanJSON(d, kindValidation, &c.Validations), scanJSON(d, kindCalibration, &c.Calibrations),
-		scanJSON(d, kindTrend, &c.Trends), scanPredictions(d, &c.Predictions), scanPieces(d, &c.Pieces))
-	if err != nil {
+	if err := scanWindows(d, &c.Windows); err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	st := exchange.Load(&c)
+	st := exchange.Load(c)
 	if err := scanSlots(d, st.LoadSlot); err != nil {
 		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
+	}
+	if err := h.expect(st.Checksum()); err != nil { // the slots and the windows have been read a second time
+		return nil, Position{}, err
 	}
 	return st, h.Position, nil
 }
 
 // Acts reads the audit log.
 func (s *Store) Acts() ([]wire.Act, error) {
-	acts := []wire.Act{}
-	err := scanJSON(s.db, kindAct, &acts)
-	return acts, err
+	snap := s.db.NewSnapshot()
+	defer snap.Close()
+	h, headErr := readHead(snap)
+	acts, sum, err := readActs(snap)
+	if err = errors.Join(headErr, err); err == nil && h.Checksum != (exchange.Checksum{}) && h.Checksum.Acts != sum {
+		err = errRowsChanged
+	}
+	if err != nil {
+		s.condemnIfChanged(s.db, err)
+		return nil, err
+	}
+	return acts, nil
 }

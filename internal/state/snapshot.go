@@ -77,9 +77,7 @@ func (s *Store) stream(snap *pebble.Snapshot) io.ReadCloser {
 	d.readers.Go(func() {
 		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
 		err := writeRows(w, snap)
-		if errors.Is(err, exchange.ErrRowChanged) { // every later snapshot would fail too
-			s.condemn(d, fmt.Errorf("%w: %w", ErrDamaged, err))
-		}
+		s.condemnIfChanged(d, err) // every later snapshot would fail too
 		w.CloseWithError(errors.Join(err, snap.Close()))
 	})
 	return r
@@ -90,6 +88,11 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	checked := make(chan error, 1) // meanwhile, so that the receiver does not wait for it
+	go func() {
+		_, _, err := readChecked(snap)
+		checked <- err
+	}()
 	sum := crc32.NewIEEE()
 	w := bufio.NewWriterSize(io.MultiWriter(to, sum), 256<<10)
 	err = w.WriteByte(format)
@@ -102,7 +105,7 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 			_, err = w.Write(row)
 		}
 	}
-	if err = errors.Join(err, it.Close()); err != nil {
+	if err = errors.Join(err, it.Close(), <-checked); err != nil {
 		return err
 	}
 	_, err = w.Write(make([]byte, 8))

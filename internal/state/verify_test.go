@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"math"
 	"reflect"
@@ -130,5 +131,45 @@ func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T
 	}
 	if s.db.damaged() == nil {
 		t.Error("the sender does not know that it needs another node's state")
+	}
+}
+
+// Pebble's memtable has no checksum, and a bit that flips in its own part of an entry can drop a row or misfile it.
+func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
+	n := newNetwork()
+	n.playSecond(200)
+	changes := n.TakeChanges()
+	for name, spoil := range map[string]func(db *database, k, v []byte){
+		"has gone": func(db *database, k, _ []byte) { check(db.Delete(k, pebble.NoSync)) },
+		"is under another key": func(db *database, k, v []byte) {
+			check(db.Delete(k, pebble.NoSync))
+			k[len(k)-2] ^= 64
+			check(db.Set(k, v, pebble.NoSync))
+		},
+		"has another value": func(db *database, k, v []byte) {
+			v[len(v)/2] ^= 1
+			check(db.Set(k, v, pebble.NoSync))
+		},
+	} {
+		for _, kind := range []byte{kindAct, kindCharter, kindProgress, kindSite, kindSlot} {
+			s := open(t, newFS())
+			check(s.Save(changes, Position{Index: 1}))
+			it := must(s.db.NewIter(nil))
+			it.SeekGE([]byte{kind})
+			k, v := slices.Clone(it.Key()), slices.Clone(it.Value())
+			check(it.Close())
+			spoil(s.db, k, v)
+			if _, _, err := s.Load(); err == nil {
+				t.Errorf("a row of the kind %c %s, and the state is loaded", k[0], name)
+			}
+			if _, err := s.Acts(); err == nil && kind == kindAct {
+				t.Errorf("an act %s, and the audit log is served", name)
+			}
+			_, rows, err := s.Snapshot()
+			check(err)
+			if _, err := io.ReadAll(rows); err == nil || s.Damage() == nil {
+				t.Errorf("a row of the kind %c %s: a snapshot gives %v, and the damage is %v", k[0], name, err, s.Damage())
+			}
+		}
 	}
 }

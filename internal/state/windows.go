@@ -41,8 +41,12 @@ func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
 }
 
 func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
+	return eachWindow(db, func(w exchange.Window) { *rows = append(*rows, w) })
+}
+
+func eachWindow(db pebble.Reader, visit func(exchange.Window)) error {
 	return scan(db, kindWindow, func(k, v []byte) error {
-		if len(v)%payloadBytes != 0 {
+		if len(k) != len(windowKey(0, 0, 0)) || len(v)%payloadBytes != 0 {
 			return errMalformed
 		}
 		w := exchange.Window{Exchange: be.Uint32(k[1:]), UntilMs: be.Uint64(k[5:]), First: be.Uint32(k[13:])}
@@ -50,7 +54,7 @@ func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
 			numbers := p[len(wire.Digest{}):]
 			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(numbers), Site: be.Uint32(numbers[4:])})
 		}
-		*rows = append(*rows, w)
+		visit(w)
 		return nil
 	})
 }

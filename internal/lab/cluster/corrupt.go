@@ -32,7 +32,7 @@ func (c *Cluster) Diverge(number int) error {
 	return CorruptState(recorder, cfg, func(_ *exchange.State, changes *exchange.Changes) { changes.Meta.Acts++ })
 }
 
-// CorruptState changes a stopped node's saved rows as a bug might: with every checksum right, and the log as it was.
+// CorruptState changes a stopped node's saved rows as a bug might: with no checksum that shows it, and the log as it was.
 func CorruptState(fs vfs.FS, cfg *config.Node, change func(*exchange.State, *exchange.Changes)) (err error) {
 	log := slog.New(slog.DiscardHandler)
 	store, err := state.Open(fs, filepath.Join(cfg.DataDir, server.StateDir), log)
@@ -54,6 +54,7 @@ func CorruptState(fs vfs.FS, cfg *config.Node, change func(*exchange.State, *exc
 	m.View(func(s *exchange.State) {
 		changes := s.TakeChanges()
 		change(s, changes)
+		changes.Checksum = exchange.Checksum{}
 		err = store.Save(changes, at)
 	})
 	return errors.Join(err, store.Flush())

@@ -1,0 +1,134 @@
+package exchange
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/lanternway/logitx/internal/canonical"
+	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A row may lie in memory for hours before a file's checksum covers it, and would be sealed as it is when it is next
+// loaded. So the state sums the hashes of its rows as it changes them, and that sum is saved with them. A row that has
+// changed, gone or come back since does not add up. Unlike a seal, the sum is the same in every release and on every processor.
+
+// Checksum is the sum of the hashes of the saved rows. The archive has sums of its own, in Hashes.
+type Checksum struct {
+	// Acts is that of the audit log, which is read by itself.
+	Rows, Acts uint64
+}
+
+// A sum is kept with its negation, so that a flip in it does not make right rows look wrong at the next start.
+type sum struct{ value, negated uint64 }
+
+func (s *sum) add(n uint64) { s.value, s.negated = s.value+n, s.negated-n }
+
+func (s *State) tested(n sum) uint64 {
+	if n.value != -n.negated {
+		s.expect(0, seal.Sum(n.value^n.value>>32)|1)
+	}
+	return n.value
+}
+
+// replaceRow takes a row's last hash out of the sum, and puts in its new one.
+func (s *State) replaceRow(last *sum, hash uint64) {
+	change := hash - s.tested(*last)
+	last.add(change)
+	s.rowsSum.add(change)
+}
+
+// Checksum is that of the rows once all changes have been saved.
+func (s *State) Checksum() Checksum {
+	rows := s.tested(s.rowsSum) + hashOf("meta", &s.Meta)
+	for of, staged := range s.staged {
+		rows += staged.hash(of)
+	}
+	s.testMeta()
+	s.testRequests()
+	return Checksum{Rows: rows, Acts: s.tested(s.actsSum)}
+}
+
+func hashOf(kind string, row any) uint64 {
+	return xxhash.Sum64(canonical.Append([]byte(kind), row))
+}
+
+func (c *Charter) hash() uint64 { return hashOf("charter", c) }
+
+func (r *CalibrationRow) hash() uint64 { return hashOf("calibration", r) }
+
+func (r Keyed[T]) hash() uint64 { return hashOf("keyed", &r) }
+
+func (b stagedBytes) hash(of wire.Digest) uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint32(of[:], uint32(b.seal)))
+}
+
+func (p *Payload) hash(exchange uint32, untilMs uint64) uint64 {
+	var room [64]byte
+	b := binary.LittleEndian.AppendUint64(append(room[:0], p.Digest[:]...), untilMs)
+	for _, n := range [...]uint32{exchange, p.Shard, p.Site} {
+		b = binary.LittleEndian.AppendUint32(b, n)
+	}
+	return xxhash.Sum64(b)
+}
+
+func (e *Exchange) slotHash(shard uint32, i int) uint64 {
+	row := e.row(shard, i)
+	return row.Hash()
+}
+
+// ActHash is an act's term in Checksum.Acts.
+func ActHash(a *wire.Act) uint64 { return hashOf("act", a) }
+
+// A Summer works out Checksum.Rows from saved rows. Unlike Load, it can be given rows that are wrong in any way.
+type Summer struct {
+	Sum uint64
+	// erasedBeforeMs has ErasedWindowsBeforeMs, by exchange and site, where that is not 0.
+	erasedBeforeMs map[[2]uint32]uint64
+}
+
+// NewSummer takes what Load does, but for the windows, which may be too many to hold twice.
+func NewSummer(saved *Changes) *Summer {
+	s := &Summer{erasedBeforeMs: map[[2]uint32]uint64{}}
+	s.Sum = hashOf("meta", &saved.Meta) + sumOf(saved.Progress) + sumOf(saved.Sites) + sumOf(saved.Readers) +
+		sumOf(saved.Validations) + sumOf(saved.Predictions) + sumOf(saved.Trends)
+	for i := range saved.Charters {
+		s.Sum += saved.Charters[i].hash()
+	}
+	for i := range saved.Calibrations {
+		s.Sum += saved.Calibrations[i].hash()
+	}
+	staged := map[wire.Digest]seal.Sum{}
+	for _, p := range saved.Pieces {
+		staged[p.Of] = seal.Of(staged[p.Of], p.Bytes)
+	}
+	for of, sealed := range staged {
+		s.Sum += stagedBytes{seal: sealed}.hash(of)
+	}
+	for _, site := range saved.Sites {
+		if ms := site.Value.ErasedWindowsBeforeMs; ms != 0 {
+			s.erasedBeforeMs[[2]uint32{site.Exchange, site.ID}] = ms
+		}
+	}
+	return s
+}
+
+func sumOf[T any](rows []Keyed[T]) (sum uint64) {
+	for _, row := range rows {
+		sum += row.hash()
+	}
+	return sum
+}
+
+// AddWindow adds a row of a window, without the payloads that Load leaves out.
+func (s *Summer) AddWindow(w Window) {
+	for i := range w.Payloads {
+		if p := &w.Payloads[i]; w.UntilMs >= s.erasedBeforeMs[[2]uint32{w.Exchange, p.Site}] {
+			s.Sum += p.hash(w.Exchange, w.UntilMs)
+		}
+	}
+}
+
+// AddSlot adds a slot.
+func (s *Summer) AddSlot(r *Row) { s.Sum += r.Hash() }

@@ -1,0 +1,87 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/bitflip"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// saveAnew gives the snapshot of a store that has only these rows, and what comes of sending that and of loading them.
+func saveAnew(c *exchange.Changes) (snapshot []byte, sending, loading error) {
+	store := must(state.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler)))
+	defer store.Close()
+	must(0, store.Save(c, state.Position{Index: 1}))
+	_, _, loading = store.Load()
+	_, rows, err := store.Snapshot()
+	must(0, err)
+	snapshot, sending = io.ReadAll(rows)
+	return snapshot, sending, loading
+}
+
+// The files' checksums are made from the rows as they then are. A wrong row in a backup would be every node's after a restore.
+func TestARowInWhichABitHasFlippedOnItsWayToTheDiskIsNeitherLoadedNorSent(t *testing.T) {
+	r, script := newRigInMemory(t), &randomScript{random: rand.New(rand.NewPCG(1, 0))}
+	for range 200 {
+		r.apply(script.next(r.state))
+	}
+	r.apply(exchange.Command{Piece: &exchange.Piece{Bytes: []byte("part")}})
+	c := r.state.TakeChanges()
+	want, sending, loading := saveAnew(c)
+	must(0, errors.Join(sending, loading))
+
+	// The archive has its own tests. First and Offset only give rows their order.
+	last := map[string]bitflip.Place{}
+	for _, root := range []any{c.Slots.At(c.Slots.Len() - 1), c} {
+		for _, place := range bitflip.Places(root, "Slots", "Archived", "lastArchived", "archivedBefore", "siteRows", "First", "Offset") {
+			last[place.Path] = place
+		}
+	}
+	for _, path := range []string{".Receipt.Version", ".Windows.Payloads.Digest", ".Samples.Value.Values", ".Trends.Value.BestSites", ".Acts.What"} {
+		if last[path].Flip == nil {
+			t.Fatalf("the commands have made no %s", path)
+		}
+	}
+	for path, place := range last {
+		place.Flip()
+		got, sending, loading := saveAnew(c)
+		place.Flip()
+		if !bytes.Equal(got, want) && (sending == nil || loading == nil) {
+			t.Errorf("after a flip in %s, sending gives %v and loading gives %v", path, sending, loading)
+		}
+	}
+}
+
+// The flip is found by a command, which then seals and saves the site as it is.
+func TestAStateWhoseSealIsBrokenIsNotSaved(t *testing.T) {
+	r := newRig(t, alone(), wire.Settings{Shards: 1})
+	must(r.Checkpoint())
+	r.state.Exchanges[0].Sites[0].Withdrawn = true
+	r.apply(exchange.Command{Planned: &exchange.Planned{By: exchange.Principal{Role: wire.RoleSite}, Plan: []byte{1}}})
+	if _, err := r.Checkpoint(); err == nil {
+		t.Error("the log from which the state could be made again may be trimmed")
+	}
+	must(0, r.load())
+	if r.state.Exchanges[0].Sites[0].Withdrawn {
+		t.Error("after a restart the site is withdrawn, and nothing notices")
+	}
+}
+
+// A wrong clock would free the payloads whose records are still on their way.
+func TestAStateWhoseSealIsBrokenFreesNoPayload(t *testing.T) {
+	r := newRig(t, alone(), wire.Settings{Shards: 1})
+	r.state.ClockMs ^= 1 << 40
+	r.apply(exchange.Command{Step: &exchange.Step{}})
+	if counted := r.uses.counted.Load(); counted == r.index {
+		t.Error("the payload store has been given the wrong clock")
+	}
+}
