@@ -25,13 +25,14 @@ func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			steady, restless := newRigInMemory(t), newRigInMemory(t)
-			script := &randomScript{random: random}
+			script, probes := &randomScript{random: random}, rand.New(rand.NewPCG(seed, 1))
 			for range commandsPerSeed {
 				command := script.next(steady.state)
 				if diff := cmp.Diff(steady.apply(command), restless.apply(command)); diff != "" {
 					t.Fatalf("the outcomes of entry %d differ:\n%s", steady.index, diff)
 				}
 				requireSameState(t, steady, restless)
+				searchSomething(t, restless, probes)
 				noteWhatWasMet(steady.state, met)
 				switch random.IntN(60) {
 				case 0, 1, 2, 3, 4, 5:
@@ -93,6 +94,24 @@ func requireSameState(t *testing.T, a, b *rig) {
 			other := b.state.Exchanges[i].Sites[id]
 			if site.Usage != other.Usage || site.Activity != other.Activity {
 				t.Fatalf("at entry %d a site is %+v and %+v", a.index, site, other)
+			}
+		}
+	}
+}
+
+// searchSomething requires that a sound archive is never taken for one that has lost a row.
+func searchSomething(t *testing.T, r *rig, random *rand.Rand) {
+	t.Helper()
+	for _, e := range r.state.Exchanges {
+		trail, ok := e.Trail(random.Uint32N(scriptShards), random.Uint32N(scriptSites))
+		if !ok {
+			continue
+		}
+		_, byRevision := trail.AtRevision(r.Archive(), trail.Revision-min(trail.Revision, random.Uint64N(30)))
+		_, byVersion := trail.AtVersion(r.Archive(), trail.Version-min(trail.Version, random.Uint64N(30)))
+		for _, err := range []error{byRevision, byVersion} {
+			if err != nil && !wire.IsRefusal(err, wire.TooOld) {
+				t.Fatalf("at entry %d a search gives %v", r.index, err)
 			}
 		}
 	}

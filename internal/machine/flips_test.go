@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,5 +85,34 @@ func TestAStateWhoseSealIsBrokenFreesNoPayload(t *testing.T) {
 	r.apply(exchange.Command{Step: &exchange.Step{}})
 	if counted := r.uses.counted.Load(); counted == r.index {
 		t.Error("the payload store has been given the wrong clock")
+	}
+}
+
+// Each row in turn is filed under another site, where no search for it looks. The rest of it, and its seal, are right.
+func TestAnArchivedRowInWhoseKeyABitHasFlippedIsNotPassedOver(t *testing.T) {
+	const revisions = 4
+	uploadOf := func(revision uint64) exchange.Upload {
+		return exchange.Upload{Revision: revision, Generation: 1, Digest: wire.Digest{byte(revision)}, Positives: []byte{1}}
+	}
+	for hidden := range revisions - 1 {
+		r := newRig(t, alone(), wire.Settings{Shards: 1, Horizon: wire.Duration(time.Hour)})
+		for revision := range uint64(revisions) {
+			r.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{uploadOf(revision + 1)}}})
+		}
+		c := r.state.TakeChanges()
+		c.Archived.At(hidden).Site ^= 1
+		must(0, r.store.Save(c, state.Position(r.mark)))
+		r.state.TakeChanges() // so that only the store has them
+
+		wanted := uint64(hidden + 1) // its revision and its version
+		for _, search := range []exchange.Search{{MaxRevision: wanted, MaxVersion: math.MaxUint64}, {MaxRevision: revisions, MaxVersion: wanted}} {
+			searches := []exchange.Search{search}
+			if err := r.Archive().Search(0, 0, searches); err == nil {
+				t.Errorf("the search for receipt %d finds %+v, and nothing has noticed", wanted, searches[0].Found)
+			}
+		}
+		if r.state.CheckIntact() == nil {
+			t.Error("the node goes on answering")
+		}
 	}
 }
