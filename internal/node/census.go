@@ -30,7 +30,24 @@ type latestCensus struct {
 	visited  int
 }
 
-var coverageLayout = seal.LayoutOf[wire.Coverage]()
+var (
+	shortageLayout     = seal.LayoutOf[wire.Shortage]()
+	contributionLayout = seal.LayoutOf[wire.Contribution]()
+)
+
+func (l *latestCensus) checksum() seal.Sum {
+	c := &l.coverage
+	var sum seal.Sum // in no order
+	var one wire.Contribution
+	for name, contribution := range c.Contributions {
+		one = contribution
+		sum += contributionLayout.Of(seal.Sum(0).WithText(name), &one)
+	}
+	for _, counts := range [][]uint32{c.Sites, c.Hospitals, c.Newest, c.Voices} {
+		sum = seal.Of(sum, counts)
+	}
+	return shortageLayout.Of(seal.Of(sum, []wire.Generation{c.Generation}), &c.Shortage)
+}
 
 // Coverage says who is on each shard of the caller's exchange. The result is shared, and must not be modified.
 func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
@@ -68,7 +85,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage 
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.seal == coverageLayout.Of(0, &latest.coverage) {
+	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.seal == latest.checksum() {
 		return latest.coverage, true
 	}
 	var count *census.Census
@@ -89,7 +106,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage 
 		}
 	}
 	latest.coverage = count.Result()
-	latest.seal = coverageLayout.Of(0, &latest.coverage)
+	latest.seal = latest.checksum()
 	latest.taken = time.Now()
 	latest.visited = count.Visited
 	return latest.coverage, true
