@@ -62,9 +62,10 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	resumeCollection()
 	defer n.Copies.PinAtPeers(elsewhere, payload.Firm)()
 
+	allowed := func() error { return n.stillRecognised(c, resets) }
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	for err == nil {
-		if err = n.stillRecognised(c, resets); err == nil {
+		if err = allowed(); err == nil {
 			_, err = io.CopyN(out.Writer(wire.PartState), rows, 1<<20)
 		}
 	}
@@ -73,10 +74,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
 		if err == nil {
-			err = n.stillRecognised(c, resets)
-		}
-		if err == nil {
-			err = n.writeSurvivors(out, shard, live[shard])
+			err = n.writeSurvivors(out, shard, live[shard], allowed)
 			unpins[shard]()
 			delete(live, shard)
 		}
@@ -85,7 +83,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	return nil
 }
 
-// stillRecognised ends a backup whose token has been replaced since it began, as after a leak.
+// stillRecognised ends a backup or an export whose token has been replaced since it began, as after a leak.
 func (n *Node) stillRecognised(c Caller, resets uint64) (err error) {
 	n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
 	if n.Machine.Resets() != resets {
@@ -98,12 +96,12 @@ func (n *Node) stillRecognised(c Caller, resets uint64) (err error) {
 //
 // A payload that is no longer live has probably been freed before its pin reached the peers. A backup that is taken
 // again will not need it, so this one fails, and is not left with a shard that has no labels.
-func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
+func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest, allowed func() error) error {
 	for batch := range slices.Chunk(digests, uploadsAtOnce) {
-		err := n.writeUploads(out, shard, batch)
+		err := n.writeUploads(out, shard, batch, allowed)
 		if errors.Is(err, payload.ErrMissing) {
 			for i := 0; i < len(batch) && (err == nil || errors.Is(err, payload.ErrMissing)); i++ {
-				err = n.writeUploads(out, shard, batch[i:i+1])
+				err = n.writeUploads(out, shard, batch[i:i+1], allowed)
 				if errors.Is(err, payload.ErrMissing) && !n.isLive(shard, batch[i]) {
 					return wire.Refuse(wire.Unavailable, "an upload of shard %d was withdrawn, replaced or lost before node %s could copy it", shard, n.Self.Name)
 				}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,5 +50,42 @@ func TestAnExportKeepsWhatIsFreedBeforeItIsPinned(t *testing.T) {
 	}
 	if err != io.EOF {
 		t.Errorf("the export ends with %v", err)
+	}
+}
+
+// A slowReader does something once a stream has given it so many bytes.
+type slowReader struct {
+	bytes.Buffer
+	afterBytes int
+	meanwhile  func()
+}
+
+func (r *slowReader) Write(b []byte) (int, error) {
+	n, err := r.Buffer.Write(b)
+	if r.Len() > r.afterBytes {
+		r.meanwhile()
+	}
+	return n, err
+}
+
+func TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay(t *testing.T) {
+	const sites, uploadBytes = 20, 300_000
+	for name, copyOut := range map[string]func(*crowd, node.Caller, io.Writer) error{
+		"export": func(c *crowd, by node.Caller, w io.Writer) error {
+			return c.Export(by, node.ExportQuery{Uploads: true}, w)
+		},
+		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(startCluster(t, 1)[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
+			c.upload(c.sites, 1, 7)
+			stream := &slowReader{afterBytes: 4 * uploadBytes, meanwhile: sync.OnceFunc(func() {
+				c.administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+			})}
+			require(t, copyOut(c, node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, stream))
+			if stream.Len() > sites/2*uploadBytes || !bytes.Contains(stream.Bytes(), []byte(wire.BadToken)) {
+				t.Errorf("the token was replaced after %d bytes, and got %d", stream.afterBytes, stream.Len())
+			}
+		})
 	}
 }
