@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -88,5 +89,27 @@ func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
 	replace("summer")
 	if x := describe(); x.ValidationManifest != (wire.Digest{}) {
 		t.Errorf("the new set has the old one's items, %v", x.ValidationManifest)
+	}
+}
+
+// A site that was away may still hold predictions for the first set of a name, and sends them under that name.
+func TestTheNameOfAValidationSetKeepsItsLabels(t *testing.T) {
+	h := newHarness(t)
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
+	replace := func(name string, labels ...byte) *wire.Refusal {
+		h.restart()
+		return h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: name, Labels: labels}})).Refusal
+	}
+	if refusal := cmp.Or(replace("odd", 0, 1), replace("even", 1, 0)); refusal != nil {
+		t.Fatal(refusal)
+	}
+	for _, name := range []string{wire.InitialValidationSet, "odd"} {
+		if refusal := replace(name, 1, 0); refusal == nil || refusal.Reason != wire.Exists {
+			t.Errorf("other labels under the name %s got %v", name, refusal)
+		}
+	}
+	if refusal := replace("odd", 0, 1); refusal != nil || h.state.Exchanges[0].Validation.Name != "odd" {
+		t.Errorf("the same set cannot come back: %v", refusal)
 	}
 }
