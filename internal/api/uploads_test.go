@@ -205,3 +205,27 @@ func TestMain(m *testing.M) {
 	cluster.RunIfNode()
 	os.Exit(m.Run())
 }
+
+// A client may drop an upload that is finally refused, and this one will be accepted with the new token.
+func TestAnUploadIsNotFinallyRefusedForItsToken(t *testing.T) {
+	credentials := cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin()
+	r, admin := newUploadRig(t, credentials, "x"), need(client.New(credentials, client.Options{}))
+	defer admin.Close()
+	body, frames := io.Pipe()
+	defer frames.Close()
+	req := need(http.NewRequestWithContext(t.Context(), "POST", r.site.Addresses[0]+"/v1/exchanges/x/uploads", body))
+	req.Header.Set("Authorization", "Bearer "+r.site.Token)
+	go frames.Write(frame(0, 1, rigShape, 1, wire.Plain))
+	resp := need(r.http.Do(req))
+	defer resp.Body.Close()
+	answers := json.NewDecoder(resp.Body)
+	var first, second wire.Answer
+	need(0, answers.Decode(&first))
+
+	need(0, admin.AmendSite(t.Context(), "x", "ann", wire.Amendment{TokenHash: wire.HashToken("next")}))
+	need(frames.Write(frame(0, 2, rigShape, 2, wire.Plain)))
+	need(0, answers.Decode(&second))
+	if refusal := second.Refusal; refusal == nil || refusal.Reason != wire.BadToken || refusal.Final {
+		t.Errorf("after the token was replaced, the upload got %#v", refusal)
+	}
+}
