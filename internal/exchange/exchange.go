@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -139,10 +140,10 @@ func WithDefaults(s wire.Settings) wire.Settings {
 		s.PositivesCap = maxPositives
 	}
 	if s.Horizon == 0 {
-		s.Horizon = wire.Duration(7 * 24 * time.Hour)
+		s.Horizon = max(wire.Duration(7*24*time.Hour), cmp.Or(s.Window, s.GenerationPeriod))
 	}
 	if s.Window == 0 {
-		s.Window = s.GenerationPeriod
+		s.Window = min(s.GenerationPeriod, s.Horizon)
 	}
 	if s.SiteQuotaBytes == 0 {
 		s.SiteQuotaBytes = defaultQuotaBytes(s)
@@ -170,6 +171,8 @@ func checkCharter(n wire.Settings) *wire.Refusal {
 		problem = "a shard has 1 to 1,048,576 values (items times classes)"
 	case min(n.GenerationPeriod, n.Horizon, n.Window) < wire.Duration(time.Millisecond):
 		problem = "the generation period, horizon and window are at least 1ms"
+	case n.Window > n.Horizon:
+		problem = "the window is at most the horizon, since content is found by its receipt"
 	case *n.StalenessBound > maxBound || *n.HalfLife > maxBound:
 		problem = "the staleness bound and half-life are at most 1,048,576 generations"
 	case *n.HalfLife != 0 && *n.StalenessBound > maxDoublings**n.HalfLife:

@@ -3,6 +3,7 @@ package exchange_test
 import (
 	"cmp"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -111,5 +112,38 @@ func TestTheNameOfAValidationSetKeepsItsLabels(t *testing.T) {
 	}
 	if refusal := replace("odd", 0, 1); refusal != nil || h.state.Exchanges[0].Validation.Name != "odd" {
 		t.Errorf("the same set cannot come back: %v", refusal)
+	}
+}
+
+// Content is found by its receipt, so it cannot be had for longer than that is remembered.
+func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
+	const day = wire.Duration(24 * time.Hour)
+	for _, given := range []wire.Settings{{GenerationPeriod: 14 * day}, {Window: 14 * day}, {GenerationPeriod: 2 * day, Horizon: day}, {Window: 2 * day, Horizon: day}} {
+		h := newHarness(t)
+		given.Name, given.Classes, given.Shards, given.ItemsPerShard = "x", []string{"a"}, 1, 1
+		refusal := h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: given}})).Refusal
+		if contrary := given.Window != 0 && given.Horizon != 0; contrary != (refusal != nil) {
+			t.Errorf("%+v got %v", given, refusal)
+		} else if refusal == nil && h.state.Exchanges[0].Window > h.state.Exchanges[0].Horizon {
+			t.Errorf("%+v became %+v", given, h.state.Exchanges[0].Settings)
+		}
+	}
+}
+
+func TestTheReceiptOfARevisionPastTheHorizonIsNotDenied(t *testing.T) {
+	h := newHarness(t)
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Horizon: wire.Duration(time.Second)}
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}}))
+	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
+	for revision := uint64(1); revision <= 2; revision++ {
+		h.submit(0, exchange.Upload{Revision: revision, Generation: 1, Digest: digestOf(revision), Positives: []byte{1}})
+	}
+	for range 4 {
+		h.step(1000)
+	}
+	h.saveAll()
+	trail, _ := h.state.Exchanges[0].Trail(0, 0)
+	if row, err := trail.AtRevision(h, 1); !wire.IsRefusal(err, wire.TooOld) {
+		t.Errorf("got %v, %v", row, err)
 	}
 }
