@@ -31,3 +31,19 @@ func TestAPrincipalOfALostHistoryIsNobodyInTheNext(t *testing.T) {
 		t.Errorf("the later site's upload got %+v", v.Refusal)
 	}
 }
+
+// These are Omsk and Tula in Windows-1251, which JSON makes the same, so that their clinics would be one voice for good.
+func TestARegionThatIsNotInUTF8IsRefused(t *testing.T) {
+	h := newHarness(t)
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+	enrol := func(omsk, tula string) *wire.Refusal {
+		list := []wire.Enrolment{{Name: "a", TokenHash: wire.HashToken("a"), Region: omsk}, {Name: "b", TokenHash: wire.HashToken("b"), Region: tula}}
+		return h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})).Refusal
+	}
+	if refusal := enrol("\xce\xec\xf1\xea", "\xd2\xf3\xeb\xe0"); refusal == nil || refusal.Reason != wire.Malformed {
+		t.Errorf("got %v", refusal)
+	}
+	if refusal := enrol("Омск", "Тула"); refusal != nil {
+		t.Error(refusal)
+	}
+}

@@ -1,0 +1,13 @@
+# API-1. Regions that are not written in UTF-8 become one
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the API. A spreadsheet's ordinary CSV had eight clinics in four regions with Cyrillic names of four letters. `logitx site import` enrolled them all in one pool, for good, so one region's reversed labels were no longer outvoted.
+
+**Cause.** JSON replaces each byte that is not UTF-8 by U+FFFD, so all such names of one length were equal.
+
+**Fix.** The cluster refuses a list in which a region has U+FFFD, and says how to save the file.
+
+**Cost.** None. Sites that were enrolled so have to be enrolled again under other names.
+
+**Test.** `TestARegionThatIsNotInUTF8IsRefused`.
