@@ -60,6 +60,9 @@ func TestExchanges(t *testing.T) {
 	d.fails(create+" --shards 52", "exists", "Next:")
 	d.fails("exchange create ecg --classes a,b --shards 1 --items-per-shard 1 --validation-labels labels.npy", "shape (items, 2)")
 	d.fails("exchange create ecg --classes a,b --shards 0 --items-per-shard 1", "shards")
+	for _, flag := range []string{"--generation", "--horizon", "--window", "--positives-cap"} {
+		d.fails("exchange create ecg --classes a,b --shards 1 --items-per-shard 1 "+flag+" 0", flag+" cannot be 0")
+	}
 
 	x := parse[wire.Exchange](d.run("exchange show xray --json"))
 	want := wire.Settings{

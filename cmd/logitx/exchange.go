@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +67,14 @@ func exchangeCreateCommand() *cobra.Command {
 	}
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x.Name, x.StalenessBound, x.HalfLife, x.ParticipationPercent = args[0], bound(), halfLife(), participation()
+		zero := map[string]bool{
+			"generation": x.GenerationPeriod == 0, "horizon": x.Horizon == 0, "window": x.Window == 0, "positives-cap": x.PositivesCap == 0,
+		}
+		for _, name := range slices.Sorted(maps.Keys(zero)) {
+			if zero[name] && f.Changed(name) { // the cluster would take it for the default, for good
+				return fmt.Errorf("--%s cannot be 0\nNext: give a small value, or leave it out for the default", name)
+			}
+		}
 		for i, class := range x.Classes {
 			x.Classes[i] = strings.TrimSpace(class)
 		}

@@ -115,6 +115,24 @@ func TestTheNameOfAValidationSetKeepsItsLabels(t *testing.T) {
 	}
 }
 
+func TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced(t *testing.T) {
+	for _, first := range [][]byte{nil, {0, 1}} {
+		h := newHarness(t)
+		create := func(labels []byte) *wire.Refusal {
+			settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
+			return h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})).Refusal
+		}
+		create(first)
+		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0}}}))
+		if refusal := create(first); refusal != nil || h.state.Exchanges[0].Validation.Name != "next" {
+			t.Errorf("with the labels %v, the repeat got %v", first, refusal)
+		}
+		if create([]byte{0, 1, 1}) == nil {
+			t.Error("other labels pass for a repeat")
+		}
+	}
+}
+
 // Content is found by its receipt, so it cannot be had for longer than that is remembered.
 func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
 	const day = wire.Duration(24 * time.Hour)

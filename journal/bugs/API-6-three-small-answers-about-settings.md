@@ -1,0 +1,13 @@
+# API-6. Zeros become defaults, and a repeated creation is refused
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the API. `exchange create --window 0`, and a zero for the generation, horizon or cap, gave the default, for good. After the validation set was replaced, the very same creation was refused as `exists`. And `highest_revision` left out a revision that had only been given, where the guide seemed to count it.
+
+**Cause.** The API takes a zero for a setting that was left out. A repeat was compared with the present labels.
+
+**Fix.** The command refuses those zeros. A repeat is compared with the labels that the exchange was created with. `highest_revision` is as it was, since `model_generation` belongs to it and a revision that was only given supersedes no upload; the guide now says so.
+
+**Cost.** None.
+
+**Test.** `TestExchanges` and `TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced`.
