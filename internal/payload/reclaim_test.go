@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Each workload runs for long on the ledger's clock. Space is measured against what is referenced, and bytes
@@ -186,4 +188,28 @@ func TestAFullDiskGivesBackThePaddingAfterSmallUploads(t *testing.T) {
 		t.Errorf("full is %v, and the files take %d bytes for uploads that are charged %d", stats.Full, stats.Bytes, uploads*chargedBytes)
 	}
 	requireHas(t, s, true, items...)
+}
+
+// Nothing would list the copy as missing, and on a cluster of one node it is the only one.
+func TestABitThatFlipsInTheTableFreesNoPayloadThatIsNeeded(t *testing.T) {
+	for name, flip := range map[string]func(*Store, *wire.Digest){
+		"its references": func(s *Store, d *wire.Digest) { s.table.parts[d[0]].entries.find(d).references ^= 1 },
+		"its segment's total": func(s *Store, d *wire.Digest) {
+			s.settle()
+			g := s.segments.get(s.table.get(d).segment)
+			g.placedBytes.Store(g.placedBytes.Load() ^ 4096)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, items := openStill(t, vfs.NewMem()), newItems(8, 4096-headerBytes)
+			must(t, s.Put(items, 1))
+			recount(s, 0, items[0])
+			s.Collect(2)
+			flip(s, &items[0].Digest)
+			s.settle()
+			if e := s.table.get(&items[0].Digest); s.segments.get(e.segment) == nil {
+				t.Error("the payload has been freed")
+			}
+		})
+	}
 }
