@@ -56,3 +56,25 @@ func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The labels are right for the list that the peer blended, and have a right seal.
+func TestTheLabelsOfAJobInWhichABitHasFlippedAreNotTaken(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	start := func(name string) (*Delegates, string) {
+		network, err := peer.Listen(name, "127.0.0.1:0", authority.TLS(name), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { network.Close() })
+		return New(network, func(got *Job) (*blend.Labels, error) {
+			got.Uploads[0].Quality[0] ^= 1
+			return blend.NewLabels([]byte{1}, []byte{1, 2}), nil
+		}), network.Addr()
+	}
+	asker, _ := start("asker")
+	_, holder := start("holder")
+	job := &Job{Head{Classes: 1, Items: 1}, []blend.Upload{{Positives: []byte{1}, Quality: []byte{1}}}}
+	if _, err := asker.Ask(t.Context(), "holder", holder, job); err == nil {
+		t.Error("the labels of another list were taken")
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -19,7 +21,7 @@ import (
 // A job carries its calibrations whole, because the node that does it may not have applied their scores yet.
 // A model has at most one upload in a shard, so a job has no model's calibration twice.
 const (
-	service     = "labels/4"
+	service     = "labels/5"
 	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
 )
@@ -43,6 +45,16 @@ type Head struct {
 
 // Shape is that of the payloads.
 func (h Head) Shape() wire.Shape { return wire.Shape{Classes: int(h.Classes), Items: int(h.Items)} }
+
+// Checksum covers all that the labels follow from. It is the same on every node.
+func (j *Job) Checksum() uint32 {
+	buffer := encodings.Get().(*[]byte)
+	defer encodings.Put(buffer)
+	*buffer = j.append((*buffer)[:0])
+	return uint32(seal.Of(0, *buffer))
+}
+
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 func (j *Job) append(b []byte) []byte {
 	b, _ = binary.Append(b, le, j.Head) // fails only for a type of no fixed size

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/lanternway/logitx/internal/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -18,7 +19,11 @@ type Past struct {
 	shard      uint32
 	trails     []Trail
 	pastWindow func(*Trail, *Receipt) bool
+	// seal covers the trails, which wait for the archive.
+	seal seal.Sum
 }
+
+var trailsLayout = seal.LayoutOf[[]Trail]()
 
 // Past gives the past of a shard.
 func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
@@ -34,6 +39,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		t, _ := e.Trail(shard, s.site)
 		p.trails = append(p.trails, t)
 	}
+	p.seal = trailsLayout.Of(0, &p.trails)
 	return p, nil
 }
 
@@ -75,6 +81,9 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 			v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
 			v.Ended = AppendEnded(v.Ended, &r.Receipt)
 		}
+	}
+	if p.seal != trailsLayout.Of(0, &p.trails) {
+		return nil, ErrRowChanged
 	}
 	if v.Generation == 0 {
 		return nil, wire.Refuse(wire.NoVersion, "shard %d has no version %d", p.shard, number)

@@ -321,3 +321,12 @@ func TestAReportOfQualityInWhichABitHasFlippedIsNotServed(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfTheSlotsInWhichABitHasFlippedGivesNoEarlierVersion(t *testing.T) {
+	e := hashedState(2, 1).Exchanges[0]
+	past, _ := e.Past(0)
+	past.trails[0].Weights[0] ^= 1
+	if v, err := past.Version(nil, e.NewestNumber(0)); err == nil {
+		t.Errorf("a receipt is listed with %v, and nothing has noticed", v.List[0].Positives)
+	}
+}

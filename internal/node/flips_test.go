@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/node"
@@ -168,5 +169,32 @@ func TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped(t *testing.T) {
 				t.Errorf("the node refuses every read, and status says %q", status.Summary)
 			}
 		})
+	}
+}
+
+// Both blends share the payload, whose checksum has been tested by then.
+func TestAPayloadInWhichABitFlipsAsItIsBlendedGivesNoLabels(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	err := c.Fetcher()([]wire.Digest{c.contentOf(7).Digest()}, func(_ int, content wire.Content) { content[len(content)-1] ^= 1 })
+	if err == nil {
+		t.Error("nothing has noticed")
+	}
+}
+
+// A list of so many waits for a turn before its payloads are read.
+func TestAnEarlierListInWhichABitFlipsAsItIsBlendedGivesNoLabels(t *testing.T) {
+	const sites = 1024
+	c := newCrowd(startNodes(t, 1, node.ListThresholds{SentAsChanges: 2 * sites, Followed: 2 * sites})[0], sites, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	number := c.mustRead(node.Query{}).Number
+	for name, flip := range map[string]func([]blend.Upload){
+		"nothing":      func([]blend.Upload) {},
+		"a weight":     func(uploads []blend.Upload) { uploads[0].Quality[0] ^= 1 },
+		"a generation": func(uploads []blend.Upload) { uploads[0].Generation ^= 2 },
+	} {
+		if err := c.BlendEarlier(node.Caller{Principal: c.sites[0], Of: crowdExchange}, number, flip); (err == nil) != (name == "nothing") {
+			t.Errorf("after a flip in %s, the read gives %v", name, err)
+		}
 	}
 }
