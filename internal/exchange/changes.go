@@ -134,6 +134,7 @@ func (e *Exchange) saveProgress() {
 // saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
 	e.Sites[id].sealProfile()
+	e.tooFewAsTested = false
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
 	e.state.replaceRow(&e.Sites[id].profileHash, row.hash())

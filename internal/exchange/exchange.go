@@ -41,6 +41,8 @@ type Exchange struct {
 	bar          bar
 	pools        pools
 	seals        seals
+	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
+	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.
 	hashes struct {
 		progress, validation, trend sum

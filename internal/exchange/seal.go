@@ -220,6 +220,7 @@ func (e *Exchange) count(id uint32, change func(*Site)) {
 	s := e.Sites[id]
 	e.state.expect(s.countSeal, s.countChecksum())
 	change(s)
+	e.tooFewAsTested = false
 	s.countSeal = s.countChecksum()
 }
 
