@@ -84,6 +84,14 @@ func (s *Store) stream(snap *pebble.Snapshot) io.ReadCloser {
 }
 
 func writeRows(to io.Writer, snap *pebble.Snapshot) error {
+	h, err := readHead(snap)
+	if err != nil {
+		return err
+	}
+	var left archiveSums
+	if h.Checksum != (exchange.Checksum{}) { // or the rows were made by hand
+		left = sumsOf(&h)
+	}
 	it, err := snap.NewIter(nil)
 	if err != nil {
 		return err
@@ -101,11 +109,14 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
 		row = be.AppendUint32(be.AppendUint32(row[:0], uint32(len(it.Key()))), uint32(len(it.Value())))
 		row = append(append(row, it.Key()...), it.Value()...)
-		if err = rows.testIfArchived(row[8:8+len(it.Key())], row[8+len(it.Key()):]); err == nil {
+		if err = rows.testIfArchived(row[8:8+len(it.Key())], row[8+len(it.Key()):], left); err == nil {
 			_, err = w.Write(row)
 		}
 	}
 	if err = errors.Join(err, it.Close(), <-checked); err != nil {
+		return err
+	}
+	if err := left.check(); err != nil {
 		return err
 	}
 	_, err = w.Write(make([]byte, 8))
@@ -191,7 +202,7 @@ func readRows(db *pebble.DB, from io.Reader) error {
 		if err := read(keyBytes + valueBytes); err != nil {
 			return err
 		}
-		if rows.testIfArchived(buf[:keyBytes], buf[keyBytes:]) != nil {
+		if rows.testIfArchived(buf[:keyBytes], buf[keyBytes:], nil) != nil {
 			return errors.New("the checksum of a row of its archive does not match")
 		}
 		if err := b.Set(buf[:keyBytes], buf[keyBytes:], nil); err != nil {

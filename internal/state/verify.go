@@ -42,15 +42,10 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	type bucket struct{ exchange, era uint32 }
-	// Each row's hash is taken off its bucket's sum, which must leave nothing.
-	left := map[bucket]uint64{}
-	for _, b := range h.Meta.Hashes.Archive {
-		left[bucket{b.Exchange, b.Era}] = b.Sum
-	}
+	left := sumsOf(&h)
 	rows, began := 0, time.Now()
 	err = scanArchive(snap, func(a *exchange.Archived) error {
-		left[bucket{a.Exchange, a.Era}] -= a.Hash()
+		left.takeOff(a.Era, &a.Row)
 		rows++
 		if rows%rowsBetweenRests == 0 {
 			pace.Sleep(ctx, restFactor*time.Since(began))
@@ -62,6 +57,27 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	return left.check()
+}
+
+type bucket struct{ exchange, era uint32 }
+
+// archiveSums has each row's hash taken off its bucket's sum, which must leave nothing.
+type archiveSums map[bucket]uint64
+
+func sumsOf(h *head) archiveSums {
+	left := archiveSums{}
+	for _, b := range h.Meta.Hashes.Archive {
+		left[bucket{b.Exchange, b.Era}] = b.Sum
+	}
+	return left
+}
+
+func (left archiveSums) takeOff(era uint32, r *exchange.Row) {
+	left[bucket{r.Exchange, era}] -= r.Hash()
+}
+
+func (left archiveSums) check() error {
 	for b, sum := range left {
 		if sum != 0 {
 			return fmt.Errorf("%w (exchange %d, era %d)", ErrArchiveDiffers, b.exchange, b.era)
@@ -78,7 +94,7 @@ func scanArchive(db pebble.Reader, visit func(*exchange.Archived) error) error {
 		if archived.Row, err = rows.readArchived(k, v); err != nil {
 			return fmt.Errorf("%w: %w", ErrArchiveDiffers, err)
 		}
-		archived.Era = ^be.Uint32(k[5:])
+		archived.Era = eraOf(k)
 		return visit(&archived)
 	})
 }

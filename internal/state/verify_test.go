@@ -173,3 +173,18 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 		}
 	}
 }
+
+// A row's seal does not cover its era. Every node that took the snapshot would stop, once it had verified its archive.
+func TestAnArchiveThatDoesNotAddUpDoesNotTravelInASnapshot(t *testing.T) {
+	s, n := open(t, newFS()), newNetwork()
+	n.playSecond(2000)
+	n.playSecond(2000)
+	changes := n.TakeChanges()
+	changes.Archived.At(0).Era ^= 1
+	check(s.Save(changes, Position{Index: 1}))
+	_, rows, err := s.Snapshot()
+	check(err)
+	if _, err := io.ReadAll(rows); err == nil || s.Damage() == nil {
+		t.Errorf("a snapshot gives %v, and the damage is %v", err, s.Damage())
+	}
+}
