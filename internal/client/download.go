@@ -55,9 +55,9 @@ func (c *Client) Download(ctx context.Context, path string, patience time.Durati
 var errBrokeOff = errors.New("the connection broke")
 
 func (c *Client) downloadAt(ctx context.Context, node int, path string, patience time.Duration, read func(io.Reader) error) (began bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(patience, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer silence.Stop()
 	r, err := c.NewRequest(ctx, node, http.MethodGet, path, nil)
 	if err != nil {
@@ -67,7 +67,8 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, patience
 	if wire.AsRefusal(err) != nil {
 		return false, err
 	} else if err != nil {
-		return false, fmt.Errorf("%w: %w", errBrokeOff, err)
+		// A node that falls silent before its answer has used up the patience, like one that does so in the middle.
+		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
 	}
 	defer resp.Body.Close()
 	return true, read(&watchedBody{resp.Body, silence, patience})
