@@ -3,6 +3,7 @@ package exchange_test
 import (
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -21,5 +22,30 @@ func TestAKnownModelThatIsThenDeclaredFixedIsTreatedAsFixed(t *testing.T) {
 	}
 	if got := n.upload(m.Revision); got != wire.FixedModel {
 		t.Errorf("its upload got %q, want %q", got, wire.FixedModel)
+	}
+}
+
+// The client sends a lost upload again under the next revision, which it declares as no model.
+func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
+	for _, fixed := range []bool{true, false} {
+		n := newNumberer(t)
+		m := model(1_000_001, 1)
+		m.Fixed = fixed
+		n.number(0, m)
+		lose := func() {
+			content := []wire.Digest{{}}
+			inquiry := n.apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: content}}).Inquiry
+			if lost := n.apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: inquiry, Payloads: content}}).Lost; len(lost) != 1 {
+				t.Fatalf("%d receipts were lost", len(lost))
+			}
+		}
+		for raised := range uint64(2) {
+			n.upload(m.Revision + raised)
+			lose()
+		}
+		n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
+		if got := n.upload(m.Revision + 2); (got == wire.FixedModel) != fixed {
+			t.Errorf("the model is fixed: %v. Its lost upload got %q", fixed, got)
+		}
 	}
 }
