@@ -1,13 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/state"
@@ -62,7 +65,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	resumeCollection()
 	defer n.Copies.PinAtPeers(elsewhere, payload.Firm)()
 
-	allowed := func() error { return n.stillRecognised(c, resets) }
+	allowed := n.whileRecognised(c, resets)
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	for err == nil {
 		if err = allowed(); err == nil {
@@ -83,13 +86,35 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	return nil
 }
 
-// stillRecognised ends a backup or an export whose token has been replaced since it began, as after a leak.
-func (n *Node) stillRecognised(c Caller, resets uint64) (err error) {
-	n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
-	if n.Machine.Resets() != resets {
-		return machine.ErrReset
+// confirmEvery is how often a long answer shows that its node has not missed the end of its token.
+const confirmEvery = 250 * time.Millisecond
+
+// whileRecognised gives the test that ends a backup or an export whose token has been replaced since it began, as after a leak.
+func (n *Node) whileRecognised(c Caller, resets uint64) func() error {
+	var confirmedAt time.Time
+	return func() (err error) {
+		if time.Since(confirmedAt) > confirmEvery {
+			if err := n.barrierAcrossElections(); err != nil {
+				return err
+			}
+			confirmedAt = time.Now() // not before, or a slow barrier would come before every part
+		}
+		n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
+		if n.Machine.Resets() != resets {
+			return machine.ErrReset
+		}
+		return err
 	}
-	return err
+}
+
+// barrierAcrossElections is for an answer that would have to start again from its beginning.
+func (n *Node) barrierAcrossElections() error {
+	for began := time.Now(); ; time.Sleep(watchEvery) {
+		_, err := n.Barrier()
+		if err == nil || time.Since(began) > patience || errors.Is(context.Cause(n.contact.Load().ctx), ledger.ErrClosed) {
+			return err
+		}
+	}
 }
 
 // writeSurvivors leaves out the payloads that no node has. Whoever asked counts, and decides whether that will do.

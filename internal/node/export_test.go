@@ -89,3 +89,21 @@ func TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay(t *testing.T) {
 		})
 	}
 }
+
+// The node has not applied the replacement, as one that is cut off would not have, when its client reads on.
+func TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds(t *testing.T) {
+	const sites, uploadBytes = 20, 300_000
+	nodes := startCluster(t, 3)
+	c := newCrowd(nodes[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
+	c.upload(c.sites, 1, 7)
+	stream := &slowReader{afterBytes: 4 * uploadBytes, meanwhile: sync.OnceFunc(func() {
+		c.applying.shut()
+		nodes[1].administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+		time.Sleep(300 * time.Millisecond)
+		time.AfterFunc(time.Second, c.applying.open)
+	})}
+	require(t, c.Export(node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, node.ExportQuery{Uploads: true}, stream))
+	if stream.Len() > sites/2*uploadBytes {
+		t.Errorf("the token was replaced after %d bytes, and got %d", stream.afterBytes, stream.Len())
+	}
+}

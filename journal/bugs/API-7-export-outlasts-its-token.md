@@ -6,8 +6,11 @@ State: fixed.
 
 **Cause.** An export tested its token only as it blended a shard, which it does four shards ahead of what it writes. A backup tested it between shards.
 
-**Fix.** Both test the token before each upload that they write, and an export also before each version.
+**Fix.** Both test the token before each upload that they write, and an export also before each version. Four times a second they also wait until their node has all that the cluster has committed.
 
-**Cost.** A look at the state for each upload. What is in the buffers already is still delivered.
+**Cost.** A look at the state for each upload. What is in the buffers already is still delivered, and so is what a node sends in the quarter of a second after it has been cut off.
+An export or a backup now pauses during an election, and ends if its node has had no majority for 8 s; the command then starts afresh at another node.
 
-**Test.** `TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay`.
+**Test.** `TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay` and `TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds`.
+
+**An independent attack** showed that the first fix asked only the node's own state, so one that was cut off still sent everything. That is mended.
