@@ -13,7 +13,7 @@ import (
 
 // peerProtocol changes with the rules by which entries are applied and labels are made. Nodes that differ in those must
 // not talk, or they would give one version two sets of labels.
-const peerProtocol = "logitx-3"
+const peerProtocol = "logitx-4"
 
 // PeerTLS is mutual, and serves both ends of a connection between nodes. Dial with the node's name as ServerName.
 func (n *Node) PeerTLS() (*tls.Config, error) {

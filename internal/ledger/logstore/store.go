@@ -25,7 +25,7 @@ const (
 	spareSegments = 6
 	// format is in the name of each segment. It also covers the rules by which the entries are applied: a state that has
 	// never been flushed, or has been set aside, has no format of its own to show that they were for other rules.
-	format = "5"
+	format = "6"
 	// maxKeptBufferBytes keeps a rewrite of the whole log from holding on to its memory.
 	maxKeptBufferBytes = 16 << 20
 )
