@@ -289,7 +289,7 @@ func TestADamagedStateIsKeptThroughACrashAtAnyMomentOfItsReplacement(t *testing.
 	var mu sync.Mutex
 	var replacing bool
 	var crashes []*vfs.MemFS
-	s := must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+	s := must(Open(errorfs.Wrap(lockAloneFS{disk, &mu}, errorfs.InjectorFunc(func(errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if replacing {
@@ -314,4 +314,17 @@ func TestADamagedStateIsKeptThroughACrashAtAnyMomentOfItsReplacement(t *testing.
 			t.Fatalf("after a crash at operation %d of %d, these are left: %v", i, len(crashes), left)
 		}
 	}
+}
+
+// lockAloneFS keeps a MemFS from being cloned while it locks a file. It takes its read lock twice for that, so a clone
+// for one of Pebble's reads in the background would wait for ever, and so would the lock.
+type lockAloneFS struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs lockAloneFS) Lock(name string) (io.Closer, error) {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Lock(name)
 }
