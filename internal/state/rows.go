@@ -16,7 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const format = 7
+const format = 8
 
 // A key is a kind and then big-endian numbers.
 const (

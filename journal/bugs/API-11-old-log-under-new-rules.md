@@ -7,8 +7,8 @@ The replay refused the creation, so the exchange and its receipts were gone, and
 
 **Cause.** The fixes of API-1, API-2, API-4, API-6 and API-9 change how entries are applied, and the log and the peers' protocol had kept their numbers.
 
-**Fix.** The log has format 6, and the protocol is `logitx-4`. A node refuses the older data before it changes anything, and does not talk to older nodes.
+**Fix.** The log has format 6, the state, and so a backup, has format 8, and the protocol is `logitx-4`. A node refuses the older data before it changes anything, and does not talk to older nodes.
 
-**Cost.** A cluster of 122d618 cannot be upgraded in place. Take a backup, and restore it.
+**Cost.** A cluster of 122d618 must be set up anew, and its backups are refused too.
 
 **Test.** The tester's script, which starts the new code on the old data. The refusal of another format has its tests already.
