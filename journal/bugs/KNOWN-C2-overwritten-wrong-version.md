@@ -1,6 +1,6 @@
 # KNOWN-C2. A wrong version that is overwritten is never found
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** A bit was flipped in a shard's generation. The node served version 200 as of generation 5, against 1 elsewhere. The next upload overwrote it, and after two whole passes
 over the state the hashes agreed. A bit that flipped in a slot was found, but only when a pass came to it, and wrong lists were served for up to 17 minutes meanwhile.
@@ -13,13 +13,31 @@ Calibrations have one too, since an independent check showed that a wrong one ga
 So do an exchange's settings and validation set, each site's profile, name, counts and remembered weights, the bar, and each reader. A row's checksum follows from its type, so a field that is added later is covered too.
 Every request and command tests its caller and its exchange. A command tests a row before it changes it, so that it does not seal a wrong value as a right one. A token or a name that is found is compared with the account that it leads to.
 
-**What stays open.** A key that has gone astray in the index of tokens or of names makes one node call it unknown, until that node is restarted. Only a walk through the whole index could tell that from a key that never was there, and any stranger could then make a node take that walk.
-`TestATokenInWhoseIndexABitHasFlippedIsNotRefused` shows it, and is expected to fail. [A few other parts](../../docs/agreement.md#what-is-not-caught) are still covered only by the passes, and no checksum was tried for them. Nor can any checksum close the gap between its test and the use.
+**The rest of the state.** That left the indexes, and parts for which no checksum had been tried. A test was written that flips a bit in each field of the state, saved or not, and compares the answers to 12 reads and 10 commands
+with those of a sound state. It found 61 fields that gave a wrong answer with nothing noticed. A reading found the last three rows.
+
+| A flip in | led to | Fix |
+| --- | --- | --- |
+| the index of tokens or names | a final `bad_token` or `not_found` | Each index is kept twice, so a stranger's token costs one more look-up and no walk. |
+| a window | the wrong payload freed, or a final `too_old` | a checksum |
+| the tallies of the bar, the pools, a shard's mark of stale receipts | receipts with wrong weights or pools, or lists that kept stale ones | checksums |
+| kept predictions, the trend, and slots or sites that a report read without testing them | wrong figures, warnings and lists of lost receipts | checksums, and tests of those that there were |
+| `Meta`, which only peers compared | a wrong history, clock or answer to a repeated request | a checksum |
+| a row on its way to the disk | a wrong or missing receipt after a restart, and on every node after a restore | The state sums the hashes of its rows. A start and both ends of a snapshot or backup compare the rows with that sum. |
+| anything, once it had been found | the wrong value saved, and loaded as a right one by the restart that `status` advised | Such a node saves nothing more and frees no payload, so its restart replays the log. |
+| the payload store's count of references | a needed copy freed, and not listed as missing | It counts twice. |
+
+**What no fix can close.** A value can flip while it is being made, or between its last test and its use. [KNOWN-C1](KNOWN-C1-kept-labels-change.md) has the test of that. The test above flips no pointer and no length.
 
 **Cost.** Each slot takes four more bytes of memory, which is 10 MB at full size. A read of a whole list computes a checksum for each of its receipts. [KNOWN-C1](KNOWN-C1-kept-labels-change.md) has what the later checksums cost.
+COSTS
+A start, a snapshot and a backup read the rows other than the archive's twice. A cluster of one whose saved rows do not add up can neither start from them nor back them up, and needs a restore, as for a damaged file; before, it went on with the wrong row.
+A node with a broken seal stops if its log is due to be trimmed.
 
 **Test.** `TestAWrongVersionThatWasServedIsFoundEvenOnceItIsOverwritten`, `TestAShardInWhichABitHasFlippedGivesNoWrongList` and `TestANodeServesNoListInWhichABitHasFlipped`.
 The later ones have `TestASitesNameInWhichABitHasFlippedIsNotServed`, `TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer`, `TestNoCommandSealsAValueInWhichABitHasFlipped` and `TestRememberedWeightsInWhichABitHasFlippedReachNoReceipt`.
+The rest have `TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer`, `TestATokenInWhoseIndexABitHasFlippedIsNotRefused`, `TestARowInWhichABitHasFlippedOnItsWayToTheDiskIsNeitherLoadedNorSent`, `TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent`,
+`TestAStateWhoseSealIsBrokenIsNotSaved`, `TestAStateWhoseSealIsBrokenFreesNoPayload` and `TestABitThatFlipsInTheTableFreesNoPayloadThatIsNeeded`. `TestSavingAndLoadingChangeNoOutcomeAndNoHash` now also requires equal sums and whole seals after each of its random commands.
 A false alarm would stop every node, so the tests of the rules test every seal after each command. `TestAScoreVisitsNoOtherSite` now puts the other sites back before it looks a token up, which is outside the score that it watches.
 
 **An independent attack** showed that the first fix covered only reads: a retry still got a wrong receipt, and `status` said nothing. Both are mended, and tested by `TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped`.
