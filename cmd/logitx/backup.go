@@ -20,6 +20,9 @@ as large as the live uploads and the ledger's state, which "logitx status" shows
 encrypted. It has no token and no certificate: keep authority.json too, or a restore means new credentials
 for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.`,
 	}
+	// This saves what is left when some uploads are on no node that answers. That gain was not measured. It is off because such a
+	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
+	// journal/reading-payloads.md.
 	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {

@@ -34,6 +34,8 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	var o bench.Options
 	flags := cmd.Flags()
 	flags.Float64Var(&o.Scale, "scale", 1, "multiply every site's rate by `X`")
+	// This finds the highest rate that holds, and changes nothing in the nodes, so it has no gain to measure. It is off because it
+	// takes many runs. Turn it on to size machines. See journal/measuring.md.
 	findMax := flags.Bool("find-max", false, "search for the largest scale that keeps p99 within 1 s, and report a full run at it")
 	duration := flags.Duration("duration", 0, "override the file's duration")
 	seed := flags.Int64("seed", 0, "override the file's seed")
@@ -46,6 +48,9 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 	flags.StringVar(&o.Load.Exchange, "exchange", "", "the `NAME` of the exchange to create (default a new one)")
 	part := flags.String("part", "", "play share `I/N` of the clients, as one of N load machines; needs --cluster, --exchange and --history")
 	flags.DurationVar(&o.Load.ClockError, "clock-error", 100*time.Millisecond, "with --part, how far this machine's clock may be from true time")
+	// This measures readers that keep no lists, and gains no speed: the headline's p99 was 39 ms with it and 40 ms without, and
+	// crowd.toml did not finish with it. It is off because the lab's readers follow the client, which asks for changes. Turn it on
+	// to load the nodes as a simpler reader would. See journal/reading-changes.md.
 	flags.BoolVar(&o.Load.WholeLists, "whole-lists", false, "have readers fetch every list whole, instead of its changes")
 	profiles := flags.String("profile", "", "write a CPU profile of each node, and of the generator, into `DIR`")
 	logs := flags.String("logs", "", "keep the nodes' logs in `DIR`")

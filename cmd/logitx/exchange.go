@@ -38,6 +38,9 @@ func exchangeCreateCommand() *cobra.Command {
 	f.StringSliceVar(&x.Classes, "classes", nil, "the classes' `NAMES`, in the order of a model's outputs")
 	f.Uint32Var(&x.Shards, "shards", 0, "how many shards the reference set has")
 	f.Uint32Var(&x.ItemsPerShard, "items-per-shard", 0, "how many items each shard has")
+	// This makes an item's labels one distribution over the classes. Its gain over blending each class apart was not measured. It is
+	// off because an X-ray or ECG can have several findings or none. Turn it on only if each item is of exactly one class. See
+	// journal/consensus-rule.md.
 	f.BoolVar(&x.SingleLabel, "single-label", false, "each item is of exactly one class")
 	// The defaults are the cluster's to fill in, so only what was given is sent.
 	duration := func(d *wire.Duration, name, usage string) { f.DurationVar((*time.Duration)(d), name, 0, usage) }
@@ -127,6 +130,9 @@ refused, and those that were accepted count until they are stale.`,
 	f := cmd.Flags()
 	f.Var((*sizeFlag)(&change.SiteQuotaBytes), "site-quota", "the quota of every site that has none of its own")
 	archives := f.String("archives", "", "the `URL` at which a web server has the folder that \"logitx manifest pack\" wrote; '' for none")
+	// Forbidding fixed models keeps out predictions that never become stale. That gain was not measured. It is off because a site
+	// that has only a vendor's model could then not contribute. Turn it on if the patients or the labels have changed, and those
+	// models have not. See journal/site-agent.md.
 	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
 	cmd.MarkFlagsOneRequired("site-quota", "archives", "forbid-fixed-models")
 	asJSON := jsonFlag(cmd)

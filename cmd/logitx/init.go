@@ -97,6 +97,10 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 }
 
 func zonesFlag(cmd *cobra.Command) *int {
+	// Zones let more machines carry more: at c8546c2, three held 40,500 uploads a second, and six in three zones 78,600
+	// (docs/performance.md). They are off because nine nodes took nearly twice the processor time of three at a light load, and the
+	// cluster then survives a minority of the zones, not of any nodes. Found a cluster with zones only if three machines cannot
+	// carry its load. See journal/zones.md.
 	return cmd.Flags().Int("zones", 0, "deal the nodes in turn into 3 or 5 zones, named a, b, c and so on")
 }
 
@@ -104,9 +108,19 @@ func zonesFlag(cmd *cobra.Command) *int {
 func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	f := cmd.Flags()
 	data := f.String("data-dir", "/var/lib/logitx/data", "a node's data `DIR` on its host; {name} stands for its name")
+	// With the marker on a second device, a power cut beside a dead node does not stop the cluster: it resumed within 1.4 s of each
+	// of 15 such starts (journal/fifth-check.md). It is off because only the operator can name a device that no snapshot covers, and
+	// a marker that is restored with the data can lose receipts. Turn it on wherever there is such a device. See
+	// journal/clean-reboot.md.
 	marker := f.String("marker-dir", "", "a `DIR` for the node's rollback marker, on a second device that no snapshot or backup covers; "+
 		"{name} stands for its name (default in memory)")
+	// The monitoring port lets Prometheus and health checks do without the administrator's token. That gain was not measured. It is
+	// off because whoever reaches it can read the metrics, which include AUROCs. Turn it on where only your monitoring can reach the
+	// port. See journal/set-up.md.
 	monitor := f.String("monitor-listen", "", "an `ADDRESS` such as :7445 for health and metrics, in plain HTTP with no token")
+	// With the operator's own certificate, browsers and sites need not trust the cluster's authority. That gain was not measured. It
+	// is off because it needs an outside issuer, and clients then trust a removed machine until that issuer revokes it. Turn it on,
+	// before anyone is enrolled, if your rules ask for such an issuer. See journal/bugs/SEC-5-retired-node-files.md.
 	cert := f.String("public-cert", "", "the `FILE` on each host with your own certificate chain for the public port")
 	key := f.String("public-key", "", "the `FILE` on each host with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("public-cert", "public-key")

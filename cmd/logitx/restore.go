@@ -30,6 +30,8 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 	}
 	file := requiredFlag(cmd, "backup", "the `FILE` from \"logitx backup\"")
 	authority := cmd.Flags().String("authority", "", "the old cluster's authority.json `FILE`")
+	// This allows a restore without authority.json. That gain was not measured. It is off because every site then needs new
+	// credentials. Turn it on only if that file is lost or was stolen. See journal/backups-and-exports.md.
 	newAuthority := cmd.Flags().Bool("new-authority", false, "that file is lost: make another, which no site trusts yet")
 	setUp := setUpFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {

@@ -27,6 +27,9 @@ with another node, so that it can come back even while a third is dead. deploy/l
 	}
 	path := configFlag(cmd)
 	format := cmd.Flags().String("log-format", "json", "json or text")
+	// Profiles show where a node's time and memory go, which is how journal/bottlenecks.md found its causes. What they gain or cost
+	// was not measured. They are off because they need no token, take the node's time and show its insides. Turn them on only while
+	// you trace a slow node.
 	profiles := cmd.Flags().Bool("pprof", false, "serve Go's profiles under /debug/pprof to anyone who can reach the monitoring port")
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")

@@ -35,8 +35,12 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	runs := flags.Int("runs", 8, "how many schedules to play")
 	parallel := flags.Int("parallel", max(1, runtime.GOMAXPROCS(0)/3), "how many to play at once")
 	first := flags.Uint64("seed", 0, "the first schedule's seed; the others count up from it (default: a new one)")
+	// This tries clusters with zones, and has no gain to measure. It is off because most clusters have none. Turn it on after a
+	// change to copies or membership. See journal/torture.md.
 	zoned := flags.Bool("zones", false, "begin at a new seed of 1000000000 or more, where the clusters have zones")
 	cmd.MarkFlagsMutuallyExclusive("seed", "zones")
+	// This brings back a failure that depends on timing, and has no gain to measure. It is off because new seeds try more schedules.
+	// Turn it on to trace one seed. See journal/torture.md.
 	repeat := flags.Bool("repeat", false, "play the same seed each time, to bring a failure back")
 	only := flags.String("only", "", "skip the seeds whose schedule's name does not match this `REGEXP`")
 	flags.StringVar(&options.KeepDir, "keep", "torture-failures", "the `DIR` in which failures are kept")

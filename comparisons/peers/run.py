@@ -91,9 +91,15 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=14)
     parser.add_argument("--batch", type=int, default=256, help=f"shards in a message, at most {job.SHARDS}")
     parser.add_argument("--run-s", type=float, default=20)
+    # With this, a peer has a batch on one disk before it counts. Flower then gave about 11,000 uploads a second
+    # instead of 12,400, and FLARE no fewer. It is off because the peers do not do it themselves. Turn it on to
+    # compare durable uploads. See journal/peers.md.
     parser.add_argument(
         "--sync", action="store_true", help="append each batch to a file, and sync it, before adding it"
     )
+    # This shows what our tuning did: untuned, Flower gave 13,000 uploads a second and FLARE's tasks 20,000, much as
+    # when tuned. It is off so that the peers poll as fast as they can. Turn it on to time them as shipped. See
+    # journal/peers.md.
     parser.add_argument("--defaults", action="store_true", help="leave the peer's polling intervals alone")
     parser.add_argument("--fault", choices=["kill", "away"])
     parser.add_argument("--keep", action="store_true", help="keep the logs")

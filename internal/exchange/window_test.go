@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+// This times an erasure at the real size, where it took 1.2 s. It is off because it needs 4 GB. Turn it on after a change to
+// erasure. See journal/bugs/KNOWN-A29-erasure-stops-the-ledger.md.
 var erasureAtFullSize = flag.Bool("erasure-at-full-size", false, "erase from the windows of 25,000 uploads a second, which takes 4 GB")
 
 // No node applies anything else during an erasure, and what it saves goes into one batch, which cannot pass 4 GB.
