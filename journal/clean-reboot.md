@@ -92,7 +92,7 @@ We then took each safeguard out of the real code by hand. The tests are in `inte
 | looking for a committed ticket; for a pending one | `TestAHolderThatLoggedALaterTicketDoesNotConfirm` |
 | a majority of confirmations | `TestAHolderOfFiveIsNotEnough` |
 | confirming only when voting | `TestANodeThatCannotShowItsOwnDiskDoesNotConfirm` |
-| refusing across a change of voters | `TestNoMarkerIsConfirmedAcrossAChangeOfVoters` |
+| refusing across a change of voters, which [has since been narrowed](bugs/LEDGER-15-reboot-during-a-change-of-voters.md) | `TestNoMarkerIsConfirmedAcrossAChangeOfVoters` |
 | no offers from a node that is shutting down | `TestCleanRebootsBesideDeadNodes`: five nodes wait, though nothing is lost |
 | refusing when the asker's own ticket is committed | only `fence.TestWhatAVoterConfirms`. We know of no loss without it, but the argument for safety uses it |
 

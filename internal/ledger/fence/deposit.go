@@ -17,9 +17,9 @@ import (
 //
 //   - With its own marker. That was erased before the deposit was sent.
 //   - With this deposit. The holder returns it only to the first later process that it hears. See Custody.
-//   - By a roll call. Every voter answers that, so the holder heard that process, and the same rule applies.
+//   - By a roll call. Every voter answers that, so while the holder votes it has heard that process, and the same rule applies.
 //   - By a leader. A majority of the others then has the ticket of that process. So the present process
-//     needs a majority, counting itself, to confirm that they have no such ticket. See Confirms.
+//     needs a majority, counting itself, to confirm that they have no such ticket. See Claim.
 
 // Deposit is a marker that a node has left with another.
 type Deposit struct {
@@ -27,6 +27,8 @@ type Deposit struct {
 	Stamp uint64
 	// Membership is the newest that the node knew to be committed when it shut down.
 	Membership *roster.Membership
+	// Holder is the holder's replica id.
+	Holder uint64
 }
 
 // Custody is what a holder keeps for one other node. It must stay in memory: on a disk, it could be rolled back
@@ -62,61 +64,83 @@ func (c *Custody) Claimed() *Deposit {
 	return c.deposit
 }
 
-// Confirms says whether this node can confirm that no leader has readmitted an earlier process of the named
-// node since its deposit, which was made under the membership since. The ticket is that of the process that asks.
-// committed is the membership in force here, and pending are the later ones in this node's log.
+// Claim is what a process that has got its marker back asks the voters to confirm: that no earlier process
+// has been readmitted after the membership Since, and that no roll call can have left out the holder.
+type Claim struct {
+	// Since is committed, and has the ticket that the node had at its deposit.
+	Since *roster.Membership
+	// Claimant and Holder are replica ids.
+	Claimant, Holder uint64
+}
+
+// Fits says whether a log has nothing against the claim. The ticket is that of the process that makes it.
+// committed is the membership in force there, and pending are the later ones in that log.
 //
-// A change of voters is refused too, since the majority that readmits a node need then have nobody
-// in common with the majority that confirms.
-func (f *Fence) Confirms(name string, ticket uint64, since, committed *roster.Membership, pending []*roster.Membership) bool {
-	if f.trust < Voting {
-		return false // this node may itself have forgotten a ticket
-	}
-	atDeposit, _ := since.Named(name)
-	harmless := func(m *roster.Membership, tickets ...uint64) bool {
-		member, _ := m.Named(name)
-		return m.Epoch <= since.Epoch || m.HasVotersOf(since) && slices.Contains(tickets, member.Ticket)
-	}
-	for _, m := range pending {
-		if !harmless(m, atDeposit.Ticket, ticket) {
+// Only the log's last membership may change the voters, and only while it is pending. One step changes at most one
+// voter, so a majority that commits anything after it has a node in common with the majority that confirms.
+// After a second step that need not be so. The claimant must then claim anew, from the later membership.
+func (c *Claim) Fits(ticket uint64, committed *roster.Membership, pending []*roster.Membership) bool {
+	for i, m := range pending {
+		mayChangeVoters := i == len(pending)-1
+		if m.Epoch > c.Since.Epoch && !(c.survives(m, ticket) && (mayChangeVoters || m.HasVotersOf(c.Since))) {
 			return false
 		}
 	}
-	// Here even the asker's own ticket will not do, since it may have replaced that of an earlier process.
-	return harmless(committed, atDeposit.Ticket)
+	// Here even the claimant's own ticket will not do, since it may have replaced that of an earlier process.
+	return committed.Epoch <= c.Since.Epoch || c.survives(committed) && committed.HasVotersOf(c.Since)
 }
 
-// claim is a deposit that has come back and matches the disk, while it waits for confirmations.
-type claim struct {
-	since *roster.Membership
-	// confirmed has the replica ids of those that have confirmed.
-	confirmed []uint64
+// survives says whether the holder votes in a membership, and the claimant has no new ticket there but the allowed ones.
+func (c *Claim) survives(m *roster.Membership, allowed ...uint64) bool {
+	atDeposit, _ := c.Since.Replica(c.Claimant)
+	member, listed := m.Replica(c.Claimant)
+	return m.Votes(c.Holder) && (!listed || member.Ticket == atDeposit.Ticket || slices.Contains(allowed, member.Ticket))
+}
+
+// Confirms says whether this node can confirm a claim. The arguments are those of Claim.Fits.
+func (f *Fence) Confirms(c *Claim, ticket uint64, committed *roster.Membership, pending []*roster.Membership) bool {
+	// A node that is not yet voting may itself have forgotten a ticket.
+	return f.trust >= Voting && c.Fits(ticket, committed, pending)
 }
 
 // Returned takes a deposit that its holder has returned to this very process, and that matches the log as the
 // process found it. self is the node's replica id.
 func (f *Fence) Returned(d *Deposit, self uint64) {
-	if f.trust == Doubtful && f.claim == nil {
-		f.claim = &claim{since: d.Membership, confirmed: []uint64{self}}
+	if f.trust == Doubtful && f.claim == nil && d.Membership.Votes(d.Holder) {
+		f.claim = &Claim{Since: d.Membership, Claimant: self, Holder: d.Holder}
+		f.confirmed = []uint64{self}
 	}
 }
 
-// Unconfirmed returns the membership of a returned deposit for as long as the node needs confirmations, or nil.
-func (f *Fence) Unconfirmed() *roster.Membership {
-	if f.claim == nil || !f.Silent() {
+// Reclaim takes the newest membership that the node knows to be committed. If that has other voters than
+// the claim's, and has nothing against the claim, then it is those voters who must confirm.
+func (f *Fence) Reclaim(m *roster.Membership) {
+	c := f.Unconfirmed()
+	if c != nil && m.Epoch > c.Since.Epoch && !m.HasVotersOf(c.Since) && m.Votes(c.Claimant) && c.survives(m) {
+		f.claim = &Claim{Since: m, Claimant: c.Claimant, Holder: c.Holder}
+		f.confirmed = []uint64{c.Claimant}
+	}
+}
+
+// Unconfirmed returns the claim for as long as the node needs confirmations, or nil.
+func (f *Fence) Unconfirmed() *Claim {
+	if !f.Silent() {
 		return nil
 	}
-	return f.claim.since
+	return f.claim
 }
 
-// Confirm takes a voter's confirmation to this very process. It says whether that has lifted the fence.
-func (f *Fence) Confirm(voter uint64) bool {
-	since := f.Unconfirmed()
-	if since == nil || slices.Contains(f.claim.confirmed, voter) {
+// Confirm takes a voter's confirmation to this very process, of its claim from the membership of that epoch.
+// It says whether that has lifted the fence.
+func (f *Fence) Confirm(name string, epoch uint64) bool {
+	c := f.Unconfirmed()
+	if c == nil || epoch != c.Since.Epoch {
 		return false
 	}
-	f.claim.confirmed = append(f.claim.confirmed, voter)
-	if !since.IsMajority(f.claim.confirmed) {
+	if voter, _ := c.Since.Named(name); !slices.Contains(f.confirmed, voter.Replica) {
+		f.confirmed = append(f.confirmed, voter.Replica)
+	}
+	if !c.Since.IsMajority(f.confirmed) {
 		return false
 	}
 	f.trust = Voting

@@ -42,7 +42,9 @@ type Fence struct {
 	byLeader, byRollCall *permit
 	call                 rollCall
 	// claim is nil unless a marker that the node left with another has come back, and matches the disk.
-	claim *claim
+	claim *Claim
+	// confirmed has the replica ids of those that have confirmed the claim.
+	confirmed []uint64
 }
 
 // New returns a fence. The ticket is random, and never used again.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -155,4 +158,108 @@ func TestACleanRebootJustAfterAPromotionBesideDeadNodes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The node's disk, or the leader's, is so slow that a change of voters is still under way when the node has to go.
+func TestACleanRebootDuringASlowChangeOfVotersBesideDeadNodes(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, syncTime := range []time.Duration{1700 * ms, 5 * time.Second} {
+			for _, late := range []time.Duration{0, 400 * ms} {
+				t.Run(fmt.Sprint(size, syncTime, late), func(t *testing.T) {
+					eachSeed(t, size, 80*ms, func(w *world, leader *node, others []*node) {
+						for _, dead := range others[:size/2] {
+							dead.powerCut()
+						}
+						w.run(3 * time.Second)
+						living := append(slices.Clone(others[size/2:]), leader)
+						rebooting, slow := pick(w, living...), pick(w, living...)
+						fresh, p := w.newNode("z"), leader.process
+						fresh.start()
+						p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Add, Node: fresh.Member}) })
+						w.awaitPending(leader, func(voters []string) bool { return slices.Contains(voters, fresh.Name) })
+						slow.syncTime = syncTime
+						w.run(late)
+						w.rebootAfterSlowSync(rebooting, slow)
+						w.awaitAnswers(time.Minute, living...)
+					})
+				})
+			}
+		}
+	}
+}
+
+// A holder that is removed could not return the marker, so the node must pass it over, however early it offers.
+func TestACleanRebootDuringASlowRemovalBesideADeadNode(t *testing.T) {
+	eachSeed(t, 5, 80*ms, func(w *world, leader *node, others []*node) {
+		dead, rebooting, leaving, staying := others[0], others[1], others[2], others[3]
+		dead.powerCut()
+		w.run(3 * time.Second)
+		p := leader.process
+		p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Remove, Node: leaving.Member}) })
+		w.awaitPending(leader, func(voters []string) bool { return !slices.Contains(voters, leaving.Name) })
+		rebooting.syncTime, staying.syncTime = 2*time.Second, 2*time.Second
+		rebooting.badLinks = []string{leader.Name, staying.Name}
+		w.rebootAfterSlowSync(rebooting, rebooting, staying)
+		w.awaitAnswers(time.Minute, leader, rebooting, staying)
+	})
+}
+
+// Both steps of the move need the node, which may be the one that loses its vote.
+func TestACleanRebootDuringASlowMoveOfAVoteBesideADeadZone(t *testing.T) {
+	for _, voters := range []int{4, 3} {
+		for _, oldVoterReboots := range []bool{false, true} {
+			w := newZonedWorld(*first, 6, 3, "")
+			w.delay = 40 * ms
+			if err := w.play(func(w *world) {
+				w.load(50)
+				w.settle(10 * time.Second)
+				leader := w.leader()
+				others := without(w.voters(), leader)
+				leaving, dead := others[0], others[1]
+				for _, n := range w.nodes {
+					if n.Zone == dead.Zone {
+						n.powerCut()
+					}
+				}
+				w.run(3 * time.Second)
+				p := leader.process
+				p.do(func() { p.replica.Ask(&roster.Change{Verb: roster.Remove, Node: leaving.Member}) })
+				w.awaitPending(leader, func(names []string) bool {
+					return len(names) == voters && slices.Contains(names, leaving.Name) == (voters == 4)
+				})
+				rebooting := leader
+				if oldVoterReboots {
+					rebooting = leaving
+				}
+				leaving.syncTime = 5 * time.Second
+				w.rebootAfterSlowSync(rebooting, leaving)
+				w.awaitAnswers(time.Minute, leader)
+			}); err != nil {
+				t.Error(voters, oldVoterReboots, err)
+			}
+		}
+	}
+}
+
+// awaitPending returns once a node has logged a membership with such voters, and before that is committed.
+func (w *world) awaitPending(n *node, such func(voters []string) bool) {
+	isPending := func(e *pb.Entry) bool {
+		m := replica.MembershipOf(e)
+		return m != nil && m.Epoch > w.membership.Epoch && such(m.Voters())
+	}
+	if !w.runUntil(time.Minute, func() bool { return slices.ContainsFunc(n.disk.log.Entries, isPending) }) {
+		w.stuck("no such change of voters")
+	}
+}
+
+func (w *world) rebootAfterSlowSync(n *node, slow ...*node) {
+	if w.stopCleanly(0, n)[0] == nil {
+		w.stuck("no holder")
+	}
+	n.powerCut()
+	for _, recovered := range slow {
+		recovered.syncTime = 0
+	}
+	w.run(10 * time.Second)
+	n.start()
 }
