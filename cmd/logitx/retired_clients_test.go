@@ -2,8 +2,10 @@ package main
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"os"
 	"strings"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // thief notes whether it has had a request with a token, and one without.
@@ -22,17 +25,21 @@ type thief struct{ gotToken, asked atomic.Bool }
 // impersonate answers at a node's address.
 func (d desk) impersonate(at *config.Node, shown *tls.Certificate) *thief {
 	thief := new(thief)
-	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	d.answerAt(at, shown, func(_ http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "" {
 			thief.gotToken.Store(true)
 		} else {
 			thief.asked.Store(true)
 		}
-	})}
+	})
+	return thief
+}
+
+func (d desk) answerAt(at *config.Node, shown *tls.Certificate, handler http.HandlerFunc) {
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: handler}
 	port := must(tls.Listen("tcp", at.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
 	go func() { _ = server.Serve(port) }()
 	d.Cleanup(func() { _ = server.Close() })
-	return thief
 }
 
 // A second administrator's credentials still have the address of the removed machine.
@@ -85,6 +92,30 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 	})
 	if thief.gotToken.Load() {
 		t.Error("the removed machine has been sent the administrator's token")
+	}
+}
+
+// The machine that is being removed is the one that answers, and says that the members have been removed too.
+func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
+	d := newDesk(t)
+	for _, node := range d.foundThree() {
+		end(node, syscall.SIGKILL)
+	}
+	liar := d.setAside()
+	d.answerAt(liar, must(liar.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
+		var answer any = wire.Status{Cluster: liar.Cluster, Nodes: []wire.NodeStatus{{Name: "node3", Address: liar.Self().Public}}}
+		if r.Method == http.MethodDelete {
+			answer = wire.Retirements{Retired: map[string]uint64{"node1": 1 << 50, "node2": 1 << 50, "node3": 7}}
+		}
+		ensure(json.NewEncoder(w).Encode(answer))
+	})
+	d.run("node remove node3 --timeout 2m")
+	file, asked := must(config.Load(d.file("node1.json"))), map[string]uint64{"node3": 7}
+	if signed := pki.Retired(must(file.PublicCertificate()).Leaf); !maps.Equal(signed, asked) || !maps.Equal(file.Retired, asked) {
+		t.Errorf("node1 tells clients of %v, and refuses %v", signed, file.Retired)
+	}
+	if ended := d.read("admin.json.ended"); strings.Contains(ended, "node1") {
+		t.Errorf("the administrator refuses a member: %s", ended)
 	}
 }
 

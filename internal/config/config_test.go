@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -174,15 +173,22 @@ func TestAnAuthorityThatIsKeptElsewhereStaysThere(t *testing.T) {
 	}
 }
 
-// "node remove" writes into the files whatever one node has answered, and that may be the machine which is being removed.
+// The files are not the authority, and whoever wrote them may have believed a node.
 func TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp(t *testing.T) {
-	if knownbug.Expect(t, "SEC-5", "the authority has ended a member") {
-		return
-	}
 	dir, _, north, _ := setUp(t)
 	must(EditNodes(dir, north.Cluster, func(n *Node) { n.Retired = map[string]uint64{"south": 1 << 50} }))
 	_ = CertifyRetirements(dir, north.Cluster)
 	if pki.Retired(must(north.PublicCertificate()).Leaf)["south"] != 0 {
 		t.Error("the authority has ended a member")
+	}
+}
+
+// A lie about the number can end only a name that the operator has asked for, and does not end that name's next machine.
+func TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	must(0, NoteRetirement(dir, north.Cluster, south.Name, 1<<50))
+	fresh := must(Load(must(AddNode(dir, south.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))))
+	if got := pki.Succession(must(fresh.PublicCertificate()).Leaf); got < 1<<50 {
+		t.Errorf("the new machine has the succession %d", got)
 	}
 }

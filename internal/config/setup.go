@@ -27,6 +27,8 @@ type authority struct {
 	LastHistory uint32 `json:"last_history,omitempty"`
 	// Successions has, for each name, the highest that a certificate of this cluster has been given, unless that is 0.
 	Successions map[string]uint64 `json:"successions,omitempty"`
+	// Retired has the retirements that the operator has asked for. The authority signs no others.
+	Retired map[string]uint64 `json:"retired,omitempty"`
 	pki.Authority
 }
 
@@ -107,7 +109,7 @@ func InitUnder(authorityFile, dir string, nodes []Address, edits ...func(*Node))
 	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
 		return wire.Credentials{}, err
 	}
-	a.Cluster, a.Successions = newClusterID(), nil
+	a.Cluster, a.Successions, a.Retired = newClusterID(), nil, nil
 	return a.found(dir, nodes, edits)
 }
 
@@ -155,7 +157,9 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 		return "", err
 	}
 	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
-	n, err := a.node(self.Name, append(others, self), edits)
+	// Clients may have been told a higher number than the cluster now has, if an override has given a removal up.
+	notEnded := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
+	n, err := a.node(self.Name, append(others, self), append(slices.Clip(edits), notEnded))
 	if err != nil {
 		return "", err
 	}
@@ -192,9 +196,22 @@ func Introduce(dir string, newcomer Address, others []Address) error {
 // EditNodes changes the file of every node of the cluster that is in dir under the name that Init gave it, and returns how many there are.
 // It also spends the files, which are about to be copied over ones that are spent.
 func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
+	nodes, err := readNodes(dir, cluster)
+	for _, n := range nodes {
+		edit(n)
+		n.MayCreate, n.Restore = false, nil
+		if err := n.Save(n.path); err != nil {
+			return edited, err
+		}
+		edited++
+	}
+	return edited, err
+}
+
+func readNodes(dir, cluster string) (nodes []*Node, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
@@ -205,14 +222,9 @@ func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
 		if err != nil || n.Cluster != cluster || path != NodeFile(dir, n.Name) {
 			continue // the directory has other files too, and a host's node.json must keep its owner
 		}
-		edit(n)
-		n.MayCreate, n.Restore = false, nil
-		if err := n.Save(path); err != nil {
-			return edited, err
-		}
-		edited++
+		nodes = append(nodes, n)
 	}
-	return edited, nil
+	return nodes, nil
 }
 
 // ClusterOf gives the id of the cluster that is set up in dir.
@@ -252,15 +264,64 @@ func Renew(dir, path string) (*Node, error) {
 	return n, n.Save(path)
 }
 
-// CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of.
-// A file that has itself been retired gets nothing new.
-func CertifyRetirements(dir, cluster string) error {
-	a, err := readAuthority(dir)
-	if err != nil {
+// AskedRetirements takes a node's answer to the operator's change of one name. It keeps the retirement of that name, and those
+// that dir already knows of. The node may be the very machine that is being removed, and could otherwise have the members ended.
+func AskedRetirements(dir, cluster, name string, answer map[string]uint64) map[string]uint64 {
+	asked := map[string]uint64{name: answer[name]}
+	if a, err := authorityOf(dir, cluster); err == nil {
+		raise(asked, a.Retired)
+	}
+	nodes, _ := readNodes(dir, cluster) // the caller finds out when it edits them
+	for _, n := range nodes {
+		raise(asked, n.Retired)
+	}
+	return inBoth(asked, answer)
+}
+
+func raise(retired, by map[string]uint64) {
+	for name, succession := range by {
+		retired[name] = max(retired[name], succession)
+	}
+}
+
+// inBoth ends the certificates that each of two lists ends.
+func inBoth(a, b map[string]uint64) map[string]uint64 {
+	both := map[string]uint64{}
+	for name := range a {
+		if succession := min(a[name], b[name]); succession != 0 {
+			both[name] = succession
+		}
+	}
+	return both
+}
+
+// NoteRetirement records in the authority's file that the operator has asked to end a name's certificates below a succession.
+func NoteRetirement(dir, cluster, name string, succession uint64) error {
+	a, err := authorityOf(dir, cluster)
+	if err != nil || succession <= a.Retired[name] {
 		return err
 	}
-	if a.Cluster != cluster {
-		return fmt.Errorf("%s is the authority of cluster %s", AuthorityFile(dir), a.Cluster)
+	if a.Retired == nil {
+		a.Retired = map[string]uint64{}
+	}
+	a.Retired[name] = succession
+	return a.rewrite(AuthorityFile(dir))
+}
+
+func authorityOf(dir, cluster string) (authority, error) {
+	a, err := readAuthority(dir)
+	if err == nil && a.Cluster != cluster {
+		err = fmt.Errorf("%s is the authority of cluster %s", AuthorityFile(dir), a.Cluster)
+	}
+	return a, err
+}
+
+// CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of,
+// as far as NoteRetirement has recorded them. A file that has itself been retired gets nothing new.
+func CertifyRetirements(dir, cluster string) error {
+	a, err := authorityOf(dir, cluster)
+	if err != nil {
+		return err
 	}
 	var failures []error
 	_, err = EditNodes(dir, cluster, func(n *Node) {
@@ -343,7 +404,7 @@ func (a authority) certifyPublic(n *Node) (err error) {
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, n.Retired, slices.Compact(hosts)...)
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, inBoth(n.Retired, a.Retired), slices.Compact(hosts)...)
 	return err
 }
 

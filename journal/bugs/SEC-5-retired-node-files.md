@@ -37,8 +37,15 @@ It also checks the certificate with each answer, and so leaves a connection that
 **An independent attack** on this found four faults, which are mended. An override sent the token to every machine that had ever had the name (`TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken`).
 Two removed machines could end the first question by answering first, so the others now get 0.5 s more. A site forgot the witnesses in an older `ended.json`. And the list in a certificate that had itself ended was believed.
 It also saw that the first question had disarmed three cases of `TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne`, which held a command's first connection. They now hold the first after that question, and all five were seen to hold a request.
-Two things that it found are left. The authority signs the list that one node gives, so a node that lies can have the members ended. But that node has the administrator's token by then, which calls for a new authority anyway. `TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp` is expected to fail.
-And after an override at a removed machine, an old host's certificate makes clients refuse the survivor, until `node remove` has certified it and its file is copied out. The guide now says to do that first.
+It found two ways to lock sound nodes out, as well.
+
+**A node that lies.** The authority signed the list that one node gave, so the machine that was being removed could have the members ended.
+Now a command takes from the answer only the name that the operator has given, and the retirements that the set-up directory already knows of. That holds for the nodes' files and the command's own list too.
+`authority.json` notes each one in the new field `retired`, and the authority signs no other. A new machine's number is at least the noted one, so a lie about the number does not end that name's next machine.
+The cost is that a removal which was made elsewhere no longer reaches the files with the next change of nodes. The command names it, and asks for it to be repeated. A node that lies can still leave a retirement out, and has the administrator's token.
+The tests are `TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp`, `TestAMachineThatLiesToItsRemovalHasNoMemberEnded` and `TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned`.
+
+**An override at a removed machine.** After an override at a removed machine, an old host's certificate makes clients refuse the survivor, until `node remove` has certified it and its file is copied out. The guide now says to do that first.
 The old host cannot know that its list has been given up, and neither can a client. `TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` is expected to fail.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
