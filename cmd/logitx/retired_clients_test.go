@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -196,10 +198,7 @@ func TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken(t *testing.T) {
 // node3 was removed while it was down. Then the other disks are lost, and the operator overrides at node3, as the help allows.
 // One of the old hosts is started again with an empty disk, to rejoin.
 func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "the command refuses the survivor")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	nodes := d.foundThree()
 	d.write("all.json", d.read("admin.json"))
 	end(nodes[2], syscall.SIGKILL)
@@ -208,18 +207,43 @@ func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) 
 	end(nodes[0], syscall.SIGKILL)
 	end(nodes[1], syscall.SIGKILL)
 	ensure(os.RemoveAll(d.file("node1")))
-	d.write("node3.json", onItsHost)
-	d.serve(3)
+	d.write("host1.json", d.read("node1.json"))
+	d.write("host3.json", onItsHost)
+	serveHost := func(node int) *local.Process {
+		p := must(local.Start(d.command(fmt.Sprintf("serve --config host%d.json", node)), d.file("node%d.log", node)))
+		t.Cleanup(func() { end(p, syscall.SIGTERM) })
+		return p
+	}
+	serveHost(3)
 	await(t, "the override", func() bool {
 		_, _, err := d.try("node override node3 --confirm --credentials all.json")
 		return err == nil
 	})
 	d.run("exchange list --timeout 2m --credentials all.json")
-	d.serve(1)
-	if within(time.Minute, func() bool {
-		_, stderr, _ := d.try("exchange list --timeout 3s --credentials all.json")
-		return strings.Contains(stderr, "removed or replaced")
-	}) {
-		t.Error("the command refuses the survivor")
+	oldHost := serveHost(1)
+	// Each command below must have heard of the removal from the old host.
+	hearsOfTheRemoval := func(credentials string) {
+		await(t, "a command to hear of the removal", func() bool {
+			_, _, _ = d.try("exchange list --timeout 1s --credentials " + credentials)
+			var ended struct{ Below map[string]map[string]uint64 }
+			data, _ := os.ReadFile(d.file("%s.ended", credentials))
+			return json.Unmarshal(data, &ended) == nil && len(ended.Below) > 0
+		})
 	}
+	hearsOfTheRemoval("all.json")
+	if _, stderr, err := d.try("exchange list --timeout 1m --credentials all.json"); err != nil {
+		t.Fatal("the command refuses the survivor:", stderr)
+	}
+
+	// To any other client the survivor is a thief, until it shows the authority's word.
+	d.write("other.json", d.read("all.json"))
+	hearsOfTheRemoval("other.json")
+	d.fails("exchange list --timeout 1s --credentials other.json")
+	d.write("host3.json", d.read("node3.json"))
+	d.run("exchange list --timeout 2m --credentials other.json")
+
+	end(oldHost, syscall.SIGKILL)
+	d.write("host1.json", d.read("node1.json"))
+	serveHost(1)
+	await(t, "the old host to rejoin", func() bool { return d.passesBarrier("all.json", 1) })
 }

@@ -24,10 +24,33 @@ var askLimit, stragglerLimit = 2 * time.Second, 500 * time.Millisecond
 type Ended struct {
 	path string
 	mu   sync.Mutex
-	// below has, by cluster and name, the succession below which certificates have ended. A restored cluster counts afresh.
-	below map[string]map[string]uint64
+	kept endedFile
 	// excused has, by name, the succession from which certificates are accepted all the same.
 	excused map[string]uint64
+}
+
+type endedFile struct {
+	// Below has, by cluster and name, the succession below which certificates have ended. A restored cluster counts afresh.
+	Below    map[string]map[string]uint64 `json:"below"`
+	Survivor Survivor                     `json:"survivor,omitzero"`
+}
+
+// Survivor is the machine at which the operator has overridden.
+type Survivor struct {
+	Cluster    string `json:"cluster"`
+	Name       string `json:"name"`
+	Succession uint64 `json:"succession"`
+	// GivenUpBelow is above every retirement from before the override, and below every later one.
+	GivenUpBelow uint64 `json:"given_up_below"`
+}
+
+// Overridden forgets the retirements, which the override may have given up. The hosts that it has left behind may still
+// list the survivor's, so from now on only a later one counts against it.
+func (e *Ended) Overridden(s Survivor) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.kept = endedFile{Below: map[string]map[string]uint64{}, Survivor: s}
+	return config.WriteJSON(e.path, e.kept)
 }
 
 // Excuse accepts one machine and its successors, even if they have ended. It is for the node at which the operator overrides.
@@ -40,15 +63,19 @@ func (e *Ended) Excuse(node string, succession uint64) {
 func (e *Ended) refuses(cluster, node string, succession uint64) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	below := e.kept.Below[cluster][node]
+	if s := e.kept.Survivor; s.Cluster == cluster && s.Name == node && below < s.GivenUpBelow {
+		below = min(below, s.Succession)
+	}
 	from, excused := e.excused[node]
-	return succession < e.below[cluster][node] && (!excused || succession < from)
+	return succession < below && (!excused || succession < from)
 }
 
 // LoadEnded starts from nothing if the file is missing or damaged.
 func LoadEnded(path string) *Ended {
 	e := &Ended{path: path}
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &e.below) != nil || e.below == nil {
-		e.below = map[string]map[string]uint64{}
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &e.kept) != nil || e.kept.Below == nil {
+		e.kept = endedFile{Below: map[string]map[string]uint64{}}
 	}
 	return e
 }
@@ -71,7 +98,8 @@ func (e *Ended) check(state tls.ConnectionState) error {
 	}
 	if e.refuses(cluster, node, pki.Succession(certificate)) {
 		return fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
-			"If an override has gone on from that machine, stop the nodes that it left behind, and delete %s", node, e.path)
+			"If an override has gone on from that machine, copy out its file as the override left it, "+
+			"or else stop the nodes that it left behind and delete %s", node, e.path)
 	}
 	e.Learn(cluster, pki.Retired(certificate))
 	return nil
@@ -83,15 +111,15 @@ func (e *Ended) Learn(cluster string, retired map[string]uint64) {
 	defer e.mu.Unlock()
 	changed := false
 	for name, succession := range retired {
-		if succession > e.below[cluster][name] {
-			if e.below[cluster] == nil {
-				e.below[cluster] = map[string]uint64{}
+		if succession > e.kept.Below[cluster][name] {
+			if e.kept.Below[cluster] == nil {
+				e.kept.Below[cluster] = map[string]uint64{}
 			}
-			e.below[cluster][name], changed = succession, true
+			e.kept.Below[cluster][name], changed = succession, true
 		}
 	}
 	if changed {
-		_ = config.WriteJSON(e.path, e.below) // the credentials may lie where nothing can be written, and the next Ask learns it again
+		_ = config.WriteJSON(e.path, e.kept) // the credentials may lie where nothing can be written, and the next Ask learns it again
 	}
 }
 

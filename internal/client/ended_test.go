@@ -48,6 +48,22 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 	}
 }
 
+func TestOnlyALaterRemovalCountsAgainstTheSurvivorOfAnOverride(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ended")
+	if err := LoadEnded(path).Overridden(Survivor{Cluster: "one", Name: "a", Succession: 3, GivenUpBelow: 10}); err != nil {
+		t.Fatal(err)
+	}
+	ended := LoadEnded(path)
+	ended.Learn("one", map[string]uint64{"a": 7, "b": 7})
+	if ended.refuses("one", "a", 3) || !ended.refuses("one", "a", 2) || !ended.refuses("one", "b", 3) {
+		t.Error("the survivor, and nobody else, must be accepted")
+	}
+	ended.Learn("one", map[string]uint64{"a": 11})
+	if !ended.refuses("one", "a", 3) {
+		t.Error("a later removal does not count")
+	}
+}
+
 // Two of the three addresses lead to removed machines, which answer first.
 func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
 	askLimit, stragglerLimit = time.Minute, time.Minute

@@ -192,3 +192,14 @@ func TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned(t *testing.T) {
 		t.Errorf("the new machine has the succession %d", got)
 	}
 }
+
+func TestAReinstatedMachineKeepsItsPublicNumberUntilItIsRemovedAgain(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	must(0, NoteRetirement(dir, north.Cluster, south.Name, 7))
+	must(Reinstate(dir, south))
+	must(Renew(dir, NodeFile(dir, south.Name)))
+	public, peer := pki.Succession(must(south.PublicCertificate()).Leaf), pki.Succession(must(south.PeerCertificate()).Leaf)
+	if toEnd := HighestSuccession(dir, south.Cluster, south.Name); public != 7 || peer != 0 || toEnd != 7 {
+		t.Errorf("it shows clients %d and nodes %d, and a removal would end %d", public, peer, toEnd)
+	}
+}

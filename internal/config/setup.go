@@ -33,15 +33,15 @@ type authority struct {
 }
 
 // noteSuccession records that a node's certificate has been signed. Its file may be gone by the time that it is to be ended.
-func noteSuccession(dir string, n *Node) error {
+func noteSuccession(dir, name string, succession uint64) error {
 	a, err := readAuthority(dir)
-	if err != nil || n.Succession <= a.Successions[n.Name] {
+	if err != nil || succession <= a.Successions[name] {
 		return err
 	}
 	if a.Successions == nil {
 		a.Successions = map[string]uint64{}
 	}
-	a.Successions[n.Name] = n.Succession
+	a.Successions[name] = succession
 	return a.rewrite(AuthorityFile(dir))
 }
 
@@ -163,7 +163,7 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	if err != nil {
 		return "", err
 	}
-	if err := noteSuccession(dir, n); err != nil {
+	if err := noteSuccession(dir, n.Name, n.Succession); err != nil {
 		return "", err
 	}
 	path = NodeFile(dir, n.Name)
@@ -334,6 +334,40 @@ func CertifyRetirements(dir, cluster string) error {
 	return errors.Join(append(failures, err)...)
 }
 
+// Reinstate gives up the removal of a machine at which the operator has overridden, if the authority in dir has noted one.
+// The machine's file gets a public certificate that the removal has not ended, and the other files in dir stop refusing it.
+// Its peer certificate stays ended, so a cluster that has removed it and is still serving does not give way to it.
+func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
+	a, err := authorityOf(dir, survivor.Cluster)
+	if err != nil || survivor.Succession >= a.Retired[survivor.Name] {
+		return false, nil // an override must be possible without the authority
+	}
+	forget := func(n *Node) {
+		if n.Retired[survivor.Name] > survivor.Succession {
+			n.Retired[survivor.Name] = survivor.Succession
+		}
+	}
+	n, err := readNode(survivor.path)
+	if err != nil {
+		return false, err
+	}
+	forget(n)
+	n.MayCreate, n.Restore = false, nil
+	if err := a.certifyPublicAs(n, a.Retired[n.Name]); err != nil {
+		return false, err
+	}
+	if err := noteSuccession(dir, n.Name, a.Retired[n.Name]); err != nil {
+		return false, err
+	}
+	if err := n.Save(n.path); err != nil {
+		return false, err
+	}
+	if _, err := EditNodes(dir, n.Cluster, forget); err != nil {
+		return true, err
+	}
+	return true, CertifyRetirements(dir, n.Cluster)
+}
+
 // CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
 // They keep their peer keys, so a file that has not been copied out yet still gives the proof for an override.
 func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string, err error) {
@@ -360,7 +394,7 @@ func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string
 		if err := a.certifyPublic(n); err != nil {
 			return changed, err
 		}
-		if err := noteSuccession(dir, n); err != nil {
+		if err := noteSuccession(dir, n.Name, n.Succession); err != nil {
 			return changed, err
 		}
 		if err := n.Save(path); err != nil {
@@ -399,12 +433,21 @@ func (a authority) certify(n *Node) (err error) {
 	return a.certifyPublic(n)
 }
 
-func (a authority) certifyPublic(n *Node) (err error) {
+// certifyPublic keeps a higher succession that Reinstate has given to the public certificate.
+func (a authority) certifyPublic(n *Node) error {
+	succession := n.Succession
+	if old, err := n.Public.TLS(); err == nil {
+		succession = max(succession, pki.Succession(old.Leaf))
+	}
+	return a.certifyPublicAs(n, succession)
+}
+
+func (a authority) certifyPublicAs(n *Node, succession uint64) (err error) {
 	// The loopback names let a health check or a tunnel on the machine itself verify the node.
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, inBoth(n.Retired, a.Retired), slices.Compact(hosts)...)
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, succession, inBoth(n.Retired, a.Retired), slices.Compact(hosts)...)
 	return err
 }
 

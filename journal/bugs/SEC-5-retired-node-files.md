@@ -45,8 +45,14 @@ Now a command takes from the answer only the name that the operator has given, a
 The cost is that a removal which was made elsewhere no longer reaches the files with the next change of nodes. The command names it, and asks for it to be repeated. A node that lies can still leave a retirement out, and has the administrator's token.
 The tests are `TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp`, `TestAMachineThatLiesToItsRemovalHasNoMemberEnded` and `TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned`.
 
-**An override at a removed machine.** After an override at a removed machine, an old host's certificate makes clients refuse the survivor, until `node remove` has certified it and its file is copied out. The guide now says to do that first.
-The old host cannot know that its list has been given up, and neither can a client. `TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` is expected to fail.
+**An override at a removed machine.** After an override at a removed machine, an old host's certificate made clients refuse the survivor.
+The old host cannot know that its list has been given up, but the operator does. So `node override` now notes the survivor in the list beside its credentials, and only a later removal counts against it there.
+If `authority.json` has noted the removal, the command also gives the survivor's file a public certificate that the removal has not ended, and takes the removal out of the other nodes' files, so that they can rejoin.
+The peer certificate stays ended, since a cluster that is still serving must not give way to a machine that it has removed.
+Other clients accept the survivor once its file has been copied out. Until then it shows exactly what a thief would, and they must refuse it.
+The list in `FILE.ended` has a new form, and an older one is learnt afresh.
+`TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` now keeps the hosts' files apart from the set-up directory's, and also has a second client and the old host's return.
+The other tests are `TestOnlyALaterRemovalCountsAgainstTheSurvivorOfAnOverride` and `TestAReinstatedMachineKeepsItsPublicNumberUntilItIsRemovedAgain`.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
 The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
@@ -54,7 +60,7 @@ The issuer must revoke the certificate, or the old host's name must be taken out
 
 **Cost.** The membership, the node's file and the peer certificate each have a new field, and the ledger's control connection has a new kind of answer. `PUT` and `DELETE /v1/nodes/{name}` answer 200 with a body, not 204.
 A node that is removed and added again must be given its new file, and says so. Nodes' files from before this fix need `logitx renew`, since their certificates name no cluster.
-`GET X/site`, `POST X/models` and `GET X/shards` have the new field `ended`. If an override on a removed machine is all that is left of a cluster, sites that knew of the removal refuse it until their `ended.json` is deleted, and say so.
+`GET X/site`, `POST X/models` and `GET X/shards` have the new field `ended`. If an override on a removed machine is all that is left of a cluster, sites that knew of the removal refuse it until it has a new certificate or their `ended.json` is deleted, and say so.
 A public certificate grows by about 45 bytes for each name that has been retired, and has a new key after each removal. Each `logitx` command opens one more connection to each node, and begins 0.5 s later if one is silent, or 2 s if most are.
 
 **Test.** `TestARemovedNodeCanNeitherReadNorChangeTheCluster` (removed, replaced, and added again), `TestANodeWithAnEmptyDiskRefusesARemovedNode`, `TestARetiredMachineIsToldWhyItIsShutOut`,
