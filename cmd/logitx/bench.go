@@ -86,6 +86,7 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 				return err
 			}
 			o.Running = &credentials
+			o.Ended = learnEnded(cmd.Context(), *running, credentials)
 		}
 		if *profiles != "" {
 			stop, err := profileInto(*profiles)

@@ -34,9 +34,9 @@ func credentialsFile(cmd *cobra.Command) string {
 func endedFile(credentialsFile string) string { return credentialsFile + ".ended" }
 
 // learnEnded gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
-func learnEnded(cmd *cobra.Command, credentials wire.Credentials) *client.Ended {
-	ended := client.LoadEnded(endedFile(credentialsFile(cmd)))
-	ended.Ask(cmd.Context(), credentials)
+func learnEnded(ctx context.Context, file string, credentials wire.Credentials) *client.Ended {
+	ended := client.LoadEnded(endedFile(file))
+	ended.Ask(ctx, credentials)
 	return ended
 }
 
@@ -77,7 +77,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		if err != nil {
 			return err
 		}
-		c, err := client.New(credentials, client.Options{Ended: learnEnded(cmd, credentials)})
+		c, err := client.New(credentials, client.Options{Ended: learnEnded(cmd.Context(), credentialsFile(cmd), credentials)})
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ It takes anyone's credentials, changes nothing in the cluster, and prints no sec
 			return err
 		}
 		reports, err := doctor.Examine(cmd.Context(), credentials, doctor.Options{
-			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: learnEnded(cmd, credentials),
+			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: learnEnded(cmd.Context(), credentialsFile(cmd), credentials),
 		})
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -94,6 +95,23 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 	})
 	if thief.gotToken.Load() {
 		t.Error("the removed machine has been sent the administrator's token")
+	}
+}
+
+func TestBenchGivesARemovedMachineNoToken(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen, before := d.setAside(), d.read("admin.json")
+	d.run("node remove node3 --timeout 2m")
+	d.write("admin.json", before)
+	end(nodes[2], syscall.SIGKILL)
+	thief := d.impersonate(stolen, must(stolen.PublicCertificate()))
+	steady := must(filepath.Abs("../../internal/lab/bench/testdata/steady.toml"))
+	stdout, stderr, _ := d.try("bench " + steady + " --duration 1s --cluster admin.json --json")
+	if thief.gotToken.Load() {
+		t.Error("the removed machine has been sent a token")
+	} else if !json.Valid([]byte(stdout)) {
+		t.Error("there is no result:", stderr)
 	}
 }
 

@@ -72,4 +72,5 @@ The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and 
 `TestReplaceAtANewAddress` now gives the new machine a certificate with its number, as `node replace` does, and is otherwise unchanged.
 
 **What remains** is a node or a client that has had no word, and an operator's own certificate. `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode` shows the first, and is expected to fail.
-If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. `logitx bench` and browsers keep no list.
+If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. Browsers keep no list.
+`logitx bench --cluster` kept none either, and now shares that of the other commands (`TestBenchGivesARemovedMachineNoToken`).
