@@ -28,8 +28,8 @@ func (d desk) goOnAlone(survivor, credentials string, others ...string) {
 	}
 }
 
-// overrideTwice is overrideTwiceAndRemoveEachOther up to the return of node1.
-func (d desk) overrideTwice(between func()) {
+// overrideTwice is overrideTwiceAndRemoveEachOther up to the return of node1. It returns node2.
+func (d desk) overrideTwice(between func()) *local.Process {
 	nodes := d.foundThree()
 	for _, name := range []string{"first.json", "second.json", "all.json"} {
 		d.write(name, d.read("admin.json"))
@@ -42,9 +42,10 @@ func (d desk) overrideTwice(between func()) {
 	d.write("node2.json", unchanged)
 	unchanged = d.read("node1.json")
 	between()
-	d.serve(2)
+	later := d.serve(2)
 	d.goOnAlone("node2", "second.json", "node1", "node3")
 	d.write("node1.json", unchanged)
+	return later
 }
 
 func TestOfTwoOverridesThatHaveRemovedEachOtherOnlyOneServes(t *testing.T) {

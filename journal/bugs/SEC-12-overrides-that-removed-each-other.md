@@ -63,4 +63,13 @@ If the later side has meanwhile added a node that the earlier one has not remove
 If the later removal is made without `authority.json`, or for as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
 `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
 Both also serve while they cannot reach each other, since a machine that cannot be reached may be dead. An earlier side that is running when the way clears, or when the file is copied out, is called within a few seconds.
-Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s. No test shows that.
+Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s.
+
+**Receipts are lost in that time.** In five runs an earlier side under a steady load gave 10 to 34 receipts after the file had been copied out, the last of them 0.2 to 0.7 s after it.
+They share the fate of all that it gave before: the later history does not have them, the stopped node keeps them for `logitx node salvage`, and an upload that is sent again gets a new receipt.
+
+**No fix is possible.** Take two runs that are alike until a site's upload reaches the side that is to lose. In one the removed machine is dead for good. In the other it is the certified rival, and its word is still on the way.
+The node has the same disk and has been sent the same bytes in both. In the first it is a majority, and the fourth promise says that it gives a receipt within 3 s. So it does in the second, unless the word is sure to come sooner, which no network can promise.
+Asking the removed machines before every receipt would only move the limit, and would make every receipt wait for a dead machine. Calling more often would shorten the time, but not save the receipts from before it.
+Only the operator can prevent this, by stopping the old side before an override, as the plan says.
+`TestARunningSideGivesNoReceiptOnceItsRivalHasBeenCertified` shows the loss, and is expected to fail. It also demands that `node salvage` lists the receipt.
