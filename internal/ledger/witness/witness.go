@@ -78,6 +78,7 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	}
 	switch {
 	case w.trust < fence.Voting:
+		w.log = 0 // it may be a deposit's stamp, and the next write would make any disk match that
 		return w, fence.Doubtful, nil
 	case !log.cover(w.log):
 		return w, fence.Lost, nil

@@ -99,6 +99,35 @@ func TestAMarkerThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 	}
 }
 
+// The reboot is called off, so the void marker is still there when an old disk is put in. Every start writes to the log.
+func TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker(t *testing.T) {
+	fs := vfs.NewMem()
+	start := func(log Stamps) *Witness {
+		w, _, err := Open(fs, "/witness", "/disk", "x", log)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return w
+	}
+	write := func(w *Witness, trust fence.Trust) Stamps {
+		stamps := w.Next()
+		if err := w.Logged(stamps, trust); err != nil {
+			t.Fatal(err)
+		}
+		return stamps
+	}
+	w := start(Stamps{})
+	old := write(w, fence.Sound)
+	write(w, fence.Sound)
+	deposited, err := w.Surrender()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if start(write(start(old), fence.Doubtful)).Matches(deposited) {
+		t.Error("the old disk matches the deposit at its second start")
+	}
+}
+
 func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
 	fs := vfs.NewMem()
 	w, _, err := Open(fs, "/witness", "/disk", "x", Stamps{})
