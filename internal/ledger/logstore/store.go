@@ -1,5 +1,6 @@
 // Package logstore keeps the Raft log on disk: a row of segment files, appended to, and
-// read only when a node starts, and by the scrub. Each byte is written once.
+// read only when a node starts, and by the scrub. Each byte is written once, except
+// the last record before a start.
 package logstore
 
 import (
@@ -80,7 +81,9 @@ type Store struct {
 	number, base, last uint64
 	// salvage is what is left of a damaged log. It goes before the first write.
 	salvage []replica.Write
-	buffer  []byte
+	// unsure is the last record that the start found, until it has been written again.
+	unsure []byte
+	buffer []byte
 }
 
 // Save makes the writes durable, all or none. After an error of which MayRetry is false, nobody
@@ -88,6 +91,9 @@ type Store struct {
 func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.rewriteUnsure(); err != nil {
+		return err
+	}
 	r := s.merge(append(s.salvage, writes...))
 	r.cluster, r.number, r.stamps = s.cluster, s.number+1, stamps
 	if s.file == nil || s.offset >= s.segmentBytes || s.segments[len(s.segments)-1].bad {
@@ -111,6 +117,27 @@ func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
 	}
 	s.note(r)
 	s.setAsideBadSpares()
+	return nil
+}
+
+// rewriteUnsure puts that record on the disk before any that follows it. It may be one whose sync has failed.
+// Linux then keeps it in the cache as if it had been written, so a sync alone would leave a hole in the log.
+func (s *Store) rewriteUnsure() error {
+	if s.unsure == nil {
+		return nil
+	}
+	last := s.segments[len(s.segments)-1]
+	f, err := s.fs.OpenReadWrite(s.path(last), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return failure("opening the log", err)
+	}
+	if _, err := f.WriteAt(s.unsure, last.end-int64(len(s.unsure))); err != nil {
+		return errors.Join(failure("writing the log", err), f.Close())
+	}
+	if err := errors.Join(f.SyncData(), f.Close()); err != nil {
+		return fmt.Errorf("syncing the log: %w", err)
+	}
+	s.unsure = nil
 	return nil
 }
 
