@@ -49,6 +49,8 @@ class Context:
         self.record = Record.load(settings.state)
         self.described: dict[str, Any] = client._credentials.description
         """The exchange, as the coordinator last described it."""
+        self.seen_offline: dict[str, float] = {}
+        """As in the record, but by a clock that is never set, and only for what this process has seen."""
         self._outputs: Outputs | None = None
         self._asked_at = time.monotonic()
 

@@ -1,0 +1,15 @@
+# SITE-81. A new model that the agent first sees offline is stale for good
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the Python client and the agent. A box had been off for longer than the staleness bound, was given a newly trained model, and took one turn before its link was up.
+The model was never uploaded, and `status` said to replace it with a newly trained one.
+
+**Cause.** The agent dated the files with the generation of its last contact, and never changed a date.
+
+**Fix.** It also notes when it saw them. A generation lasts at least a period, so at the next contact the time since then gives the earliest generation that can have been current, and the date is raised to that.
+Taking the generation of that contact would have made a model look new after weeks offline. Within one process the time is measured by the box's uptime, since a clock with no battery is set when the link returns.
+
+**Cost.** If the date is raised, the model is a new revision, and its shards are spooled again. The date still errs on the old side: where generations last far longer than their period, or where the agent restarts and the clock is then put forward.
+
+**Test.** Those of python/tests/test_agent_offline_dates.py.

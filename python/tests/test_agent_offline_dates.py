@@ -1,0 +1,65 @@
+"""The generation of a model that the agent first sees while its link is down."""
+
+import json
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from test_agent import SHARDS, Clinic, make_clinic
+
+from lab import agents
+from lab.cluster import Cluster, Link
+from logitx._agent import agent, context, settings
+
+PERIOD_S = 3600
+
+
+@pytest.fixture
+def clinic(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Clinic:
+    """It has been away for longer than the bound, and has a new model. Its agent takes a generation for an hour."""
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
+    clinic.once()
+    clinic.pass_generations(12)
+    clinic.edit("triage.py", "-1.0", "-2.0")
+    monkeypatch.setattr(context.Context, "period_s", PERIOD_S)
+    return clinic
+
+
+def start(clinic: Clinic) -> agent.Agent:
+    return agent.Agent(settings.load(clinic.folder / "site.toml"))
+
+
+def turn_offline(opened: agent.Agent, link: Link) -> None:
+    link.do("down")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(context, "OFFLINE_S", 0.2)
+        patch.setattr(agent, "_ONCE_OFFLINE_S", 0.2)
+        assert not opened.once()
+    link.do("up")
+
+
+@pytest.mark.parametrize("periods_offline", [0, 10])
+def test_a_model_that_is_first_seen_offline_is_as_old_as_the_time_since(clinic: Clinic, periods_offline: int) -> None:
+    with closing(Link(clinic.credentials)) as link:
+        with start(clinic).opened() as opened:
+            turn_offline(opened, link)
+        if periods_offline:
+            record = agents.record(clinic.credentials)
+            record["seen_offline"] = dict.fromkeys(record["seen_offline"], time.time() - periods_offline * PERIOD_S)
+            (clinic.folder / "clinic.json.agent/record.json").write_text(json.dumps(record))
+        with start(clinic).opened() as opened:
+            assert opened.once() == (not periods_offline)
+    assert clinic.listed()["receipts"] == (SHARDS if periods_offline else 2 * SHARDS)
+    assert ("is stale" in agents.record(clinic.credentials)["age_problem"]) == bool(periods_offline)
+
+
+def test_a_clock_that_is_set_when_the_link_returns_does_not_age_the_model(
+    clinic: Clinic, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with closing(Link(clinic.credentials)) as link, start(clinic).opened() as opened:
+        turn_offline(opened, link)
+        unset = time.time
+        monkeypatch.setattr(time, "time", lambda: unset() + 100 * PERIOD_S)
+        opened.once()
+    assert clinic.listed()["receipts"] == 2 * SHARDS
