@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
@@ -25,8 +26,15 @@ const (
 	Replace = roster.Replace
 )
 
+var errRoundEnded = errors.New("a change of nodes has been refused meanwhile, so this one must be asked for again")
+
+// EndRound returns once no node can have a change made that was asked for in this round or an earlier one.
+func (l *Ledger) EndRound(ctx context.Context, round uint64) error {
+	return l.Change(ctx, Change{Verb: roster.EndRound, Round: round})
+}
+
 // Change returns nil once the change is committed. It can be asked of any node, and asked
-// again. Only a *Refusal says that it was not made.
+// again. Only a *Refusal says that this call has not made it.
 func (l *Ledger) Change(ctx context.Context, change Change) error {
 	select {
 	case l.admin <- struct{}{}:
@@ -45,6 +53,8 @@ func (l *Ledger) Change(ctx context.Context, change Change) error {
 		l.step(func(r *replica.Replica) {
 			if done, err = r.Answer(); err != nil {
 				err = &Refusal{err}
+			} else if !done && r.Known().Round > change.Round {
+				err = errRoundEnded
 			} else if !done {
 				err = l.Ready()
 			}

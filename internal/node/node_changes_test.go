@@ -41,3 +41,29 @@ func TestALateCopyOfAChangeOfNodesIsOvertakenByAChangeOfAnother(t *testing.T) {
 		t.Error("the late copy gave", err)
 	}
 }
+
+// One copy of a request has been noted at a node that is held up. A second copy is refused, and the obstacle then goes away.
+func TestAChangeOfNodesThatWasRefusedIsNotMadeByACopyThatWasUnderWay(t *testing.T) {
+	nodes := startCluster(t, 3)
+	leader, held := nodes[0], nodes[1]
+	obstacle, newcomer := ledger.Member{Name: "obstacle", Peer: "127.0.0.1:1"}, ledger.Member{Name: "newcomer", Peer: "127.0.0.1:1"}
+	admin := node.Caller{Principal: leader.principal(adminToken)}
+	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Add, Node: obstacle}))
+	copyOfRequest, add := node.Caller{Principal: held.principal(adminToken), Request: 7}, ledger.Change{Verb: ledger.Add, Node: newcomer}
+
+	held.applyingNodeChanges.shut()
+	outcome := make(chan error, 1)
+	go func() { outcome <- held.ChangeNodes(copyOfRequest, add) }()
+	waitUntil(t, "the first copy is noted", held.applyingNodeChanges.holdsSomeone)
+	if err := leader.ChangeNodes(copyOfRequest, add); !wire.IsRefusal(err, wire.Unsafe) {
+		t.Fatal("the second copy gave", err)
+	}
+	leader.advanceClock(leader.Machine.Clock().Ms + 10_000)
+	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Remove, Node: obstacle}))
+	held.applyingNodeChanges.open()
+
+	err := <-outcome
+	if _, added := held.Ledger.KnownMembership().Named(newcomer.Name); added || err == nil {
+		t.Errorf("the refused change has been made, and the first copy gave %v", err)
+	}
+}

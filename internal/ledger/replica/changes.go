@@ -62,7 +62,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case !member.Voter && m.MayVote(member) && !r.mustFirstName(member) && (r.current(member) || r.hasAllWithinReach(report) || r.mayInherit(member, report)):
 			next = r.promote(member)
 		// A request from a node that has missed a change may have been overtaken by it.
-		case report.Request != nil && report.Epoch == m.Epoch && !report.Request.Done(m):
+		case report.Request != nil && report.Epoch == m.Epoch && report.Request.Round == m.Round && !report.Request.Done(m):
 			var err error
 			if next, err = r.grant(report.Request, r.peer(member.Name).askedAt); err != nil {
 				r.peer(member.Name).refusal = &Refusal{ID: report.Request.ID, Why: err.Error()}
