@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** A log that is too old to be compared counts as different. A node applies an entry only once a majority of the voters has synced a commit index that covers it (`replica/settle.go`). A sync at the answering node alone would not do, since that may be the very node that forgets, and it would make one slow disk set the pace.
 
-**Cost.** In a cluster with several voters, each command takes a second sync of the log and one more round trip between nodes. At a twentieth of the headline load, on six cores with a fast disk, the p99 of receipts was 29 and 28 ms before, and 38 and 28 ms after, and the nodes wrote 6% more. The highest rate has not been measured again. On busy disks the longest wait for a receipt goes from three syncs to five. A read waits for that second sync too, if a command has just been committed. Every message between nodes is 16 bytes longer, and older releases do not understand it. An honest node that has been away for more than 256 changes of leader stops, and the operator must set its ledger aside. That begins a new history, and takes an override if the node is needed for a majority.
+**Cost.** In a cluster with several voters, each command takes a second sync of the log and one more round trip between nodes. At a twentieth of the headline load, on six cores with a fast disk, the p99 of receipts was 29 and 28 ms before, and 38 and 28 ms after, and the nodes wrote 6% more. The highest rate has not been measured again. On busy disks the longest wait for a receipt goes from three syncs to five. A read waits for that second sync too, if a command has just been committed. Every message between nodes is 16 bytes longer, and older releases do not understand it. An honest node that has been away for more than 256 changes of leader stops, and the operator must set its ledger aside. That begins a new history, and takes an override if the node is needed for a majority. [LEDGER-18](LEDGER-18-away-for-many-elections.md) has since removed that limit.
 
 **Test.** `TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince`, `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode` and `TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets`. `TestSlowDiskSetsNoPaceAndLosesTheLead` passes unchanged. `TestAnAncestryTellsForksFromPrefixes` demanded that every prefix be accepted. It now demands that of each prefix within the ancestry, and the opposite of each older one.
 

@@ -35,7 +35,7 @@ func TestTheLogHashIsTheSameInEveryRelease(t *testing.T) {
 
 func TestAnAncestryTellsForksFromPrefixes(t *testing.T) {
 	var log []*pb.Entry
-	for term := uint64(2); term < keptSpans+10; term++ {
+	for term := uint64(2); term < 300; term++ {
 		log = append(log, commandAt(term, uint64(len(log)+1), 7), commandAt(term, uint64(len(log)+2), 7))
 	}
 	ours := markAfter(log...)
@@ -45,9 +45,8 @@ func TestAnAncestryTellsForksFromPrefixes(t *testing.T) {
 	}
 	for length := range log {
 		theirs := markAfter(log[:length]...).Ancestry.Latest
-		tooOld := length > 0 && theirs.Term < ours.Ancestry.Latest.Term-keptSpans
-		if excluded := ours.Ancestry.excludes(theirs); excluded != tooOld {
-			t.Fatalf("its own first %d entries: excluded is %v, and too old to be compared is %v", length, excluded, tooOld)
+		if ours.Ancestry.excludes(theirs) {
+			t.Fatalf("its own first %d entries are taken for a fork", length)
 		}
 	}
 	common := log[:100:100]

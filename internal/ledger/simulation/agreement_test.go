@@ -406,6 +406,25 @@ func TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
 	}
 }
 
+func TestASoundNodeRejoinsHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
+	if err := newWorld(*first, 3, "").play(func(w *world) {
+		w.keepBytes = 2 << 10
+		w.load(500)
+		w.settle(10 * time.Second)
+		a, b, away := w.nodes[0], w.nodes[1], w.nodes[2]
+		w.awaitAnswers(20*time.Second, away)
+		away.kill()
+		for range 300 {
+			restart(a, b)
+			w.awaitAnswers(20*time.Second, a, b)
+		}
+		away.start()
+		w.awaitAnswers(time.Minute, away)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The leader dies just after giving a receipt. Its last entry is not the only one of its term.
 func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode(t *testing.T) {
 	if err := newWorld(*first, 3, "").play(func(w *world) {
