@@ -12,4 +12,5 @@ So that write put the deposited stamp on whatever disk was there.
 
 **Cost.** After a reboot that was called off, as after a real one, the deposit serves only the first start.
 
-**Test.** `TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker`.
+**Test.** `TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker`. The simulation's marker had the same fault, but its random runs never drew that order.
+`TestAnOlderImageDoesNotMatchTheMarkerAtItsSecondStart` now plays it. The Spin model has not been changed.
