@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,8 +60,8 @@ func exchangeCreateCommand() *cobra.Command {
 	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
 	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
 	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "a limit on the cap of every site, which starts at 64 positive cases for a hospital and 8 for a clinic: a power of two up to 1024 (default 1024)")
-	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h)")
-	duration(&x.Window, "window", "how long earlier versions' labels can still be had (default one generation)")
+	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h, or the window if longer)")
+	duration(&x.Window, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
 	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
 	labels := f.String("validation-labels", "", validationLabelsHelp)
 	asJSON := jsonFlag(cmd)
@@ -68,6 +70,14 @@ func exchangeCreateCommand() *cobra.Command {
 	}
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x.Name, x.StalenessBound, x.HalfLife, x.ParticipationPercent = args[0], bound(), halfLife(), participation()
+		zero := map[string]bool{
+			"generation": x.GenerationPeriod == 0, "horizon": x.Horizon == 0, "window": x.Window == 0, "positives-cap": x.PositivesCap == 0,
+		}
+		for _, name := range slices.Sorted(maps.Keys(zero)) {
+			if zero[name] && f.Changed(name) { // the cluster would take it for the default, for good
+				return fmt.Errorf("--%s cannot be 0\nNext: give a small value, or leave it out for the default", name)
+			}
+		}
 		for i, class := range x.Classes {
 			x.Classes[i] = strings.TrimSpace(class)
 		}

@@ -7,7 +7,9 @@ import (
 // Changes is what commands have changed, as rows to save. A later row replaces an earlier one with the
 // same key. Loading the saved rows gives back the same State.
 type Changes struct {
-	Meta        Meta
+	Meta Meta
+	// Checksum is that of all rows, once these have been saved. Rows that are made by hand have none.
+	Checksum    Checksum
 	Charters    []Charter
 	Progress    []Keyed[Progress]
 	Sites       []Keyed[Profile]
@@ -95,7 +97,7 @@ func (s *State) copyEnded(n int) {
 	rest := max(len(s.ended)-n, 0)
 	for _, at := range s.ended[rest:] {
 		e := s.Exchanges[at.exchange]
-		i, _ := e.shards[at.shard].find(at.site)
+		i, _ := e.findTested(&e.shards[at.shard], at.site)
 		s.changes.Slots.Add(s.changes.keep(e.row(at.shard, i)))
 	}
 	s.ended = s.ended[:rest]
@@ -115,6 +117,7 @@ func (s *State) TakeChanges() *Changes {
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	c.Meta.Hashes = s.Hashes.clone()
+	c.Checksum = s.Checksum()
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)
 	}
@@ -123,14 +126,17 @@ func (s *State) TakeChanges() *Changes {
 
 func (e *Exchange) saveProgress() {
 	e.sealProgress()
-	e.state.changes.Progress = append(e.state.changes.Progress, Keyed[Progress]{Exchange: e.ID, Value: e.Progress})
+	row := Keyed[Progress]{Exchange: e.ID, Value: e.Progress}
+	e.state.replaceRow(&e.hashes.progress, row.hash())
+	e.state.changes.Progress = append(e.state.changes.Progress, row)
 }
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
-	e.Sites[id].seal = e.Sites[id].checksum()
+	e.Sites[id].sealProfile()
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
+	e.state.replaceRow(&e.Sites[id].profileHash, row.hash())
 	if i, ok := c.siteRows[key]; ok {
 		c.Sites[i] = row
 		return
@@ -143,5 +149,7 @@ func (e *Exchange) saveSite(id uint32) {
 
 func (e *Exchange) saveReader(id uint32) {
 	e.seals.readers[id] = accountLayout.Of(0, &e.Readers[id])
-	e.state.changes.Readers = append(e.state.changes.Readers, Keyed[Account]{e.ID, id, e.Readers[id]})
+	row := Keyed[Account]{e.ID, id, e.Readers[id]}
+	e.state.replaceRow(&e.hashes.readers[id], row.hash())
+	e.state.changes.Readers = append(e.state.changes.Readers, row)
 }

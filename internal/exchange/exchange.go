@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -32,14 +33,19 @@ type Exchange struct {
 	Validation *ValidationSet
 
 	state        *State
-	siteIDs      map[string]uint32
-	readerIDs    map[string]uint32
+	siteIDs      index[string, uint32]
+	readerIDs    index[string, uint32]
 	shards       []shard
-	windows      []Window          // by UntilMs
+	windows      []openWindow      // by UntilMs
 	calibrations []keptCalibration // by id
 	bar          bar
 	pools        pools
 	seals        seals
+	// hashes are those with which its own rows count in the Checksum.
+	hashes struct {
+		progress, validation, trend sum
+		readers                     []sum
+	}
 }
 
 // Charter is what is fixed when an exchange is created. Its settings have every default filled in.
@@ -104,13 +110,16 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 func (s *State) addExchange(c Charter) *Exchange {
 	e := &Exchange{
 		Charter: c, Progress: Progress{Generation: 1}, state: s,
-		Validation: new(ValidationSet), pools: pools{regions: map[string]int{}},
-		siteIDs: map[string]uint32{}, readerIDs: map[string]uint32{}, shards: make([]shard, c.Shards),
+		Validation: new(ValidationSet), pools: pools{regions: newIndex[string, int]()},
+		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
 	e.seals.charter = charterLayout.Of(0, &e.Charter)
+	s.rowsSum.add(c.hash())
 	e.sealProgress()
 	e.sealValidation()
-	s.Exchanges, s.byName[c.Name] = append(s.Exchanges, e), e
+	e.holdTrend(Trend{})
+	s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
+	s.Exchanges = append(s.Exchanges, e)
 	return e
 }
 
@@ -131,10 +140,10 @@ func WithDefaults(s wire.Settings) wire.Settings {
 		s.PositivesCap = maxPositives
 	}
 	if s.Horizon == 0 {
-		s.Horizon = wire.Duration(7 * 24 * time.Hour)
+		s.Horizon = max(wire.Duration(7*24*time.Hour), cmp.Or(s.Window, s.GenerationPeriod))
 	}
 	if s.Window == 0 {
-		s.Window = s.GenerationPeriod
+		s.Window = min(s.GenerationPeriod, s.Horizon)
 	}
 	if s.SiteQuotaBytes == 0 {
 		s.SiteQuotaBytes = defaultQuotaBytes(s)
@@ -162,6 +171,8 @@ func checkCharter(n wire.Settings) *wire.Refusal {
 		problem = "a shard has 1 to 1,048,576 values (items times classes)"
 	case min(n.GenerationPeriod, n.Horizon, n.Window) < wire.Duration(time.Millisecond):
 		problem = "the generation period, horizon and window are at least 1ms"
+	case n.Window > n.Horizon:
+		problem = "the window is at most the horizon, since content is found by its receipt"
 	case *n.StalenessBound > maxBound || *n.HalfLife > maxBound:
 		problem = "the staleness bound and half-life are at most 1,048,576 generations"
 	case *n.HalfLife != 0 && *n.StalenessBound > maxDoublings**n.HalfLife:

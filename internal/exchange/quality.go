@@ -144,8 +144,10 @@ func (e *Exchange) setFindings(id uint32, findings Findings) {
 }
 
 func (e *Exchange) setTrend(trend Trend) {
-	e.Trend = trend
-	e.state.changes.Trends = append(e.state.changes.Trends, Keyed[Trend]{Exchange: e.ID, Value: trend})
+	e.holdTrend(trend)
+	row := Keyed[Trend]{Exchange: e.ID, Value: trend}
+	e.state.replaceRow(&e.hashes.trend, row.hash())
+	e.state.changes.Trends = append(e.state.changes.Trends, row)
 }
 
 // forgetQualityOf is for a site that has been withdrawn.
@@ -175,7 +177,7 @@ func (e *Exchange) mostPoints() int { return min(max(4096/len(e.Classes), 16), 2
 // If that makes too many, it drops the point that leaves the smallest gap for its age. The first point and the newest
 // ones therefore stay, and those between thin out evenly on a logarithmic scale.
 func (e *Exchange) withPoint(f Figures) []Figures {
-	points := slices.DeleteFunc(slices.Clone(e.Trend.Points), func(p Figures) bool { return p.Generation >= f.Generation })
+	points := slices.DeleteFunc(slices.Clone(e.TestedTrend().Points), func(p Figures) bool { return p.Generation >= f.Generation })
 	points = append(points, f)
 	if len(points) <= e.mostPoints() {
 		return points

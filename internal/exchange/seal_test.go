@@ -5,9 +5,9 @@ import (
 	"math"
 	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/lanternway/logitx/internal/bitflip"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -102,16 +102,35 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 
 // TestEverySeal lets the tests of the rules show that no command breaks one.
 func (s *State) TestEverySeal() *wire.Refusal {
-	for hash := range s.tokens {
+	s.testRequests()
+	for hash := range s.tokens.first {
 		s.Principal(hash)
 	}
 	for _, e := range s.Exchanges {
 		e.testSettings()
 		e.TestedValidation()
-		e.testBar()
+		e.changeBar(func() {})
+		e.TestedTrend()
+		e.TestSitesBriefly()
+		e.state.expect(e.pools.seal, e.pools.checksum())
+		for i := range e.windows {
+			e.testWindow(&e.windows[i])
+			e.isSaved(&e.windows[i])
+		}
+		for i := range e.calibrations {
+			e.testCalibration(&e.calibrations[i])
+		}
+		for i := range e.shards {
+			e.testVersion(&e.shards[i])
+			e.testLiveGenerations(&e.shards[i])
+		}
 		for id := range uint32(len(e.Sites)) {
 			e.testedSite(id)
 			e.testedName(id)
+			e.testedRecent(id)
+			if e.testedPredictions(e.Sites[id]) != nil {
+				e.testedEarlier(e.Sites[id])
+			}
 		}
 		for id := range uint32(len(e.Readers)) {
 			e.TestedReader(id)
@@ -221,6 +240,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 		},
 		"the end of an era": func(s *State) Command {
 			s.ClockMs = s.Exchanges[0].eraMs() - 1
+			s.sealMeta()
 			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
 		},
 	}
@@ -251,20 +271,25 @@ func TestRememberedWeightsInWhichABitHasFlippedReachNoReceipt(t *testing.T) {
 	}
 }
 
-// A key that has gone astray can be told from one that never was there only by going through the whole index, which
-// would let any stranger make a node do that.
 func TestATokenInWhoseIndexABitHasFlippedIsNotRefused(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-C2", "nothing has noticed") {
-		return
-	}
 	s := hashedState(3, 1)
 	hash := wire.HashToken("site-1")
 	astray := hash
 	astray[0] ^= 1
-	s.tokens[astray] = s.tokens[hash]
-	delete(s.tokens, hash)
+	s.tokens.first[astray] = s.tokens.first[hash]
+	delete(s.tokens.first, hash)
 	if _, known := s.Principal(hash); !known && s.CheckIntact() == nil {
 		t.Error("a valid token is unknown, and nothing has noticed")
+	}
+}
+
+// The bit flips in the bytes of the name, which the site shares with whatever else has not copied them.
+func TestANameInWhoseIndexABitHasFlippedIsNotCalledUnknown(t *testing.T) {
+	s := hashedState(3, 1)
+	e := s.Exchanges[0]
+	*unsafe.StringData(e.Sites[1].Name) ^= 1
+	if _, refusal := e.SiteID("site-1"); refusal != nil && s.CheckIntact() == nil {
+		t.Error("an enrolled site is unknown, and nothing has noticed")
 	}
 }
 
@@ -294,5 +319,14 @@ func TestAReportOfQualityInWhichABitHasFlippedIsNotServed(t *testing.T) {
 		if !reflect.DeepEqual(e.DescribeQuality(), want) && s.CheckIntact() == nil {
 			t.Errorf("after a flip in %s, the report is wrong and nothing has noticed", where)
 		}
+	}
+}
+
+func TestACopyOfTheSlotsInWhichABitHasFlippedGivesNoEarlierVersion(t *testing.T) {
+	e := hashedState(2, 1).Exchanges[0]
+	past, _ := e.Past(0)
+	past.trails[0].Weights[0] ^= 1
+	if v, err := past.Version(nil, e.NewestNumber(0)); err == nil {
+		t.Errorf("a receipt is listed with %v, and nothing has noticed", v.List[0].Positives)
 	}
 }

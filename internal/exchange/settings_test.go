@@ -1,7 +1,9 @@
 package exchange_test
 
 import (
+	"cmp"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -88,5 +90,78 @@ func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
 	replace("summer")
 	if x := describe(); x.ValidationManifest != (wire.Digest{}) {
 		t.Errorf("the new set has the old one's items, %v", x.ValidationManifest)
+	}
+}
+
+// A site that was away may still hold predictions for the first set of a name, and sends them under that name.
+func TestTheNameOfAValidationSetKeepsItsLabels(t *testing.T) {
+	h := newHarness(t)
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
+	replace := func(name string, labels ...byte) *wire.Refusal {
+		h.restart()
+		return h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: name, Labels: labels}})).Refusal
+	}
+	if refusal := cmp.Or(replace("odd", 0, 1), replace("even", 1, 0)); refusal != nil {
+		t.Fatal(refusal)
+	}
+	for _, name := range []string{wire.InitialValidationSet, "odd"} {
+		if refusal := replace(name, 1, 0); refusal == nil || refusal.Reason != wire.Exists {
+			t.Errorf("other labels under the name %s got %v", name, refusal)
+		}
+	}
+	if refusal := replace("odd", 0, 1); refusal != nil || h.state.Exchanges[0].Validation.Name != "odd" {
+		t.Errorf("the same set cannot come back: %v", refusal)
+	}
+}
+
+func TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced(t *testing.T) {
+	for _, first := range [][]byte{nil, {0, 1}} {
+		h := newHarness(t)
+		create := func(labels []byte) *wire.Refusal {
+			settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
+			return h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})).Refusal
+		}
+		create(first)
+		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0}}}))
+		if refusal := create(first); refusal != nil || h.state.Exchanges[0].Validation.Name != "next" {
+			t.Errorf("with the labels %v, the repeat got %v", first, refusal)
+		}
+		if create([]byte{0, 1, 1}) == nil {
+			t.Error("other labels pass for a repeat")
+		}
+	}
+}
+
+// Content is found by its receipt, so it cannot be had for longer than that is remembered.
+func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
+	const day = wire.Duration(24 * time.Hour)
+	for _, given := range []wire.Settings{{GenerationPeriod: 14 * day}, {Window: 14 * day}, {GenerationPeriod: 2 * day, Horizon: day}, {Window: 2 * day, Horizon: day}} {
+		h := newHarness(t)
+		given.Name, given.Classes, given.Shards, given.ItemsPerShard = "x", []string{"a"}, 1, 1
+		refusal := h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: given}})).Refusal
+		if contrary := given.Window != 0 && given.Horizon != 0; contrary != (refusal != nil) {
+			t.Errorf("%+v got %v", given, refusal)
+		} else if refusal == nil && h.state.Exchanges[0].Window > h.state.Exchanges[0].Horizon {
+			t.Errorf("%+v became %+v", given, h.state.Exchanges[0].Settings)
+		}
+	}
+}
+
+func TestTheReceiptOfARevisionPastTheHorizonIsNotDenied(t *testing.T) {
+	h := newHarness(t)
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Horizon: wire.Duration(time.Second)}
+	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}}))
+	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
+	for revision := uint64(1); revision <= 2; revision++ {
+		h.submit(0, exchange.Upload{Revision: revision, Generation: 1, Digest: digestOf(revision), Positives: []byte{1}})
+	}
+	for range 4 {
+		h.step(1000)
+	}
+	h.saveAll()
+	trail, _ := h.state.Exchanges[0].Trail(0, 0)
+	if row, err := trail.AtRevision(h, 1); !wire.IsRefusal(err, wire.TooOld) {
+		t.Errorf("got %v, %v", row, err)
 	}
 }

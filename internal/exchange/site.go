@@ -21,7 +21,10 @@ type Site struct {
 	judgeLosses []uint32
 	weighed     weighed
 	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
-	seal, nameSeal, countSeal seal.Sum
+	seal, nameSeal, briefSeal, countSeal     seal.Sum
+	predictionsSeal, earlierSeal, recentSeal seal.Sum
+	// These are as in Exchange.hashes.
+	profileHash, predictionsHash sum
 	// testedIn is the last command that tested the seal.
 	testedIn uint64
 }
@@ -88,8 +91,7 @@ func (s *Site) Active() bool { return !s.Revoked && !s.Withdrawn }
 
 // SiteID finds a site by name.
 func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
-	if id, ok := e.siteIDs[name]; ok {
-		e.state.expect(1, seal.Sum(seal.Flag(e.testedName(id) == name)))
+	if id, ok := e.siteIDs.find(e.state, name); ok {
 		return id, nil
 	}
 	return 0, wire.Refuse(wire.NotFound, "exchange %s has no site %.80q", e.Name, name)
@@ -117,17 +119,23 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 
 func (e *Exchange) addSite(p Profile) uint32 {
 	id := uint32(len(e.Sites))
-	e.Sites, e.siteIDs[p.Name] = append(e.Sites, &Site{Profile: p}), id
+	e.Sites = append(e.Sites, &Site{Profile: p})
+	e.siteIDs.set(p.Name, id)
 	site := e.Sites[id]
-	e.pools.place(site)
-	site.seal, site.nameSeal, site.countSeal = site.checksum(), seal.Sum(0).WithText(p.Name), site.countChecksum()
+	e.pools.place(e.state, site)
+	site.sealProfile()
+	site.nameSeal = seal.Sum(0).WithText(p.Name)
+	site.countSeal = site.countChecksum()
+	site.recentSeal = seal.Of(0, site.recent[:])
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }
 
 func (e *Exchange) addReader(a Account) uint32 {
 	id := uint32(len(e.Readers))
-	e.Readers, e.readerIDs[a.Name] = append(e.Readers, a), id
+	e.Readers = append(e.Readers, a)
+	e.readerIDs.set(a.Name, id)
+	e.hashes.readers = append(e.hashes.readers, sum{})
 	e.seals.readers = append(e.seals.readers, accountLayout.Of(0, &a))
 	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
 	return id
@@ -138,7 +146,7 @@ func (e *Exchange) withdraw(site uint32) {
 	e.forgetQualityOf(site)
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		if i, ok := sh.find(site); ok && sh.seats[i].liveGeneration != 0 {
+		if i, ok := e.findTested(sh, site); ok && sh.seats[i].liveGeneration != 0 {
 			e.retire(number, i, Withdrawn)
 		}
 	}

@@ -25,13 +25,14 @@ func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			steady, restless := newRigInMemory(t), newRigInMemory(t)
-			script := &randomScript{random: random}
+			script, probes := &randomScript{random: random}, rand.New(rand.NewPCG(seed, 1))
 			for range commandsPerSeed {
 				command := script.next(steady.state)
 				if diff := cmp.Diff(steady.apply(command), restless.apply(command)); diff != "" {
 					t.Fatalf("the outcomes of entry %d differ:\n%s", steady.index, diff)
 				}
 				requireSameState(t, steady, restless)
+				searchSomething(t, restless, probes)
 				noteWhatWasMet(steady.state, met)
 				switch random.IntN(60) {
 				case 0, 1, 2, 3, 4, 5:
@@ -76,6 +77,9 @@ func requireSameState(t *testing.T, a, b *rig) {
 	if a.state.Hashes.State != b.state.Hashes.State {
 		t.Fatalf("the hashes differ at entry %d", a.index)
 	}
+	if a.state.Checksum() != b.state.Checksum() || a.state.CheckIntact() != nil || b.state.CheckIntact() != nil {
+		t.Fatalf("the checksums differ, or a seal is broken, at entry %d", a.index)
+	}
 	// The stores have no payloads, so each that is in use counts as missing.
 	if a.payloads.Stats().Missing != b.payloads.Stats().Missing {
 		t.Fatalf("other payloads are in use at entry %d", a.index)
@@ -90,6 +94,24 @@ func requireSameState(t *testing.T, a, b *rig) {
 			other := b.state.Exchanges[i].Sites[id]
 			if site.Usage != other.Usage || site.Activity != other.Activity {
 				t.Fatalf("at entry %d a site is %+v and %+v", a.index, site, other)
+			}
+		}
+	}
+}
+
+// searchSomething requires that a sound archive is never taken for one that has lost a row.
+func searchSomething(t *testing.T, r *rig, random *rand.Rand) {
+	t.Helper()
+	for _, e := range r.state.Exchanges {
+		trail, ok := e.Trail(random.Uint32N(scriptShards), random.Uint32N(scriptSites))
+		if !ok {
+			continue
+		}
+		_, byRevision := trail.AtRevision(r.Archive(), trail.Revision-min(trail.Revision, random.Uint64N(30)))
+		_, byVersion := trail.AtVersion(r.Archive(), trail.Version-min(trail.Version, random.Uint64N(30)))
+		for _, err := range []error{byRevision, byVersion} {
+			if err != nil && !wire.IsRefusal(err, wire.TooOld) {
+				t.Fatalf("at entry %d a search gives %v", r.index, err)
 			}
 		}
 	}
