@@ -36,6 +36,10 @@ func TestARemovedNodeCanNeitherReadNorChangeTheCluster(t *testing.T) {
 	for name, retire := range map[string]func(d desk, old *config.Node){
 		"removed":  func(d desk, _ *config.Node) { d.run("node remove node3 --timeout 2m") },
 		"replaced": func(d desk, _ *config.Node) { d.place("replace", 3) },
+		"replaced at its address": func(d desk, old *config.Node) {
+			d.run(fmt.Sprintf("node replace node3 %s,%s --dir . --data-dir again --timeout 2m", old.Self().Public, old.Self().Peer))
+			d.serve(3)
+		},
 		"added again at its address": func(d desk, old *config.Node) {
 			d.run("node remove node3 --timeout 2m")
 			d.run(fmt.Sprintf("node add node3 %s,%s --dir . --data-dir again --timeout 2m", old.Self().Public, old.Self().Peer))

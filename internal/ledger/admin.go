@@ -21,8 +21,7 @@ const (
 	Add = roster.Add
 	// Remove takes a node out, dead or alive, unless too few sound ones would remain.
 	Remove = roster.Remove
-	// Replace gives a member's name to a new machine at another address. One that has the
-	// old address needs no such thing: it rejoins like any node with an empty disk.
+	// Replace gives a member's name to a new machine, at the same address or another, and ends the old one's certificate.
 	Replace = roster.Replace
 )
 
