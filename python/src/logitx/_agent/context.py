@@ -194,6 +194,11 @@ class Context:
 
     def accept(self, subject: str, table: Table) -> Table:
         """Notes the items that could not be read, and raises if they are too many for the rest to be of use."""
+        if not table.is_saved:
+            self.warn(
+                "There is no room to save all of the model's outputs, so some are computed again each time that they "
+                f"are needed. Free some space, or raise disk in {self.top.file}."
+            )
         reasons = list(table.unreadable.values())
         self.record.unreadable.pop(subject, None)
         if too_many(len(reasons), len(table.rows)):

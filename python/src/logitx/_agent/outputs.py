@@ -20,11 +20,15 @@ from .._values import Floats
 from .cases import Case
 from .models import Network, fingerprint
 from .problems import ProblemError, UnreadableError
-from .room import Room
+from .room import NoRoomError, Room
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS outputs (item TEXT NOT NULL UNIQUE, output BLOB NOT NULL);"
 _BATCH = 16
 """How many items are saved at a time, and so the most work that a crash can undo."""
+_PAGE_BYTES = 4096
+_ROW_BYTES = 50
+_INDEX_ENTRY_BYTES = 60
+"""What SQLite takes for an output beside its numbers, in the table and in the index."""
 
 
 @dataclass(frozen=True)
@@ -35,6 +39,8 @@ class Table:
     """Those of unreadable items are 0."""
     unreadable: dict[int, str]
     """The reason, by row."""
+    is_saved: bool = True
+    """It is False if there was no room for some rows, which will then be computed again."""
 
     @property
     def readable(self) -> list[int]:
@@ -89,11 +95,12 @@ class Outputs:
         rows = {i: np.frombuffer(row[0], np.float32) for i, row in enumerate(found) if row}
         lacking = [i for i in range(len(items)) if i not in rows]
         unreadable: dict[int, str] = {}
+        is_saved = True
         for start in range(0, len(lacking), _BATCH):
             began = time.monotonic()
             computed = self._compute({i: items[i] for i in lacking[start : start + _BATCH]}, unreadable)
             if computed:
-                self._save({keys[i]: row for i, row in computed.items()}, time.monotonic() - began)
+                is_saved &= self._save({keys[i]: row for i, row in computed.items()}, time.monotonic() - began)
             rows.update(computed)
             on_batch()
         widths = {len(row) for row in rows.values()}
@@ -107,7 +114,7 @@ class Outputs:
             table[i] = row
         if rows:
             self.network.check(next(iter(rows.values())))  # the settings may have changed since they were saved
-        return Table(table, unreadable)
+        return Table(table, unreadable, is_saved)
 
     def _compute(self, batch: dict[int, Item | Case], unreadable: dict[int, str]) -> dict[int, Floats]:
         paths: dict[int, Path] = {}
@@ -126,13 +133,28 @@ class Outputs:
                 computed[i] = row
         return computed
 
-    def _save(self, rows: dict[str, Floats], took_s: float) -> None:
-        self._room.take(sum(row.nbytes + len(key) for key, row in rows.items()), "the model's outputs")
+    def _save(self, rows: dict[str, Floats], took_s: float) -> bool:
+        """Returns False if there is no room. That costs only time, so it must not stop the site."""
         measured = took_s / len(rows)
         self.seconds_per_item = (measured + (self.seconds_per_item or measured)) / 2
+        needed = sum(saved_bytes(len(row)) for row in rows.values())
+        with self._database.read() as db:
+            reusable = db.execute("PRAGMA freelist_count").fetchone()[0] * _PAGE_BYTES  # what an earlier model took
+        try:
+            self._room.take(max(0, needed - reusable), "the model's outputs")
+        except NoRoomError:
+            return False
         with self._database.write() as db:
             db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", [(k, v.tobytes()) for k, v in rows.items()])
             notes.put(db, "seconds_per_item", self.seconds_per_item)
+        return True
+
+
+def saved_bytes(width: int) -> int:
+    """About what one output takes. A long row fills pages of its own, and SQLite never splits what remains."""
+    pages, rest = divmod(4 * width + _ROW_BYTES, _PAGE_BYTES)
+    rest = max(rest, _PAGE_BYTES // 8 if pages else 1)
+    return pages * _PAGE_BYTES + _PAGE_BYTES // (_PAGE_BYTES // rest) + _INDEX_ENTRY_BYTES
 
 
 def discard(folder: Path) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from .problems import ProblemError, size
@@ -36,7 +35,7 @@ class Room:
         needed = size_bytes + leaving_bytes
         for folder in filter(Path.exists, self._folders):
             total, _, free = shutil.disk_usage(folder)
-            if free < needed + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
+            if free < needed + self._export_bytes() + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
                 raise NoRoomError(
                     f"The disk of {folder} is full: {size(free)} is free, which is too little for {purpose}. "
                     "Free some space. Uploads that are waiting are kept."
@@ -53,11 +52,18 @@ class Room:
             )
         self._used_bytes += size_bytes
 
+    def _export_bytes(self) -> int:
+        """What is still needed for the exported file, which contains the backbone and is replaced by renaming."""
+        learning = [(x.model.file, x.learner.export) for x in self._settings.exchanges if x.learner]
+        return sum(max(0, 2 * _size_of(backbone) - _size_of(export)) for backbone, export in learning)
+
+
+def _size_of(file: Path) -> int:
+    try:
+        return file.stat().st_size
+    except OSError:  # it is not there yet, or has just been removed
+        return 0
+
 
 def bytes_in(folder: Path) -> int:
-    total = 0
-    for parent, _, names in os.walk(folder):
-        for name in names:
-            with suppress(OSError):  # it has just been removed
-                total += Path(parent, name).stat().st_size
-    return total
+    return sum(_size_of(Path(parent, name)) for parent, _, names in os.walk(folder) for name in names)

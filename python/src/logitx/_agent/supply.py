@@ -14,14 +14,14 @@ from .archives import DamagedError
 from .context import Context
 from .downloads import Limits, TimeUpError
 from .models import fingerprint
-from .outputs import Outputs, Table
+from .outputs import Outputs, Table, saved_bytes
 from .problems import ProblemError, count
 from .room import NoRoomError, bytes_in
 from .stock import Stock
 
 CLINIC_SHARDS = 100
-_ROW_BYTES = 100
-"""What a saved output takes beside its numbers."""
+_LOGS_BYTES = 3 * 4_200_000
+"""The write-ahead logs of the outputs, the spool and the labels grow to this, unless the exchange is very small."""
 _INDEX_LINE_BYTES = 100
 _NO_ROOM_S = 86400.0
 """How long the site asks for no more shards after it has found no room for them."""
@@ -185,10 +185,12 @@ class Supply:
         """A shard that left no room for its outputs and uploads would stop the work on all the others."""
         context, x = self._context, self._context.exchange
         width = len(context.settings.model.classes) or context.outputs().network.width
-        each_bytes = x.items_per_shard * (4 * width + _ROW_BYTES + 2 * len(x.classes))
+        items = (len(here) + 1) * x.items_per_shard + context.described["validation_items"] + 2 * self._own_cases()
+        saved = items * (saved_bytes(width) + 4 * len(x.classes))
+        saved += min(_LOGS_BYTES, 3 * saved)
 
         def check() -> None:
-            needed = max(0, (len(here) + 1) * each_bytes - bytes_in(context.settings.state))
+            needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
             context.room.take(0, "another shard", leaving_bytes=needed + 2 * (self._shard_bytes() or 0))  # packed too
 
         try:
@@ -196,6 +198,14 @@ class Supply:
         except NoRoomError:
             self.stock.discard_downloads()  # the web server chose how large they are
             check()
+
+    def _own_cases(self) -> int:
+        """Room is left for as many again. A table that cannot be read is reported when it is needed."""
+        learner = self._context.settings.learner
+        try:
+            return len(learner.cases.read_bytes().splitlines()) if learner else 0
+        except OSError:
+            return 0
 
     def _shard_bytes(self) -> int | None:
         shards = range(self._context.exchange.shards)

@@ -1,0 +1,16 @@
+# SITE-82. A site whose disk cannot hold all of its shards takes too many, and then stops for good
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the Python client and the agent. With a backbone of 512 features and `disk = "50MB"`, the agent used 58.6 MB. Once five cases were added, every turn failed for lack of room, also after `shards` was lowered.
+On a file system of 120 MB the site never got a receipt.
+
+**Cause.** Before each shard the agent reckoned four bytes a feature, where SQLite gives such a row a whole page, twice as much. It left out the site's cases, the validation items, the write-ahead logs and the exported model.
+And an output that could not be saved ended the turn, although the agent never deletes items, so nothing made room again.
+
+**Fix.** The reckoning follows SQLite's pages, and has those parts. An output for which there is no room is used without being saved, and the agent warns of that. A new model's outputs need no room for the pages that the last model's have left free.
+The tester's three cases now get receipts for 16 or 17 shards in every turn.
+
+**Cost.** A site with little room takes fewer shards. One that has outgrown its room computes some outputs in every round.
+
+**Test.** Those of python/tests/test_agent_room.py.

@@ -1,0 +1,96 @@
+"""The agent on a disk that cannot hold all of its shards."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace as Parts
+from typing import Any
+
+import numpy as np
+import pytest
+from test_agent import ITEMS, SHARDS, Clinic, make_clinic
+
+from lab import agents, files
+from lab.cluster import Cluster
+from logitx._agent import outputs, settings
+from logitx._agent.room import NoRoomError, Room, bytes_in
+
+
+def make_learner(cluster: Cluster, folder: Path, width: int) -> Clinic:
+    clinic, rng = make_clinic(cluster, folder), np.random.default_rng(0)
+    files.write_network(
+        folder / "backbone.onnx", (1, 4, 4), ("Flatten", [], {}), ("MatMul", [rng.normal(size=(16, width))], {})
+    )
+    write_cases(folder, 40)
+    (folder / "site.toml").write_text(
+        f'credentials = "clinic.json"\nreference = "reference"\narchives = "{clinic.pack()}"\n'
+        '[model]\nbackbone = "backbone.onnx"\n[learn]\ncases = "cases.csv"\n'
+    )
+    return clinic
+
+
+def write_cases(folder: Path, cases: int) -> None:
+    rng = np.random.default_rng(1)
+    paths = [files.write_png(folder / f"cases/{number}.png", rng.random((4, 4))) for number in range(cases)]
+    files.write_cases(folder / "cases.csv", paths, ["c0"], np.arange(cases)[:, None] % 2)
+
+
+def used_bytes(folder: Path) -> int:
+    return sum(bytes_in(folder / name) for name in ("reference", "clinic.json.agent", "clinic.json.spool"))
+
+
+def open_outputs(folder: Path, width: int, key: str, room: Any) -> outputs.Outputs:
+    network: Any = Parts(key=key, run=lambda paths: np.ones((len(paths), width), np.float32), check=lambda _: None)
+    return outputs.Outputs(folder, network, room)
+
+
+CASES: Any = [Parts(path=Path(f"{number}.png"), stamp=0) for number in range(800)]
+
+
+@pytest.mark.parametrize("width", [14, 200, 480, 512, 768, 1024, 1280, 2048])
+def test_saved_outputs_take_no_more_than_is_reckoned(tmp_path: Path, width: int) -> None:
+    taken: list[int] = []
+    with closing(open_outputs(tmp_path, width, "a", Parts(take=lambda size, _: taken.append(size)))) as saved:
+        saved.table(CASES)
+    empty_bytes = 6 * 4096
+    assert 0.8 * sum(taken) < bytes_in(tmp_path) < sum(taken) + empty_bytes
+
+
+def test_a_new_model_needs_no_room_for_what_the_last_one_took(tmp_path: Path) -> None:
+    with closing(open_outputs(tmp_path, 512, "a", Parts(take=lambda *_: None))) as saved:
+        saved.table(CASES)
+    taken: list[int] = []
+    with closing(open_outputs(tmp_path, 512, "b", Parts(take=lambda size, _: taken.append(size)))) as saved:
+        saved.table(CASES[:700])
+    assert not any(taken)
+
+
+def test_it_takes_no_shard_whose_outputs_would_not_fit(cluster: Cluster, tmp_path: Path) -> None:
+    """The outputs of all three shards and of the cases would fit the limit, but not beside the write-ahead logs."""
+    clinic = make_learner(cluster, tmp_path, 512)
+    clinic.set('disk = "3MB"')
+    printed = clinic.once()
+    assert "The site works on only" in printed
+    assert "no room to save" not in printed
+    assert 0 < clinic.listed()["receipts"] < SHARDS  # type: ignore[operator]
+
+
+def test_a_site_that_has_outgrown_its_disk_goes_on_learning(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_learner(cluster, tmp_path, 512)
+    clinic.once()
+    clinic.set(f'disk = "{used_bytes(tmp_path) // 1000}kB"')
+    write_cases(tmp_path, 40 + ITEMS)
+    assert "no room to save all of the model's outputs" in clinic.once()
+    assert agents.record(clinic.credentials)["lesson"]["cases"] == 40 + ITEMS
+    assert clinic.listed()["receipts"] == 2 * SHARDS
+
+
+def test_room_is_left_for_the_exported_model(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    make_learner(cluster, tmp_path, 512)
+    (tmp_path / "reference").mkdir()
+    backbone_bytes = (tmp_path / "backbone.onnx").stat().st_size
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (0, 0, 3 * backbone_bytes))
+    room = Room(settings.load(tmp_path / "site.toml"))
+    room.take(backbone_bytes, "items")
+    with pytest.raises(NoRoomError):
+        room.take(2 * backbone_bytes, "items")
