@@ -73,7 +73,7 @@ class Ended:
     """
 
     def __init__(self, credentials: Credentials, directory: Path) -> None:
-        self._owner = credentials.cluster
+        self._owner = credentials.authority
         self._path = directory / "ended.json"
         self._lock = threading.Lock()
         self._claims = self._load()

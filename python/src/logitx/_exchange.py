@@ -67,9 +67,16 @@ class Credentials:
     """The whole of the exchange's description at enrolment."""
 
     @property
-    def cluster(self) -> str:
-        """Tells one cluster from another that has an exchange of the same name."""
+    def authority(self) -> str:
         return hashlib.sha256(self.ca.encode()).hexdigest()
+
+    @property
+    def cluster(self) -> str:
+        """Tells one cluster from another that has an exchange of the same name.
+
+        Credentials that leave trust to the system name no authority, so any new token may be another cluster's.
+        """
+        return self.authority if self.ca else hashlib.sha256(f"cluster of {self.token}".encode()).hexdigest()
 
     @classmethod
     def load(cls, path: Path) -> Credentials:

@@ -1,0 +1,16 @@
+# SITE-83. With the operator's own certificate, a client takes a new cluster for the old one
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the operator's tools. A cluster with `--public-cert` was set up anew, and the sites kept their spools. Every new model was refused as `future_generation`, and `receipts()` kept the old cluster's receipts.
+A reader got the old cluster's labels as current, 0.953 where the new one had 0.047.
+
+**Cause.** The client told clusters apart by the authority in the credentials. Those that leave trust to the system have none, so all such clusters were one, and each begins with history 0.
+
+**Fix.** Where the credentials name no authority, the client goes by their token, which every new cluster gives out afresh. A new field for the cluster's id would have missed the files that have been written already.
+The list of removed machines still goes by the authority, so a new token does not discard it.
+
+**Cost.** With such credentials, a rotated token is treated like a restore: the client looks up its receipts, offers its model for a score again, and fetches all of its labels. So it does once when it is upgraded.
+Two such readers must not share one folder for their caches.
+
+**Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation.
