@@ -1,6 +1,8 @@
 package main
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +30,12 @@ The running node takes them up within seconds, with no restart, and sites need n
 				return err
 			}
 			cmd.Printf("%s: the certificates of %s are good until %s\n", path, n.Name, c.Leaf.NotAfter.Format(time.DateOnly))
+			for _, name := range slices.Sorted(maps.Keys(n.Retired)) {
+				if n.SignedRetirements()[name] < n.Retired[name] {
+					cmd.PrintErrf("%s does not tell clients of the removal of %s, which was made without authority.json.\n"+
+						"Next: unless it is a member again, repeat that removal with the credentials in the set-up directory\n", path, name)
+				}
+			}
 		}
 		return nil
 	}

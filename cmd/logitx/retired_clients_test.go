@@ -115,9 +115,8 @@ func TestBenchGivesARemovedMachineNoToken(t *testing.T) {
 	}
 }
 
-// The machine that is being removed is the one that answers, and says that the members have been removed too.
-func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
-	d := newDesk(t)
+// lieToRemoval leaves only node3 to answer its own removal.
+func (d desk) lieToRemoval(lie wire.Retirements) {
 	for _, node := range d.foundThree() {
 		end(node, syscall.SIGKILL)
 	}
@@ -125,10 +124,15 @@ func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
 	d.answerAt(liar, must(liar.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
 		var answer any = wire.Status{Cluster: liar.Cluster, Nodes: []wire.NodeStatus{{Name: "node3", Address: liar.Self().Public}}}
 		if r.Method == http.MethodDelete {
-			answer = wire.Retirements{Retired: map[string]uint64{"node1": 1 << 50, "node2": 1 << 50, "node3": 7}}
+			answer = lie
 		}
 		ensure(json.NewEncoder(w).Encode(answer))
 	})
+}
+
+func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
+	d := newDesk(t)
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node1": 1 << 40, "node2": 1 << 40, "node3": 7}})
 	d.run("node remove node3 --timeout 2m")
 	file, asked := must(config.Load(d.file("node1.json"))), map[string]uint64{"node3": 7}
 	if signed := pki.Retired(must(file.PublicCertificate()).Leaf); !maps.Equal(signed, asked) || !maps.Equal(file.Retired, asked) {
@@ -264,4 +268,40 @@ func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) 
 	d.write("host1.json", d.read("node1.json"))
 	serveHost(1)
 	await(t, "the old host to rejoin", func() bool { return d.passesBarrier("all.json", 1) })
+}
+
+// The authority is kept in a safe, and each command gets a fresh copy of it, or none.
+func TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote(t *testing.T) {
+	d := newDesk(t)
+	d.foundThree()
+	inTheSafe := d.read("authority.json")
+	listsRemoval := func(name string) bool {
+		return pki.Retired(must(must(config.Load(d.file("node1.json"))).PublicCertificate()).Leaf)[name] != 0
+	}
+	d.run("node remove node3 --timeout 2m")
+	d.write("authority.json", inTheSafe)
+	d.run("renew --dir . node1.json")
+	if !listsRemoval("node3") {
+		t.Error("a renewal has dropped the removal")
+	}
+
+	ensure(os.Remove(d.file("authority.json")))
+	d.run("node remove node8 --timeout 2m")
+	d.write("authority.json", inTheSafe)
+	if _, stderr, err := d.try("renew --dir . node1.json"); err != nil || !strings.Contains(stderr, "node8") {
+		t.Errorf("a renewal says nothing of a removal that it does not sign: %v", err)
+	}
+	d.run("node remove node9 --timeout 2m")
+	if !listsRemoval("node3") || !listsRemoval("node8") {
+		t.Error("the next change of nodes has left an earlier removal out")
+	}
+}
+
+func TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded(t *testing.T) {
+	d := newDesk(t)
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}, Survivors: map[string]uint64{"node2": 1 << 60}})
+	_, _, _ = d.try("node remove node3 --timeout 2m")
+	if got := must(config.Load(d.file("node2.json"))).Succession; got != 0 {
+		t.Errorf("node2 has been given the succession %d", got)
+	}
 }

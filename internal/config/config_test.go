@@ -186,7 +186,7 @@ func TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp(t *testing.T) {
 // A lie about the number can end only a name that the operator has asked for, and does not end that name's next machine.
 func TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned(t *testing.T) {
 	dir, _, north, south := setUp(t)
-	must(0, NoteRetirement(dir, north.Cluster, south.Name, 1<<50))
+	must(0, NoteRetirements(dir, north.Cluster, map[string]uint64{south.Name: 1 << 50}))
 	fresh := must(Load(must(AddNode(dir, south.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))))
 	if got := pki.Succession(must(fresh.PublicCertificate()).Leaf); got < 1<<50 {
 		t.Errorf("the new machine has the succession %d", got)
@@ -195,11 +195,28 @@ func TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned(t *testing.T) {
 
 func TestAReinstatedMachineKeepsItsPublicNumberUntilItIsRemovedAgain(t *testing.T) {
 	dir, _, north, south := setUp(t)
-	must(0, NoteRetirement(dir, north.Cluster, south.Name, 7))
+	must(0, NoteRetirements(dir, north.Cluster, map[string]uint64{south.Name: 7}))
 	must(Reinstate(dir, south))
 	must(Renew(dir, NodeFile(dir, south.Name)))
 	public, peer := pki.Succession(must(south.PublicCertificate()).Leaf), pki.Succession(must(south.PeerCertificate()).Leaf)
 	if toEnd := HighestSuccession(dir, south.Cluster, south.Name); public != 7 || peer != 0 || toEnd != 7 {
 		t.Errorf("it shows clients %d and nodes %d, and a removal would end %d", public, peer, toEnd)
+	}
+}
+
+// The file is the one on the host of a machine that was replaced, and the authority's file has no note of that.
+func TestAReinstatedMachinesNewFileIsWrittenIntoTheSetUpDirectoryAlone(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	onItsHost, before := NodeFile(t.TempDir(), "node"), must(os.ReadFile(NodeFile(dir, south.Name)))
+	must(0, os.WriteFile(onItsHost, before, 0o600))
+	must(AddNode(dir, south.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))
+	must(EditNodes(dir, north.Cluster, func(n *Node) { n.Retired = map[string]uint64{south.Name: 7} }))
+	must(Reinstate(dir, must(Load(onItsHost))))
+	if string(must(os.ReadFile(onItsHost))) != string(before) {
+		t.Error("the host's file has been written, and may now have another owner")
+	}
+	file := must(Load(NodeFile(dir, south.Name)))
+	if public := pki.Succession(must(file.PublicCertificate()).Leaf); file.Peer != south.Peer || public != 7 {
+		t.Errorf("the set-up directory has another machine's file, or one with the number %d", public)
 	}
 }

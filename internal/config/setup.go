@@ -267,15 +267,22 @@ func Renew(dir, path string) (*Node, error) {
 // AskedRetirements takes a node's answer to the operator's change of one name. It keeps the retirement of that name, and those
 // that dir already knows of. The node may be the very machine that is being removed, and could otherwise have the members ended.
 func AskedRetirements(dir, cluster, name string, answer map[string]uint64) map[string]uint64 {
-	asked := map[string]uint64{name: answer[name]}
+	asked := knownRetirements(dir, cluster)
+	raise(asked, map[string]uint64{name: answer[name]})
+	return inBoth(asked, answer)
+}
+
+// knownRetirements are those in the authority's file or in a node's.
+func knownRetirements(dir, cluster string) map[string]uint64 {
+	known := map[string]uint64{}
 	if a, err := authorityOf(dir, cluster); err == nil {
-		raise(asked, a.Retired)
+		raise(known, a.Retired)
 	}
 	nodes, _ := readNodes(dir, cluster) // the caller finds out when it edits them
 	for _, n := range nodes {
-		raise(asked, n.Retired)
+		raise(known, n.Retired)
 	}
-	return inBoth(asked, answer)
+	return known
 }
 
 func raise(retired, by map[string]uint64) {
@@ -295,16 +302,16 @@ func inBoth(a, b map[string]uint64) map[string]uint64 {
 	return both
 }
 
-// NoteRetirement records in the authority's file that the operator has asked to end a name's certificates below a succession.
-func NoteRetirement(dir, cluster, name string, succession uint64) error {
+// NoteRetirements records in the authority's file what AskedRetirements has given.
+func NoteRetirements(dir, cluster string, asked map[string]uint64) error {
 	a, err := authorityOf(dir, cluster)
-	if err != nil || succession <= a.Retired[name] {
+	if err != nil || maps.Equal(inBoth(asked, a.Retired), asked) {
 		return err
 	}
 	if a.Retired == nil {
 		a.Retired = map[string]uint64{}
 	}
-	a.Retired[name] = succession
+	raise(a.Retired, asked)
 	return a.rewrite(AuthorityFile(dir))
 }
 
@@ -317,7 +324,7 @@ func authorityOf(dir, cluster string) (authority, error) {
 }
 
 // CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of,
-// as far as NoteRetirement has recorded them. A file that has itself been retired gets nothing new.
+// as far as the authority has noted or signed them. A file that has itself been retired gets nothing new.
 func CertifyRetirements(dir, cluster string) error {
 	a, err := authorityOf(dir, cluster)
 	if err != nil {
@@ -334,12 +341,13 @@ func CertifyRetirements(dir, cluster string) error {
 	return errors.Join(append(failures, err)...)
 }
 
-// Reinstate gives up the removal of a machine at which the operator has overridden, if the authority in dir has noted one.
-// The machine's file gets a public certificate that the removal has not ended, and the other files in dir stop refusing it.
+// Reinstate gives up the removal of a machine at which the operator has overridden, if dir knows of one and has the authority.
+// Its file is written into dir, in place of any successor's, with a public certificate that the removal has not ended. The other files stop refusing it.
 // Its peer certificate stays ended, so a cluster that has removed it and is still serving does not give way to it.
 func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
 	a, err := authorityOf(dir, survivor.Cluster)
-	if err != nil || survivor.Succession >= a.Retired[survivor.Name] {
+	retired := knownRetirements(dir, survivor.Cluster)[survivor.Name]
+	if err != nil || survivor.Succession >= retired {
 		return false, nil // an override must be possible without the authority
 	}
 	forget := func(n *Node) {
@@ -353,13 +361,13 @@ func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
 	}
 	forget(n)
 	n.MayCreate, n.Restore = false, nil
-	if err := a.certifyPublicAs(n, a.Retired[n.Name]); err != nil {
+	if err := a.certifyPublicAs(n, retired); err != nil {
 		return false, err
 	}
-	if err := noteSuccession(dir, n.Name, a.Retired[n.Name]); err != nil {
+	if err := noteSuccession(dir, n.Name, retired); err != nil {
 		return false, err
 	}
-	if err := n.Save(n.path); err != nil {
+	if err := n.Save(NodeFile(dir, n.Name)); err != nil {
 		return false, err
 	}
 	if _, err := EditNodes(dir, n.Cluster, forget); err != nil {
@@ -447,8 +455,21 @@ func (a authority) certifyPublicAs(n *Node, succession uint64) (err error) {
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Cluster, n.Name, succession, inBoth(n.Retired, a.Retired), slices.Compact(hosts)...)
+	// The authority's file may be an older copy, so what it has signed before counts as well.
+	asked := map[string]uint64{}
+	raise(asked, a.Retired)
+	raise(asked, n.SignedRetirements())
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, succession, inBoth(n.Retired, asked), slices.Compact(hosts)...)
 	return err
+}
+
+// SignedRetirements are those that the file's public certificate lists.
+func (n *Node) SignedRetirements() map[string]uint64 {
+	c, err := n.Public.TLS()
+	if err != nil {
+		return nil
+	}
+	return pki.Retired(c.Leaf)
 }
 
 func (n *Node) publicHostPort() (host, port string) {
