@@ -41,6 +41,11 @@ def is_intact(sealed: bytes) -> bool:
     return sealed[-4:] == _U32.pack(zlib.crc32(sealed[:-4]))
 
 
+def checksum(*fields: object) -> int:
+    """For the fields of a spool's row that go into a frame's header, which is sealed only when it is sent."""
+    return zlib.crc32(repr(fields).encode())
+
+
 def frame(classes: int, shard: int, revision: int, generation: int, sealed: bytes) -> bytes:
     header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(sealed) - 4)
     return header + _U32.pack(zlib.crc32(header)) + sealed

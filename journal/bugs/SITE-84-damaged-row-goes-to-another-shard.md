@@ -1,0 +1,15 @@
+# SITE-84. One flipped bit in the spool sends an upload to another shard
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the Python client and the agent, who flipped single bits of `spool.sqlite`. Predictions for shard 6 were sent as shard 4, and counted there.
+With a bit of the digest flipped, an upload counted and was answered `conflict`.
+
+**Cause.** Only an upload's values had a checksum in the spool. Its shard, revision and generation were read unchecked, and then put under a fresh checksum in the frame's header.
+
+**Fix.** An upload's row has a checksum of its model, shard, generation and digest, and a model's row one of its revision once the cluster has settled that. Both are tested before an upload is sent or looked up.
+A damaged one gets `too_old`, which means that nobody can tell whether it has counted. Rows from earlier releases have no checksum, and are taken as they are. Nor do saved answers have one.
+
+**Cost.** Two more columns, which an older spool gets when it is opened.
+
+**Test.** `test_an_upload_whose_row_the_disk_has_damaged_is_not_sent`.
