@@ -1,6 +1,9 @@
 """The agent on a disk that cannot hold all of its shards."""
 
+import errno
+import os
 import shutil
+import tempfile
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace as Parts
@@ -12,7 +15,7 @@ from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import outputs, settings
+from logitx._agent import agent, outputs, settings, status
 from logitx._agent.room import NoRoomError, Room, bytes_in
 
 
@@ -94,3 +97,32 @@ def test_room_is_left_for_the_exported_model(cluster: Cluster, tmp_path: Path, m
     room.take(backbone_bytes, "items")
     with pytest.raises(NoRoomError):
         room.take(2 * backbone_bytes, "items")
+
+
+@pytest.mark.parametrize(
+    ("number", "told"), [(errno.ENOSPC, "full"), (errno.EDQUOT, "full"), (errno.EROFS, "read-only")]
+)
+def test_status_says_when_the_agent_can_make_no_file(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, number: int, told: str
+) -> None:
+    def refuse(**_: object) -> None:
+        raise OSError(number, os.strerror(number))
+
+    make_clinic(cluster, tmp_path).once()
+    [exchange] = settings.load(tmp_path / "site.toml").exchanges
+    assert not status.gather(exchange)["problems"]
+    monkeypatch.setattr(tempfile, "TemporaryFile", refuse)
+    [problem] = status.gather(exchange)["problems"]
+    assert f"{told}, so this may be out of date" in problem
+
+
+def test_it_takes_no_shard_that_would_use_up_the_inodes(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.set(f'archives = "{clinic.pack()}"')
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (10**9, 0, 10**9))
+    monkeypatch.setattr(os, "statvfs", lambda _: Parts(f_files=1000, f_favail=200 - len([*tmp_path.rglob("*.png")])))
+    with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as opened:
+        assert opened.once()
+    assert clinic.listed()["receipts"] == 1

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import shutil
+import sys
 from pathlib import Path
 
 from .problems import ProblemError, size
@@ -12,6 +13,7 @@ from .settings import Settings
 _RESERVE_BYTES = 50_000_000
 _RESERVE_SHARE = 0.02
 """The less of these is left free, so that the spool can always take in uploads and save their answers."""
+_RESERVE_FILES = 100
 
 
 class NoRoomError(ProblemError):
@@ -51,6 +53,16 @@ class Room:
                 f"{purpose}. Raise disk or lower shards in {self._settings.file}."
             )
         self._used_bytes += size_bytes
+
+    def check_files(self, files: int, purpose: str) -> None:
+        """Raises `NoRoomError` unless so many more files can be made. A disk can run out of inodes before bytes."""
+        for folder in filter(Path.exists, self._folders) if sys.platform != "win32" else ():
+            disk = os.statvfs(folder)
+            if disk.f_files and disk.f_favail < files + _RESERVE_FILES:
+                raise NoRoomError(
+                    f"The disk of {folder} can hold only {disk.f_favail} more files, which is too few for {purpose}. "
+                    "Delete some files."
+                )
 
     def _export_bytes(self) -> int:
         """What is still needed for the exported file, which contains the backbone and is replaced by renaming."""

@@ -22,6 +22,8 @@ from .stock import Stock
 CLINIC_SHARDS = 100
 _LOGS_BYTES = 3 * 4_200_000
 """The write-ahead logs of the outputs, the spool and the labels grow to this, unless the exchange is very small."""
+_FILES_AN_ITEM = 2
+"""An ECG has a header and its samples."""
 _INDEX_LINE_BYTES = 100
 _NO_ROOM_S = 86400.0
 """How long the site asks for no more shards after it has found no room for them."""
@@ -192,6 +194,7 @@ class Supply:
         def check() -> None:
             needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
             context.room.take(0, "another shard", leaving_bytes=needed + 2 * (self._shard_bytes() or 0))  # packed too
+            context.room.check_files(_FILES_AN_ITEM * x.items_per_shard, "another shard")
 
         try:
             check()
