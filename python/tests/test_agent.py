@@ -526,6 +526,28 @@ def test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads
         assert site.standing().scored_revision == clinic.version(0).receipts[0].revision
 
 
+def test_a_model_is_scored_once_its_damaged_validation_items_are_mended(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, rng = make_clinic(cluster, tmp_path), np.random.default_rng(0)
+    paths = [files.write_png(tmp_path / f"reference/validation/{n}.png", rng.random((4, 4))) for n in range(200, 240)]
+    np.save(tmp_path / "labels.npy", rng.integers(2, size=(40, 3)).astype(np.uint8))
+    cluster.run("manifest", "add-validation", tmp_path / "reference", "validation", "--set", "a")
+    labels = "--validation-labels", tmp_path / "labels.npy"
+    cluster.run("exchange", "replace-validation", clinic.exchange, "--set", "a", *labels)
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", clinic.exchange)
+    intact = {path: path.read_bytes() for path in paths[:10]}
+    for path in intact:
+        path.write_bytes(b"damaged")
+    for _ in range(2):
+        assert "The model is not scored" in clinic.once()
+    assert clinic.listed()["receipts"] == SHARDS
+
+    for path, content in intact.items():
+        path.write_bytes(content)
+    assert "not scored" not in clinic.once()
+    with logitx.Site(clinic.credentials) as site:
+        assert site.standing().scored_revision == clinic.version(0).receipts[0].revision
+
+
 def test_an_update_that_finds_more_of_a_models_files_does_not_make_it_new(ageing: Clinic) -> None:
     ageing.once()
     ageing.pass_generations(5)
