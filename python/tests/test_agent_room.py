@@ -126,3 +126,18 @@ def test_it_takes_no_shard_that_would_use_up_the_inodes(
     with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as opened:
         assert opened.once()
     assert clinic.listed()["receipts"] == 1
+
+
+def test_it_takes_its_shards_up_again_once_there_is_room(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.set(f'archives = "{clinic.pack()}"')
+    with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as opened:
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "disk_usage", lambda _: (10**9, 0, 0 if any(tmp_path.rglob("*.png")) else 10**9))
+            assert opened.once()
+        assert clinic.listed()["receipts"] == 1
+        assert opened.once()
+    assert clinic.listed()["receipts"] == SHARDS
+    assert not [warning for warning in agents.record(clinic.credentials)["warnings"] if "is full" in warning]

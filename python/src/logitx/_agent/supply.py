@@ -26,7 +26,7 @@ _FILES_AN_ITEM = 2
 """An ECG has a header and its samples."""
 _INDEX_LINE_BYTES = 100
 _NO_ROOM_S = 86400.0
-"""How long the site asks for no more shards after it has found no room for them."""
+"""How long the site asks for no more shards after it has found no room for them, unless plenty is freed."""
 
 
 @dataclass(frozen=True)
@@ -109,7 +109,7 @@ class Supply:
         """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
         context, reference = self._context, self.reference
         here = {shard for shard in range(context.exchange.shards) if self.stock.holds(reference, shard)}
-        if self._no_room and time.monotonic() - self._no_room[0] > _NO_ROOM_S:
+        if self._no_room and (time.monotonic() - self._no_room[0] > _NO_ROOM_S or self._has_room_to_spare(here)):
             self._no_room = None
         self._assign(kind, here)
         lacking = [shard for shard in context.record.assigned if shard not in here]
@@ -183,18 +183,27 @@ class Supply:
             )
             record.assigned = order[:capacity]
 
-    def _check_room(self, here: set[int]) -> None:
+    def _has_room_to_spare(self, here: set[int]) -> bool:
+        """Room for just one shard may be what the last try had too, and each try makes the coordinator plan again."""
+        try:
+            self._check_room(here, shards=2)
+        except NoRoomError:
+            return False
+        return True
+
+    def _check_room(self, here: set[int], shards: int = 1) -> None:
         """A shard that left no room for its outputs and uploads would stop the work on all the others."""
         context, x = self._context, self._context.exchange
         width = len(context.settings.model.classes) or context.outputs().network.width
-        items = (len(here) + 1) * x.items_per_shard + context.described["validation_items"] + 2 * self._own_cases()
+        items = (len(here) + shards) * x.items_per_shard + context.described["validation_items"] + 2 * self._own_cases()
         saved = items * (saved_bytes(width) + 4 * len(x.classes))
         saved += min(_LOGS_BYTES, 3 * saved)
 
         def check() -> None:
             needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
-            context.room.take(0, "another shard", leaving_bytes=needed + 2 * (self._shard_bytes() or 0))  # packed too
-            context.room.check_files(_FILES_AN_ITEM * x.items_per_shard, "another shard")
+            needed += 2 * shards * (self._shard_bytes() or 0)  # packed too
+            context.room.take(0, "another shard", leaving_bytes=needed)
+            context.room.check_files(_FILES_AN_ITEM * shards * x.items_per_shard, "another shard")
 
         try:
             check()
