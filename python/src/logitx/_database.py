@@ -13,6 +13,8 @@ from ._disk import make_folder, sync_names
 from ._errors import SpoolError
 
 _BUSY_S = 60.0
+_KNOCK_S = 2.5
+"""Some file systems keep times only to two seconds."""
 
 
 class _Connection:
@@ -121,6 +123,8 @@ class Turn(_Connection):
 
     def __init__(self, path: Path) -> None:
         super().__init__()
+        self._path = path
+        self._is_held = False
         with self._lock:
             self._db = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
 
@@ -133,7 +137,20 @@ class Turn(_Connection):
             except sqlite3.OperationalError as error:
                 if "locked" not in str(error):
                     raise SpoolError(f"cannot lock the spool: {error}") from error
-            return self._db.in_transaction
+            self._is_held = self._db.in_transaction
+            return self._is_held
+
+    def knock(self) -> None:
+        """Tells another holder that somebody waits. To open the file would end this process's locks on it."""
+        if not self._is_held:
+            with suppress(OSError):
+                os.utime(self._path)
+
+    def was_knocked(self) -> bool:
+        try:
+            return abs(time.time() - self._path.stat().st_mtime) < _KNOCK_S
+        except OSError:
+            return False
 
 
 def check_process(opened_in: int) -> None:

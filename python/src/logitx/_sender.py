@@ -81,6 +81,7 @@ class Sender:
     def wait_for_answers(self, timeout_s: float) -> None:
         """While somebody waits here, nothing lingers and the pauses between attempts are short."""
         self._attended_until = time.monotonic() + timeout_s + _POLL_S
+        self._turn.knock()
         self._hurry.set()
         self._saved.wait(timeout_s)
         self._saved.clear()
@@ -324,7 +325,8 @@ class Sender:
         self._pause(max((e.wait_s for e in errors if isinstance(e, UnreachableError)), default=0.0))
 
     def _longest_pause_s(self) -> float:
-        return _ATTENDED_BACKOFF_S if time.monotonic() < self._attended_until else _UNATTENDED_BACKOFF_S
+        is_attended = time.monotonic() < self._attended_until or self._turn.was_knocked()
+        return _ATTENDED_BACKOFF_S if is_attended else _UNATTENDED_BACKOFF_S
 
     def _pause(self, least_s: float) -> None:
         began, draw = time.monotonic(), random.random()
