@@ -61,6 +61,7 @@ func Advice(err error) string {
 	case errors.Is(err, fs.ErrPermission):
 		return "the disk is not at fault; give the node's user its files back (chown -R on the data directory)"
 	}
-	return "look for disk errors in the kernel's log. If they last and the other nodes are serving, keep this disk, " +
+	return "look for disk errors in the kernel's log. After a write error, reads can fail until the file system is mounted again, " +
+		"so try that or a reboot. If the errors last and the other nodes are serving, keep this disk, " +
 		"and start the node on a new one, with a data directory that has only what can be copied of the payloads folder"
 }

@@ -1,4 +1,4 @@
-// Package memdisk is for tests that cut the power of a file system in memory while it is in use.
+// Package memdisk is for tests that cut the power of a file system in memory while it is in use, or fail its syncs.
 package memdisk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
