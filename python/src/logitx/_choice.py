@@ -25,6 +25,7 @@ class Choice:
         self._lock = threading.Lock()
         self._salt = random.random()
         self._slow_until: dict[str, float] = {}
+        self._overtaken_at: dict[str, float] = {}
         self._home = random.choice(addresses.current)
         self._away_s = _FIRST_AWAY_S
         self._look_home_at = math.inf
@@ -49,6 +50,15 @@ class Choice:
     def pass_over(self, node: str) -> None:
         """Puts a silent node last, so that the next request does not wait for it too."""
         self._slow_until[node] = time.monotonic() + _SILENT_S
+        self.overtake(node)
+
+    def overtake(self, node: str) -> None:
+        """Notes that a node which was asked later has answered first."""
+        self._overtaken_at[node] = time.monotonic()
+
+    def kept_up(self, node: str, since: float) -> bool:
+        """If not, the time that a request to it has taken says nothing of the link."""
+        return self._overtaken_at.get(node, -math.inf) < since
 
     def use(self, node: str) -> None:
         with self._lock:

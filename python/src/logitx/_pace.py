@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from collections import deque
 
 SLACK_S = 1.0
@@ -14,6 +15,8 @@ MAX_PATIENCE_S = 120.0
 MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
+_REPLY_LASTS_S = 10.0
+"""How long a slow reply counts. The link may only have stalled, and a site that sends little gets no later one soon."""
 
 
 class Pace:
@@ -24,6 +27,7 @@ class Pace:
         self._round_trips_s: deque[float] = deque(maxlen=8)
         self._silence_s = 0.0
         self._reply_s = 0.0
+        self._replied_at = 0.0
         self._read_s = 0.0
         self._timeouts = 0
         self._batch = 1
@@ -37,7 +41,7 @@ class Pace:
     def overdue_s(self, *, connected: bool, slow: bool = False) -> float:
         """How long a node may be quiet before another is asked too. Unlike a time-out, that gives nothing up."""
         with self._lock:
-            explained_s = max(self._round_trip_s(), self._reply_s) if connected else 2 * self._round_trip_s()
+            explained_s = max(self._round_trip_s(), self._recent_reply_s()) if connected else 2 * self._round_trip_s()
             # Where connecting to another node takes seconds, it has to begin sooner.
             slack_s = SLACK_S / 2 if self._round_trip_s() >= LONG_PATH_S else SLACK_S
             return (LATE_S if slow else slack_s) + explained_s
@@ -75,7 +79,8 @@ class Pace:
     def replied(self, wait_s: float) -> None:
         """Notes the longest wait for an answer to a request of uploads, not counting the time to connect."""
         with self._lock:
-            self._reply_s = max(wait_s, 0.5 * self._reply_s)
+            self._reply_s = max(wait_s, 0.5 * self._recent_reply_s())
+            self._replied_at = time.monotonic()
 
     def read(self, took_s: float) -> None:
         """Notes the read of one version."""
@@ -100,6 +105,9 @@ class Pace:
 
     def _round_trip_s(self) -> float:
         return min(self._round_trips_s, default=0.0)
+
+    def _recent_reply_s(self) -> float:
+        return self._reply_s if time.monotonic() - self._replied_at < _REPLY_LASTS_S else 0.0
 
 
 def backoff_s(failures: int, cap_s: float, draw: float) -> float:
