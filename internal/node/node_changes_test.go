@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -65,5 +66,20 @@ func TestAChangeOfNodesThatWasRefusedIsNotMadeByACopyThatWasUnderWay(t *testing.
 	err := <-outcome
 	if _, added := held.Ledger.KnownMembership().Named(newcomer.Name); added || err == nil {
 		t.Errorf("the refused change has been made, and the first copy gave %v", err)
+	}
+}
+
+func TestANodeThatHasMissedAChangeOfNodesDoesNotCallTheClusterHealthy(t *testing.T) {
+	nodes := startCluster(t, 3)
+	var ahead wire.NodeStatus
+	waitUntil(t, "the cluster is healthy", func() bool {
+		s := nodes[1].Status(t.Context())
+		ahead = s.Nodes[slices.IndexFunc(s.Nodes, func(n wire.NodeStatus) bool { return n.Name == nodes[0].Self.Name })]
+		return s.Healthy
+	})
+	ahead.Epoch++
+	node.ServeStatus(nodes[0].Network, ahead)
+	if s := nodes[1].Status(t.Context()); s.Healthy {
+		t.Error("it says:", s.Summary)
 	}
 }
