@@ -31,7 +31,7 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		if err := config.CreateJSON(pending, next); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		next, err := config.LoadCredentials(pending)
+		next, err := renewPending(pending, next)
 		if err != nil {
 			return err
 		}
@@ -56,4 +56,14 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		noteInNodeFiles(rotate, s.Cluster, "shows its status to the new token alone", func(n *config.Node) { n.AdminTokenHash = wire.HashToken(next.Token) })
 		return nil
 	}))
+}
+
+// renewPending keeps only the token of a file that an earlier attempt may have left, since the nodes may have moved since.
+func renewPending(pending string, fresh wire.Credentials) (wire.Credentials, error) {
+	earlier, err := config.LoadCredentials(pending)
+	if err != nil {
+		return fresh, err
+	}
+	fresh.Token = earlier.Token
+	return fresh, config.WriteJSON(pending, fresh)
 }

@@ -130,7 +130,10 @@ func (r role) rotateCommand() *cobra.Command {
 		}
 		// Until the cluster has answered, either token may be the one that works.
 		pending := *out + ".pending"
-		hash, _, err := keep(pending, fresh)
+		hash, isNew, err := keep(pending, fresh)
+		if err == nil && !isNew {
+			_, err = renewPending(pending, fresh)
+		}
 		if err != nil {
 			return err
 		}

@@ -3,12 +3,14 @@ package main
 import (
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // A node with an empty disk knows the administrator's token only from its file.
@@ -58,5 +60,26 @@ func askEmptyNodeAfterRotation(t *testing.T, empty func(desk)) {
 	}
 	if status := ask(d.client("admin.json").Credentials().Token, "/v1/status"); status != http.StatusOK {
 		t.Errorf("/v1/status answers the administrator's present token with %d", status)
+	}
+}
+
+// An attempt that failed has left its token behind, with the addresses that the nodes had then.
+func TestARotationTakesOnlyTheTokenFromAnEarlierAttempt(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.withSite()
+	for file, command := range map[string]string{
+		"admin.json": "admin rotate",
+		"site.json":  "site rotate clinic-7 --exchange xray --out site.json",
+	} {
+		want := must(config.LoadCredentials(d.file("%s", file)))
+		want.Token = wire.NewToken()
+		earlier := want
+		earlier.Addresses = []string{"https://127.0.0.1:1"}
+		ensure(config.WriteJSON(d.file("%s.pending", file), earlier))
+		d.run(command + " --timeout 20s")
+		if got := must(config.LoadCredentials(d.file("%s", file))); got.Token != want.Token || !slices.Equal(got.Addresses, want.Addresses) {
+			t.Errorf("%s has another token, or the addresses %v", file, got.Addresses)
+		}
 	}
 }
