@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -139,4 +140,27 @@ func TestCommandsAboutNodesKeepTryingForTheirTimeout(t *testing.T) {
 			t.Errorf("logitx %s --timeout 2s gave up after %v", line, took.Round(time.Millisecond))
 		}
 	}
+}
+
+func TestANodeIsNotAddedWithACertificateThatNoClientTrusts(t *testing.T) {
+	d := newDesk(t)
+	issuer := must(pki.NewAuthority("hospital"))
+	own := must(issuer.Public("", "", 0, nil, "127.0.0.1"))
+	d.write("own.pem", own.Certificate+own.Key)
+	const flags = " --dir . --data-dir {name} "
+	const certificate = "--public-cert own.pem --public-key own.pem "
+	addresses := must(local.Addresses(2))
+	d.run("init" + flags + certificate + addresses[0].Public + "," + addresses[0].Peer)
+	admin := must(config.LoadCredentials(d.file("admin.json")))
+	admin.CA = issuer.Certificate // in place of the system's authorities
+	ensure(config.WriteJSON(d.file("admin.json"), admin))
+	d.run("create --config node1.json")
+	d.serve(1)
+	d.run("status --wait --timeout 2m")
+	add := "node add node2 --timeout 2m" + flags + addresses[1].Public + "," + addresses[1].Peer + " "
+	d.fails(add, "--public-cert")
+	if members := len(d.status().Nodes); members != 1 {
+		t.Errorf("the cluster has %d members", members)
+	}
+	d.run(add + certificate)
 }

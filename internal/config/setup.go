@@ -233,6 +233,16 @@ func ClusterOf(dir string) (string, error) {
 	return a.Cluster, err
 }
 
+// NeedsOwnCertificate says whether the nodes in dir show the operator's own certificates, to clients that do not trust the authority.
+func NeedsOwnCertificate(dir string, credentials wire.Credentials) bool {
+	a, err := readAuthority(dir)
+	if err != nil || strings.Contains(credentials.CA, a.Certificate) {
+		return false
+	}
+	nodes, _ := readNodes(dir, a.Cluster)
+	return slices.ContainsFunc(nodes, func(n *Node) bool { return n.PublicCertFile != "" })
+}
+
 // Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.
 func Spend(path string) error {
 	n, err := readNode(path)
