@@ -2,10 +2,14 @@ package main
 
 import (
 	"crypto/tls"
+	"encoding/json"
+	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,7 +17,9 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // thief notes whether it has had a request with a token, and one without.
@@ -22,17 +28,21 @@ type thief struct{ gotToken, asked atomic.Bool }
 // impersonate answers at a node's address.
 func (d desk) impersonate(at *config.Node, shown *tls.Certificate) *thief {
 	thief := new(thief)
-	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	d.answerAt(at, shown, func(_ http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "" {
 			thief.gotToken.Store(true)
 		} else {
 			thief.asked.Store(true)
 		}
-	})}
+	})
+	return thief
+}
+
+func (d desk) answerAt(at *config.Node, shown *tls.Certificate, handler http.HandlerFunc) {
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: handler}
 	port := must(tls.Listen("tcp", at.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
 	go func() { _ = server.Serve(port) }()
 	d.Cleanup(func() { _ = server.Close() })
-	return thief
 }
 
 // A second administrator's credentials still have the address of the removed machine.
@@ -85,6 +95,51 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 	})
 	if thief.gotToken.Load() {
 		t.Error("the removed machine has been sent the administrator's token")
+	}
+}
+
+func TestBenchGivesARemovedMachineNoToken(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	stolen, before := d.setAside(), d.read("admin.json")
+	d.run("node remove node3 --timeout 2m")
+	d.write("admin.json", before)
+	end(nodes[2], syscall.SIGKILL)
+	thief := d.impersonate(stolen, must(stolen.PublicCertificate()))
+	steady := must(filepath.Abs("../../internal/lab/bench/testdata/steady.toml"))
+	stdout, stderr, _ := d.try("bench " + steady + " --duration 1s --cluster admin.json --json")
+	if thief.gotToken.Load() {
+		t.Error("the removed machine has been sent a token")
+	} else if !json.Valid([]byte(stdout)) {
+		t.Error("there is no result:", stderr)
+	}
+}
+
+// lieToRemoval leaves only node3 to answer its own removal.
+func (d desk) lieToRemoval(lie wire.Retirements) {
+	for _, node := range d.foundThree() {
+		end(node, syscall.SIGKILL)
+	}
+	liar := d.setAside()
+	d.answerAt(liar, must(liar.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
+		var answer any = wire.Status{Cluster: liar.Cluster, Nodes: []wire.NodeStatus{{Name: "node3", Address: liar.Self().Public}}}
+		if r.Method == http.MethodDelete {
+			answer = lie
+		}
+		ensure(json.NewEncoder(w).Encode(answer))
+	})
+}
+
+func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
+	d := newDesk(t)
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node1": 1 << 40, "node2": 1 << 40, "node3": 7}})
+	d.run("node remove node3 --timeout 2m")
+	file, asked := must(config.Load(d.file("node1.json"))), map[string]uint64{"node3": 7}
+	if signed := pki.Retired(must(file.PublicCertificate()).Leaf); !maps.Equal(signed, asked) || !maps.Equal(file.Retired, asked) {
+		t.Errorf("node1 tells clients of %v, and refuses %v", signed, file.Retired)
+	}
+	if ended := d.read("admin.json.ended"); strings.Contains(ended, "node1") {
+		t.Errorf("the administrator refuses a member: %s", ended)
 	}
 }
 
@@ -165,10 +220,7 @@ func TestAnOverrideAtASuccessorGivesTheReplacedMachineNoToken(t *testing.T) {
 // node3 was removed while it was down. Then the other disks are lost, and the operator overrides at node3, as the help allows.
 // One of the old hosts is started again with an empty disk, to rejoin.
 func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "the command refuses the survivor")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	nodes := d.foundThree()
 	d.write("all.json", d.read("admin.json"))
 	end(nodes[2], syscall.SIGKILL)
@@ -177,18 +229,79 @@ func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) 
 	end(nodes[0], syscall.SIGKILL)
 	end(nodes[1], syscall.SIGKILL)
 	ensure(os.RemoveAll(d.file("node1")))
-	d.write("node3.json", onItsHost)
-	d.serve(3)
+	d.write("host1.json", d.read("node1.json"))
+	d.write("host3.json", onItsHost)
+	serveHost := func(node int) *local.Process {
+		p := must(local.Start(d.command(fmt.Sprintf("serve --config host%d.json", node)), d.file("node%d.log", node)))
+		t.Cleanup(func() { end(p, syscall.SIGTERM) })
+		return p
+	}
+	serveHost(3)
 	await(t, "the override", func() bool {
 		_, _, err := d.try("node override node3 --confirm --credentials all.json")
 		return err == nil
 	})
 	d.run("exchange list --timeout 2m --credentials all.json")
-	d.serve(1)
-	if within(time.Minute, func() bool {
-		_, stderr, _ := d.try("exchange list --timeout 3s --credentials all.json")
-		return strings.Contains(stderr, "removed or replaced")
-	}) {
-		t.Error("the command refuses the survivor")
+	oldHost := serveHost(1)
+	// Each command below must have heard of the removal from the old host.
+	hearsOfTheRemoval := func(credentials string) {
+		await(t, "a command to hear of the removal", func() bool {
+			_, _, _ = d.try("exchange list --timeout 1s --credentials " + credentials)
+			var ended struct{ Below map[string]map[string]uint64 }
+			data, _ := os.ReadFile(d.file("%s.ended", credentials))
+			return json.Unmarshal(data, &ended) == nil && len(ended.Below) > 0
+		})
+	}
+	hearsOfTheRemoval("all.json")
+	if _, stderr, err := d.try("exchange list --timeout 1m --credentials all.json"); err != nil {
+		t.Fatal("the command refuses the survivor:", stderr)
+	}
+
+	// To any other client the survivor is a thief, until it shows the authority's word.
+	d.write("other.json", d.read("all.json"))
+	hearsOfTheRemoval("other.json")
+	d.fails("exchange list --timeout 1s --credentials other.json")
+	d.write("host3.json", d.read("node3.json"))
+	d.run("exchange list --timeout 2m --credentials other.json")
+
+	end(oldHost, syscall.SIGKILL)
+	d.write("host1.json", d.read("node1.json"))
+	serveHost(1)
+	await(t, "the old host to rejoin", func() bool { return d.passesBarrier("all.json", 1) })
+}
+
+// The authority is kept in a safe, and each command gets a fresh copy of it, or none.
+func TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote(t *testing.T) {
+	d := newDesk(t)
+	d.foundThree()
+	inTheSafe := d.read("authority.json")
+	listsRemoval := func(name string) bool {
+		return pki.Retired(must(must(config.Load(d.file("node1.json"))).PublicCertificate()).Leaf)[name] != 0
+	}
+	d.run("node remove node3 --timeout 2m")
+	d.write("authority.json", inTheSafe)
+	d.run("renew --dir . node1.json")
+	if !listsRemoval("node3") {
+		t.Error("a renewal has dropped the removal")
+	}
+
+	ensure(os.Remove(d.file("authority.json")))
+	d.run("node remove node8 --timeout 2m")
+	d.write("authority.json", inTheSafe)
+	if _, stderr, err := d.try("renew --dir . node1.json"); err != nil || !strings.Contains(stderr, "node8") {
+		t.Errorf("a renewal says nothing of a removal that it does not sign: %v", err)
+	}
+	d.run("node remove node9 --timeout 2m")
+	if !listsRemoval("node3") || !listsRemoval("node8") {
+		t.Error("the next change of nodes has left an earlier removal out")
+	}
+}
+
+func TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded(t *testing.T) {
+	d := newDesk(t)
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}, Survivors: map[string]uint64{"node2": 1 << 60}})
+	_, _, _ = d.try("node remove node3 --timeout 2m")
+	if got := must(config.Load(d.file("node2.json"))).Succession; got != 0 {
+		t.Errorf("node2 has been given the succession %d", got)
 	}
 }

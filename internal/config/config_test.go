@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -174,15 +173,50 @@ func TestAnAuthorityThatIsKeptElsewhereStaysThere(t *testing.T) {
 	}
 }
 
-// "node remove" writes into the files whatever one node has answered, and that may be the machine which is being removed.
+// The files are not the authority, and whoever wrote them may have believed a node.
 func TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp(t *testing.T) {
-	if knownbug.Expect(t, "SEC-5", "the authority has ended a member") {
-		return
-	}
 	dir, _, north, _ := setUp(t)
 	must(EditNodes(dir, north.Cluster, func(n *Node) { n.Retired = map[string]uint64{"south": 1 << 50} }))
 	_ = CertifyRetirements(dir, north.Cluster)
 	if pki.Retired(must(north.PublicCertificate()).Leaf)["south"] != 0 {
 		t.Error("the authority has ended a member")
+	}
+}
+
+// A lie about the number can end only a name that the operator has asked for, and does not end that name's next machine.
+func TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	must(0, NoteRetirements(dir, north.Cluster, map[string]uint64{south.Name: 1 << 50}))
+	fresh := must(Load(must(AddNode(dir, south.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))))
+	if got := pki.Succession(must(fresh.PublicCertificate()).Leaf); got < 1<<50 {
+		t.Errorf("the new machine has the succession %d", got)
+	}
+}
+
+func TestAReinstatedMachineKeepsItsPublicNumberUntilItIsRemovedAgain(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	must(0, NoteRetirements(dir, north.Cluster, map[string]uint64{south.Name: 7}))
+	must(Reinstate(dir, south))
+	must(Renew(dir, NodeFile(dir, south.Name)))
+	public, peer := pki.Succession(must(south.PublicCertificate()).Leaf), pki.Succession(must(south.PeerCertificate()).Leaf)
+	if toEnd := HighestSuccession(dir, south.Cluster, south.Name); public != 7 || peer != 0 || toEnd != 7 {
+		t.Errorf("it shows clients %d and nodes %d, and a removal would end %d", public, peer, toEnd)
+	}
+}
+
+// The file is the one on the host of a machine that was replaced, and the authority's file has no note of that.
+func TestAReinstatedMachinesNewFileIsWrittenIntoTheSetUpDirectoryAlone(t *testing.T) {
+	dir, _, north, south := setUp(t)
+	onItsHost, before := NodeFile(t.TempDir(), "node"), must(os.ReadFile(NodeFile(dir, south.Name)))
+	must(0, os.WriteFile(onItsHost, before, 0o600))
+	must(AddNode(dir, south.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))
+	must(EditNodes(dir, north.Cluster, func(n *Node) { n.Retired = map[string]uint64{south.Name: 7} }))
+	must(Reinstate(dir, must(Load(onItsHost))))
+	if string(must(os.ReadFile(onItsHost))) != string(before) {
+		t.Error("the host's file has been written, and may now have another owner")
+	}
+	file := must(Load(NodeFile(dir, south.Name)))
+	if public := pki.Succession(must(file.PublicCertificate()).Leaf); file.Peer != south.Peer || public != 7 {
+		t.Errorf("the set-up directory has another machine's file, or one with the number %d", public)
 	}
 }

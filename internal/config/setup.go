@@ -27,19 +27,21 @@ type authority struct {
 	LastHistory uint32 `json:"last_history,omitempty"`
 	// Successions has, for each name, the highest that a certificate of this cluster has been given, unless that is 0.
 	Successions map[string]uint64 `json:"successions,omitempty"`
+	// Retired has the retirements that the operator has asked for. The authority signs no others.
+	Retired map[string]uint64 `json:"retired,omitempty"`
 	pki.Authority
 }
 
 // noteSuccession records that a node's certificate has been signed. Its file may be gone by the time that it is to be ended.
-func noteSuccession(dir string, n *Node) error {
+func noteSuccession(dir, name string, succession uint64) error {
 	a, err := readAuthority(dir)
-	if err != nil || n.Succession <= a.Successions[n.Name] {
+	if err != nil || succession <= a.Successions[name] {
 		return err
 	}
 	if a.Successions == nil {
 		a.Successions = map[string]uint64{}
 	}
-	a.Successions[n.Name] = n.Succession
+	a.Successions[name] = succession
 	return a.rewrite(AuthorityFile(dir))
 }
 
@@ -107,7 +109,7 @@ func InitUnder(authorityFile, dir string, nodes []Address, edits ...func(*Node))
 	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
 		return wire.Credentials{}, err
 	}
-	a.Cluster, a.Successions = newClusterID(), nil
+	a.Cluster, a.Successions, a.Retired = newClusterID(), nil, nil
 	return a.found(dir, nodes, edits)
 }
 
@@ -155,11 +157,13 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 		return "", err
 	}
 	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
-	n, err := a.node(self.Name, append(others, self), edits)
+	// Clients may have been told a higher number than the cluster now has, if an override has given a removal up.
+	notEnded := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
+	n, err := a.node(self.Name, append(others, self), append(slices.Clip(edits), notEnded))
 	if err != nil {
 		return "", err
 	}
-	if err := noteSuccession(dir, n); err != nil {
+	if err := noteSuccession(dir, n.Name, n.Succession); err != nil {
 		return "", err
 	}
 	path = NodeFile(dir, n.Name)
@@ -192,9 +196,22 @@ func Introduce(dir string, newcomer Address, others []Address) error {
 // EditNodes changes the file of every node of the cluster that is in dir under the name that Init gave it, and returns how many there are.
 // It also spends the files, which are about to be copied over ones that are spent.
 func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
+	nodes, err := readNodes(dir, cluster)
+	for _, n := range nodes {
+		edit(n)
+		n.MayCreate, n.Restore = false, nil
+		if err := n.Save(n.path); err != nil {
+			return edited, err
+		}
+		edited++
+	}
+	return edited, err
+}
+
+func readNodes(dir, cluster string) (nodes []*Node, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
@@ -205,20 +222,25 @@ func EditNodes(dir, cluster string, edit func(*Node)) (edited int, err error) {
 		if err != nil || n.Cluster != cluster || path != NodeFile(dir, n.Name) {
 			continue // the directory has other files too, and a host's node.json must keep its owner
 		}
-		edit(n)
-		n.MayCreate, n.Restore = false, nil
-		if err := n.Save(path); err != nil {
-			return edited, err
-		}
-		edited++
+		nodes = append(nodes, n)
 	}
-	return edited, nil
+	return nodes, nil
 }
 
 // ClusterOf gives the id of the cluster that is set up in dir.
 func ClusterOf(dir string) (string, error) {
 	a, err := readAuthority(dir)
 	return a.Cluster, err
+}
+
+// NeedsOwnCertificate says whether the nodes in dir show the operator's own certificates, to clients that do not trust the authority.
+func NeedsOwnCertificate(dir string, credentials wire.Credentials) bool {
+	a, err := readAuthority(dir)
+	if err != nil || strings.Contains(credentials.CA, a.Certificate) {
+		return false
+	}
+	nodes, _ := readNodes(dir, a.Cluster)
+	return slices.ContainsFunc(nodes, func(n *Node) bool { return n.PublicCertFile != "" })
 }
 
 // Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.
@@ -252,15 +274,71 @@ func Renew(dir, path string) (*Node, error) {
 	return n, n.Save(path)
 }
 
-// CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of.
-// A file that has itself been retired gets nothing new.
-func CertifyRetirements(dir, cluster string) error {
-	a, err := readAuthority(dir)
-	if err != nil {
+// AskedRetirements takes a node's answer to the operator's change of one name. It keeps the retirement of that name, and those
+// that dir already knows of. The node may be the very machine that is being removed, and could otherwise have the members ended.
+func AskedRetirements(dir, cluster, name string, answer map[string]uint64) map[string]uint64 {
+	asked := knownRetirements(dir, cluster)
+	raise(asked, map[string]uint64{name: answer[name]})
+	return inBoth(asked, answer)
+}
+
+// knownRetirements are those in the authority's file or in a node's.
+func knownRetirements(dir, cluster string) map[string]uint64 {
+	known := map[string]uint64{}
+	if a, err := authorityOf(dir, cluster); err == nil {
+		raise(known, a.Retired)
+	}
+	nodes, _ := readNodes(dir, cluster) // the caller finds out when it edits them
+	for _, n := range nodes {
+		raise(known, n.Retired)
+	}
+	return known
+}
+
+func raise(retired, by map[string]uint64) {
+	for name, succession := range by {
+		retired[name] = max(retired[name], succession)
+	}
+}
+
+// inBoth ends the certificates that each of two lists ends.
+func inBoth(a, b map[string]uint64) map[string]uint64 {
+	both := map[string]uint64{}
+	for name := range a {
+		if succession := min(a[name], b[name]); succession != 0 {
+			both[name] = succession
+		}
+	}
+	return both
+}
+
+// NoteRetirements records in the authority's file what AskedRetirements has given.
+func NoteRetirements(dir, cluster string, asked map[string]uint64) error {
+	a, err := authorityOf(dir, cluster)
+	if err != nil || maps.Equal(inBoth(asked, a.Retired), asked) {
 		return err
 	}
-	if a.Cluster != cluster {
-		return fmt.Errorf("%s is the authority of cluster %s", AuthorityFile(dir), a.Cluster)
+	if a.Retired == nil {
+		a.Retired = map[string]uint64{}
+	}
+	raise(a.Retired, asked)
+	return a.rewrite(AuthorityFile(dir))
+}
+
+func authorityOf(dir, cluster string) (authority, error) {
+	a, err := readAuthority(dir)
+	if err == nil && a.Cluster != cluster {
+		err = fmt.Errorf("%s is the authority of cluster %s", AuthorityFile(dir), a.Cluster)
+	}
+	return a, err
+}
+
+// CertifyRetirements gives the nodes' files in dir public certificates that list the retirements which each file knows of,
+// as far as the authority has noted or signed them. A file that has itself been retired gets nothing new.
+func CertifyRetirements(dir, cluster string) error {
+	a, err := authorityOf(dir, cluster)
+	if err != nil {
+		return err
 	}
 	var failures []error
 	_, err = EditNodes(dir, cluster, func(n *Node) {
@@ -271,6 +349,41 @@ func CertifyRetirements(dir, cluster string) error {
 		}
 	})
 	return errors.Join(append(failures, err)...)
+}
+
+// Reinstate gives up the removal of a machine at which the operator has overridden, if dir knows of one and has the authority.
+// Its file is written into dir, in place of any successor's, with a public certificate that the removal has not ended. The other files stop refusing it.
+// Its peer certificate stays ended, so a cluster that has removed it and is still serving does not give way to it.
+func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
+	a, err := authorityOf(dir, survivor.Cluster)
+	retired := knownRetirements(dir, survivor.Cluster)[survivor.Name]
+	if err != nil || survivor.Succession >= retired {
+		return false, nil // an override must be possible without the authority
+	}
+	forget := func(n *Node) {
+		if n.Retired[survivor.Name] > survivor.Succession {
+			n.Retired[survivor.Name] = survivor.Succession
+		}
+	}
+	n, err := readNode(survivor.path)
+	if err != nil {
+		return false, err
+	}
+	forget(n)
+	n.MayCreate, n.Restore = false, nil
+	if err := a.certifyPublicAs(n, retired); err != nil {
+		return false, err
+	}
+	if err := noteSuccession(dir, n.Name, retired); err != nil {
+		return false, err
+	}
+	if err := n.Save(NodeFile(dir, n.Name)); err != nil {
+		return false, err
+	}
+	if _, err := EditNodes(dir, n.Cluster, forget); err != nil {
+		return true, err
+	}
+	return true, CertifyRetirements(dir, n.Cluster)
 }
 
 // CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
@@ -299,7 +412,7 @@ func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string
 		if err := a.certifyPublic(n); err != nil {
 			return changed, err
 		}
-		if err := noteSuccession(dir, n); err != nil {
+		if err := noteSuccession(dir, n.Name, n.Succession); err != nil {
 			return changed, err
 		}
 		if err := n.Save(path); err != nil {
@@ -338,13 +451,35 @@ func (a authority) certify(n *Node) (err error) {
 	return a.certifyPublic(n)
 }
 
-func (a authority) certifyPublic(n *Node) (err error) {
+// certifyPublic keeps a higher succession that Reinstate has given to the public certificate.
+func (a authority) certifyPublic(n *Node) error {
+	succession := n.Succession
+	if old, err := n.Public.TLS(); err == nil {
+		succession = max(succession, pki.Succession(old.Leaf))
+	}
+	return a.certifyPublicAs(n, succession)
+}
+
+func (a authority) certifyPublicAs(n *Node, succession uint64) (err error) {
 	// The loopback names let a health check or a tunnel on the machine itself verify the node.
 	host, _ := n.publicHostPort()
 	hosts := []string{host, "localhost", "127.0.0.1", "::1"}
 	slices.Sort(hosts)
-	n.Public, err = a.Authority.Public(n.Cluster, n.Name, n.Succession, n.Retired, slices.Compact(hosts)...)
+	// The authority's file may be an older copy, so what it has signed before counts as well.
+	asked := map[string]uint64{}
+	raise(asked, a.Retired)
+	raise(asked, n.SignedRetirements())
+	n.Public, err = a.Authority.Public(n.Cluster, n.Name, succession, inBoth(n.Retired, asked), slices.Compact(hosts)...)
 	return err
+}
+
+// SignedRetirements are those that the file's public certificate lists.
+func (n *Node) SignedRetirements() map[string]uint64 {
+	c, err := n.Public.TLS()
+	if err != nil {
+		return nil
+	}
+	return pki.Retired(c.Leaf)
 }
 
 func (n *Node) publicHostPort() (host, port string) {

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import shutil
-from contextlib import suppress
+import sys
 from pathlib import Path
 
 from .problems import ProblemError, size
@@ -13,6 +13,7 @@ from .settings import Settings
 _RESERVE_BYTES = 50_000_000
 _RESERVE_SHARE = 0.02
 """The less of these is left free, so that the spool can always take in uploads and save their answers."""
+_RESERVE_FILES = 100
 
 
 class NoRoomError(ProblemError):
@@ -36,7 +37,7 @@ class Room:
         needed = size_bytes + leaving_bytes
         for folder in filter(Path.exists, self._folders):
             total, _, free = shutil.disk_usage(folder)
-            if free < needed + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
+            if free < needed + self._export_bytes() + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
                 raise NoRoomError(
                     f"The disk of {folder} is full: {size(free)} is free, which is too little for {purpose}. "
                     "Free some space. Uploads that are waiting are kept."
@@ -53,11 +54,28 @@ class Room:
             )
         self._used_bytes += size_bytes
 
+    def check_files(self, files: int, purpose: str) -> None:
+        """Raises `NoRoomError` unless so many more files can be made. A disk can run out of inodes before bytes."""
+        for folder in filter(Path.exists, self._folders) if sys.platform != "win32" else ():
+            disk = os.statvfs(folder)
+            if disk.f_files and disk.f_favail < files + _RESERVE_FILES:
+                raise NoRoomError(
+                    f"The disk of {folder} can hold only {disk.f_favail} more files, which is too few for {purpose}. "
+                    "Delete some files."
+                )
+
+    def _export_bytes(self) -> int:
+        """What is still needed for the exported file, which contains the backbone and is replaced by renaming."""
+        learning = [(x.model.file, x.learner.export) for x in self._settings.exchanges if x.learner]
+        return sum(max(0, 2 * _size_of(backbone) - _size_of(export)) for backbone, export in learning)
+
+
+def _size_of(file: Path) -> int:
+    try:
+        return file.stat().st_size
+    except OSError:  # it is not there yet, or has just been removed
+        return 0
+
 
 def bytes_in(folder: Path) -> int:
-    total = 0
-    for parent, _, names in os.walk(folder):
-        for name in names:
-            with suppress(OSError):  # it has just been removed
-                total += Path(parent, name).stat().st_size
-    return total
+    return sum(_size_of(Path(parent, name)) for parent, _, names in os.walk(folder) for name in names)
