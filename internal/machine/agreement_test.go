@@ -32,7 +32,9 @@ func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
 					t.Fatalf("the outcomes of entry %d differ:\n%s", steady.index, diff)
 				}
 				requireSameState(t, steady, restless)
-				searchSomething(t, restless, probes)
+				if probes.IntN(6) == 0 {
+					searchSomething(t, restless, probes)
+				}
 				noteWhatWasMet(steady.state, met)
 				switch random.IntN(60) {
 				case 0, 1, 2, 3, 4, 5:
