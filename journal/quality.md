@@ -142,6 +142,29 @@ Each case ran 24 times against the real rules and the real inspector, in one pro
 
 No other site was named in any of these runs. [real-predictions.md](real-predictions.md#the-same-cases-at-two-commits) has the comparison through a cluster, and [the learning study](learning-study.md#under-trimming-and-offsets) the sites that learn.
 
+## Swaps in clinics
+
+After commit 122d618, the test of differences was extended to clinics whose usual class fits the hospitals' by 0.75 in Fisher's z ([LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
+The set-up is that of the last section, with the eighth model as a clinic. A figure is the number of runs of 24 in which it was named, before and after.
+
+| the clinic | its whole signal | 0.9 of it | 0.6 of it |
+| --- | --- | --- | --- |
+| has two classes swapped, in its predictions too | 11, then 21 | 5, then 9 | 0, then 0 |
+| swaps them only in its uploads, while the hospitals inherit | 21, then 23 | 20, then 22 | 21, then 21 |
+| is sound, whether or not the hospitals inherit | 0, then 0 | 0, then 0 | 0, then 0 |
+
+No other site was named. For sites that learn, we recorded the first eight models of the study's 40 learners with six seeds, beside a plain mean in place of a cluster, and replayed them to the real inspector.
+The clinics went on, or stopped at their first or second model. These are the warnings that sound sites had at any time in 18 replays, and each count was the same before and after.
+
+| the hospitals | clinics' warnings | hospitals' warnings |
+| --- | --- | --- |
+| are scored | 1 | 0 |
+| inherit their first score | 1 | 174 |
+| have no validation set | 3 | 0 |
+
+Hospitals that learn fast under an old score are [named for that](#peers-that-inherit-and-classes-out-of-place), as before. In six runs of five ticks through a cluster, with the change, no site had a warning.
+On single shards of 200, sound clinics with a fit of 0.8 or more reached 0.35 in the reverse of a difference, and those from 0.7 to 0.8 reached 0.58. The threshold there is 0.7. We chose the 0.75 on those same models.
+
 ## Where the predictions live
 
 | option | why not |

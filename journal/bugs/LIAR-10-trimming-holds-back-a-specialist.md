@@ -34,4 +34,7 @@ No variant can do better beside blind clinics. Their values are independent of t
 Without a validation set, the rule then gets receipts that are equal and uploads that are equally likely in the two cases. Whatever lets the one through lets the other through, and the liar can make its values as loud as it likes.
 A clinic that does not know a class should abstain from it.
 
+So no fix is left for the case without a validation set. For the case with one, one variant has not been tried: to count towards the three only clinics that are not blind in the class.
+It changes the rule and its inputs, since a receipt does not say that, and it would let a liar loose beside blind clinics as the last variant above does. No change of the warnings can mend the labels, and the operator is already warned of too few voices.
+
 **Test.** The case of `TestWhatOneClinicKnowsReachesTheLabels` with no validation set is expected to fail. Its case with one must pass.

@@ -18,6 +18,9 @@ With real models, a clinic that planted findings behind a second score was [name
 
 A planter can still hide by planting in its validation predictions too, as it always could. Behind a later score, one such value is enough. Bounds that leave out the highest value would stop that, but we tried them, and they named only 6 of the 24. Clinics after the first 1,000 sites keep samples only under a warning.
 
+No change of the warnings alone is left to try, because the sample lacks the evidence. With 14 classes it has 292 items, so a sound model that is wild on 1% of items shows none there one time in nineteen, and then looks just like the planter.
+Judging by the clinic's newest predictions, which are whole, would name every such sound clinic whose next model is tamer. What would mend it is to keep 32 kB for every clinic, at the cost above. That has not been tried, and would not stop a planter who plants in all of its predictions.
+
 **Cost.** The saved predictions have a new format. By arithmetic, the state grows by up to 38 MB at 634 sites, and a score rewrites up to 80 kB for a clinic and 390 kB for a hospital, in place of 28 kB. The log's entries do not grow.
 The bounds take two bytes for each class of a sample. They change the state's hash, so the log has format 5, and nodes of earlier releases are turned away in the handshake.
 

@@ -16,6 +16,9 @@ An independent check found that the second clinic need not lie. The bounds are t
 A second attempt held only the skilled clinics to the skilled clinics' bounds, and the others to those of all. With real models and an unscored, shifted clinic, a crude liar then left 0.725 where it leaves 0.668, and the three liars gained nothing.
 But it holds a lone specialist back still further, by up to 0.012, and was clearly worse for that in 2 of the 493 cases and in 8 of the 24 that were made for [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md). So the rule was left as it is. It is the best candidate, should the rule be changed again.
 
+One variant has not been tried: to take the bounds from the clinics that have a score, skilled or not, where there are three. That would leave out the shifted clinic, which no score has calibrated, and keep the honest regions that three liars have put under the bar.
+It changes the rule and its inputs, since a receipt does not say whether its model was scored. No change of the warnings can mend the labels, and the operator is already warned of the class.
+
 **Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases. [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md) is a worse one.
 While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.
 Old versions would get other labels, so the state has format 6, the log format 4 and exports format 3, and older ones are refused. Nodes of earlier releases are turned away in the handshake.
