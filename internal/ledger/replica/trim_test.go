@@ -21,3 +21,19 @@ func TestTheLogIsTrimmedAlthoughEachCheckpointIsOvertaken(t *testing.T) {
 		t.Errorf("the log begins after entry %d; want it trimmed up to the checkpoint at %d", r.log.base.Index, checkpoint)
 	}
 }
+
+// A follower drops appends while its log is overfull, and a leader holds proposals.
+func TestALogThatOnlyAwaitsItsCheckpointIsNotOverfull(t *testing.T) {
+	r := overfullLeader(t)
+	r.Applied(r.log.processed)
+	for behind := range holdFactor {
+		if r.overfull() {
+			t.Fatalf("the log is overfull while the machine is %d entries behind", behind)
+		}
+		r.Propose(make([]byte, r.KeepBytes))
+		commitQueued(r)
+	}
+	if !r.overfull() {
+		t.Error("the log can grow without end while the machine applies nothing")
+	}
+}
