@@ -121,3 +121,14 @@ func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
 		t.Errorf("only %d uploads went to a node that keeps up", sent)
 	}
 }
+
+func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
+	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	s := &stream{Uploader: u, conn: new(conn), stalled: true, heard: time.Now()}
+	for waited, want := range map[time.Duration]time.Duration{0: silence, silence / 2: silence / 2, 2 * silence: s.lateAfter(1)} {
+		s.flight = []flying{{sent: s.heard.Add(-waited)}}
+		if got := s.patience(1); got != want {
+			t.Errorf("an upload that had waited %v at the last answer is given %v more; want %v", waited, got, want)
+		}
+	}
+}
