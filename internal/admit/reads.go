@@ -48,10 +48,10 @@ func NewReads(limits ReadLimits) *Reads {
 
 // Do runs read in a turn, or returns a refusal that can be retried.
 func (r *Reads) Do(ctx context.Context, holder Holder, read func(*Turn) error) error {
-	if !r.turns.TryAcquire(1) && !r.await(ctx, holder) { // TryAcquire fails while anyone waits
+	if !r.turns.TryAcquire(1) && !r.awaitBriefly(ctx, holder) { // TryAcquire fails while anyone waits
 		return wire.Refuse(wire.Overloaded, "this node has more reads than it can serve beside its uploads")
 	}
-	t := &Turn{reads: r}
+	t := &Turn{reads: r, holder: holder}
 	t.begin()
 	defer t.end()
 	return read(t)
@@ -59,7 +59,8 @@ func (r *Reads) Do(ctx context.Context, holder Holder, read func(*Turn) error) e
 
 // Turn belongs to the goroutine of one read.
 type Turn struct {
-	reads *Reads
+	reads  *Reads
+	holder Holder
 	// expiry is running exactly while the read holds a turn.
 	expiry *time.Timer
 	began  time.Time
@@ -101,10 +102,31 @@ func (t *Turn) Lend(wait func()) {
 	}
 }
 
-// await says whether it got a turn.
-func (r *Reads) await(ctx context.Context, holder Holder) bool {
+// shortestTurn is about the time of the cheapest read. Parts that take less share a turn, and its wait.
+const shortestTurn = 100 * time.Microsecond
+
+// Yield comes between the parts of a long read, which then waits for a turn as a new read of its token would.
+// But it is refused only once ctx has ended, since the parts that are done would be wasted.
+func (t *Turn) Yield(ctx context.Context) error {
+	if time.Since(t.began) < shortestTurn {
+		return nil
+	}
+	t.end()
+	if !t.reads.await(ctx, t.holder) {
+		return wire.Refuse(wire.Unavailable, "the request has ended")
+	}
+	t.begin()
+	return nil
+}
+
+func (r *Reads) awaitBriefly(ctx context.Context, holder Holder) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.limits.Wait)
 	defer cancel()
+	return r.await(ctx, holder)
+}
+
+// await says whether it got a turn.
+func (r *Reads) await(ctx context.Context, holder Holder) bool {
 	own := r.join(holder)
 	defer r.leave(holder, own)
 	select {

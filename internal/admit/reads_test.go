@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -83,5 +84,36 @@ func TestAReadThatWaitsForAPeerLendsItsTurnAndTakesItBack(t *testing.T) {
 			t.Error("the read went on without a turn")
 		}
 		close(finish)
+	})
+}
+
+func TestAReadThatYieldsLetsOthersInAndIsRefusedOnlyOnceItsRequestHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wait = time.Second
+		reads := NewReads(ReadLimits{Turns: 1, TurnLength: time.Hour, Wait: wait})
+		ctx, cancel := context.WithTimeout(t.Context(), 15*wait)
+		defer cancel()
+		yields := 0
+		err := reads.Do(ctx, Holder{ID: 1}, func(turn *Turn) error {
+			for ; ; yields++ {
+				go func() {
+					_ = reads.Do(t.Context(), Holder{ID: 2}, func(*Turn) error {
+						time.Sleep(10 * wait)
+						return nil
+					})
+				}()
+				time.Sleep(time.Millisecond)
+				if err := turn.Yield(ctx); err != nil {
+					return err
+				}
+			}
+		})
+		if yields != 1 || !wire.IsRefusal(err, wire.Unavailable) {
+			t.Errorf("after %d turns of the other token, the read got %v", yields, err)
+		}
+		time.Sleep(10 * wait)
+		if !reads.turns.TryAcquire(1) || reads.turns.TryAcquire(1) {
+			t.Error("there is no longer exactly one turn")
+		}
 	})
 }

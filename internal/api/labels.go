@@ -63,42 +63,77 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	}
 	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
 	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
-	// For the same reason, the request waits only once for a turn among the reads.
 	barrier, err := a.node.Barrier()
 	if err != nil {
 		return err
 	}
-	var parts [][]byte
-	turns := a.reads
-	if slices.ContainsFunc(queries, func(q node.Query) bool { return a.node.IsCrowded(c, q.Shard) }) {
-		turns = a.crowdedReads
+	var ordinary, crowded []int
+	for i, q := range queries {
+		if a.node.IsCrowded(c, q.Shard) {
+			crowded = append(crowded, i)
+		} else {
+			ordinary = append(ordinary, i)
+		}
 	}
-	err = turns.Do(r.Context(), holderOf(c), func(*admit.Turn) (err error) {
-		parts, err = a.labelsParts(r.Context(), barrier, c, queries, stride)
-		return err
-	})
-	if err != nil {
+	request := &labelsRequest{api: a, caller: c, barrier: barrier, queries: queries, stride: stride, parts: make([][]byte, len(queries))}
+	if err := request.readOrdinary(r.Context(), ordinary); err != nil {
 		return err
 	}
-	return send(w, wire.MediaVersions, slices.Concat(parts...))
+	if err := request.readCrowded(r.Context(), crowded); err != nil {
+		return err
+	}
+	return send(w, wire.MediaVersions, slices.Concat(request.parts...))
 }
 
-// labelsParts reads the parts of an answer, several at once.
-func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Caller, queries []node.Query, stride int) (parts [][]byte, err error) {
-	parts = make([][]byte, len(queries))
+// labelsRequest collects the parts of an answer, one for each of its queries.
+type labelsRequest struct {
+	api     *API
+	caller  node.Caller
+	barrier node.Barrier
+	queries []node.Query
+	stride  int
+	parts   [][]byte
+}
+
+// readOrdinary waits only once for a turn, so that a flood of other reads does not starve it.
+func (l *labelsRequest) readOrdinary(ctx context.Context, indexes []int) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	return l.api.reads.Do(ctx, holderOf(l.caller), func(*admit.Turn) error { return l.readSideBySide(ctx, indexes) })
+}
+
+// readCrowded reads one shard at a time, and lets other reads in between. Otherwise one turn could be seconds of work on all cores.
+func (l *labelsRequest) readCrowded(ctx context.Context, indexes []int) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	return l.api.crowdedReads.Do(ctx, holderOf(l.caller), func(turn *admit.Turn) error {
+		for _, i := range indexes {
+			if err := turn.Yield(ctx); err != nil {
+				return err
+			}
+			if err := l.api.node.Ready(); err != nil { // the turns can take longer than a node that is cut off may
+				return err
+			}
+			l.queries[i].Lend = turn.Lend
+			if err := l.readPart(ctx, i, l.resizeOrRefuse); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (l *labelsRequest) readSideBySide(ctx context.Context, indexes []int) error {
 	// The reads of large shards may together need more than the token's share of memory, which would refuse this request
 	// every time. So those that find no room are put off until the others have ended, and then made one at a time.
-	putOff := make([]bool, len(queries))
+	putOff := make([]bool, len(l.queries))
 	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(labelsAtOnce)
-	for i, q := range queries {
-		reads.Go(func() (err error) {
-			parts[i], err = a.labelsPart(failed, barrier, c, q, stride, func(memory *admit.Reservation, bytes int) error {
-				if memory.Resize(bytes) != nil {
-					return errPutOff
-				}
-				return nil
-			})
+	for _, i := range indexes {
+		reads.Go(func() error {
+			err := l.readPart(failed, i, resizeOrPutOff)
 			if errors.Is(err, errPutOff) {
 				putOff[i] = true
 				return nil
@@ -107,43 +142,53 @@ func (a *API) labelsParts(ctx context.Context, barrier node.Barrier, c node.Call
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	for i, q := range queries {
+	for _, i := range indexes {
 		if !putOff[i] {
 			continue
 		}
-		parts[i], err = a.labelsPart(ctx, barrier, c, q, stride, func(memory *admit.Reservation, bytes int) error {
-			return a.resize(memory, c, bytes)
-		})
-		if err != nil {
-			return nil, err
+		if err := l.readPart(ctx, i, l.resizeOrRefuse); err != nil {
+			return err
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 // errPutOff is a refusal, since Node.Version passes on no other error as it is. No caller sees it.
 var errPutOff = wire.Refuse(wire.Overloaded, "the read must wait for the others of its request")
 
-// labelsPart reads one shard's part of the answer, which is empty if the shard has no version.
-func (a *API) labelsPart(ctx context.Context, barrier node.Barrier, c node.Caller, q node.Query, stride int, resize func(*admit.Reservation, int) error) (part []byte, err error) {
+func resizeOrPutOff(memory *admit.Reservation, bytes int) error {
+	if memory.Resize(bytes) != nil {
+		return errPutOff
+	}
+	return nil
+}
+
+func (l *labelsRequest) resizeOrRefuse(memory *admit.Reservation, bytes int) error {
+	return l.api.resize(memory, l.caller, bytes)
+}
+
+// readPart reads one shard's part of the answer, which stays empty if the shard has no version.
+func (l *labelsRequest) readPart(ctx context.Context, index int, resize func(*admit.Reservation, int) error) error {
 	if ctx.Err() != nil {
-		return nil, wire.Refuse(wire.Unavailable, "the request has ended")
+		return wire.Refuse(wire.Unavailable, "the request has ended")
 	}
-	working := a.memory.Reserve(holderOf(c))
+	working := l.api.memory.Reserve(holderOf(l.caller))
 	defer working.Release()
+	q := l.queries[index]
 	q.Reserve = func(shape wire.Shape, receipts int) error {
-		return resize(&working, versionBytes(q, shape, receipts)+wire.CoarsenBytes(shape, stride))
+		return resize(&working, versionBytes(q, shape, receipts)+wire.CoarsenBytes(shape, l.stride))
 	}
-	err = a.node.Version(barrier, c, q, func(v *wire.Version) {
-		a.node.Recent.Read()
-		v = v.Coarsen(stride)
-		part = wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
+	err := l.api.node.Version(l.barrier, l.caller, q, func(v *wire.Version) {
+		l.api.node.Recent.Read()
+		v = v.Coarsen(l.stride)
+		part := wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 		binary.LittleEndian.PutUint32(part, uint32(len(part)-4))
+		l.parts[index] = part
 	})
 	if wire.IsRefusal(err, wire.NoVersion) {
-		return nil, nil
+		return nil
 	}
-	return part, err
+	return err
 }

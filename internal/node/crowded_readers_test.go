@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,5 +70,53 @@ func TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard(t *test
 	t.Logf("alone: %d reads, the longest %v; beside one other token: %d reads and %d refusals, the longest %v", alone, longestAlone, beside, refused, longest)
 	if refused > 0 || beside < alone/10 {
 		t.Error("one token's reads of earlier versions have held up another's of the newest")
+	}
+}
+
+func TestTheLabelsOfManyCrowdedShardsTakeManyTurns(t *testing.T) {
+	const sites, shards, leastReads = 1024, 128, 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // which makes one turn
+	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], sites, 1, wire.Shape{Classes: 14, Items: 500})
+	c.upload(c.sites, 1, 7)
+	handler := api.New(c.Node, slog.New(slog.DiscardHandler))
+	read := func(ctx context.Context, token, path string) *httptest.ResponseRecorder {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/exchanges/"+crowdExchange+path, nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		return response
+	}
+	one := read(t.Context(), "site1", "/labels?shards=0").Body.String()
+
+	ctx, stop := context.WithCancel(t.Context())
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	var answered atomic.Int32
+	others.Go(func() {
+		// Each turn is then followed by a rest, in which the next read has time to queue.
+		pace.Every(ctx, 10*time.Millisecond, func() {
+			if answered.Load() < 4*leastReads {
+				c.NoteUpload(time.Second)
+			}
+		})
+	})
+	c.NoteUpload(time.Second)
+	for range 2 {
+		others.Go(func() {
+			for ctx.Err() == nil {
+				if read(ctx, "site1", "/labels?shards=0").Code == http.StatusOK {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+	before := answered.Load()
+	all := read(t.Context(), "site0", "/labels?shards=0"+strings.Repeat(",0", shards-1))
+	if between := answered.Load() - before; between < leastReads {
+		t.Errorf("another token had %d reads during one request for %d crowded shards", between, shards)
+	}
+	if all.Code != http.StatusOK || all.Body.String() != strings.Repeat(one, shards) {
+		t.Errorf("the answer has status %d and %d bytes, and one shard has %d", all.Code, all.Body.Len(), len(one))
 	}
 }
