@@ -28,6 +28,10 @@ type Recorder struct {
 
 type shardLock struct {
 	sync.Mutex
+	// attempts guards the shard's Attempts instead. A site takes no answer while it records the last, and
+	// hundreds of readers may be queueing for the shard, so their wait would be counted against the cluster.
+	attempts sync.Mutex
+
 	index   entryIndex
 	scratch []uint32
 	last    List
@@ -94,8 +98,8 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 		r.Garbled(a.Call, "the answer to %+v is not exactly one of a receipt and a refusal", a.Upload)
 	}
 	at := a.Shard % uint32(len(r.locks)) // a malformed upload may name a shard that does not exist
-	r.locks[at].Lock()
-	defer r.locks[at].Unlock()
+	r.locks[at].attempts.Lock()
+	defer r.locks[at].attempts.Unlock()
 	r.record.Shards[at].Attempts = append(r.record.Shards[at].Attempts, a)
 }
 
