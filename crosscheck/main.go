@@ -47,6 +47,7 @@ func loadFlags(flags *flag.FlagSet) *load.Options {
 	// random values are the harder case for disks and links. Turn it on to check the packed path, which real predictions take. See
 	// journal/packed-payloads.md.
 	flags.BoolVar(&o.Compressible, "compressible", false, "send values that nodes can pack")
+	flags.BoolVar(&o.Twins, "twins", false, "give many uploads the same content")
 	return o
 }
 

@@ -37,6 +37,9 @@ func (c *Cluster) copyDisks(nodes []int) {
 		}
 	}
 	c.signal(nodes, syscall.SIGCONT)
+	for _, n := range nodes { // or a later power cut would take away parts of the copy that the node had synced
+		c.keep(run("sync", "--file-system", c.path(n, "/old")))
+	}
 }
 
 func (c *Cluster) inflict(nodes []int, h harm) {

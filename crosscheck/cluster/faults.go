@@ -75,6 +75,9 @@ func Scenes() []string {
 func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults []record.Fault, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	if at := slices.Index(names, "trim"); at > 0 { // so that every other fault meets a trimmed log
+		names[0], names[at] = names[at], names[0]
+	}
 	for i := 0; ; i++ {
 		time.Sleep(time.Second)
 		leader, err := AwaitHealth(ctx, c.Admin)
@@ -82,7 +85,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, seed uint64) (faults
 			return faults, c.Err
 		}
 		play := scenes[names[i]]
-		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes, pairScenes, clockScenes, momentScenes} {
+		for _, more := range []map[string]func(*scene){rebootScenes, claimScenes, slowScenes, pairScenes, clockScenes, momentScenes, moreScenes} {
 			if play == nil {
 				play = more[names[i]]
 			}

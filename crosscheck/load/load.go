@@ -21,7 +21,7 @@ type Options struct {
 	Rate                          int // new uploads a second, before retries
 	Sites, Shards, Classes, Items int
 	Period, Window                time.Duration
-	Compressible                  bool
+	Compressible, Twins           bool
 	Backups                       string // a directory, if any are to be taken
 }
 
@@ -50,9 +50,9 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	name, nodes := fmt.Sprintf("cross-%x", rand.Uint32()), len(admin.Addresses)
 	l := &Load{options: o, admin: admin, founder: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
-			Hospitals: []int{20, 6, 20, 1}[o.Seed%4], ValidationItems: 120, Compressible: o.Compressible,
+			Hospitals: []int{20, 6, 20, 1}[o.Seed%4], ValidationItems: 120, Compressible: o.Compressible, Twins: o.Twins,
 			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds(), HorizonS: week},
-		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites,
+		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites, Twins: o.Twins,
 			Bound: 4, PeriodS: 86400, WindowS: 5, HorizonS: week},
 		record.Brief: {Name: name + "-brief", Classes: 3, Items: 40, Shards: 6, Sites: 6 * briefSites,
 			ValidationItems: 60, Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, HorizonS: 20},

@@ -27,6 +27,7 @@ type Exchange struct {
 	QuotaBytes                    int // of each site
 	Hospitals                     int // at most; they are the first sites with even numbers, and none of those is ever withdrawn
 	ValidationItems               int
+	Twins                         bool `json:",omitempty"` // many uploads, of any site, shard or revision, have the same content
 	Compressible                  bool `json:",omitempty"` // see reshape
 }
 
@@ -103,6 +104,13 @@ func (x Exchange) ReceiptID(u Upload, version int) string {
 // Frame gives an upload's content. Values cover the whole range of a byte. Sites agree on their high bits, some on
 // more than others and some on none, so that the vote has voices to drop and values to clamp.
 func (x Exchange) Frame(u Upload) api.Frame {
+	if x.Twins {
+		twin := x
+		twin.Twins = false
+		f := twin.Frame(u.twin())
+		f.Shard, f.Revision = u.Shard, u.Revision
+		return f
+	}
 	ownBits := []uint64{0x0f, 0x0f, 0x07, 0x1f, 0x0f, 0x0f, 0xff}[u.Site%7] * 0x0101010101010101
 	shared := rand.NewPCG(uint64(u.Shard), 0)
 	random := rand.NewPCG(uint64(u.Site)<<32|uint64(u.Shard), uint64(u.Revision))
@@ -149,6 +157,9 @@ func reshape(values []byte, u Upload) {
 
 // Most sites abstain from the last class, so that it is often missing.
 func (x Exchange) positives(u Upload) []byte {
+	if x.Twins {
+		u = u.twin()
+	}
 	random := rand.NewPCG(uint64(u.Site), uint64(u.Revision))
 	codes := make([]byte, x.Classes)
 	for c := range codes {
@@ -233,4 +244,10 @@ func appendNumbers(b []byte, numbers ...int) []byte {
 		b = binary.AppendVarint(b, int64(n))
 	}
 	return b
+}
+
+// twin is the upload whose content this one has in an exchange of twins.
+func (u Upload) twin() Upload {
+	u.Site, u.Shard, u.Revision = u.Site%6, u.Shard%3/2, u.Revision/2%2
+	return u
 }
