@@ -47,6 +47,8 @@ func loadFlags(flags *flag.FlagSet) *load.Options {
 	// random values are the harder case for disks and links. Turn it on to check the packed path, which real predictions take. See
 	// journal/packed-payloads.md.
 	flags.BoolVar(&o.Compressible, "compressible", false, "send values that nodes can pack")
+	// This tries payloads that several receipts share, and has no gain to measure. It is off because real uploads seldom are alike.
+	// Turn it on after a change to how payloads are kept or freed. See journal/eighth-check.md.
 	flags.BoolVar(&o.Twins, "twins", false, "give many uploads the same content")
 	return o
 }

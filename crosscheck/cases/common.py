@@ -9,7 +9,7 @@ from pathlib import Path
 
 CHECKOUT = Path(os.environ.get("CHECKOUT", Path(__file__).parents[2]))
 sys.path.insert(0, str(CHECKOUT / "crosscheck/drills"))
-from rig import Rig, await_true
+from rig import Rig, await_true  # noqa: F401 - the cases take these from here
 from torrent import frame, enrol_many, T, SHARDS, ITEMS, CLASSES
 
 BIN = CHECKOUT / "bin/logitx"
