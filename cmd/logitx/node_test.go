@@ -159,8 +159,32 @@ func TestANodeIsNotAddedWithACertificateThatNoClientTrusts(t *testing.T) {
 	d.run("status --wait --timeout 2m")
 	add := "node add node2 --timeout 2m" + flags + addresses[1].Public + "," + addresses[1].Peer + " "
 	d.fails(add, "--public-cert")
+	ensure(os.Rename(d.file("node1.json"), d.file("on-its-host")))
+	d.fails(add, "--public-cert")
+	ensure(os.Rename(d.file("on-its-host"), d.file("node1.json")))
 	if members := len(d.status().Nodes); members != 1 {
 		t.Errorf("the cluster has %d members", members)
 	}
 	d.run(add + certificate)
+}
+
+func TestANodeIsNotAddedWithAnOwnCertificateIfClientsTrustOnlyTheAuthority(t *testing.T) {
+	d := newDesk(t)
+	d.foundThree()
+	d.fails("node add node4 127.0.0.1:1,127.0.0.1:2 --dir . --public-cert own.pem --public-key own.pem --timeout 2m", "leave out --public-cert")
+}
+
+func TestAReplacementFromAnOldCopyOfTheSetUpDirectoryEndsThePresentFile(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGKILL)
+	authority, file, self := d.read("authority.json"), d.read("node3.json"), d.setAside().Self()
+	replace := func() uint64 {
+		d.write("authority.json", authority)
+		d.write("node3.json", file)
+		d.run("node replace node3 --dir . --timeout 2m " + self.Public + "," + self.Peer)
+		return d.setAside().Succession
+	}
+	if first, second := replace(), replace(); second <= first {
+		t.Errorf("the second file has the succession %d, and does not end the first with %d", second, first)
+	}
 }

@@ -233,14 +233,24 @@ func ClusterOf(dir string) (string, error) {
 	return a.Cluster, err
 }
 
-// NeedsOwnCertificate says whether the nodes in dir show the operator's own certificates, to clients that do not trust the authority.
-func NeedsOwnCertificate(dir string, credentials wire.Credentials) bool {
+// CheckTrust refuses a new node's choice of public certificate, if clients with these credentials would not trust that.
+func CheckTrust(dir string, credentials wire.Credentials, ownCertificate bool) error {
 	a, err := readAuthority(dir)
-	if err != nil || strings.Contains(credentials.CA, a.Certificate) {
-		return false
+	if err != nil {
+		return err
 	}
+	if ownCertificate && credentials.CA == a.Certificate {
+		return errors.New("clients trust only the cluster's authority, and would refuse a certificate of your own\n" +
+			"Next: leave out --public-cert and --public-key")
+	}
+	// If the other nodes show the authority's certificates all the same, then a proxy stands before them.
 	nodes, _ := readNodes(dir, a.Cluster)
-	return slices.ContainsFunc(nodes, func(n *Node) bool { return n.PublicCertFile != "" })
+	proxied := len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n *Node) bool { return n.PublicCertFile != "" })
+	if !ownCertificate && !strings.Contains(credentials.CA, a.Certificate) && !proxied {
+		return errors.New("clients do not trust the cluster's authority, so the new node needs a certificate of your own\n" +
+			"Next: give --public-cert and --public-key, as you did to \"logitx init\"")
+	}
+	return nil
 }
 
 // Spend marks a founder's file as used, so that it cannot create a disk again after one is lost.

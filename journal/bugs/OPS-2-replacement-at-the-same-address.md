@@ -13,3 +13,5 @@ When that machine came back, two copies of one node ran. One more failure then s
 A node whose public address alone is changed in this way needs its new file, and catches up before it votes again.
 
 **Test.** The case `replaced at its address` of `TestARemovedNodeCanNeitherReadNorChangeTheCluster`.
+
+**An independent attack** found that an old copy of the set-up directory still ended nothing, if the name had been replaced since. At the same addresses the command now first asks the cluster for the present number (`TestAReplacementFromAnOldCopyOfTheSetUpDirectoryEndsThePresentFile`).

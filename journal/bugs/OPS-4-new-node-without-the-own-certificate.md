@@ -12,3 +12,6 @@ State: fixed.
 **Cost.** None. `status` still judges the nodes by their peer ports, so it does not see an own certificate that is wrong or has expired. The guide now says so, and points to `logitx doctor`.
 
 **Test.** `TestANodeIsNotAddedWithACertificateThatNoClientTrusts`.
+
+**An independent attack** found that nothing was refused if the nodes' files were not kept in the directory, or if `--public-cert` was given in a cluster whose clients trust only the authority.
+Both are now refused. The first is in the test above, and the second in `TestANodeIsNotAddedWithAnOwnCertificateIfClientsTrustOnlyTheAuthority`.
