@@ -47,3 +47,11 @@ func TestARegionThatIsNotInUTF8IsRefused(t *testing.T) {
 		t.Error(refusal)
 	}
 }
+
+func TestAClassThatIsNotInUTF8IsRefused(t *testing.T) {
+	h := newHarness(t)
+	settings := wire.Settings{Name: "x", Classes: []string{"\xe9panchement"}, Shards: 1, ItemsPerShard: 1}
+	if h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}})).Refusal == nil {
+		t.Errorf("the class is %q for good", h.state.Exchanges[0].Classes[0])
+	}
+}

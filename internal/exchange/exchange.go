@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -165,6 +167,8 @@ func checkCharter(n wire.Settings) *wire.Refusal {
 		problem = "an exchange has 1 to 1,024 classes"
 	case slices.ContainsFunc(n.Classes, func(c string) bool { return c == "" || len(c) > 100 }):
 		problem = "a class's name has 1 to 100 bytes"
+	case strings.ContainsRune(strings.Join(n.Classes, ""), utf8.RuneError): // as for a region
+		problem = "a class's name is not in UTF-8"
 	case len(slices.Compact(slices.Sorted(slices.Values(n.Classes)))) != classes:
 		problem = "two classes have the same name"
 	case n.Shards == 0 || n.Shards > MaxShards:

@@ -148,7 +148,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
 	latest := e.windows[len(e.windows)-1].Payloads
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
-	e.setValidation("set", []byte{0, 1})
+	e.setValidation("set", []byte{0, 1}, false)
 	wantAllDifferent(t, e.Validation, hash)
 	calibration := e.findCalibration(e.internCalibration(1, []uint8{2, 3}, []int8{4, 5}))
 	wantAllDifferent(t, calibration.row.Calibration, hash)

@@ -123,6 +123,7 @@ func TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced(t *testing.T) {
 			return h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})).Refusal
 		}
 		create(first)
+		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: wire.InitialValidationSet, Labels: []byte{0, 1}}}))
 		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0}}}))
 		if refusal := create(first); refusal != nil || h.state.Exchanges[0].Validation.Name != "next" {
 			t.Errorf("with the labels %v, the repeat got %v", first, refusal)

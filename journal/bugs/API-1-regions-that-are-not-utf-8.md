@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** None. Sites that were enrolled so have to be enrolled again under other names.
 
 **Test.** `TestARegionThatIsNotInUTF8IsRefused`.
+
+**An independent attack** found the same of the names of classes, which are now refused too (`TestAClassThatIsNotInUTF8IsRefused`).

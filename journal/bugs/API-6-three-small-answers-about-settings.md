@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestExchanges` and `TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced`.
+
+**An independent attack** found that a first set which was added later, under the name `initial`, passed for the one of the creation. The state now notes which it was.
