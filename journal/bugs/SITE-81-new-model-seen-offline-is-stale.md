@@ -10,6 +10,10 @@ The model was never uploaded, and `status` said to replace it with a newly train
 **Fix.** It also notes when it saw them. A generation lasts at least a period, so at the next contact the time since then gives the earliest generation that can have been current, and the date is raised to that.
 Taking the generation of that contact would have made a model look new after weeks offline. Within one process the time is measured by the box's uptime, since a clock with no battery is set when the link returns.
 
-**Cost.** If the date is raised, the model is a new revision, and its shards are spooled again. The date still errs on the old side: where generations last far longer than their period, or where the agent restarts and the clock is then put forward.
+An independent tester broke the first form of this. After a restart it went by the box's clock alone, so one that had stood still while the box was off made a model of 32 generations look new, and that counted.
+The agent now takes the longer of that time and the one until the `Date` of the cluster's answer. If the answer has none, the date is not raised.
+
+**Cost.** If the date is raised, the model is a new revision, and its shards are spooled again. The date still errs on the old side: where generations last far longer than their period, or where the agent restarts and the box's clock was behind.
+Only a clock that was ahead when the files were seen, and then stood still or was put back, can make a model look younger, by at most its lead.
 
 **Test.** Those of python/tests/test_agent_offline_dates.py.

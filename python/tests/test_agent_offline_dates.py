@@ -63,3 +63,16 @@ def test_a_clock_that_is_set_when_the_link_returns_does_not_age_the_model(
         monkeypatch.setattr(time, "time", lambda: unset() + 100 * PERIOD_S)
         opened.once()
     assert clinic.listed()["receipts"] == 2 * SHARDS
+
+
+def test_a_clock_that_stood_still_while_the_box_was_off_does_not_make_the_model_new(
+    clinic: Clinic, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    right = time.time
+    monkeypatch.setattr(time, "time", lambda: right() - 10 * PERIOD_S)  # the box was switched off that long ago
+    with closing(Link(clinic.credentials)) as link:
+        with start(clinic).opened() as opened:
+            turn_offline(opened, link)
+        with start(clinic).opened() as opened:
+            assert not opened.once()
+    assert clinic.listed()["receipts"] == SHARDS
