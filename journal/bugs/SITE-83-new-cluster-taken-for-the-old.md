@@ -9,8 +9,9 @@ A reader got the old cluster's labels as current, 0.953 where the new one had 0.
 
 **Fix.** Where the credentials name no authority, the client goes by their token, which every new cluster gives out afresh. A new field for the cluster's id would have missed the files that have been written already.
 The list of removed machines still goes by the authority, so a new token does not discard it.
+An independent tester found that a client which was updated, and first opened offline, fell back to the generation of its enrolment, so that its work was stale. With unchanged credentials the spool now keeps what it knew until the cluster next answers.
 
-**Cost.** With such credentials, a rotated token is treated like a restore: the client looks up its receipts, offers its model for a score again, and fetches all of its labels. So it does once when it is upgraded.
+**Cost.** With such credentials, a rotated token is treated like a restore: the client looks up its receipts, offers its model for a score again, and fetches all of its labels. So it does once when it is updated. Until it connects it then has no labels.
 Two such readers must not share one folder for their caches.
 
-**Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation.
+**Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation, and `test_an_updated_client_with_no_authority_keeps_its_generation_until_it_can_ask` the update.
