@@ -9,8 +9,11 @@ On a file system of 120 MB the site never got a receipt.
 And an output that could not be saved ended the turn, although the agent never deletes items, so nothing made room again.
 
 **Fix.** The reckoning follows SQLite's pages, and has those parts. An output for which there is no room is used without being saved, and the agent warns of that. A new model's outputs need no room for the pages that the last model's have left free.
-The tester's three cases now get receipts for 16 or 17 shards in every turn.
+The tester's three cases then got receipts in every turn.
 
-**Cost.** A site with little room takes fewer shards. One that has outgrown its room computes some outputs in every round.
+An independent tester showed that the first form took the logs to be small in a small exchange, where they grow to 4 MB each all the same. A running agent used 32.2 of 30 MB, and had no room for a new validation set.
+The agent now keeps each log under 0.6 MB, and leaves room for one more validation set of the present size. The one transaction that discards an earlier model's outputs can pass that size for a moment.
+
+**Cost.** A site with little room takes fewer shards, and the agent's databases are checkpointed eight times as often. One that has outgrown its room computes some outputs in every round.
 
 **Test.** Those of python/tests/test_agent_room.py.

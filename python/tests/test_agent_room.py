@@ -15,6 +15,8 @@ from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster
+from lab.webserver import WebServer
+from logitx import _notes as notes
 from logitx._agent import agent, outputs, settings, status
 from logitx._agent.room import NoRoomError, Room, bytes_in
 
@@ -71,7 +73,7 @@ def test_a_new_model_needs_no_room_for_what_the_last_one_took(tmp_path: Path) ->
 def test_it_takes_no_shard_whose_outputs_would_not_fit(cluster: Cluster, tmp_path: Path) -> None:
     """The outputs of all three shards and of the cases would fit the limit, but not beside the write-ahead logs."""
     clinic = make_learner(cluster, tmp_path, 512)
-    clinic.set('disk = "3MB"')
+    clinic.set('disk = "2MB"')
     printed = clinic.once()
     assert "The site works on only" in printed
     assert "no room to save" not in printed
@@ -141,3 +143,31 @@ def test_it_takes_its_shards_up_again_once_there_is_room(
         assert opened.once()
     assert clinic.listed()["receipts"] == SHARDS
     assert not [warning for warning in agents.record(clinic.credentials)["warnings"] if "is full" in warning]
+
+
+def test_a_site_that_is_short_of_room_keeps_a_download_that_it_has_begun(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, side=200)
+    with closing(WebServer(clinic.pack())) as server:
+        clinic.set(f'archives = "{server.url}"\ndisk = "6MB"')
+        with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as opened:
+            assert opened.once()
+            assert clinic.listed()["receipts"] != SHARDS
+            begun = tmp_path / "clinic.json.agent/downloads/validation.zip"
+            begun.write_bytes(b"PK")
+            assert opened.once()
+    assert begun.exists()
+
+
+def test_the_logs_of_a_running_agent_stay_within_what_is_reckoned(cluster: Cluster, tmp_path: Path) -> None:
+    make_clinic(cluster, tmp_path)
+    with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as opened:
+        assert opened.once()
+        [member] = opened._members
+        assert member._site
+        for database in (member._site._spool.database, member.context.outputs()._database):
+            for number in range(300):
+                with database.write() as db:
+                    notes.put(db, "filler", str(number) * 4000)
+        logs = [log.stat().st_size for log in tmp_path.rglob("*.sqlite-wal")]
+    assert len(logs) == 2
+    assert max(logs) < 600_000

@@ -13,6 +13,8 @@ from ._disk import make_folder, sync_names
 from ._errors import SpoolError
 
 _BUSY_S = 60.0
+SMALL_LOG_BYTES = 600_000
+_SMALL_LOG_PAGES = 128
 _KNOCK_S = 2.5
 """Some file systems keep times only to two seconds."""
 
@@ -84,6 +86,12 @@ class Database(_Connection):
                 BEGIN IMMEDIATE; {schema} COMMIT;""")
             if durable:
                 sync_names(path)
+
+    def keep_log_small(self) -> None:
+        """However little the file holds, its write-ahead log would otherwise grow to 4 MB."""
+        with self.read() as db:
+            db.execute(f"PRAGMA wal_autocheckpoint = {_SMALL_LOG_PAGES}")
+            db.execute(f"PRAGMA journal_size_limit = {SMALL_LOG_BYTES}")
 
     @contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:

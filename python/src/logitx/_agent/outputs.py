@@ -64,6 +64,7 @@ class Outputs:
 
     def _open(self, path: Path) -> None:
         self._database = Database(path, notes.SCHEMA + _SCHEMA, durable=False)
+        self._database.keep_log_small()
         with self._database.write() as db:
             if notes.get(db, "network") != self.network.key:
                 db.execute("DELETE FROM outputs")

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from .._database import SMALL_LOG_BYTES
 from .._errors import ManifestError, RefusedError, UnreachableError
 from .._reference import File, Item, Reference, validation_part
 from .._site import Site
@@ -20,8 +21,8 @@ from .room import NoRoomError, bytes_in
 from .stock import Stock
 
 CLINIC_SHARDS = 100
-_LOGS_BYTES = 3 * 4_200_000
-"""The write-ahead logs of the outputs, the spool and the labels grow to this, unless the exchange is very small."""
+_LOGS_BYTES = 2 * SMALL_LOG_BYTES
+"""The write-ahead logs of the outputs and the spool."""
 _FILES_AN_ITEM = 2
 """An ECG has a header and its samples."""
 _INDEX_LINE_BYTES = 100
@@ -120,7 +121,7 @@ class Supply:
             context.record.held = len(here.intersection(context.record.assigned))
             context.do(f"fetching the items of shard {shard}")
             try:
-                self._check_room(here)
+                self._make_room(here)
                 self._fetch(reference.part(shard), context.exchange.items_per_shard)
                 here.add(shard)
             except TimeUpError:
@@ -191,25 +192,25 @@ class Supply:
             return False
         return True
 
-    def _check_room(self, here: set[int], shards: int = 1) -> None:
-        """A shard that left no room for its outputs and uploads would stop the work on all the others."""
-        context, x = self._context, self._context.exchange
-        width = len(context.settings.model.classes) or context.outputs().network.width
-        items = (len(here) + shards) * x.items_per_shard + context.described["validation_items"] + 2 * self._own_cases()
-        saved = items * (saved_bytes(width) + 4 * len(x.classes))
-        saved += min(_LOGS_BYTES, 3 * saved)
-
-        def check() -> None:
-            needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
-            needed += 2 * shards * (self._shard_bytes() or 0)  # packed too
-            context.room.take(0, "another shard", leaving_bytes=needed)
-            context.room.check_files(_FILES_AN_ITEM * shards * x.items_per_shard, "another shard")
-
+    def _make_room(self, here: set[int]) -> None:
         try:
-            check()
+            self._check_room(here, shards=1)
         except NoRoomError:
             self.stock.discard_downloads()  # the web server chose how large they are
-            check()
+            self._check_room(here, shards=1)
+
+    def _check_room(self, here: set[int], shards: int) -> None:
+        """A shard must leave room for its outputs and uploads, and for the next validation set."""
+        context, x = self._context, self._context.exchange
+        width = len(context.settings.model.classes) or context.outputs().network.width
+        validation_items = context.described["validation_items"] if context.settings.upload else 0
+        new_items = shards * x.items_per_shard + validation_items
+        all_items = len(here) * x.items_per_shard + validation_items + new_items + 2 * self._own_cases()
+        saved = all_items * (saved_bytes(width) + 4 * len(x.classes)) + _LOGS_BYTES
+        needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
+        needed += 2 * new_items * (self._shard_bytes() or 0) // x.items_per_shard  # packed too
+        context.room.take(0, "another shard", leaving_bytes=needed)
+        context.room.check_files(_FILES_AN_ITEM * new_items, "another shard")
 
     def _own_cases(self) -> int:
         """Room is left for as many again. A table that cannot be read is reported when it is needed."""
