@@ -9,6 +9,7 @@ With a bit of the digest flipped, an upload counted and was answered `conflict`.
 
 **Fix.** An upload's row has a checksum of its model, shard, generation and digest, and a model's row one of its revision once the cluster has settled that. Both are tested before an upload is sent or looked up.
 A damaged one gets `too_old`, which means that nobody can tell whether it has counted. Rows from earlier releases have no checksum, and are taken as they are. Nor do saved answers have one.
+The amount by which a lost upload's revision was raised is only tested for its range, and the revision under which a model is scored is not tested.
 
 **Cost.** Two more columns, which an older spool gets when it is opened.
 

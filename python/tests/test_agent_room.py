@@ -66,6 +66,7 @@ def test_a_new_model_needs_no_room_for_what_the_last_one_took(tmp_path: Path) ->
         saved.table(CASES)
     taken: list[int] = []
     with closing(open_outputs(tmp_path, 512, "b", Parts(take=lambda size, _: taken.append(size)))) as saved:
+        assert (tmp_path / "outputs.sqlite-wal").stat().st_size < 100_000  # nor any to discard them
         saved.table(CASES[:700])
     assert not any(taken)
 

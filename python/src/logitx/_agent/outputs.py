@@ -67,6 +67,7 @@ class Outputs:
         self._database.keep_log_small()
         with self._database.write() as db:
             if notes.get(db, "network") != self.network.key:
+                db.execute("PRAGMA secure_delete = OFF")  # to wipe the pages takes a log as large as the file
                 db.execute("DELETE FROM outputs")
                 notes.put(db, "network", self.network.key)
                 notes.put(db, "seconds_per_item", None)
