@@ -32,20 +32,34 @@ func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing
 		m := model(1_000_001, 1)
 		m.Fixed = fixed
 		n.number(0, m)
-		lose := func() {
-			content := []wire.Digest{{}}
-			inquiry := n.apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: content}}).Inquiry
-			if lost := n.apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: inquiry, Payloads: content}}).Lost; len(lost) != 1 {
-				t.Fatalf("%d receipts were lost", len(lost))
-			}
-		}
 		for raised := range uint64(2) {
 			n.upload(m.Revision + raised)
-			lose()
+			n.loseContent(t)
 		}
 		n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
 		if got := n.upload(m.Revision + 2); (got == wire.FixedModel) != fixed {
 			t.Errorf("the model is fixed: %v. Its lost upload got %q", fixed, got)
 		}
+	}
+}
+
+func TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels(t *testing.T) {
+	n := newNumberer(t)
+	m := model(1_000_001, 1)
+	m.Fixed = true
+	n.number(0, m)
+	n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
+	n.upload(2_000_000)
+	n.loseContent(t)
+	if got := n.upload(2_000_001); got != "" {
+		t.Errorf("the lost upload got %q", got)
+	}
+}
+
+func (n *numberer) loseContent(t *testing.T) {
+	content := []wire.Digest{{}}
+	inquiry := n.apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: content}}).Inquiry
+	if lost := n.apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: inquiry, Payloads: content}}).Lost; len(lost) != 1 {
+		t.Fatalf("%d receipts were lost", len(lost))
 	}
 }
