@@ -180,3 +180,19 @@ func TestAMajorityKnownToBeOldWaits(t *testing.T) {
 		w.silent(w.nodes...)
 	})
 }
+
+// The copy has the replica id of the node that it was taken from, which is higher than this node's.
+func TestANodeWithACopyOfAnothersDiskDoesNotTakeThatNodesPart(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, _ *node, _ []*node) {
+		clone, original := w.nodes[0], w.nodes[2]
+		original.kill()
+		clone.replaceDisk(original.disk)
+		clone.powerCut()
+		clone.start()
+		if id, _ := clone.process.replica.Sound(); id == original.Replica {
+			w.fail("two nodes", "%s has the id of %s", clone.Name, original.Name)
+		}
+		original.start()
+		w.settle(20 * time.Second)
+	})
+}
