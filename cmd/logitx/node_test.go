@@ -188,3 +188,10 @@ func TestAReplacementFromAnOldCopyOfTheSetUpDirectoryEndsThePresentFile(t *testi
 		t.Errorf("the second file has the succession %d, and does not end the first with %d", second, first)
 	}
 }
+
+func TestAReplacementWritesItsFileThoughTheNumbersAreYearsAhead(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGKILL)
+	must(d.client("admin.json").EndNode(t.Context(), "node9", 1<<50))
+	d.place("replace", 3)
+}

@@ -29,7 +29,7 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb, change.Ends = ledger.Replace, p.Succession
 	}
-	if p.Succession >= 1<<successionBits {
+	if p.Succession >= 1<<wire.SuccessionBits {
 		return refuseSuccession()
 	}
 	return a.changeNodes(w, c, change)
@@ -42,17 +42,15 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
 	if succession := r.URL.Query().Get("succession"); succession != "" {
 		var err error
-		if change.Ends, err = strconv.ParseUint(succession, 10, successionBits); err != nil {
+		if change.Ends, err = strconv.ParseUint(succession, 10, wire.SuccessionBits); err != nil {
 			return refuseSuccession()
 		}
 	}
 	return a.changeNodes(w, c, change)
 }
 
-const successionBits = 52
-
 func refuseSuccession() error {
-	return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^%d", successionBits)
+	return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^%d", wire.SuccessionBits)
 }
 
 func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {

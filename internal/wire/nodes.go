@@ -64,6 +64,9 @@ type Zone struct {
 	Slices []int `json:"slices"`
 }
 
+// SuccessionBits bounds the succession that a request may name.
+const SuccessionBits = 52
+
 // Retirements answers a change of nodes.
 type Retirements struct {
 	// Retired has the names of machines that were removed or replaced. A certificate for such

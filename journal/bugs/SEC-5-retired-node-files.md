@@ -59,7 +59,9 @@ The other tests are `TestOnlyALaterRemovalCountsAgainstTheSurvivorOfAnOverride` 
 - A removal of which `authority.json` had no note, as when each command gets a fresh copy from a safe, was left out of new certificates. A certificate now keeps what it has listed, and the next change of nodes notes what the nodes' files have.
   `logitx renew` names a removal that was made without the authority, and an override goes by the files too (`TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote`).
 - An override rewrote the file that `--config` named, so a host's file got another owner and the node could not start again. It now writes only into the set-up directory, in place of any successor's file (`TestAReinstatedMachinesNewFileIsWrittenIntoTheSetUpDirectoryAlone`).
-- A node that lied could have members given numbers that no removal can pass. A number more than three years ahead of the operator's clock is now refused (`TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded`).
+- A node that lied could have members given numbers that no removal can pass. A number that no request could name is now refused (`TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded`).
+  A bound by the operator's clock was tried first, but a further attack showed that one large request then kept every replacement from writing its file (`TestAReplacementWritesItsFileThoughTheNumbersAreYearsAhead`).
+  So a node that lies can still bring the numbers to the very end of their range, after which the commands write no files. It has the administrator's token by then, which calls for a restore into a new cluster anyway.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
 The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
