@@ -25,6 +25,9 @@ const (
 // DiskReader reads a file from the disk itself, at the pace of a scrub. It neither uses the page cache nor changes
 // what is in it. It is for one goroutine, and for bytes that do not change while it is open.
 type DiskReader struct {
+	// Unpaced is for a start, which has no other work to leave the disk to.
+	Unpaced bool
+
 	ctx      context.Context
 	file     vfs.File
 	info     vfs.FileInfo
@@ -118,7 +121,9 @@ func (r *DiskReader) fill(from, to int64) error {
 	r.counters.ScrubbedBytes.Add(int64(n))
 	r.windowAt = from
 	r.window = r.buffer[:min(n, wanted)]
-	r.nextAt = time.Now().Add(time.Duration(n) * time.Second / scrubBytesPerS)
+	if !r.Unpaced {
+		r.nextAt = time.Now().Add(time.Duration(n) * time.Second / scrubBytesPerS)
+	}
 	return nil
 }
 

@@ -98,7 +98,10 @@ func (c *PageCache) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // Open implements vfs.FS.
 func (c *PageCache) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.FS.Open(name, options...)
-	return c.opened(name, f, err)
+	if err != nil {
+		return nil, err
+	}
+	return &cachedFile{File: f, cache: c, name: name, readOnly: true}, nil
 }
 
 // OpenReadWrite implements vfs.FS.
@@ -119,13 +122,19 @@ type cachedFile struct {
 	cache    *PageCache
 	name     string
 	position int64
+	// direct is set once the reads of a file that is readOnly pass by the cache.
+	readOnly, direct bool
 }
 
-// Fd drops the file from the cache, since that is what the stores want a descriptor for.
+// Fd does what the stores want a descriptor for: it makes a reader's reads direct, and drops a writer's file from the cache.
 func (f *cachedFile) Fd() uintptr {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
-	f.cache.change(f.name, cachedOnly, evicted)
+	if f.readOnly {
+		f.direct = true
+	} else {
+		f.cache.change(f.name, cachedOnly, evicted)
+	}
 	return vfs.InvalidFd
 }
 
@@ -139,7 +148,8 @@ func (f *cachedFile) ReadAt(b []byte, offset int64) (int, error) {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
 	for at, state := range f.cache.unwritten[f.name] {
-		if state == evicted && offset <= at && at < offset+int64(len(b)) {
+		unreadable := state == evicted || state == cachedOnly && f.direct
+		if unreadable && offset <= at && at < offset+int64(len(b)) {
 			return 0, syscall.EIO
 		}
 	}

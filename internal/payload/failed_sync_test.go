@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/memdisk"
 )
@@ -34,6 +36,21 @@ func TestAStoreOpensAfterAFailedSyncAndKeepsWhatItThenHas(t *testing.T) {
 	s = openStill(t, fs)
 	requireHas(t, s, true, synced)
 	requireHas(t, s, hasFailed, failed)
+}
+
+// Another file's failure can end the process at any moment of a start.
+func TestAStartThatCannotWriteLeavesTheBytesOfAFailedSyncInTheCache(t *testing.T) {
+	fs, synced, _ := afterFailedSync(t)
+	noWrites := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, err := open(errorfs.Wrap(fs, noWrites), testDir, testOptions()); err == nil {
+		t.Fatal("the store has opened without writing anything again")
+	}
+	requireHas(t, openStill(t, fs), true, synced)
 }
 
 func TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {

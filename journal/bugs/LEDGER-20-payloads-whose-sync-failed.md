@@ -6,15 +6,17 @@ State: partly fixed. It stays open if the kernel drops those pages before the no
 
 **Cause.** A start reads each file of payloads that has no index, and dropped it from the cache first, so as to trust only what the disk holds. But ext4 answers every read of a block whose first write has failed with an error, even a direct read, until the block is written again or the next mount.
 
-**Fix.** The start reads the file through the cache, drops it, and reads it again. A part that then cannot be read is written again from the first reading, and synced. Wherever the disk can be read, its bytes still decide.
+**Fix.** Before it drops the file from the cache, a start reads it directly from the disk. A part that only the cache can give is written again from there, and synced. Wherever the disk can be read, its bytes still decide.
 
-**What stays open.** If the pages have left the cache before the restart, the same error meets the payloads or [the log](LEDGER-17-record-whose-sync-failed.md). The node cannot tell that from a bad sector under something that it has confirmed, so it waits, or is spared by a majority.
+A first fix dropped the cache before it wrote anything. An independent tester restarted nodes while their pools were still full, and another file's failure then ended the process in between, in 5 rounds of 17. With the present fix, one run of that script recovered in 8 rounds of 8.
+
+**What stays open.** If the pages have left the cache before the restart, or the file system has no direct reads, the same error meets the payloads or [the log](LEDGER-17-record-whose-sync-failed.md). The node cannot tell that from a bad sector under something that it has confirmed, so it waits, or is spared by a majority.
 Mounting the file system again cures it with no loss, and the node's advice now says so first.
 
 **The other files.** By reading, the rollback marker is written again and synced at each start, before the log moves on. An index of payloads only repeats its segment, and Pebble never names a table whose sync has failed.
 Pebble's manifest is safe because each start writes a new one. That was tried on a model of the cache and not on ext4, and `TestTheStateThatIsFoundAfterAFailedSyncSurvivesAReboot` now holds later versions of Pebble to it.
 
-**Cost.** After a power cut, the files that were open are read from the disk twice.
+**Cost.** After a crash, the files that were open are read from the disk twice.
 
-**Test.** `TestAStoreOpensAfterAFailedSyncAndKeepsWhatItThenHas` and `TestARebootCuresTheBytesOfAFailedSyncThatHaveLeftTheCache`. The tester's run on ext4 now gives a receipt 0.4 s after the restart.
+**Test.** `TestAStoreOpensAfterAFailedSyncAndKeepsWhatItThenHas`, `TestAStartThatCannotWriteLeavesTheBytesOfAFailedSyncInTheCache` and `TestARebootCuresTheBytesOfAFailedSyncThatHaveLeftTheCache`. The tester's run on ext4 now gives a receipt 0.4 s after the restart.
 `TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` is expected to fail.
