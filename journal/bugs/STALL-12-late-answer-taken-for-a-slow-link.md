@@ -10,11 +10,14 @@ After two such pauses a receipt took 12.7 s. A stall of the site's own link did 
 **Fix.** A request to a node that has been overtaken teaches nothing about the link. A stall of the link cannot be told apart in that way, so there are two more changes.
 
 - A request that has waited 1.25 s and four round trips asks its node a small question, as uploads and scores already did. If only another node answers, the request goes there too, whatever the link's past says.
+  So it does if its own node answers promptly and nothing of the request's answer has come. Another independent tester showed that a connection which a router had forgotten was otherwise waited for until the call's end.
+  The questions are repeated at growing intervals, and once every node has been asked the request is made one more time. With all of its open connections dead, that tester's read now takes 8 s.
 - A late reply to uploads counts for no more than a clinic's link would need for their bytes, and only for 10 s.
 
 The Go client needs none of this, by reading: it is told its link, and what it learns only shortens its waits.
 
 **Cost.** While large answers arrive over a slow link, the client asks one small question about every second. A site whose link is slower than 256 kbit/s, or whose node is overloaded, asks about its uploads more often than it did.
 
-**Test.** `test_a_read_leaves_a_silent_node_however_slow_the_link_once_was`, `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` and `test_one_late_reply_does_not_put_off_the_next_failover`.
+**Test.** `test_a_read_leaves_a_silent_node_however_slow_the_link_once_was`, `test_a_read_whose_connection_has_died_is_made_again_however_slow_the_link_once_was`,
+`test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` and `test_one_late_reply_does_not_put_off_the_next_failover`.
 In the tester's four cases, the reads now take 0.3 and 1.6 s, and both receipts 1.0 s.
