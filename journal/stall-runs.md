@@ -36,3 +36,26 @@ The records show where the three long waits went. The third run of 550100018 onl
 | the same | 330109013 | 1.9, 2.0, 2.0, 2.0, 2.1, 2.3 |
 
 So 550100018 had longer gaps in its last runs than in these. Those ran beside other seeds and the workloads, and these mostly beside copies of themselves. We have not shown that this is the reason.
+
+## The later runs
+
+These are all the runs of the two seeds since 122d618. Up to four ran at once on seven cores, with the data in memory, and none was repeated because it failed.
+The machine's other cores were busy. Load that had taken 1.2 s to prepare took up to 2.8 s, and torture's own process was held up for 0.1 to 1.4 s at a time. Compare only rows that ran side by side.
+
+| code | seed | the longest gap of each run, in s |
+| --- | --- | --- |
+| 122d618 | 330108601 | 2.88, 2.48, 2.26, **3.15**, 2.18, **3.22**, 1.53, 1.35, 1.62, 1.72, 1.43, 2.68, 1.76, 2.58, 1.92, 2.46 |
+| the same, with lines of tracing | 330108601 | **3.07**, **4.94**, 2.62, 2.92 |
+| trials of [STALL-7](bugs/STALL-7-repeated-proposals.md)'s fix | 330108601 | 1.64, 1.91, 1.39, 2.07, 1.43, 1.65; with the leader's half left out, 2.26, 2.16 |
+| a615c55, 16 runs fixed beforehand | 330108601 | 2.23, 1.66, 1.28, 1.98, 1.43, 1.42, 1.41, 1.40, 1.47, 1.94, 1.61, 1.68, 1.28, 1.44, 1.33, 1.64 |
+| 122d618; the first four beside an install | 550100018 | **3.18**, **4.20**, 2.93, **3.87**, 2.48, 2.40, 2.83, 2.59, 2.01, 2.69, 2.14, 2.50, 2.10, 1.86, 2.20, 2.40 |
+| trials of the fixes; four with a profiler, and four with tracing | 550100018 | **3.20**, 2.40, **3.08**, **3.30**; **4.23**, **4.52**, **4.15**, **4.92**; **3.38**, **4.35**, **5.23**, **5.63** |
+| side by side: the fixes; with one barrier less for a score | 550100018 | **5.05**, **4.57**; **4.28**, 2.98 |
+| side by side: the fixes; 122d618 | 550100018 | **3.39**, **3.17**, 2.70, 2.91; 2.80, **3.19**, 2.98, 2.58 |
+| side by side: the fixes; with the leader's half left out | 550100018 | **5.01**, **3.30**, **4.99**, **3.95**; **3.49**, **4.71**, **3.82**, **4.55** |
+| a615c55, 15 runs fixed beforehand | 550100018 | **4.62**, **4.26**, **4.68**, 2.35, 2.08, 2.02, 2.61, **3.08**, **4.05**, 2.81, **3.71**, **3.12**, **4.03**, **3.40**, 2.78 |
+| 122d618, 5 runs beside those | 550100018 | **4.43**, 2.52, **3.17**, **3.90**, **62** |
+
+So 330108601 passed 16 runs of 16, and 550100018 only 6 of 15, beside 1 of 5 for the earlier code. Its gaps seem to follow how much work a fraction of a core gets done, which we did not measure.
+The 62 s were a stop for good ([STALL-13](bugs/STALL-13-follower-drops-the-entry-that-it-needs.md)), and the 5.23 s probably the generator's own ([TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md)). No run broke a rule of safety.
+STALL-13's fix and the second fix of LEDGER-20 came after a615c55, and these seeds were not played with them.

@@ -29,19 +29,43 @@ These are all the runs with separate cores, but for one that a mistake in its sc
 
 With 32 cores shared by all, two runs of `crowd.toml` had gaps of 1.0 s and 0.6 s.
 
-**What stays open** is in the last two rows. Nodes that can only just carry 9,000 sites do not recover once those have begun to dial, and that needs no crowd of readers. It is like [KNOWN-A10](KNOWN-A10-failure-under-overload.md).
+**What stays open** is in the last two rows, and in the next table. Nodes that can only just carry 9,000 sites do not recover once those have begun to dial, and that needs no crowd of readers. It is like [KNOWN-A10](KNOWN-A10-failure-under-overload.md).
 
 Two later runs of `crowd.toml` for 20 s gave the generator six cores, and confined each node to one only after the prefill. Both had a gap of 1.0 s, one at 1e9e935 and one after the later fixes, so those get no credit for it.
 A third, with the later fixes and the leader frozen for 2 s, had 8.1 s. Its sites dialled again, which cost each node about 5 s more of handshakes, at about 0.55 ms each, on a core that was nearly full.
-A site that hears nothing for a second opens a new connection even to ask its own node. No fix for that has been tried.
+A site that hears nothing for a second opens a new connection even to ask its own node.
+
+**The storm of new connections.** A profile showed over a third of a node's time going to handshakes. After one silence, a Go site gave each upload only 250 ms until an answer came within a second.
+So one stall made thousands dial whenever the nodes were a little late. Now the oldest upload in flight always gets its whole second, and only those behind it get less.
+The Python client never had that rule, and keeps the connections that it has opened. It has not been timed with thousands of sites.
+
+We also tried to have a node rest between handshakes while 64 or more wait and its processors are full. That too ended the first case below, but with the client's fix it saved no run that was otherwise lost, so it was left out.
+These are the runs of `crowd.toml` for 15 s with no prefill and no reader but the auditor, and the leader frozen for 2 s. A gap of over 10 s often lasted to the end of the run.
+
+| sites, and uploads a second of each | cores of the nodes; of the generator | neither | the client's fix | the node's rests | both |
+| --- | --- | --- | --- | --- | --- |
+| 9,000; 0.6 | 1 each; 4 | **29**, **20** | 2.1, 2.3 | 2.4, 2.2 | 1.9, 2.1, 1.9 |
+| 9,000; 0.75 | the same | | **20**, **22** | **25** | **20** |
+| 3,000; 0.6 and 0.75 | 1 each; 4, two of them the nodes' | 2.3, 1.8 | 2.1, 2.2 | | 1.7, 1.9 |
+| 4,500; 0.6 | the same | **14** | 2.6 | | 2.1 |
+| 5,700; 0.6 | the same | | **18**, **17** | | **14**, **18** |
+| 3,000; 0.6 | 1 for all three; 6 | **19** | **13** | | **11** |
+| 5,700; 0.6, which is too much with no fault | 1 for all three; 4 | | **24**, **23** | | |
+
+So the fix moves the load at which a stall feeds itself, and does not remove it. In the second row, sites were already late and dialling before the fault.
+With 9,000 sites the generator's cores are nearly full in a storm too, so a part of those gaps is its own. `crowd.toml` itself, with its readers, was not run again on separate cores.
 
 **Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. They also rest when uploads are late because of a disk or a link.
 Since reads by number got their own turns, reads of crowded shards can take twice the processor time with which the table above was measured.
 
 That made [an old test](TEST-7-crowded-reads-outlast-their-wait.md) fail on a busy machine.
 
-**Test.** `TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
+**Test.** `TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess`, `TestTheLabelsOfManyCrowdedShardsTakeManyTurns`, `TestAReadThatYieldsLetsOthersInAndIsRefusedOnlyOnceItsRequestHasEnded`,
+`TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
 
 **An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.
 A later one found that one token's reads by number left another a 25th of its reads of the newest version, since the two shared their turns. That is mended too.
-One token can still do much the same by asking for the labels of 128 crowded shards at once: another then had 72 reads in place of 899. Tokens take turns by the request, so the other is slowed and not stopped.
+One token could do much the same by asking for the labels of 128 crowded shards at once: another then had 72 reads in place of 899. Such a request now reads one shard at a time, and other tokens have their turns in between.
+Played again for 6 s, the other token had 36 reads against 382 alone before that change, and 888 against 549 after it. The request itself takes longer, since it no longer works on eight shards at once and each turn has its rest.
+
+Tokens still take turns by the read and not by its cost. While uploads are late, one that asks for a long list as JSON left another 21 reads in place of 408. That one is slowed and not stopped: none of its reads was refused, and the longest took 1.3 s.

@@ -24,6 +24,9 @@ The table is from before that change, and [the last runs](../stall-runs.md) are 
 | 550100003 | 1.6 to 2.9 in 7 runs, likewise |
 
 **What stays open.** A starved node runs once in 0.1 s, so each of the eight or so steps of a receipt can take that long, and a score and its upload take about 2 s in all. One more failure leaves little of the 3 s: 550100018 passed 14 of its last 16 runs, and had 3.3 and 3.6 s in the others.
+On a busier machine it passed only [6 runs of 15](../stall-runs.md#the-later-runs), with up to 4.7 s, and trials had up to 5.6 s. The code from before did no better beside it.
+Traces of those runs found no single wait to remove. Saving a batch took 0.1 to 0.8 s and committing it 0.4 to 1.5 s, in steps of 0.1 s, and a quarter of the nodes' time went to handshakes, with sites and with peers.
+Leaving out the second barrier of a score made no difference that two runs could show, so it stays.
 The node is also no better protected from readers that do not space their handshakes, since it cannot tell a reader from a site before one. Without the readers' part, 550100018 still had 4.4 to 5.5 s in three runs, and 550100003 had 3.5 and 3.6 s.
 
 **Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s, or several minutes if it has a fraction of a core. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.

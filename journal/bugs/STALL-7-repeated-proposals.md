@@ -12,4 +12,12 @@ The seed then passed 15 runs of 15, with gaps of 1.3 to 2.9 s. In the longest, a
 
 **Test.** `TestAProposalThatWaitsForItsCommitIsNotAppendedAgain` and `TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent`.
 The collapse was too rare for 15 runs to show that it is gone, and they leave too little slack. So `TestOpenStallOfAPowerCutBehindNarrowLinks` still plays the seed, and may fail.
-In [the last 16 runs](../stall-runs.md) it failed once, with 3.4 s, and four more had 2.9 s. That run had no collapse, only receipts that came in rounds of up to 0.9 s.
+In [16 later runs](../stall-runs.md) it failed once, with 3.4 s, and four more had 2.9 s. That run had no collapse, only receipts that came in rounds of up to 0.9 s.
+
+**A second cause.** Traces of later runs with 3.1 and 3.2 s showed sites waiting at one or two followers that had stopped applying entries, and needed a snapshot of 2 to 3 s.
+A follower drops appends while its log is overfull, and that meant a long log and a machine that was even one entry behind. Under scores, torture's log is that long between any two checkpoints, so followers dropped appends many times a second. The leader soon trimmed what they lacked.
+
+A log is now overfull only if the machine also has eight times the kept log still to apply. The leader holds proposals by the same test. `TestALogThatOnlyAwaitsItsCheckpointIsNotOverfull` fails without that.
+The seed then passed [16 runs of 16](../stall-runs.md#the-later-runs), with at most 2.2 s. Just before, it had passed 14 of 16. The cost is that a log grows at full speed while it waits for a checkpoint.
+
+A follower that does need a snapshot still keeps its requests for up to 3 s before it refuses them, and its sites lose a second by that. So the seed's test stays marked.
