@@ -38,7 +38,7 @@ func (c *Cluster) copyDisks(nodes []int) {
 	}
 	c.signal(nodes, syscall.SIGCONT)
 	for _, n := range nodes { // or a later power cut would take away parts of the copy that the node had synced
-		c.keep(run("sync", "--file-system", c.path(n, "/old")))
+		c.keep(run("find", c.path(n, "/old"), "-exec", "sync", "{}", "+"))
 	}
 }
 
