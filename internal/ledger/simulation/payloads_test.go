@@ -83,6 +83,9 @@ type keeper struct {
 	// fetches rises when the fetches under way are given up, and writesEnd is when the writes under way are synced.
 	fetches   int
 	writesEnd time.Duration
+	// source counts the peers that it has asked, and nextFetch is when the next is asked. Both are for repairsInTurn.
+	source    int
+	nextFetch time.Duration
 	// round is the one that it is holding, or nil.
 	round *inquiry.Round
 	// givenUp is used only by the sabotage giveUp.
@@ -187,7 +190,7 @@ func (p *process) whole(index uint64) bool {
 // repair asks one peer, fenced or not, about twice a second. It holds a round about what stays missing.
 func (p *process) repair() {
 	w := p.w
-	if !w.chance(10) {
+	if w.repairsInTurn && w.now < p.nextFetch || !w.repairsInTurn && !w.chance(10) {
 		return
 	}
 	p.letGo()
@@ -211,7 +214,7 @@ func (p *process) repair() {
 		return
 	}
 	fetches := p.fetches
-	w.send(p.node, w.at(pick(w, members...).Address()), false, func(peer *process) {
+	w.send(p.node, p.chooseSource(members), false, func(peer *process) {
 		found := slices.DeleteFunc(slices.Clone(missing), func(number uint64) bool { return !peer.disk.payloads[number] })
 		w.send(peer.node, p.node, false, func(caller *process) {
 			if caller == p && p.fetches == fetches {
@@ -225,6 +228,17 @@ func (p *process) repair() {
 	if len(suspects) > 0 && p.round == nil {
 		p.holdRound(suspects)
 	}
+}
+
+func (p *process) chooseSource(members []roster.Member) *node {
+	w := p.w
+	if !w.repairsInTurn {
+		return w.at(pick(w, members...).Address())
+	}
+	peers := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return m.Name == p.Name })
+	p.source++
+	p.nextFetch = w.now + answerTimeout
+	return w.at(peers[p.source%len(peers)].Address())
 }
 
 // respondent is one member's side of a round.
