@@ -305,3 +305,44 @@ func TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded(t
 		t.Errorf("node2 has been given the succession %d", got)
 	}
 }
+
+func TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority(t *testing.T) {
+	d, ok := openBugDesk(t, "SEC-5", "does not tell clients of the removal")
+	if !ok {
+		return
+	}
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}}) // which is the truth
+	inTheSafe := d.read("authority.json")
+	ensure(os.Remove(d.file("authority.json")))
+	d.run("node remove node3 --timeout 2m")
+	d.write("authority.json", inTheSafe)
+	d.run("renew --dir . node1.json")
+	if must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
+		t.Error("the renewed certificate does not tell clients of the removal")
+	}
+}
+
+func TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded(t *testing.T) {
+	d, ok := openBugDesk(t, "SEC-5", "has succeeded and ended nothing")
+	if !ok {
+		return
+	}
+	d.lieToRemoval(wire.Retirements{})
+	_, _, err := d.try("node remove node3 --timeout 2m")
+	if err == nil && must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
+		t.Error("the removal has succeeded and ended nothing")
+	}
+}
+
+func TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions(t *testing.T) {
+	d, ok := openBugDesk(t, "SEC-5", "has the last succession")
+	if !ok {
+		return
+	}
+	const last = 1<<wire.SuccessionBits - 1
+	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}, Survivors: map[string]uint64{"node2": last}})
+	_, _, _ = d.try("node remove node3 --timeout 2m")
+	if must(config.Load(d.file("node2.json"))).Succession == last {
+		t.Error("node2 has the last succession, so no command can end its file")
+	}
+}

@@ -83,3 +83,9 @@ The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and 
 **What remains** is a node or a client that has had no word, and an operator's own certificate. `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode` shows the first, and is expected to fail.
 If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. Browsers keep no list.
 `logitx bench --cluster` kept none either, and now shares that of the other commands (`TestBenchGivesARemovedMachineNoToken`).
+
+Three more remainders each have a test that is expected to fail:
+
+- After a removal that was made without `authority.json`, `logitx renew` only warns, and clients are not told until the removal is repeated (`TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority`).
+- A node that lies can leave a retirement out of its answer, and the command then succeeds and ends nothing (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
+- It can also have a member given the last number (`TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions`).
