@@ -13,7 +13,7 @@ The tester's three cases then got receipts in every turn.
 
 An independent tester showed that the first form took the logs to be small in a small exchange, where they grow to 4 MB each all the same. A running agent used 32.2 of 30 MB, and had no room for a new validation set.
 The agent now keeps each log under 0.6 MB, and leaves room for one more validation set of the present size.
-The same tester stopped a site on a full disk by giving it a new backbone. Some builds of SQLite wipe what they delete, through a log as large as the file. The agent now turns that off, so old outputs stay in the file until they are overwritten.
+The same tester stopped a site on a full disk by giving it a new backbone. Some builds of SQLite wipe what they delete, through a log as large as the file. The agent now turns that off for this one deletion, so old outputs stay in the file until they are overwritten.
 
 **Cost.** A site with little room takes fewer shards, and the agent's databases are checkpointed eight times as often. One that has outgrown its room computes some outputs in every round.
 

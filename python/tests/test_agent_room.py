@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import sqlite3
 import tempfile
 from contextlib import closing
 from pathlib import Path
@@ -67,6 +68,10 @@ def test_a_new_model_needs_no_room_for_what_the_last_one_took(tmp_path: Path) ->
     taken: list[int] = []
     with closing(open_outputs(tmp_path, 512, "b", Parts(take=lambda size, _: taken.append(size)))) as saved:
         assert (tmp_path / "outputs.sqlite-wal").stat().st_size < 100_000  # nor any to discard them
+        with saved._database.read() as db, closing(sqlite3.connect(":memory:")) as usual:
+            assert (
+                db.execute("PRAGMA secure_delete").fetchone()[0] == usual.execute("PRAGMA secure_delete").fetchone()[0]
+            )
         saved.table(CASES[:700])
     assert not any(taken)
 

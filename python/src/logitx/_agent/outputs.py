@@ -67,8 +67,10 @@ class Outputs:
         self._database.keep_log_small()
         with self._database.write() as db:
             if notes.get(db, "network") != self.network.key:
+                (wipes,) = db.execute("PRAGMA secure_delete").fetchone()
                 db.execute("PRAGMA secure_delete = OFF")  # to wipe the pages takes a log as large as the file
                 db.execute("DELETE FROM outputs")
+                db.execute(f"PRAGMA secure_delete = {wipes}")
                 notes.put(db, "network", self.network.key)
                 notes.put(db, "seconds_per_item", None)
             self.seconds_per_item: float | None = notes.get(db, "seconds_per_item")
