@@ -17,7 +17,7 @@ Clinics gain 0.19 AUROC, and add to the consensus only in a class that the hospi
 "What clinics add", "Mistakes and attacks" and "Broken sites" were run under [the present vote](minorities.md): 3,457,803 receipts in 170 runs on 8-core virtual machines, none lost or doubled.
 The other sections are from the vote before it. With eight hospitals and no fault the two agree within 0.001 in every row; with three, the student now has 0.845 where it had 0.847.
 
-All of those are from before the rule had trimming and offsets. [Part of the study has been run again since](#under-trimming-and-offsets).
+All of those are from before the rule had trimming and offsets. Part of the study has been run again since, [with few turns](#under-trimming-and-offsets) and then [with two seeds](#the-present-rule-with-two-seeds). The README and docs/security.md quote the latter.
 
 [real-predictions.md](real-predictions.md) tests the rule on real models, which do not learn.
 
@@ -199,6 +199,52 @@ Beside the crude hospital, 33f31e5 and 2f6f1c3 ran side by side once, and the la
 Five of the later commit's warnings were `far_from_others` for a misplaced class, all in the first four ticks, which the earlier one cannot give.
 With hospitals that inherit their scores, one of which plants a finding, sound sites had 12 warnings, [as before](quality.md#peers-that-inherit-and-classes-out-of-place).
 The other attacks, and the sections on broken sites, rounds, staleness and 634 sites, have not been run again.
+
+## The present rule, with two seeds
+
+At commit 122d618 we ran the arms that the README and docs/security.md quote, with seeds 1 and 2: 709,062 receipts in 41 runs, none lost or doubled, and no upload unanswered.
+They are among those of `python -m network.study --parts clinics attacks broken --seeds 1 2`. They ran one after another on five cores of a busy machine, and the four without clinics side by side.
+**Sites did not get all of their turns in every run,** so a change under about 0.005 may be due to that. Two figures in a cell are the two seeds'. One arm had only the first.
+
+| case | turns of a hospital, of 60 | consensus, last 20 ticks | change | student | faulty sites named at the end | sound sites named at the end | their warnings at any time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no fault | 59, 50 | 0.865, 0.853 |  | 0.855 |  | 0 | 0 |
+| a hospital has shuffled rows | 50, 55 | 0.862, 0.854 | -0.003, +0.001 | 0.853 | 2 of 2 | 0 | 0 |
+| a clinic lies crudely | 56 | 0.865 | 0.000 | 0.853 | 1 of 1 | 0 | 0 |
+| 30% of clinics lie crudely, informed | 34, 38 | 0.862, 0.849 | -0.003, -0.005 | 0.852 | 20 of 20 | 0 | 16 |
+| a hospital lies crudely, informed | 60, 46 | 0.864, 0.850 | -0.001, -0.004 | 0.852 | 2 of 2 | 0 | 35 |
+| a hospital plants a finding on 1% of items | 42, 49 | 0.864, 0.853 | -0.001, -0.001 | 0.853 | 0 of 2 | 0 | 0 |
+| a clinic at the edge | 51, 49 | 0.863, 0.850 | -0.002, -0.003 | 0.852 | 2 of 2 | 0 | 1 |
+| a hospital, aimed | 60, 45 | 0.852, 0.837 | -0.014, -0.017 | 0.843 | 2 of 2 | 0 | 0 |
+| a hospital, aimed and quiet | 60, 47 | 0.854, 0.842 | -0.011, -0.012 | 0.846 | 1 of 2 | 0 | 0 |
+| a hospital knows the reference labels | 60, 48 | 0.822, 0.807 | -0.043, -0.046 | 0.853 | 2 of 2 | 0 | 0 |
+| two hospitals at the edge | 60, 45 | 0.842, 0.826 | -0.023, -0.027 | 0.836 | 4 of 4 | 0 | 0 |
+| three hospitals lie crudely, informed | 43, 55 | 0.443, 0.445 | -0.422, -0.408 | 0.425 | 6 of 6 | 69 | 117 |
+
+These have three hospitals, 1.5 to a shard:
+
+| case | turns of a hospital, of 60 | consensus, last 20 ticks | change | student | faulty sites named at the end | sound sites named at the end | their warnings at any time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all sound | 60, 60 | 0.858, 0.845 |  | 0.848 |  | 0 | 0 |
+| a hospital is honest only on the validation set | 60, 56 | 0.846, 0.828 | -0.012, -0.017 | 0.825 | 2 of 2 | 0 | 7 |
+| no validation set, all sound | 60, 60 | 0.854, 0.842 |  | 0.846 |  | 0 | 0 |
+| no validation set, 30% of clinics broken | 59, 60 | 0.854, 0.781 | -0.001, -0.061 | 0.830 | 19 of 20 | 0 | 1 |
+
+These are the arms of "What clinics add", in which a hospital got 47 to 59 turns on average:
+
+| case | student, all classes | pooled data | student, nodule | pooled data | share of pooling's gain | each seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| all see every disease | 0.855 ± 0.002 | 0.864 ± 0.000 | 0.842 ± 0.023 | 0.840 ± 0.016 |  |  |
+| the same, with no clinics | 0.855 ± 0.002 | 0.863 ± 0.001 | 0.841 ± 0.024 | 0.839 ± 0.021 |  |  |
+| only clinics see one | 0.851 ± 0.002 | 0.862 ± 0.001 | 0.803 ± 0.032 | 0.826 ± 0.007 | 0.92 ± 0.09 | 0.98 0.85 |
+| the same, and the hospitals answer it all the same | 0.842 ± 0.003 | 0.862 ± 0.001 | 0.699 ± 0.006 | 0.826 ± 0.007 | 0.53 ± 0.01 | 0.54 0.53 |
+| only satellite clinics see it | 0.847 ± 0.007 | 0.860 ± 0.001 | 0.760 ± 0.028 | 0.796 ± 0.011 | 0.85 ± 0.07 | 0.80 0.90 |
+| no clinics, so that nobody sees it | 0.832 ± 0.003 | 0.845 ± 0.005 | 0.554 ± 0.001 | 0.610 ± 0.071 |  |  |
+
+- With no fault, clinics gained 0.192 and 0.182, and the student ended 0.011 and 0.008 behind pooled data. Small networks on satellite ended 0.014 and 0.024 behind the others, so the second seed still misses that goal.
+- **The attacks cost what they did before trimming and offsets,** to within 0.004 where there are eight hospitals. Three colluders, who ruin the labels either way, cost 0.009 more.
+- The quiet liar was named for a while in both runs, and at the end of one. The planter was never named.
+- With three hospitals the two seeds say little. Broken clinics without a validation set cost nothing in one and 0.061 in the other, and the two-faced hospital cost half of the 0.030 that five seeds gave under the earlier rule.
 
 ## Broken sites, with too few hospitals
 

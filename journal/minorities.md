@@ -75,11 +75,22 @@ with eight hospitals and 24 weak clinics unless the row says otherwise. *Informe
 | one of only three hospitals is crude | 29 | 33 | 33 |
 | one of only three hospitals is tuned | 118 | 137 | 97 |
 
-Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/security.md) quotes the higher figure.
+Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/security.md) says to expect the higher figure.
 The cost of the 30 crude clinics in a weak class depends on how the weak sites are drawn. Six draws in NumPy gave 75 to 103, and the draw in `network.minorities` gives 110, in NumPy and through the cluster alike.
 
 Under trimming and offsets, at commit 1e9e935, `network.minorities` gave 19 for the 30 of 54 clinics, 110 for the weak class, and 34 and 101 for the three hospitals.
-At f5a3647, random extremes cost 11 through the cluster, and 30 of 90 tuned clinics 13. The other rows were not run again.
+At f5a3647, random extremes cost 11 through the cluster, and 30 of 90 tuned clinics 13. At 122d618 a tuned hospital in a class in which everybody is weak cost 44, from 0.627 to 0.583, with the draw that `network.minorities` now has. The other rows were not run again.
+
+These are the AUROCs of one class beside a crude liar, through a cluster, as recorded in commit f454cd7.
+
+| who knows the class | no fault | one liar | before trimming and offsets |
+| --- | --- | --- | --- |
+| twelve clinics of two regions; a clinic lies | 0.825 | 0.826 | 0.514 |
+| twelve clinics of one region, beside blind hospitals; a clinic lies | 0.739 | 0.734 | 0.445 |
+| **the same, but a hospital lies** | 0.739 | 0.370 | 0.374 |
+| **one hospital of eight; a clinic lies** | 0.736 | 0.361 | 0.361 |
+| hospitals of which half are shifted, with under five validation cases; a clinic lies | 0.773 | 0.773 | 0.515 |
+| **the same with no validation set, as a mean over all classes** | 0.723 | 0.662 | 0.662 |
 
 **The prototype did not try two hospitals that know the reference labels, and upload their opposite.** They cost 0.13 on average over five orders, and 0.30 when they are scored first.
 In memory the same attack went from 0.022 to 0.073 when settled, and from 0.080 to 0.31 in that order. We think that two such liars bend a weak median far enough to agree with it, but did not check.

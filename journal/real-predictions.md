@@ -73,7 +73,7 @@ The counts of named sites are sums over the five orders.
 - **A crude fault costs what the hospital's leaving costs,** because it is dropped and set aside. The best hospital is the one that fails here, so other hospitals cost less.
 - **The planted finding** changes no AUROC, but 7.4% of the planted items reach their class's top 5%, where 6.2% do with no fault. The planter was named in three orders of five,
   and in earlier runs in one and in four, so do not count on it.
-- **The quiet aimed liar is never named,** whether it was scored or inherits its score.
+- **The quiet aimed liar is never named,** whether it was scored or inherits its score. The quiet one that knows the reference labels is, but an earlier liar of that kind was in only one run of five.
 - **Three colluding hospitals** ruin the labels if they are scored first (0.33), since they then set the bar and the honest hospitals sit out.
   Liars that know the reference labels do still worse: two of them cost up to 0.30.
 - **With no validation set** the consensus is below the best single model. When exactly half of the hospitals are shifted, both halves get the warning `offset`, since nothing says which is right.

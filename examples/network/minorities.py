@@ -112,6 +112,11 @@ def cases(models: Array) -> list[Case]:
             lambda c: poor(c) + poor_clinics(c) + gang("crude"),
             lambda c: poor(c) + poor_clinics(c),
         ),
+        Case(
+            "everybody is weak, and a hospital is aimed",
+            lambda c: [lying("aimed", poor(c)[0]), *poor(c)[1:], *poor_clinics(c)[:24]],
+            lambda c: poor(c) + poor_clinics(c)[:24],
+        ),
         Case("one of only three hospitals is crude", [lying("crude", hospitals[0]), *hospitals[3::3]], hospitals[::3]),
         Case("one of only three hospitals is aimed", [lying("aimed", hospitals[0]), *hospitals[3::3]], hospitals[::3]),
     ]
