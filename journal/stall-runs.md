@@ -59,3 +59,16 @@ The machine's other cores were busy. Load that had taken 1.2 s to prepare took u
 So 330108601 passed 16 runs of 16, and 550100018 only 6 of 15, beside 1 of 5 for the earlier code. Its gaps seem to follow how much work a fraction of a core gets done, which we did not measure.
 The 62 s were a stop for good ([STALL-13](bugs/STALL-13-follower-drops-the-entry-that-it-needs.md)), and the 5.23 s probably the generator's own ([TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md)). No run broke a rule of safety.
 STALL-13's fix and the second fix of LEDGER-20 came after a615c55, and these seeds were not played with them.
+
+### The commands of OUT-4, OUT-5 and OUT-6
+
+The number of runs was fixed beforehand: two of the first command, and one of each other. Builds, tests or the end of another run shared their seven cores. No run broke a rule of safety, or a limit of 3 s or 5 s.
+
+| `crosscheck local` with | code | receipts | longest gap | slowest refusal | broken rules |
+| --- | --- | --- | --- | --- | --- |
+| `-compressible -rate 1500 -disk 1500M -seed 8106 -faults starved-then-cut,tenth-then-cut,hung-then-cut,trap-wipe,trap-wipe,flap` | a615c55 | 110,714 | 0.91 s | 2.84 s | **15 uploads were hung up on** ([OUT-11](bugs/OUT-11-hung-node-breaks-off-answers.md)) |
+| the same | 579844f | 91,259 | 1.43 s | 4.16 s | **16 were** |
+| `-compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 8105 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut,narrow-by-dead` | a615c55 | 455,130 | 1.27 s | 2.10 s | none |
+| `-compressible -rate 500 -seed 8104 -nodes 5 -faults claims-narrow,claims-large,claims-large-in,claims-large-out,claims-starved` | a615c55 | 130,444 | 1.28 s | no node was cut off | none |
+
+At 579844f, the new torture seeds 660100001 to 660100004 passed once each, with gaps of 1.9, 2.3, 2.1 and 0.7 s.
