@@ -12,3 +12,6 @@ The real voter then stopped for good as diverged, and the cluster stayed down wh
 **Cost.** A start decodes the memberships in the log once more.
 
 **Test.** `TestANodeWithACopyOfAnothersDiskDoesNotTakeThatNodesPart`.
+
+**An independent attack** found that the fix wrote its verdict on the disk at once. One start with two nodes' disks swapped so spoilt both, and only an override ended the outage.
+The log is now left alone until a leader has something to write into it, so the disks serve again once they are back (`TestDisksThatWereSwappedForOneStartServeOnceTheyAreBack`).

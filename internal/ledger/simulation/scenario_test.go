@@ -196,3 +196,21 @@ func TestANodeWithACopyOfAnothersDiskDoesNotTakeThatNodesPart(t *testing.T) {
 		w.settle(20 * time.Second)
 	})
 }
+
+func TestDisksThatWereSwappedForOneStartServeOnceTheyAreBack(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, a *node, others []*node) {
+		b := others[0]
+		for range 2 {
+			for _, n := range w.nodes {
+				n.powerCut()
+			}
+			a.disk, b.disk = b.disk, a.disk
+			a.unrecovered, b.unrecovered = true, true
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.run(5 * time.Second)
+		}
+		w.settle(20 * time.Second)
+	})
+}
