@@ -89,3 +89,4 @@ Three more remainders each have a test that is expected to fail:
 - After a removal that was made without `authority.json`, `logitx renew` only warns, and clients are not told until the removal is repeated (`TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority`).
 - A node that lies can leave a retirement out of its answer, and the command then succeeds and ends nothing (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
 - It can also have a member given the last number (`TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions`).
+  An independent tester showed that an administrator's own request with the last number does the same: every later `node replace` takes the old machine out and writes no file. A lower bound would only move that edge.
