@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,11 +19,15 @@ import (
 // statusWait bounds one look at the cluster, so that nodes which hang are reported and not waited for.
 const statusWait = 5 * time.Second
 
+// handshakeWait bounds the look at the nodes' certificates that follows.
+const handshakeWait = time.Second
+
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: arguments(0),
 		Long: `Say whether the cluster is serving, and what it can survive. One node that answers is enough, even if it is waiting.
-What it says the cluster can survive takes account of hung and full disks, missing uploads and broken links between nodes.
+What it says the cluster can survive takes account of hung and full disks, missing uploads and broken links between nodes,
+and of nodes whose certificates these credentials do not trust.
 A failure that raises no error, such as a hung disk, shows within about 3 s.
 The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
 docs/operations.md says what to do about each thing that it can report.`,
@@ -30,10 +35,10 @@ docs/operations.md says what to do about each thing that it can report.`,
 	asJSON := jsonFlag(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, for at most --timeout")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		s, err := look(ctx, c)
+		s, err := lookAsAClient(ctx, c)
 		for *wait && !s.Healthy && wire.AsRefusal(err) == nil && ctx.Err() == nil {
 			time.Sleep(200 * time.Millisecond)
-			if next, nextErr := look(ctx, c); ctx.Err() == nil {
+			if next, nextErr := lookAsAClient(ctx, c); ctx.Err() == nil {
 				s, err = next, nextErr
 			}
 		}
@@ -55,6 +60,42 @@ func look(ctx context.Context, c *client.Client) (wire.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait)
 	defer cancel()
 	return c.Status(ctx)
+}
+
+// lookAsAClient counts a node as lost if its certificate is refused here. The other nodes cannot see that.
+func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
+	s, err := look(ctx, c)
+	if err != nil {
+		return s, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	defer cancel()
+	refusals := make([]error, len(s.Nodes))
+	var probes sync.WaitGroup
+	for i, n := range s.Nodes {
+		if n.State != wire.NodeUnreachable {
+			probes.Go(func() { refusals[i] = c.Distrusts(ctx, n.Address) })
+		}
+	}
+	probes.Wait()
+	lost := map[string]bool{} // zones, or without zones, nodes
+	for i, n := range s.Nodes {
+		if refusals[i] != nil {
+			lost[cmp.Or(n.Zone, n.Name)] = true
+			s.Summary = append(s.Summary, fmt.Sprintf("These credentials do not trust the certificate of %s, so it counts as lost: %v.", n.Name, refusals[i]))
+		}
+	}
+	if len(lost) == 0 {
+		return s, nil
+	}
+	s.Healthy = false
+	for _, count := range []*int{&s.Survives, &s.Tolerates.Stops, &s.Tolerates.DiskLosses} {
+		*count = max(*count-len(lost), 0)
+	}
+	if s.Serving {
+		s.Summary[0] = fmt.Sprintf("Serving, and %s leads, but not every node can be used from here. Count on surviving %d more failures.", s.Leader, s.Survives)
+	}
+	return s, nil
 }
 
 // unanswered gives scripts a status of the usual shape when there is none to be had.

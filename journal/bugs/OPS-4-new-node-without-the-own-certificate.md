@@ -9,7 +9,10 @@ State: fixed.
 
 **Fix.** If the other nodes' files name such a certificate and the credentials do not trust the cluster's authority, the commands refuse to go on without `--public-cert`, before they change anything.
 
-**Cost.** None. `status` still judges the nodes by their peer ports, so it does not see an own certificate that is wrong or has expired. The guide now says so, and points to `logitx doctor`.
+An own certificate can still be wrong or expire, and the nodes judge each other by their peer ports. So `logitx status` now makes a handshake with each member, with no token.
+It counts one whose certificate it refuses as lost, and does not call the cluster healthy (`TestStatusCountsANodeWhoseCertificateItRefusesAsLost`). Nobody else has attacked this part.
+
+**Cost.** `logitx status` takes up to 1 s longer if a member's public port is silent. The dashboard, the metrics and `GET /v1/status` still give only the nodes' own view, as the guide says.
 
 **Test.** `TestANodeIsNotAddedWithACertificateThatNoClientTrusts`.
 
