@@ -144,7 +144,7 @@ No other site was named in any of these runs. [real-predictions.md](real-predict
 
 ## Swaps in clinics
 
-After commit 122d618, the test of differences was extended to clinics whose usual class fits the hospitals' by 0.75 in Fisher's z ([LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
+**This change was taken back.** In commit 08e622b, the test of differences was extended to clinics whose usual class fits the hospitals' by 0.75 in Fisher's z ([LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
 The set-up is that of the last section, with the eighth model as a clinic. A figure is the number of runs of 24 in which it was named, before and after.
 
 | the clinic | its whole signal | 0.9 of it | 0.6 of it |
@@ -164,6 +164,9 @@ The clinics went on, or stopped at their first or second model. These are the wa
 
 Hospitals that learn fast under an old score are [named for that](#peers-that-inherit-and-classes-out-of-place), as before. In six runs of five ticks through a cluster, with the change, no site had a warning.
 On single shards of 200, sound clinics with a fit of 0.8 or more reached 0.35 in the reverse of a difference, and those from 0.7 to 0.8 reached 0.58. The threshold there is 0.7. We chose the 0.75 on those same models.
+
+An independent tester then had 100 sound clinics train logistic regression on a few hundred cases. With 8 features, 5 were named in one run where 3 had been, and with 4 features 61 where 48 had been. With 16 features or more, none was.
+So the warnings as they stand also name sound clinics whose models have very few features.
 
 ## Where the predictions live
 

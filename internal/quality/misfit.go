@@ -89,9 +89,7 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	if second.evidence > worst.evidence {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
-	// A clinic's weak first models can look just as swapped by accident. So it is never a witness, and a suspect only with a good model.
-	goodModel := len(judged) > 0 && usual[judged[len(judged)/2]] >= leastFitOfGoodModel
-	if own.Hospital || goodModel {
+	if own.Hospital { // a clinic's first models can look just as swapped by accident, so it is neither suspect nor witness
 		if swap := findSwap(own, peers, fits, suspects); swap.evidence > worst.evidence {
 			worst = swap
 		}

@@ -67,26 +67,6 @@ func TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed(t *testing.T) {
 	}
 }
 
-func TestAClinicThatSwapsTwoClassesWhichAreMuchAlikeIsNamedIfItsModelIsGood(t *testing.T) {
-	for setting, task := range map[string]*qualitytest.Task{"with a validation set": usualTask(), "without": withoutValidation()} {
-		t.Run(setting, func(t *testing.T) {
-			n := newNetwork(t, task)
-			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return alike(task, n.Honest(i, 0.6)) })
-			honest := alike(task, n.Honest(50, 0.6))
-			swapped := reordered(task, honest, 1, 0)
-			n.publish("clinic", swapped)
-			n.publish("clinic-that-guesses", func(shard int) []byte { // a first model, which is weak in the other classes
-				m := matrix{n.Honest(51, 2)(shard), task.Classes}
-				copy(m.values, swapped(shard)[:2*m.items()])
-				return m.values
-			})
-			n.want(warnings{"clinic": {wire.WarnFarFromOthers}})
-			n.publish("clinic", honest)
-			n.want(warnings{})
-		})
-	}
-}
-
 func TestAModelThatMerelyMissesAClassIsNotTakenForOneOutOfOrder(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(5, 0)
@@ -167,7 +147,7 @@ func TestTwoLiarsThatPassValidationCannotMakeAThirdSiteLookOutOfOrder(t *testing
 	}
 }
 
-// A clinic's differences may be the wrong way round by accident, so clinics may not judge a hospital by them.
+// Clinics are spared the test of differences because theirs may be the wrong way round by accident. Nor may they judge a hospital by it.
 func TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed(t *testing.T) {
 	for _, hospitals := range []int{1, 2} {
 		for setting, task := range map[string]*qualitytest.Task{"with": usualTask(), "without": withoutValidation()} {

@@ -48,8 +48,6 @@ const (
 	// leastContrast takes the place of leastFit for the reverse of the difference between two classes.
 	// A sound hospital's first models have reached 0.46 there, on 200 items.
 	leastContrast = 0.4
-	// leastFitOfGoodModel is the fit that a clinic's usual class needs for that test. Weaker sound models have reached 0.82 there.
-	leastFitOfGoodModel = 0.75
 
 	// A class is unlike its own model if its correlation with another of the site's classes differs between the upload and
 	// the predictions by leastChange more than the peers' does, and by changeErrors standard errors.

@@ -12,20 +12,19 @@ Warning of a class that is far behind the hospitals' would have named every hone
 Real classes are so alike that this found only 11 swaps of 24. So the difference between each two classes of a hospital is also correlated with that between the same two at the other hospitals, which leaves out what the two have in common. A swap reverses it, and 22 of the 24 are now named.
 An independent check had two clinics get a lone hospital named in this way, so clinics are no witnesses here. It also noted that the margin is thin: the threshold is 0.55 on large shards, and the first models of sound hospitals have reached 0.46 on small ones.
 
-A clinic is tested in that way too, if its usual class correlates with the hospitals' by 0.64 or more. The sound clinics that had two classes the wrong way round by accident were all weak in the others.
-Of 24 swaps in a clinic with a real model, [21 are now named where 11 were](../quality.md#swaps-in-clinics), and no more sound sites are.
-
-A swap is still missed in a weaker clinic, and so is a misplaced class of any model that correlates with its peers by under about 0.6 even when it is in order. Four attempts failed:
+A clinic's swap of classes that are much alike is still missed, and so is a misplaced class of a model that correlates with its peers by under about 0.6 even when it is in order. Five attempts failed:
 
 - A lower threshold named two sound clinics for a while in seven runs of the learning study.
 - A lower threshold only for classes that have taken each other's places passed the test below. But with weak real models it named only 4 swaps of 48.
 - The test of differences, applied to clinics at a threshold low enough for weak models, named a sound clinic in three short runs of six. The first model of a sound clinic has guessed at its rare classes, and can have two of them the wrong way round by accident.
   Such models reached 0.82 in Fisher's z, where the usual swap in a weak real model gives 0.42, so no threshold lies between the two.
 - Sparing only first models, or only classes of which the clinic declares few cases, leaves no room for a threshold either. In a replay of the study's learners, second models reached 0.39, and classes with six cases or more 0.53.
+- The test of differences, applied to clinics whose usual class correlates with the hospitals' by 0.64 or more, [named 21 real swaps of 24 in place of 11](../quality.md#swaps-in-clinics).
+  But an independent tester showed that it names more sound clinics whose models are good in the common classes and guess at the rare ones, so it was taken back.
 
-We know of no other fix to try.
+One variant of the last has not been tried: to require that both classes fit well once they are swapped back. It changes only the warnings, and would do nothing for weak models.
 
 **Cost.** A look at a site does more arithmetic, on the leader only. Beside a crude hospital that knows the validation labels, [up to five sound sites](../learning-study.md#under-trimming-and-offsets) had this warning for their first models in the learning study. We have not shown why. They may have learnt from the liar while it was alone on a shard, since others got `no_skill` at the same time.
 
 **Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
-`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed`, `TestAClinicThatSwapsTwoClassesWhichAreMuchAlikeIsNamedIfItsModelIsGood` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
+`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
