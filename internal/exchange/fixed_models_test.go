@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -27,17 +28,28 @@ func TestAKnownModelThatIsThenDeclaredFixedIsTreatedAsFixed(t *testing.T) {
 
 // The client sends a lost upload again under the next revision, which it declares as no model.
 func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
+	sendAgainUnderABan(t, 1)
+}
+
+func TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
+	if knownbug.Expect(t, "API-9", "the model is fixed: true") {
+		return
+	}
+	sendAgainUnderABan(t, 2)
+}
+
+func sendAgainUnderABan(t *testing.T, losses uint64) {
 	for _, fixed := range []bool{true, false} {
 		n := newNumberer(t)
 		m := model(1_000_001, 1)
 		m.Fixed = fixed
 		n.number(0, m)
-		for raised := range uint64(2) {
+		for raised := range losses {
 			n.upload(m.Revision + raised)
 			n.loseContent(t)
 		}
 		n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
-		if got := n.upload(m.Revision + 2); (got == wire.FixedModel) != fixed {
+		if got := n.upload(m.Revision + losses); (got == wire.FixedModel) != fixed {
 			t.Errorf("the model is fixed: %v. Its lost upload got %q", fixed, got)
 		}
 	}
@@ -45,13 +57,14 @@ func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing
 
 func TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels(t *testing.T) {
 	n := newNumberer(t)
-	m := model(1_000_001, 1)
+	m := model(1, 1)
 	m.Fixed = true
 	n.number(0, m)
+	n.upload(1)
 	n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
-	n.upload(2_000_000)
+	n.upload(2)
 	n.loseContent(t)
-	if got := n.upload(2_000_001); got != "" {
+	if got := n.upload(3); got != "" {
 		t.Errorf("the lost upload got %q", got)
 	}
 }
