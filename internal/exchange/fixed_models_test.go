@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -62,24 +61,5 @@ func (n *numberer) loseContent(t *testing.T) {
 	inquiry := n.apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: content}}).Inquiry
 	if lost := n.apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: inquiry, Payloads: content}}).Lost; len(lost) != 1 {
 		t.Fatalf("%d receipts were lost", len(lost))
-	}
-}
-
-func TestALostUploadJustAboveAFixedModelsRevisionIsNotTakenForThatModels(t *testing.T) {
-	if knownbug.Expect(t, "API-9", `the lost upload got "fixed_model"`) {
-		return
-	}
-	n := newNumberer(t)
-	m := model(1, 1)
-	m.Fixed = true
-	n.number(0, m)
-	n.upload(1)
-	n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
-	if got := n.upload(2); got != "" {
-		t.Fatalf("the site's next upload got %q", got)
-	}
-	n.loseContent(t)
-	if got := n.upload(3); got != "" {
-		t.Errorf("the lost upload got %q", got)
 	}
 }

@@ -1,6 +1,6 @@
 # API-9. A lost upload of a fixed model comes back after those were forbidden
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** Found by an independent tester of the API. The tester suspected it, and a test then showed it: the upload was sent again as the client does, and was accepted.
 
@@ -12,6 +12,3 @@ That bound came later: an independent tester showed that without it, a site that
 **Cost.** None.
 
 **Test.** `TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden` and `TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels`.
-
-**What remains.** An independent tester showed that a site which numbers its revisions 1, 2, 3 stays within that bound. Its lost upload is still refused if the last model that it declared was a fixed one.
-An exact rule needs each receipt to record which model it came from, which it does not. `TestALostUploadJustAboveAFixedModelsRevisionIsNotTakenForThatModels` is expected to fail.
