@@ -11,7 +11,7 @@ A reader got the old cluster's labels as current, 0.953 where the new one had 0.
 The list of removed machines still goes by the authority, so a new token does not discard it.
 An independent tester found that a client which was updated, and first opened offline, fell back to the generation of its enrolment, so that its work was stale. With unchanged credentials the spool now keeps what it knew until the cluster next answers.
 
-**Cost.** With such credentials, a rotated token is treated like a restore: the client looks up its receipts, offers its model for a score again, and fetches all of its labels. So it does once when it is updated. Until it connects it then has no labels.
+**Cost.** With such credentials, a rotated token is treated like a restore: the client looks up its receipts, offers its model for a score again, and fetches all of its labels. So it does once when it is updated. Until it connects it then has no labels, and an agent goes by the generation of its enrolment: what it spools meanwhile is refused as `stale`, and is spooled again at the first contact.
 Two such readers must not share one folder for their caches.
 
 **Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation, and `test_an_updated_client_with_no_authority_keeps_its_generation_until_it_can_ask` the update.

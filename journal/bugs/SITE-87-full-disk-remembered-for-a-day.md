@@ -8,5 +8,7 @@ State: fixed.
 
 **Fix.** It measures in every turn, and asks for more shards as soon as there is room for two.
 An independent tester found that the first form of this discarded half-fetched archives whenever it measured, so that a site which was short of room never got a new validation set over a link that was often cut. Measuring now discards nothing.
+Another tester found two older forms of that: each `run --once` discarded them too, and a half-fetched archive could take the room of its own shard, and so be begun again for ever.
+What has come of an archive now counts towards the room that it needs, and downloads are discarded only if they are larger than a shard and a validation set.
 
-**Test.** `test_it_takes_its_shards_up_again_once_there_is_room` and `test_a_site_that_is_short_of_room_keeps_a_download_that_it_has_begun`.
+**Test.** `test_it_takes_its_shards_up_again_once_there_is_room`, and the three tests of begun downloads in python/tests/test_agent_room.py.

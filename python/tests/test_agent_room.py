@@ -177,3 +177,30 @@ def test_the_logs_of_a_running_agent_stay_within_what_is_reckoned(cluster: Clust
         logs = [log.stat().st_size for log in tmp_path.rglob("*.sqlite-wal")]
     assert len(logs) == 2
     assert max(logs) < 600_000
+
+
+def test_a_site_that_is_short_of_room_keeps_a_download_between_runs(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, side=200)
+    with closing(WebServer(clinic.pack())) as server:
+        clinic.set(f'archives = "{server.url}"\ndisk = "6MB"')
+        assert "The site works on only" in clinic.once()
+        begun = tmp_path / "clinic.json.agent/downloads/validation.zip"
+        begun.write_bytes(b"PK")
+        clinic.once()
+    assert begun.exists()
+
+
+def test_a_half_fetched_archive_does_not_take_the_room_of_its_own_shard(cluster: Cluster, tmp_path: Path) -> None:
+    """The limit is just enough for the last shard."""
+    clinic = make_clinic(cluster, tmp_path, side=300)
+    with closing(WebServer(clinic.pack())) as server:
+        clinic.set(f'archives = "{server.url}"\nshards = 2')
+        clinic.once()
+        limit_bytes = 2 * bytes_in(tmp_path / "reference") + 1_600_000
+        clinic.edit("site.toml", "shards = 2", f'disk = "{limit_bytes // 1000}kB"')
+        for archive in (tmp_path / "archives").glob("0*.zip"):
+            if int(archive.stem) not in agents.record(clinic.credentials)["assigned"]:
+                (tmp_path / "clinic.json.agent/downloads" / archive.name).write_bytes(archive.read_bytes()[:2_500_000])
+        server.requests.clear()
+        clinic.once()
+    assert server.requests[0][1] == 2_500_000

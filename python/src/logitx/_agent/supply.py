@@ -196,6 +196,8 @@ class Supply:
         try:
             self._check_room(here, shards=1)
         except NoRoomError:
+            if self._begun_bytes() <= self._items_bytes(self._new_items(1)):
+                raise  # they have been allowed for, and may have taken a slow link many turns
             self.stock.discard_downloads()  # the web server chose how large they are
             self._check_room(here, shards=1)
 
@@ -203,14 +205,26 @@ class Supply:
         """A shard must leave room for its outputs and uploads, and for the next validation set."""
         context, x = self._context, self._context.exchange
         width = len(context.settings.model.classes) or context.outputs().network.width
-        validation_items = context.described["validation_items"] if context.settings.upload else 0
-        new_items = shards * x.items_per_shard + validation_items
-        all_items = len(here) * x.items_per_shard + validation_items + new_items + 2 * self._own_cases()
+        new_items, begun = self._new_items(shards), self._begun_bytes()
+        all_items = self._new_items(len(here)) + new_items + 2 * self._own_cases()
         saved = all_items * (saved_bytes(width) + 4 * len(x.classes)) + _LOGS_BYTES
-        needed = max(0, saved - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
-        needed += 2 * new_items * (self._shard_bytes() or 0) // x.items_per_shard  # packed too
+        needed = max(0, saved + begun - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
+        unpacked = self._items_bytes(new_items)
+        needed += unpacked + max(0, unpacked - begun)  # packed too
         context.room.take(0, "another shard", leaving_bytes=needed)
         context.room.check_files(_FILES_AN_ITEM * new_items, "another shard")
+
+    def _new_items(self, shards: int) -> int:
+        """Those of so many shards and of one validation set."""
+        context = self._context
+        validation_items = int(context.described["validation_items"]) if context.settings.upload else 0
+        return shards * context.exchange.items_per_shard + validation_items
+
+    def _items_bytes(self, items: int) -> int:
+        return items * (self._shard_bytes() or 0) // self._context.exchange.items_per_shard
+
+    def _begun_bytes(self) -> int:
+        return bytes_in(self._context.settings.state / "downloads")
 
     def _own_cases(self) -> int:
         """Room is left for as many again. A table that cannot be read is reported when it is needed."""
