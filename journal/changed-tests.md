@@ -423,6 +423,17 @@ It was made from the diffs by someone who wrote none of them. Only the client's 
 As that check proposed, the backlog's test now has a second case for a fast link, which allows only the first window to be sent twice. The timed packages have their limit of 14 minutes again.
 Those under `nice` keep 25, because they now wait for the others. `repair_lag_s` is as it was.
 
+## The changes that came with the eighth check
+
+An independent reading compared every changed test with that of 122d618, and found none weaker.
+
+- `TestWhatAVoterConfirms` now confirms across one pending change of voters, which is LEDGER-15's fix, and refuses three new cases. `TestAnAncestryTellsForksFromPrefixes` is stricter (LEDGER-18).
+- `TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval` now demands success, and adds a second client and a rejoin.
+- `TestEveryKindOfRowIsHashed` exempts the rows' checksum, which is no row. The lab's `CorruptState` clears that checksum, so that the checks of divergence are still reached.
+- The simulation's marker follows LEDGER-16, and two planted bugs follow the new form of a confirmation.
+- The crosscheck syncs its own copy of a disk, since a later power cut tore that copy. A first version also synced the node's files, which an independent check found less strict, so it was narrowed.
+- [TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md) and [TEST-9](bugs/TEST-9-reboot-simulations-on-other-seeds.md) have their own files.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
