@@ -24,6 +24,9 @@ type applier struct {
 	process uint64
 	mark    replica.Mark
 	encoder replica.MarkEncoder
+	// While endUnknown is set, the machine waits to be told where its replay ends. That is no earlier than replayEnd.
+	endUnknown bool
+	replayEnd  uint64
 }
 
 func (a *applier) run() {
@@ -70,6 +73,7 @@ func (a *applier) apply(batch []*pb.Entry) {
 		}
 	}
 	if a.mark.At.Index > from {
+		a.findReplayEnd()
 		a.l.cfg.Machine.Apply(commands, Mark{Index: a.mark.At.Index, Opaque: a.encoder.Encode(a.mark)})
 	}
 	a.announce(func(*replica.Replica) {
@@ -82,6 +86,18 @@ func (a *applier) apply(batch []*pb.Entry) {
 			delete(a.l.proposals, o.number)
 		}
 	})
+}
+
+func (a *applier) findReplayEnd() {
+	if !a.endUnknown {
+		return
+	}
+	var commit uint64
+	a.l.step(func(r *replica.Replica) { commit = r.FirstCommit() })
+	if commit != 0 {
+		a.endUnknown = false
+		a.l.cfg.Machine.ReplayEndsAt(max(a.replayEnd, commit))
+	}
 }
 
 // announce makes known where the machine stands.
@@ -117,7 +133,7 @@ func (a *applier) reset() {
 		a.l.fail(fmt.Errorf("resetting the machine: %w", err))
 		return
 	}
-	a.mark = replica.Origin()
+	a.mark, a.endUnknown, a.replayEnd = replica.Origin(), true, 0
 	a.announce((*replica.Replica).MachineReset)
 }
 

@@ -64,6 +64,38 @@ func TestAMachineIsToldHowFarItMayHaveApplied(t *testing.T) {
 	}
 }
 
+func TestAMachineIsToldHowFarItMayHaveAppliedThoughItsLogHasForgotten(t *testing.T) {
+	for name, test := range map[string]struct {
+		size  int
+		fault func(n *node, backup *vfs.MemFS)
+	}{
+		"empty":                   {3, func(n *node, _ *vfs.MemFS) { n.wipe() }},
+		"old":                     {3, (*node).rollBack},
+		"old after a reboot":      {3, func(n *node, backup *vfs.MemFS) { n.rollBack(backup); n.powerCut() }},
+		"sole voter after reboot": {1, func(n *node, _ *vfs.MemFS) { n.powerCut() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, test.size, 0)
+			n := c.nodes[0]
+			backup := n.backup()
+			n.write(50)
+			applied := n.machine.Mark().Index
+			test.fault(n, backup)
+			n.lacking.Store(true) // it may have to free space before it can be whole
+			if n.start(); n.machine.replaying != ledger.UnknownEnd {
+				t.Fatalf("it had applied entry %d, and is told of %d before it has heard a leader", applied, n.machine.replaying)
+			}
+			c.until("it is told where its replay ends", func() bool {
+				_, _ = n.ProposeFollowing([]byte("a step of the clock")).Wait(t.Context())
+				return n.machine.replayEnd.Load() != 0
+			})
+			if end := n.machine.replayEnd.Load(); end < applied || end == ledger.UnknownEnd {
+				t.Errorf("it had applied entry %d, and is told of %d", applied, end)
+			}
+		})
+	}
+}
+
 func TestAllLosePowerAndOneItsDisk(t *testing.T) {
 	c := newCluster(t, 3, 0)
 	c.nodes[0].write(50)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"io"
+	"math"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
@@ -44,13 +45,19 @@ func (r *MarkReader) Membership(m Mark) (*Membership, error) {
 	return r.membership, nil
 }
 
+// UnknownEnd is the end of a replay that only a leader can tell.
+const UnknownEnd uint64 = math.MaxUint64
+
 // Machine is what the ledger's commands are applied to.
 type Machine interface {
 	// Mark says where the machine stands: zero for a new one. After a crash it may be
 	// earlier than what had been applied, but never earlier than the last Checkpoint.
 	Mark() Mark
 	// Replaying is told, before any Apply, that an earlier process may have applied the entries up to last.
+	// If the log may have lost some of those, last is UnknownEnd.
 	Replaying(last uint64)
+	// ReplayEndsAt takes the place of UnknownEnd, once a leader has been heard. It is not concurrent with Apply.
+	ReplayEndsAt(last uint64)
 	// Apply is called by one goroutine, in order. Entries is empty when only the mark
 	// moves. The bytes of commands and marks are never modified later.
 	Apply(entries []Entry, mark Mark)
@@ -65,7 +72,7 @@ type Machine interface {
 	// Restore replaces everything with a stream read to its end, durably and atomically;
 	// on an error nothing has changed. It is not concurrent with Apply.
 	Restore(r io.Reader) (Mark, error)
-	// Reset makes the machine new again.
+	// Reset makes the machine new again, and Replaying up to UnknownEnd.
 	Reset() error
 	// Whole says whether this node holds every payload that entries up to index still
 	// need. It is asked only once index is applied, and is not concurrent with Apply.

@@ -23,6 +23,7 @@ type machine struct {
 	stall     sync.Mutex
 	restores  atomic.Int32
 	replaying uint64
+	replayEnd atomic.Uint64
 	// damaged says that its files are bad, until it is restored. forked makes its snapshots seem to be of another log.
 	damaged, forked atomic.Bool
 	snapshots       atomic.Int32
@@ -54,6 +55,8 @@ func (m *machine) Mark() ledger.Mark {
 }
 
 func (m *machine) Replaying(last uint64) { m.replaying = last }
+
+func (m *machine) ReplayEndsAt(last uint64) { m.replayEnd.Store(last) }
 
 func (m *machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.stall.Lock()

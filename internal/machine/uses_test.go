@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -48,5 +49,24 @@ func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
 	}
 	if !payloads.Has(replaced) || !payloads.Has(live) || !payloads.Has(usedLater) {
 		t.Errorf("kept: replaced %t, live %t, used later %t", payloads.Has(replaced), payloads.Has(live), payloads.Has(usedLater))
+	}
+}
+
+func TestAResetMachineFreesNothingUntilItHasCaughtUpWithALeader(t *testing.T) {
+	m := newRig(t, alone(), wire.Settings{Shards: 1})
+	must(0, m.Reset())
+	m.uses.collectAfter = time.Time{}
+	content := wire.NewContent(1, []byte{1}, []byte{7})
+	must(0, m.payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0))
+	if m.uses.collectFrom != ledger.UnknownEnd {
+		t.Fatalf("it collects from entry %d on, before it has heard a leader", m.uses.collectFrom)
+	}
+	m.ReplayEndsAt(2)
+	for index, deadline := uint64(2), time.Now().Add(time.Minute); m.payloads.Has(content.Digest()); index++ {
+		if time.Now().After(deadline) {
+			t.Fatal("a dead payload is still there after the replay")
+		}
+		m.uses.countAt(usesAt{first: index, last: index, cutoffMs: index * 60_000})
+		time.Sleep(20 * time.Millisecond)
 	}
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/lanternway/logitx/internal/ledger/roster"
+import (
+	"cmp"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
 
 // Times, in ticks.
 const (
@@ -16,8 +20,8 @@ const (
 	mostMissedTicks = 35
 )
 
-// contact is the evidence that this node can get answers. It only tells when to refuse
-// instead of waiting: no answer's correctness depends on it.
+// contact is the evidence that this node can get answers. It tells when to refuse
+// instead of waiting, and when space may be freed: no answer's correctness depends on it.
 type contact struct {
 	// at is the last tick from which a word of this node's reached a serving leader and came back.
 	at int64
@@ -28,7 +32,13 @@ type contact struct {
 	targetAt int64
 	// caughtUp says whether the machine has reached a target since contact was last lost.
 	caughtUp bool
+	// firstCommit is the commit index of the first serving leader that was heard since the machine was loaded or reset.
+	firstCommit uint64
 }
+
+// FirstCommit is 0 until a serving leader has been heard, which may be this node. It is then an index that
+// covers whatever this node applied before it started or its machine was reset, even if its log has lost that.
+func (r *Replica) FirstCommit() uint64 { return r.contact.firstCommit }
 
 // established says whether this node leads and has committed an entry of its own term.
 // Before that its commit index may be behind, which Raft overlooks for a sole voter's reads.
@@ -62,14 +72,14 @@ func (r *Replica) serves() bool {
 
 func (r *Replica) noteContact(report *Report, settled uint64) {
 	if report.Serves && r.echoesThisProcess(report) {
-		r.touch(int64(report.Echo-r.process), settled)
+		r.touch(int64(report.Echo-r.process), settled, report.Commit.Index)
 	}
 }
 
 func (r *Replica) tickContact() {
 	r.drain()
 	if r.serves() {
-		r.touch(r.quorumAt(), r.settling.Settled)
+		r.touch(r.quorumAt(), r.settling.Settled, r.log.commit)
 	}
 	if !r.inContact() {
 		r.contact.caughtUp, r.contact.target = false, 0
@@ -77,9 +87,10 @@ func (r *Replica) tickContact() {
 	r.checkSound()
 }
 
-func (r *Replica) touch(at int64, settled uint64) {
+func (r *Replica) touch(at int64, settled, commit uint64) {
 	r.askingOutsiders = false // this side serves already, so waiting would only leave it without a leader
 	c := &r.contact
+	c.firstCommit = cmp.Or(c.firstCommit, commit)
 	if at > c.at {
 		c.at, c.missed = at, 0
 	}
