@@ -1,6 +1,6 @@
 # SITE-81. A new model that the agent first sees offline is stale for good
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the Python client and the agent. A box had been off for longer than the staleness bound, was given a newly trained model, and took one turn before its link was up.
 The model was never uploaded, and `status` said to replace it with a newly trained one.
@@ -17,3 +17,4 @@ The agent now takes the longer of that time and the one until the `Date` of the 
 Only a clock that was ahead when the files were seen, and then stood still or was put back, can make a model look younger, by at most its lead.
 
 **Test.** Those of python/tests/test_agent_offline_dates.py.
+`test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # SITE-83. With the operator's own certificate, a client takes a new cluster for the old one
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the operator's tools. A cluster with `--public-cert` was set up anew, and the sites kept their spools. Every new model was refused as `future_generation`, and `receipts()` kept the old cluster's receipts.
 A reader got the old cluster's labels as current, 0.953 where the new one had 0.047.
@@ -15,3 +15,4 @@ An independent tester found that a client which was updated, and first opened of
 Two such readers must not share one folder for their caches.
 
 **Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation, and `test_an_updated_client_with_no_authority_keeps_its_generation_until_it_can_ask` the update.
+`test_an_updated_agent_with_no_authority_keeps_its_generation_until_it_can_ask` is expected to fail. An independent tester found that case: the agent takes its generation from the cache, which the update empties, and not from the spool.

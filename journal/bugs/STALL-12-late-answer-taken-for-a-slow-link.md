@@ -1,6 +1,6 @@
 # STALL-12. After one node had been paused and resumed, the Python client no longer failed over in time
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the clients, on an idle cluster. A node was paused for 18 s during a read, and resumed. When a node was paused again much later, `version()` raised `UnreachableError` after 30 s, although the other two answered.
 After two such pauses a receipt took 12.7 s. A stall of the site's own link did the same.
@@ -11,13 +11,17 @@ After two such pauses a receipt took 12.7 s. A stall of the site's own link did 
 
 - A request that has waited 1.25 s and four round trips asks its node a small question, as uploads and scores already did. If only another node answers, the request goes there too, whatever the link's past says.
   So it does if its own node answers promptly and nothing of the request's answer has come. Another independent tester showed that a connection which a router had forgotten was otherwise waited for until the call's end.
-  The questions are repeated at growing intervals, and once every node has been asked the request is made one more time. With all of its open connections dead, that tester's read now takes 8 s.
+  The questions are repeated at growing intervals, and once every node has been asked the request is made one more time. With all of its open connections dead, that tester's read from three nodes now takes 8 s.
 - A late reply to uploads counts for no more than a clinic's link would need for their bytes, and only for 10 s.
 
 The Go client needs none of this, by reading: it is told its link, and what it learns only shortens its waits.
+
+A client with only one address, such as a gateway's, can still fail. An independent tester had a router forget the eight connections that a `refresh` leaves open. The read raised `UnreachableError` after 30 s, and the next took 18 s.
+Each question takes another dead connection, and the intervals triple. Asking on a new connection should mend it, and has not been tried.
 
 **Cost.** While large answers arrive over a slow link, the client asks one small question about every second. A site whose link is slower than 256 kbit/s, or whose node is overloaded, asks about its uploads more often than it did.
 
 **Test.** `test_a_read_leaves_a_silent_node_however_slow_the_link_once_was`, `test_a_read_whose_connection_has_died_is_made_again_however_slow_the_link_once_was`,
 `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` and `test_one_late_reply_does_not_put_off_the_next_failover`.
 In the tester's four cases, the reads now take 0.3 and 1.6 s, and both receipts 1.0 s.
+`test_a_client_with_one_address_gets_past_its_dead_connections` passes with one dead connection, and is expected to fail with eight.

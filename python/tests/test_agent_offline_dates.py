@@ -76,3 +76,15 @@ def test_a_clock_that_stood_still_while_the_box_was_off_does_not_make_the_model_
         with start(clinic).opened() as opened:
             assert not opened.once()
     assert clinic.listed()["receipts"] == SHARDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-81: neither clock shows the time that has passed")
+def test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new(clinic: Clinic) -> None:
+    """The clock was ten periods ahead when the model was seen, and the box was then off for just as long."""
+    with closing(Link(clinic.credentials)) as link:
+        with start(clinic).opened() as opened:
+            turn_offline(opened, link)
+        clinic.pass_generations(10)
+        with start(clinic).opened() as opened:
+            opened.once()
+    assert clinic.listed()["receipts"] == SHARDS

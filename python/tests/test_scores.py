@@ -1,8 +1,9 @@
 """Scores, calibrations and warnings, as a site and an auditor meet them."""
 
 import logging
+import sqlite3
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import httpx
@@ -166,3 +167,19 @@ def test_a_site_whose_rows_are_out_of_order_hears_of_it_once(
     assert any("order of its rows" in warning for warning in told)
     assert all(warning.startswith("the coordinator warns about hospital-4: ") for warning in warnings(caplog))
     assert len(warnings(caplog)) == len(told)
+
+
+def test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged(file: Path, link: Link) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0], site.new_model(1, validation_logits=TRUTH))
+        drain(site)
+        scored = site.standing().scored_revision
+    link.do("down")
+    with logitx.Site(file) as site:
+        submit(site, 1, [1], site.last_model())
+    link.do("up")
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db, db:
+        db.execute("UPDATE models SET scored = 0, revision = revision + 64")  # a restore has it scored again
+    with logitx.Site(file) as site:
+        drain(site)
+        assert site.standing().scored_revision == scored
