@@ -27,6 +27,8 @@ def need(module: str, extra: str, purpose: str) -> Any:
     try:
         return importlib.import_module(module)
     except ImportError as error:
+        if isinstance(error.__cause__, SystemExit | KeyboardInterrupt):  # a signal came while an extension was loading
+            raise error.__cause__ from None
         raise ProblemError(
             f"{purpose} needs the Python package {module.partition('.')[0]}, which is not installed ({error}). "
             f"Install logitx again with [{extra}] after its name, as in: pip install 'logitx[{extra}]'"
