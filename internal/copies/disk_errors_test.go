@@ -149,7 +149,7 @@ func TestRotThatIsFoundBesideALostDiskDoesNotStopTheCluster(t *testing.T) {
 func TestTheScrubMendsEveryStoreAndSaysWhereTheDamagedFilesAre(t *testing.T) {
 	l := startLabWith(t, cluster.Options{Nodes: 3, KeepLogBytes: 16 << 10, SegmentBytes: 256 << 10, ScrubEvery: quickScrub})
 	l.flushState(1)
-	for store, pattern := range map[string]string{server.PayloadDir: "*.seg2", server.LedgerDir: "*.log5", server.StateDir: "db-*/*.sst"} {
+	for store, pattern := range map[string]string{server.PayloadDir: "*.seg2", server.LedgerDir: "*.log6", server.StateDir: "db-*/*.sst"} {
 		l.rot(1, store+"/"+pattern)
 		l.awaitSetAside(1, store)
 	}
