@@ -12,3 +12,6 @@ Another tester found two older forms of that: each `run --once` discarded them t
 What has come of an archive now counts towards the room that it needs, and downloads are discarded only if they are larger than a shard and a validation set.
 
 **Test.** `test_it_takes_its_shards_up_again_once_there_is_room`, and the three tests of begun downloads in python/tests/test_agent_room.py.
+
+**A regression.** An independent tester found that keeping a half-fetched archive also skipped a new count of the space in use, so that a site took one shard fewer than fitted, and reported a false figure.
+The space is now counted again before a shard is refused. `test_the_first_turn_takes_all_the_shards_that_fit` fails without that.

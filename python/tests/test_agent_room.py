@@ -204,3 +204,15 @@ def test_a_half_fetched_archive_does_not_take_the_room_of_its_own_shard(cluster:
         server.requests.clear()
         clinic.once()
     assert server.requests[0][1] == 2_500_000
+
+
+@pytest.mark.parametrize("disk_mb", [14, 18])
+def test_the_first_turn_takes_all_the_shards_that_fit(cluster: Cluster, tmp_path: Path, disk_mb: int) -> None:
+    """A turn adds up each archive, and what is unpacked from it, although it then deletes the archive."""
+    clinic = make_clinic(cluster, tmp_path, side=300)
+    with closing(WebServer(clinic.pack())) as server:
+        clinic.set(f'archives = "{server.url}"\ndisk = "{disk_mb}MB"')
+        clinic.once()
+        server.requests.clear()
+        clinic.once()
+    assert not server.requests

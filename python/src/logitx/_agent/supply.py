@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from .._database import SMALL_LOG_BYTES
@@ -193,6 +194,9 @@ class Supply:
         return True
 
     def _make_room(self, here: set[int]) -> None:
+        with suppress(NoRoomError):
+            return self._check_room(here, shards=1)
+        self._context.room.recount()  # the turn's sum still has the archives that it has deleted
         try:
             self._check_room(here, shards=1)
         except NoRoomError:
