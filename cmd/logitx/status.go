@@ -19,7 +19,7 @@ import (
 // statusWait bounds one look at the cluster, so that nodes which hang are reported and not waited for.
 const statusWait = 5 * time.Second
 
-// handshakeWait bounds the look at the nodes' certificates that follows.
+// handshakeWait bounds the look at the nodes' certificates that follows, beyond what the link has needed for the first answer.
 const handshakeWait = time.Second
 
 func statusCommand() *cobra.Command {
@@ -64,11 +64,12 @@ func look(ctx context.Context, c *client.Client) (wire.Status, error) {
 
 // lookAsAClient counts a node as lost if its certificate is refused here. The other nodes cannot see that.
 func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
+	began := time.Now()
 	s, err := look(ctx, c)
 	if err != nil {
 		return s, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait+time.Since(began))
 	defer cancel()
 	refusals := make([]error, len(s.Nodes))
 	var probes sync.WaitGroup

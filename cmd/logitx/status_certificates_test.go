@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"net"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/lanternway/logitx/internal/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/pki"
 	"github.com/lanternway/logitx/internal/wire"
@@ -32,5 +36,15 @@ func TestStatusCountsANodeWhoseCertificateItRefusesAsLost(t *testing.T) {
 	})
 	if words := strings.Join(s.Summary, "\n"); s.Healthy || s.Survives != 0 || strings.Contains(words, "can survive") {
 		t.Errorf("healthy is %v, and survives is %d:\n%s", s.Healthy, s.Survives, words)
+	}
+
+	slowly := func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(handshakeWait + 200*time.Millisecond)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	far := must(client.New(admin.Credentials(), client.Options{Dial: slowly}))
+	defer far.Close()
+	if s, err := lookAsAClient(t.Context(), far); err != nil || s.Healthy {
+		t.Errorf("over a slow link, healthy is %v, and the error is %v", s.Healthy, err)
 	}
 }

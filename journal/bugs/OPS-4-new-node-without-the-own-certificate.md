@@ -18,3 +18,6 @@ It counts one whose certificate it refuses as lost, and does not call the cluste
 
 **An independent attack** found that nothing was refused if the nodes' files were not kept in the directory, or if `--public-cert` was given in a cluster whose clients trust only the authority.
 Both are now refused. The first is in the test above, and the second in `TestANodeIsNotAddedWithAnOwnCertificateIfClientsTrustOnlyTheAuthority`.
+
+**A slow link.** An independent tester found that `status` missed a refused certificate at a round trip of 0.6 s, since its look at the certificates had only one second.
+That look now also gets the time that the first answer took. The last part of `TestStatusCountsANodeWhoseCertificateItRefusesAsLost` fails without that.
