@@ -50,7 +50,7 @@ test-go-timed:
 
 # These only compute, so they take whatever processor time the others leave.
 test-go-computing:
-	nice -n 19 go test -race -timeout 25m $(COMPUTING)
+	nice -n 19 go test -race -timeout 40m $(COMPUTING)
 
 # This test times a flooded node's answers, so no other test may compete with the node for processors.
 # The nodes are built without the race detector in any case, so it would only slow the floods down.

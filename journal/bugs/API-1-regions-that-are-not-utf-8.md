@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestARegionThatIsNotInUTF8IsRefused`.
 
 **An independent attack** found the same of the names of classes, which are now refused too (`TestAClassThatIsNotInUTF8IsRefused`).
+
+**Tried on the real system.** An independent tester saw two code pages and bad bytes of JSON refused, and the same import accepted in UTF-8. The names of classes were still spoilt, which was then mended. A second tester saw class names with bad bytes refused, and those in UTF-8 accepted.

@@ -12,3 +12,5 @@ The replay refused the creation, so the exchange and its receipts were gone, and
 **Cost.** A cluster of 122d618 must be set up anew, and its backups are refused too.
 
 **Test.** The tester's script, which starts the new code on the old data. The refusal of another format has its tests already.
+
+**Tried on the real system.** An independent tester saw each release refuse the other's data and backup with no file changed, and the right binary start again.

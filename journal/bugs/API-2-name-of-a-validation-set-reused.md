@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** About 100 bytes of state for each set. A restore forgets the sets that came after its backup.
 
 **Test.** `TestTheNameOfAValidationSetKeepsItsLabels`.
+
+**Tried on the real system.** An independent tester saw other labels refused under an earlier name, and the same set accepted again. The change needed a new format (API-11).

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestAnUploadIsNotFinallyRefusedForItsToken`.
+
+**Tried on the real system.** An independent tester saw frames get `bad_token` that is not final after a rotation and after a revocation, and the upload get its receipt with the new token.

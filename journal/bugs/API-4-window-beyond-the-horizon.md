@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** An exchange that was created with such settings keeps them.
 
 **Test.** `TestNoExchangeHasAWindowBeyondItsHorizon` and `TestTheReceiptOfARevisionPastTheHorizonIsNotDenied`.
+
+**Tried on the real system.** An independent tester saw a longer window refused, and forgotten revisions answered with `too_old`. The change needed a new format (API-11).

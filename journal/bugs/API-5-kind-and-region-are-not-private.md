@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** The table now says who sees what. The names of regions stay with the operator.
 
 **Test.** None, since only the guide has changed.
+
+**Tried on the real system.** An independent tester saw that lists still show the pools, as the page now says.

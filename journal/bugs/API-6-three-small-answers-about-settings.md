@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestExchanges` and `TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced`.
 
 **An independent attack** found that a first set which was added later, under the name `initial`, passed for the one of the creation. The state now notes which it was.
+
+**Tried on the real system.** An independent tester saw zeros refused and a repeated creation succeed. An exchange that got a set named `initial` only later was judged wrongly, which was then mended. A second tester saw that judged rightly, also after restarts and wipes.

@@ -14,3 +14,5 @@ An export or a backup now pauses during an election, and ends if its node has ha
 **Test.** `TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay` and `TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds`.
 
 **An independent attack** showed that the first fix asked only the node's own state, so one that was cut off still sent everything. That is mended.
+
+**Tried on the real system.** An independent tester found that the first fix missed a node that is cut off. With the second, another tester saw such an export end after at most 6 of 1,600 uploads. Exports and backups survived the death of a leader, and a backup a cut of 4 s.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** The frozen node still costs one time-out.
 
 **Test.** `TestADownloadGoesOnAtAnotherNodeIfItsAnswerNeverBegins`.
+
+**Tried on the real system.** An independent tester paused a node at random, and all 48 exports and backups succeeded and were verified.

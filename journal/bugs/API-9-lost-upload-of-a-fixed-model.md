@@ -16,3 +16,5 @@ A mark in each receipt would mend it, at the price of a new format for every row
 
 **Test.** `TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden` and `TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels`.
 `TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden` is expected to fail.
+
+**Tried on the real system.** An independent tester destroyed all payloads, and saw a fixed model's upload refused when it was sent again, and accepted once the ban was lifted. A later tester confirmed the present fix with consecutive revisions and with a jump.

@@ -41,3 +41,5 @@ The tests of the saved files went with those files, as did the step of `TestRunn
 **An independent attack** read each use of the cache, and found nothing.
 A later one found that a wrong archived row still travelled in snapshots and backups, and would stop the nodes that took it. Both ends now test each row, and a sender that finds one wrong takes its saved state for damaged
 (`TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot`).
+
+**Tried on the real system.** An independent tester made 1,047 flips of single bits in running nodes, shared with KNOWN-C2, in payloads, labels and the archive's keys among others. None gave a wrong answer. Flips during a blend, in a peer's job and in the table of payloads were not tried.

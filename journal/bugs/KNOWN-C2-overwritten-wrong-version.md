@@ -42,3 +42,5 @@ A false alarm would stop every node, so the tests of the rules test every seal a
 
 **An independent attack** showed that the first fix covered only reads: a retry still got a wrong receipt, and `status` said nothing. Both are mended, and tested by `TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped`.
 A later one found that the report of quality tested no site (`TestAReportOfQualityInWhichABitHasFlippedIsNotServed`), which is mended. It found no false alarm in about 200,000 random commands and 3,227 restarts.
+
+**Tried on the real system.** An independent tester flipped bits in the tokens, names, predictions and rows of running nodes. Each led to a right answer, a refusal or a stopped node, and none showed in a finished backup. Restores, overrides, lost payloads and snapshots raised no false alarm.

@@ -34,3 +34,5 @@ The returning node now holds its own log to the same rule, which it did not befo
 **Test.** `TestACleanRebootDuringASlowChangeOfVotersBesideDeadNodes`, `TestACleanRebootDuringASlowRemovalBesideADeadNode` and `TestACleanRebootDuringASlowMoveOfAVoteBesideADeadZone` fail without the fix.
 The first two also fail if the node does not turn to the new voters, and the last two if it takes the offer of a voter that is being removed. `TestAfterAChangeOfVotersTheNewOnesMustConfirm` has what must still be refused.
 In `TestWhatAVoterConfirms` the case of one pending change of voters is now confirmed, and four cases around it are new.
+
+**Tried on the real system.** An independent tester rebooted a node cleanly during a slow promotion beside a dead one. Receipts came within 1 s in 4 of 4 runs, where the old code stalled in 3 of 3. A restored image was refused across additions, a removal and a replacement, while true deposits were confirmed. Zones were not tried on real processes.

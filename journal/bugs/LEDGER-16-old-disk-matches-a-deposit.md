@@ -14,3 +14,5 @@ So that write put the deposited stamp on whatever disk was there.
 
 **Test.** `TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker`. The simulation's marker had the same fault, but its random runs never drew that order.
 `TestAnOlderImageDoesNotMatchTheMarkerAtItsSecondStart` now plays it. The Spin model has not been changed.
+
+**Tried on the real system.** An independent tester saw the first script hold twice, and still break the old code.

@@ -13,3 +13,5 @@ It is not done when the log is opened, so that a full disk can be waited for, an
 **Cost.** One more write and sync at each start. If the kernel has dropped those pages before the restart, their reads can fail until the next mount, and the node treats the file as unreadable.
 
 **Test.** `TestARecordWhoseSyncFailedLeavesNoHoleAfterARestartAndAReboot`. The tester's run on ext4 now keeps every receipt.
+
+**Tried on the real system.** An independent tester saw the first script hold twice, and five variants on ext4 and XFS. The old code lost 50 of 50 receipts on XFS. Another tester made real writes fail under the state's files and the marker's device, in 27 rounds, and all held.

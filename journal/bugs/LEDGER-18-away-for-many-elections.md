@@ -12,3 +12,5 @@ State: fixed.
 The effect of a mark of that size on the highest rate has not been measured. A cluster that is restored from a backup begins afresh.
 
 **Test.** `TestASoundNodeRejoinsHoweverOftenTheLeaderHasChangedSince`. `TestAnAncestryTellsForksFromPrefixes` again demands that every prefix be accepted, and `TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince` passes unchanged.
+
+**Tried on the real system.** An independent tester saw the absent node take a snapshot after 262 elections, with no new history. A real fork of that age was not tried.

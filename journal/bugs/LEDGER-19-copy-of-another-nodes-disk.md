@@ -15,3 +15,5 @@ The real voter then stopped for good as diverged, and the cluster stayed down wh
 
 **An independent attack** found that the fix wrote its verdict on the disk at once. One start with two nodes' disks swapped so spoilt both, and only an override ended the outage.
 The log is now left alone until a leader has something to write into it, so the disks serve again once they are back (`TestDisksThatWereSwappedForOneStartServeOnceTheyAreBack`).
+
+**Tried on the real system.** An independent tester found that the first fix marked two swapped disks as lost for good. With the second, another tester swapped or rotated disks under load in 27 rounds, and the cluster was healthy once they were back, with every receipt that was checked.

@@ -20,3 +20,5 @@ Pebble's manifest is safe because each start writes a new one. That was tried on
 
 **Test.** `TestAStoreOpensAfterAFailedSyncAndKeepsWhatItThenHas`, `TestAStartThatCannotWriteLeavesTheBytesOfAFailedSyncInTheCache` and `TestARebootCuresTheBytesOfAFailedSyncThatHaveLeftTheCache`. The tester's run on ext4 now gives a receipt 0.4 s after the restart.
 `TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` is expected to fail.
+
+**Tried on the real system.** An independent tester saw the first case give a receipt after 0.5 s. A node that restarted while the error lasted still could not start, which led to the second fix. With that, 22 of 23 rounds of restarts during the error recovered, and 3 of 4 with rapid kills. The other two looked like ext4's own failure, and a new mount cured both. None of 5,418 sampled receipts was missing.

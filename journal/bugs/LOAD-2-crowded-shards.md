@@ -69,3 +69,5 @@ One token could do much the same by asking for the labels of 128 crowded shards 
 Played again for 6 s, the other token had 36 reads against 382 alone before that change, and 888 against 549 after it. The request itself takes longer, since it no longer works on eight shards at once and each turn has its rest.
 
 Tokens still take turns by the read and not by its cost. While uploads are late, one that asks for a long list as JSON left another 21 reads in place of 408. That one is slowed and not stopped: none of its reads was refused, and the longest took 1.3 s.
+
+**Tried on the real system.** An independent tester read 64 shards of 1,100 sites in batches, which equalled single reads. Beside 117 heavy readers another token waited at most 0.09 s, and a cut-off node refused within 2 s. Cold shards of full size on a busy node were not tried.

@@ -14,3 +14,5 @@ Before a node gives a final refusal, it has the round ended by a committed membe
 Another change of nodes that is under way at that moment is answered with `unavailable`, and `logitx` sends it again.
 
 **Test.** `TestAChangeOfNodesThatWasRefusedIsNotMadeByACopyThatWasUnderWay`.
+
+**Tried on the real system.** An independent tester made 40 reruns and 179 races with a paused node. No change that was refused as `unsafe` was made, and each success was real.

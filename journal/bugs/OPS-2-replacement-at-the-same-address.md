@@ -15,3 +15,5 @@ A node whose public address alone is changed in this way needs its new file, and
 **Test.** The case `replaced at its address` of `TestARemovedNodeCanNeitherReadNorChangeTheCluster`.
 
 **An independent attack** found that an old copy of the set-up directory still ended nothing, if the name had been replaced since. At the same addresses the command now first asks the cluster for the present number (`TestAReplacementFromAnOldCopyOfTheSetUpDirectoryEndsThePresentFile`).
+
+**Tried on the real system.** An independent tester replaced leaders and followers in place, with and without zones. From an older copy of the set-up directory nothing was ended, which was then mended. A second tester saw that hold.

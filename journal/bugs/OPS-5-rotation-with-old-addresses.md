@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestARotationTakesOnlyTheTokenFromAnEarlierAttempt`.
+
+**Tried on the real system.** An independent tester killed 60 rotations at random moments, and each finished when it was repeated.

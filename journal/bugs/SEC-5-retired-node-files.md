@@ -90,3 +90,5 @@ Three more remainders each have a test that is expected to fail:
 - A node that lies can leave a retirement out of its answer, and the command then succeeds and ends nothing (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
 - It can also have a member given the last number (`TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions`).
   An independent tester showed that an administrator's own request with the last number does the same: every later `node replace` takes the old machine out and writes no file. A lower bound would only move that edge.
+
+**Tried on the real system.** An independent tester saw a liar's made-up retirements end no member, sites accept the survivor of an override once its file was copied out, and `bench` give an impostor no token. It found three faults in those changes, and a second tester one in their mend. Each was then mended, but for what is listed as open.

@@ -18,3 +18,5 @@ Only a clock that was ahead when the files were seen, and then stood still or wa
 
 **Test.** Those of python/tests/test_agent_offline_dates.py.
 `test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new` shows what remains, and is expected to fail.
+
+**Tried on the real system.** An independent tester saw the first case get all its receipts. A clock that stands still while the box is off made an old model new, which was then mended. A second tester saw an old model stay stale with the clock stopped, behind or ahead.

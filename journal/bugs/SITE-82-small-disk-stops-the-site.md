@@ -18,3 +18,5 @@ The same tester stopped a site on a full disk by giving it a new backbone. Some 
 **Cost.** A site with little room takes fewer shards, and the agent's databases are checkpointed eight times as often. One that has outgrown its room computes some outputs in every round.
 
 **Test.** Those of python/tests/test_agent_room.py.
+
+**Tried on the real system.** An independent tester saw the three first cases keep 16 or 17 shards in every turn. The write-ahead logs still overran the limit, and a new backbone could fail on a full disk. Both were then mended. A second tester saw the agent keep to 25.1 of 30 MB, and take a new backbone on a nearly full disk.

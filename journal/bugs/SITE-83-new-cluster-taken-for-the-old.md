@@ -16,3 +16,5 @@ Two such readers must not share one folder for their caches.
 
 **Test.** `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`. `test_a_new_token_with_no_authority_counts_nothing_twice` has the rotation, and `test_an_updated_client_with_no_authority_keeps_its_generation_until_it_can_ask` the update.
 `test_an_updated_agent_with_no_authority_keeps_its_generation_until_it_can_ask` is expected to fail. An independent tester found that case: the agent takes its generation from the cache, which the update empties, and not from the spool.
+
+**Tried on the real system.** An independent tester saw the upgrade give the new generation, labels and receipts, and a rotated token count nothing twice. An updated client that was first opened offline lost its generation, which was then mended. A second tester saw the library keep it, but not the agent.

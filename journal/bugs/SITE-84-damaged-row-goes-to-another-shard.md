@@ -16,3 +16,5 @@ A model's revision is also tested before it is scored. If it is damaged, the val
 
 **Test.** `test_an_upload_whose_row_the_disk_has_damaged_is_not_sent` and `test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged`.
 `test_a_receipt_that_the_disk_has_damaged_is_not_returned` is expected to fail.
+
+**Tried on the real system.** An independent tester made 164 further flips. None counted in a wrong shard or generation, one counted a revision higher, and 48 ended in an error or stayed pending.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Each `status` writes 4 kB, which it never syncs.
 
 **Test.** `test_status_says_when_the_agent_can_make_no_file` and `test_it_takes_no_shard_that_would_use_up_the_inodes`.
+
+**Tried on the real system.** An independent tester saw `status` exit with 1 and say why, with no inodes and on a read-only mount.

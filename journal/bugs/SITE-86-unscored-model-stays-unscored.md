@@ -12,3 +12,5 @@ Once the items were mended the model still had no score, and so counted for litt
 **Cost.** The shards are uploaded once more when the items have been mended.
 
 **Test.** `test_a_model_is_scored_once_its_damaged_validation_items_are_mended`.
+
+**Tried on the real system.** An independent tester saw Python and ONNX models scored once their items were mended, with no needless revisions.

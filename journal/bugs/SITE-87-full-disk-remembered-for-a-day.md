@@ -15,3 +15,5 @@ What has come of an archive now counts towards the room that it needs, and downl
 
 **A regression.** An independent tester found that keeping a half-fetched archive also skipped a new count of the space in use, so that a site took one shard fewer than fitted, and reported a false figure.
 The space is now counted again before a shard is refused. `test_the_first_turn_takes_all_the_shards_that_fit` fails without that.
+
+**Tried on the real system.** An independent tester saw the first case regain all its shards. The fix deleted a half-fetched archive in every turn, which was then mended.

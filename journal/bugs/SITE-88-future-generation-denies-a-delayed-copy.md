@@ -10,3 +10,5 @@ The client's lookup got `future_generation`, which `flush` returned as a refusal
 **Fix.** An upload that has been sent, and has never had a receipt, gets `too_old` there, which means that it may count. Keeping it pending would have had the client send it later, under a generation that its model never learnt from.
 
 **Test.** `test_an_upload_that_is_on_its_way_is_not_denied_when_a_restore_puts_the_generation_back`.
+
+**Tried on the real system.** An independent tester saw an upload that was in flight across a real restore get `too_old`. No delayed copy was delivered.

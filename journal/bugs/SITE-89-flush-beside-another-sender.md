@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A `flush` whose process is not the sender keeps setting the time of `sender.lock`, and the sender keeps its pauses short while that time is recent.
 
 **Test.** `test_flush_shortens_the_pauses_of_another_sites_sender`.
+
+**Tried on the real system.** An independent tester saw all six flushes return within 2.7 s of the cluster's return.

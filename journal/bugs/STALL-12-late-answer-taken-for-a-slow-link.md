@@ -25,3 +25,5 @@ Each question takes another dead connection, and the intervals triple. Asking on
 `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` and `test_one_late_reply_does_not_put_off_the_next_failover`.
 In the tester's four cases, the reads now take 0.3 and 1.6 s, and both receipts 1.0 s.
 `test_a_client_with_one_address_gets_past_its_dead_connections` passes with one dead connection, and is expected to fail with eight.
+
+**Tried on the real system.** An independent tester saw the four first cases take 0.3 to 1.6 s, and 65 calls beside 13 pauses at most 1.7 s. Refreshes at 32 and 64 kbit/s were about 7% slower, in one run each. A read on a silently dead connection still failed, which was then mended. A second tester saw that read take 8 s, and no more reads than before on links of 32 to 256 kbit/s.

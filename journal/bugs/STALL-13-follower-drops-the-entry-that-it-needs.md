@@ -13,3 +13,5 @@ The run's logs do not say which append was dropped. The simulation of this case 
 **Cost.** While nothing can be settled, the log can grow until the leader stops serving, which takes 5 s.
 
 **Test.** `TestAFollowerWithALongLogTakesTheEntryThatSettlesIt`.
+
+**Tried on the real system.** An independent tester made 24 failovers to a bare majority under load, and receipts resumed within 1 s each time. It did not show that the stalling state was reached, so this rules out only regressions.

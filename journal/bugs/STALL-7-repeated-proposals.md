@@ -21,3 +21,5 @@ A log is now overfull only if the machine also has eight times the kept log stil
 The seed then passed [16 runs of 16](../stall-runs.md#the-later-runs), with at most 2.2 s. Just before, it had passed 14 of 16. The cost is that a log grows at full speed while it waits for a checkpoint.
 
 A follower that does need a snapshot still keeps its requests for up to 3 s before it refuses them, and its sites lose a second by that. So the seed's test stays marked.
+
+**Tried on the real system.** An independent tester ran the seed four times after the change to `overfull`, with everything on four cores, and once saw a gap of 3.01 s, which was not traced. With a state folder that hung or was full, no receipt was lost. It noted that `overfull` can now scan many entries on a node that is far behind.

@@ -15,3 +15,5 @@ A real node asks its peers in turn, and goes on to the next after a second of si
 Their demands and limits are the same, and both pass on seeds 1 to 300.
 
 **Test.** `TestADepositThatReachesARestartedHolderIsReturnedOnlyOnce` stages the late repetition on purpose, and shows that the image from the shutdown is still refused.
+
+**Tried on the real system.** An independent tester agreed that both tests were wrong and are as strict as before, and saw planted faults fail them. It found an older gap: no simulation notices if a node's preference among holders is taken out.
