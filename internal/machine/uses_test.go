@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -68,5 +69,27 @@ func TestAResetMachineFreesNothingUntilItHasCaughtUpWithALeader(t *testing.T) {
 		}
 		m.uses.countAt(usesAt{first: index, last: index, cutoffMs: index * 60_000})
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// Such a node may have no room for the entries that it must apply first.
+func TestAMachineThatCannotCatchUpFreesAnErasedPayload(t *testing.T) {
+	if knownbug.Expect(t, "STORE-9", "the erased payload is still there") {
+		return
+	}
+	m := newRig(t, alone(), wire.Settings{Shards: 1})
+	m.Replaying(ledger.UnknownEnd)
+	m.uses.collectAfter = time.Time{}
+	m.ReplayEndsAt(1000)
+	content := wire.NewContent(1, []byte{1}, []byte{7})
+	must(0, m.payloads.Put([]payload.Item{{Digest: content.Digest(), Data: content}}, 0))
+	m.payloads.Hold(content.Digest(), 0, 1)
+	m.payloads.Discard(content.Digest(), 1)
+	for index := uint64(2); index < 150 && m.payloads.Has(content.Digest()); index++ {
+		m.uses.countAt(usesAt{first: index, last: index, cutoffMs: index * 60_000})
+		time.Sleep(20 * time.Millisecond)
+	}
+	if m.payloads.Has(content.Digest()) {
+		t.Error("the erased payload is still there")
 	}
 }

@@ -23,3 +23,5 @@ Both are now refused. The first is in the test above, and the second in `TestANo
 That look now also gets the time that the first answer took. The last part of `TestStatusCountsANodeWhoseCertificateItRefusesAsLost` fails without that.
 
 **Tried on the real system.** An independent tester saw `add` and `replace` refused without the flag, and the cluster survive a kill with it. Two other ways to make a node that clients distrust were then mended. A later tester never saw `status --wait` fail or hang for a sound cluster.
+
+A last tester saw a refused certificate reported at a round trip of 0.6 s, and a sound cluster pass at that delay.

@@ -18,3 +18,6 @@ A model's revision is also tested before it is scored. If it is damaged, the val
 `test_a_receipt_that_the_disk_has_damaged_is_not_returned` is expected to fail.
 
 **Tried on the real system.** An independent tester made 164 further flips. None counted in a wrong shard or generation, one counted a revision higher, and 48 ended in an error or stayed pending.
+
+A later tester saw nothing scored or sent under a damaged revision. But that revision is still the floor for the next model's, so a flip in its highest bits makes `flush` raise `malformed`.
+`test_a_revision_that_the_disk_has_damaged_does_not_block_the_next_model` is expected to fail. To leave such rows out of `highest_fixed` has not been tried.

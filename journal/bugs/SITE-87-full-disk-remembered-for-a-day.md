@@ -17,3 +17,5 @@ What has come of an archive now counts towards the room that it needs, and downl
 The space is now counted again before a shard is refused. `test_the_first_turn_takes_all_the_shards_that_fit` fails without that.
 
 **Tried on the real system.** An independent tester saw the first case regain all its shards. The fix deleted a half-fetched archive in every turn, which was then mended.
+
+A later tester saw the site take all the shards that fit again, and finish its last one over a link that was cut every 2 MB.

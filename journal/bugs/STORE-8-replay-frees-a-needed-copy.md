@@ -16,3 +16,5 @@ A node that starts sound has a log that covers all that it has vouched for, and 
 **Cost.** After a reboot or the loss of its log, a node frees space only once it has caught up with the ledger. It needs room for that much log, or for a snapshot, without freeing payloads on the way.
 
 **Tests.** `TestAMachineIsToldHowFarItMayHaveAppliedThoughItsLogHasForgotten` and `TestAResetMachineFreesNothingUntilItHasCaughtUpWithALeader`.
+
+**Tried on the real system.** An independent tester saw the first scene keep its copy and its receipt. Three nodes and a sole voter made room on full disks after power cuts. It found one new wait, [STORE-9](STORE-9-full-node-cannot-catch-up.md). Zones and the reset after an override were not tried.

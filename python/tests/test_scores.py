@@ -183,3 +183,15 @@ def test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged(file: 
     with logitx.Site(file) as site:
         drain(site)
         assert site.standing().scored_revision == scored
+
+
+@pytest.mark.xfail(strict=True, raises=logitx.RefusedError, reason="SITE-84: a damaged revision is the next's floor")
+def test_a_revision_that_the_disk_has_damaged_does_not_block_the_next_model(file: Path) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db, db:
+        db.execute("UPDATE models SET revision = revision + (1 << 53)")
+    with logitx.Site(file) as site:
+        submit(site, 1, [1])
+        assert len(site.flush()) == 1
