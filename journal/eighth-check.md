@@ -151,3 +151,14 @@ The drills are `.venv/bin/python crosscheck/drills NAME --dir DIR`, without zone
 | Y8 | drills `moved`, `far_failover` and `quota` | partly |
 | N1 to N5 | drills `clinic`, `learner` and `wiretap` | held |
 | N6 | drill `learner`; not `threads` | partly |
+
+## The repeat after the last fixes
+
+The runs, scripts and drills were repeated at cca28d7, which has the last change to the server and the clients, with seeds from 10301. Each had one to four cores, and several drills shared theirs. Of 63, 58 held.
+
+- The scripts of the four new bugs held, and so did all 43 drills and both runs of `reload.py`.
+- Nine runs held: five, zones, snap3, snapz, members5, members9, slow3, long3 and over3. Their longest gap was 2.10 s, and their slowest refusal 2.55 s.
+- The four cases of known issues were still broken: OUT-3, KNOWN-B5, RULE-20 and LIAR-1.
+- **disk3 was not judged.** It had played all its faults and was in its final override when our limit of 760 s ended it. So on this code, full disks and power cuts together were checked only by the drills.
+
+No batch of new torture seeds has been run on this code. Six planted bugs, those about markers and holders, were planted again, and all were caught.
