@@ -432,7 +432,7 @@ An independent reading compared every changed test with that of 122d618, and fou
 - `TestEveryKindOfRowIsHashed` exempts the rows' checksum, which is no row. The lab's `CorruptState` clears that checksum, so that the checks of divergence are still reached.
 - The simulation's marker follows LEDGER-16, and two planted bugs follow the new form of a confirmation.
 - The crosscheck syncs its own copy of a disk, since a later power cut tore that copy. A first version also synced the node's files, which an independent check found less strict, so it was narrowed.
-- [TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md) and [TEST-9](bugs/TEST-9-reboot-simulations-on-other-seeds.md) have their own files.
+- [TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md), [TEST-9](bugs/TEST-9-reboot-simulations-on-other-seeds.md) and [TEST-10](bugs/TEST-10-planted-claim-is-never-heard.md) have their own files.
 
 ## Benchmarks
 

@@ -71,6 +71,9 @@ func (s *stage) challenge(d dice, claims []claim, order []int, wait time.Duratio
 	made := func(status wire.Status) int {
 		return slices.IndexFunc(claims, func(c claim) bool { return c.tolerated(status.Tolerates) > 0 })
 	}
+	if s.misreport != nil { // the planted claim is sure to come, however late the first answer is
+		wait = max(wait, drainTime/2)
+	}
 	waiting, stopWaiting := context.WithTimeout(s.ctx, wait)
 	defer stopWaiting()
 	status, found := s.firstStatus(waiting, func(status wire.Status) bool { return made(status) >= 0 })
