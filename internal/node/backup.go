@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,39 +66,31 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	resumeCollection()
 	defer n.Copies.PinAtPeers(elsewhere, payload.Firm)()
 
-	allowed := n.whileRecognised(c, resets)
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
-	for err == nil {
-		if err = allowed(); err == nil {
-			_, err = io.CopyN(out.Writer(wire.PartState), rows, 1<<20)
-		}
+	if err == nil {
+		err = out.Guard(n.whileRecognised(c, resets))
 	}
-	if err == io.EOF {
-		err = nil
+	if err == nil {
+		_, err = io.Copy(out.Writer(wire.PartState), rows)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
 		if err == nil {
-			err = n.writeSurvivors(out, shard, live[shard], allowed)
+			err = n.writeSurvivors(out, shard, live[shard])
 			unpins[shard]()
 			delete(live, shard)
 		}
 	}
+	err = cmp.Or(err, out.Flush())
 	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
 	return nil
 }
 
-// confirmEvery is how often a long answer shows that its node has not missed the end of its token.
-const confirmEvery = 250 * time.Millisecond
-
 // whileRecognised gives the test that ends a backup or an export whose token has been replaced since it began, as after a leak.
+// It takes a barrier every time, since a node that has just been cut off cannot tell that from its own state.
 func (n *Node) whileRecognised(c Caller, resets uint64) func() error {
-	var confirmedAt time.Time
 	return func() (err error) {
-		if time.Since(confirmedAt) > confirmEvery {
-			if err := n.barrierAcrossElections(); err != nil {
-				return err
-			}
-			confirmedAt = time.Now() // not before, or a slow barrier would come before every part
+		if err := n.barrierAcrossElections(); err != nil {
+			return err
 		}
 		n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
 		if n.Machine.Resets() != resets {
@@ -121,12 +114,12 @@ func (n *Node) barrierAcrossElections() error {
 //
 // A payload that is no longer live has probably been freed before its pin reached the peers. A backup that is taken
 // again will not need it, so this one fails, and is not left with a shard that has no labels.
-func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest, allowed func() error) error {
+func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
 	for batch := range slices.Chunk(digests, uploadsAtOnce) {
-		err := n.writeUploads(out, shard, batch, allowed)
+		err := n.writeUploads(out, shard, batch)
 		if errors.Is(err, payload.ErrMissing) {
 			for i := 0; i < len(batch) && (err == nil || errors.Is(err, payload.ErrMissing)); i++ {
-				err = n.writeUploads(out, shard, batch[i:i+1], allowed)
+				err = n.writeUploads(out, shard, batch[i:i+1])
 				if errors.Is(err, payload.ErrMissing) && !n.isLive(shard, batch[i]) {
 					return wire.Refuse(wire.Unavailable, "an upload of shard %d was withdrawn, replaced or lost before node %s could copy it", shard, n.Self.Name)
 				}

@@ -107,3 +107,34 @@ func TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds(t *testing.T) 
 		t.Errorf("the token was replaced after %d bytes, and got %d", stream.afterBytes, stream.Len())
 	}
 }
+
+// The reader goes on the moment that the replacement has returned. Small uploads wait in the node's buffer, and must stay there.
+func TestANodeThatHasMissedTheReplacementOfATokenBeginsNoFurtherWriteToIt(t *testing.T) {
+	for name, copyOut := range map[string]func(*crowd, node.Caller, io.Writer) error{
+		"export": func(c *crowd, by node.Caller, w io.Writer) error {
+			return c.Export(by, node.ExportQuery{Uploads: true}, w)
+		},
+		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w) },
+	} {
+		for size, sites := range map[string]int{"the rest fits the buffer": 8, "much is left": 30} {
+			t.Run(name+", "+size, func(t *testing.T) {
+				const uploadBytes = 50_000
+				nodes := startCluster(t, 3)
+				c := newCrowd(nodes[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
+				c.upload(c.sites, 1, 7)
+				var before int
+				stream := &slowReader{afterBytes: 2 * uploadBytes}
+				stream.meanwhile = sync.OnceFunc(func() {
+					before = stream.Len()
+					c.applying.shut()
+					nodes[1].administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+					time.AfterFunc(300*time.Millisecond, c.applying.open)
+				})
+				require(t, copyOut(c, node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, stream))
+				if after := stream.Len() - before; after > uploadBytes+1000 || !bytes.Contains(stream.Bytes(), []byte(wire.BadToken)) {
+					t.Errorf("the token got %d bytes after its replacement, which is more than the rest of an upload and a refusal", after)
+				}
+			})
+		}
+	}
+}

@@ -53,6 +53,9 @@ var ErrDamaged = errors.New("it is damaged")
 type PartWriter struct {
 	w   *bufio.Writer
 	sum hash.Hash
+	// to is behind w. Once there is a guard, w holds only whole parts between calls, so they can be dropped.
+	to    io.Writer
+	guard func() error
 }
 
 // NewPartWriter begins a stream of a media type with its head.
@@ -61,21 +64,54 @@ func NewPartWriter(w io.Writer, media string, head any) (*PartWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &PartWriter{bufio.NewWriterSize(w, 256<<10), sha256.New()}
-	p.put(append([]byte(media+"\n"), Format))
+	p := &PartWriter{w: bufio.NewWriterSize(w, 256<<10), sum: sha256.New(), to: w}
+	_, _ = io.MultiWriter(p.sum, p.w).Write(append([]byte(media+"\n"), Format)) // the error stays
 	return p, p.Write(partHead, text)
 }
 
-func (p *PartWriter) put(b []byte) error {
-	p.sum.Write(b)
-	_, err := p.w.Write(b)
+// Guard sends the head, and has guard asked each time before further parts leave the buffer.
+// If it fails, those parts are dropped, and the stream must end with a refusal. Call Flush before End.
+func (p *PartWriter) Guard(guard func() error) error {
+	p.guard = guard
+	return p.w.Flush()
+}
+
+func (p *PartWriter) askGuard() error {
+	err := p.guard()
+	if err != nil {
+		p.w.Reset(p.to)
+	}
 	return err
+}
+
+// Flush sends the parts that wait for the guard.
+func (p *PartWriter) Flush() error {
+	if p.guard != nil && p.w.Buffered() > 0 {
+		if err := p.askGuard(); err != nil {
+			return err
+		}
+	}
+	return p.w.Flush()
 }
 
 // Write adds a part.
 func (p *PartWriter) Write(kind byte, data []byte) error {
-	_ = p.put(le.AppendUint32([]byte{kind}, uint32(len(data)))) // the error stays
-	return p.put(data)
+	header := le.AppendUint32([]byte{kind}, uint32(len(data)))
+	// Before the guard, which may wait, so that the checksum shows a bit that flips meanwhile.
+	p.sum.Write(header)
+	p.sum.Write(data)
+	leaves := p.guard != nil && len(header)+len(data) > p.w.Available()
+	if leaves {
+		if err := p.askGuard(); err != nil {
+			return err
+		}
+	}
+	_, _ = p.w.Write(header) // the error stays
+	_, err := p.w.Write(data)
+	if leaves {
+		return p.w.Flush()
+	}
+	return err
 }
 
 // Writer adds a part of one kind for each write.

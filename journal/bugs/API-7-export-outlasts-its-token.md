@@ -6,13 +6,16 @@ State: fixed.
 
 **Cause.** An export tested its token only as it blended a shard, which it does four shards ahead of what it writes. A backup tested it between shards.
 
-**Fix.** Both test the token before each upload that they write, and an export also before each version. Four times a second they also wait until their node has all that the cluster has committed.
+**Fix.** Each time before parts leave its buffer of 256 KiB, the node waits until it has all that the cluster has committed, and then tests the token. If that fails, it drops those parts.
+An earlier fix waited only four times a second, so a node that had just been cut off went on for a quarter of a second. The guide had been reworded to allow that, and has its promise back.
 
-**Cost.** A look at the state for each upload. What is in the buffers already is still delivered, and so is what a node sends in the quarter of a second after it has been cut off.
+**Cost.** One round of the ledger for each 256 KiB. With three nodes on one machine, an export or a backup of 140 MB takes 3.8 s, where it took 0.8 s.
+Nodes that are 30 ms apart should give at most 8 MB/s, and a node that lags gives less. What the node had begun to write to the connection is still delivered.
 An export or a backup now pauses during an election, and ends if its node has had no majority for 8 s; the command then starts afresh at another node.
 
-**Test.** `TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay` and `TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds`.
+**Test.** `TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay`, `TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds` and `TestANodeThatHasMissedTheReplacementOfATokenBeginsNoFurtherWriteToIt`.
 
 **An independent attack** showed that the first fix asked only the node's own state, so one that was cut off still sent everything. That is mended.
 
 **Tried on the real system.** An independent tester found that the first fix missed a node that is cut off. With the second, another tester saw such an export end after at most 6 of 1,600 uploads. Exports and backups survived the death of a leader, and a backup a cut of 4 s.
+With the third fix, the first tester's script gets 2 or 3 of the 800 uploads, and then `bad_token`.
