@@ -145,3 +145,21 @@ func TestAnUnsentModelOfAnOldImageReplacesNoLaterOne(t *testing.T) {
 		t.Errorf("the old model has revision %d, above the %d of the later one", old.Revision, later.Revision)
 	}
 }
+
+func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
+	n := newNumberer(t)
+	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 7, Generation: 1, Positives: []byte{1}})
+	before := n.state.Exchanges[0].Standing(n.site.ID)
+	n.number(0, model(5000, 1))
+	after := n.state.Exchanges[0].Standing(n.site.ID)
+	if after.HighestRevision != 5000 || after.ModelGeneration != 1 {
+		t.Errorf("it is told of revision %d, of generation %d", after.HighestRevision, after.ModelGeneration)
+	}
+	if !slices.Equal(before.Weights, after.Weights) {
+		t.Errorf("the weights of its uploads are %v, and it is told %v", before.Weights, after.Weights)
+	}
+	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 6000, Generation: 1, Positives: []byte{1}})
+	if got := n.state.Exchanges[0].Standing(n.site.ID).HighestRevision; got != 6000 {
+		t.Errorf("after a higher upload it is told of revision %d", got)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // lowWeight is the quality weight at or below which a site is given advice.
 const lowWeight = scoring.FullQuality / 16
 
-// Standing tells a site the weights of its newest model, and why any is low.
+// Standing tells a site the weights of the newest model that it has uploaded or had scored, and why any is low.
 func (e *Exchange) Standing(id uint32) wire.Standing {
 	return e.StandingOf(id, e.DescribeSite(id).HighestRevision)
 }
@@ -23,6 +23,9 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
+	if given := e.Sites[id].Models.newest(); given.Revision > st.HighestRevision {
+		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
+	}
 	st.Warnings = e.warningsForSite(id)
 	score := e.scoreOf(e.Sites[id], revision)
 	if score != nil {

@@ -4,13 +4,15 @@ State: fixed.
 
 **How it showed.** Found by an independent tester of the API. `exchange create --window 0`, and a zero for the generation, horizon or cap, gave the default, for good. After the validation set was replaced, the very same creation was refused as `exists`. And `highest_revision` left out a revision that had only been given, where the guide seemed to count it.
 
-**Cause.** The API takes a zero for a setting that was left out. A repeat was compared with the present labels.
+**Cause.** The API takes a zero for a setting that was left out. A repeat was compared with the present labels. The answer to a site did not look at the list of its models.
 
-**Fix.** The command refuses those zeros. A repeat is compared with the labels that the exchange was created with. `highest_revision` is as it was, since `model_generation` belongs to it and a revision that was only given supersedes no upload; the guide now says so.
+**Fix.** The command refuses those zeros. A repeat is compared with the labels that the exchange was created with.
+`highest_revision` was at first left as it was, and the guide reworded, which was no fix. Every answer to a site now counts the revisions that it has been given, with their `model_generation`, and the guide is as before.
+The weights in that answer are still those of the newest model that was uploaded or scored. The operator's list of sites also goes by that model, or a site whose uploads never arrive would not be shown as stale.
 
 **Cost.** None.
 
-**Test.** `TestExchanges` and `TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced`.
+**Test.** `TestExchanges`, `TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced` and `TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven`.
 
 **An independent attack** found that a first set which was added later, under the name `initial`, passed for the one of the creation. The state now notes which it was.
 
