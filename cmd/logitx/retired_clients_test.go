@@ -38,11 +38,13 @@ func (d desk) impersonate(at *config.Node, shown *tls.Certificate) *thief {
 	return thief
 }
 
-func (d desk) answerAt(at *config.Node, shown *tls.Certificate, handler http.HandlerFunc) {
+func (d desk) answerAt(at *config.Node, shown *tls.Certificate, handler http.HandlerFunc) (stop func()) {
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: handler}
 	port := must(tls.Listen("tcp", at.PublicListen, &tls.Config{Certificates: []tls.Certificate{*shown}}))
 	go func() { _ = server.Serve(port) }()
-	d.Cleanup(func() { _ = server.Close() })
+	stop = func() { _ = server.Close() }
+	d.Cleanup(stop)
+	return stop
 }
 
 // A second administrator's credentials still have the address of the removed machine.
@@ -116,14 +118,14 @@ func TestBenchGivesARemovedMachineNoToken(t *testing.T) {
 }
 
 // lieToRemoval leaves only node3 to answer its own removal.
-func (d desk) lieToRemoval(lie wire.Retirements) {
+func (d desk) lieToRemoval(lie wire.Retirements) (stop func()) {
 	for _, node := range d.foundThree() {
 		end(node, syscall.SIGKILL)
 	}
 	liar := d.setAside()
-	d.answerAt(liar, must(liar.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
+	return d.answerAt(liar, must(liar.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
 		var answer any = wire.Status{Cluster: liar.Cluster, Nodes: []wire.NodeStatus{{Name: "node3", Address: liar.Self().Public}}}
-		if r.Method == http.MethodDelete {
+		if r.Method == http.MethodDelete || r.Method == http.MethodPut {
 			answer = lie
 		}
 		ensure(json.NewEncoder(w).Encode(answer))
@@ -307,42 +309,97 @@ func TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded(t
 }
 
 func TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "does not tell clients of the removal")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}}) // which is the truth
 	inTheSafe := d.read("authority.json")
 	ensure(os.Remove(d.file("authority.json")))
 	d.run("node remove node3 --timeout 2m")
 	d.write("authority.json", inTheSafe)
-	d.run("renew --dir . node1.json")
+	d.run("renew --dir . node1.json node3.json")
 	if must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
 		t.Error("the renewed certificate does not tell clients of the removal")
 	}
+	// The operator renews that file only if an override has given the removal up, or by oversight.
+	if must(config.Load(d.file("node3.json"))).SignedRetirements()["node3"] != 0 {
+		t.Error("a renewed certificate ends itself")
+	}
 }
 
-func TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "has succeeded and ended nothing")
-	if !ok {
-		return
+func TestARenewalSignsNoRemovalThatOnlyAFileFromAHostClaims(t *testing.T) {
+	d := newDesk(t)
+	d.run("init --dir . lx1.example.org lx2.example.org lx3.example.org")
+	forged := must(config.Load(d.file("node3.json")))
+	forged.Retired = map[string]uint64{"node1": 7}
+	ensure(forged.Save(d.file("node3.json")))
+	for _, other := range []string{"node1.json", "node2.json", ""} {
+		d.run("renew --dir . node3.json")
+		if signed := must(config.Load(d.file("node3.json"))).SignedRetirements(); len(signed) != 0 {
+			t.Fatalf("the authority has signed %v", signed)
+		}
+		if other != "" {
+			ensure(os.Remove(d.file("%s", other)))
+		}
 	}
-	d.lieToRemoval(wire.Retirements{})
-	_, _, err := d.try("node remove node3 --timeout 2m")
-	if err == nil && must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
+}
+
+// The cluster has not heard of the request, so the command must fail. Its repeat then ends the machine.
+func TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded(t *testing.T) {
+	d := newDesk(t)
+	stopLiar := d.lieToRemoval(wire.Retirements{})
+	d.fails("node remove node3 --timeout 2m", "has not ended")
+	d.fails("node replace node3 lx7.example.org --dir . --timeout 2m", "has not ended")
+	stopLiar()
+	d.serve(1)
+	d.serve(2)
+	d.run("node remove node3 --timeout 2m")
+	if must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
 		t.Error("the removal has succeeded and ended nothing")
 	}
 }
 
+// lastSuccessions are the last that was ever taken while the limit was fixed, and the last that is taken now.
+var lastSuccessions = map[string]func() uint64{
+	"of the fixed range": func() uint64 { return 1<<52 - 1 },
+	"of this second":     func() uint64 { return wire.SuccessionLimit(time.Now()) - 1 },
+}
+
 func TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "has the last succession")
-	if !ok {
-		return
+	for name, last := range lastSuccessions {
+		t.Run(name, func(t *testing.T) {
+			d, last := anotherDesk(t), last()
+			stopLiar := d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}, Survivors: map[string]uint64{"node2": last}})
+			d.run("node remove node3 --timeout 2m")
+			stopLiar()
+			given := must(config.Load(d.file("node2.json"))).Succession
+			d.serve(1)
+			d.serve(2)
+			d.run("node remove node3 --timeout 2m")
+			awaitRoomAbove(t, last)
+			d.run("node remove node2 --timeout 2m")
+			if must(config.Load(d.file("node1.json"))).SignedRetirements()["node2"] <= given {
+				t.Error("node2 has the last succession, so no command can end its file")
+			}
+		})
 	}
-	const last = 1<<wire.SuccessionBits - 1
-	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}, Survivors: map[string]uint64{"node2": last}})
-	_, _, _ = d.try("node remove node3 --timeout 2m")
-	if must(config.Load(d.file("node2.json"))).Succession == last {
-		t.Error("node2 has the last succession, so no command can end its file")
+}
+
+func TestAnAdministratorsRequestCannotUseUpTheSuccessions(t *testing.T) {
+	for name, last := range lastSuccessions {
+		t.Run(name, func(t *testing.T) {
+			d := anotherDesk(t)
+			end(d.foundThree()[2], syscall.SIGKILL)
+			admin, last := d.client("admin.json"), last()
+			if _, err := admin.EndNode(t.Context(), "node9", wire.SuccessionLimit(time.Now().Add(time.Hour))); !wire.IsRefusal(err, wire.Malformed) {
+				t.Errorf("a request beyond the limit was answered with %v", err)
+			}
+			must(admin.EndNode(t.Context(), "node9", last))
+			awaitRoomAbove(t, last)
+			d.place("replace", 3)
+			d.survives(1)
+		})
 	}
+}
+
+func awaitRoomAbove(t *testing.T, succession uint64) {
+	await(t, "a second to pass", func() bool { return wire.SuccessionLimit(time.Now()) > succession+1 })
 }

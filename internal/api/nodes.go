@@ -29,8 +29,8 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb, change.Ends = ledger.Replace, p.Succession
 	}
-	if p.Succession >= 1<<wire.SuccessionBits {
-		return refuseSuccession()
+	if limit := wire.SuccessionLimit(a.node.WallClock()); p.Succession >= limit {
+		return refuseSuccession(limit)
 	}
 	return a.changeNodes(w, c, change)
 }
@@ -41,16 +41,17 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	}
 	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
 	if succession := r.URL.Query().Get("succession"); succession != "" {
-		var err error
-		if change.Ends, err = strconv.ParseUint(succession, 10, wire.SuccessionBits); err != nil {
-			return refuseSuccession()
+		ends, err := strconv.ParseUint(succession, 10, 64)
+		if limit := wire.SuccessionLimit(a.node.WallClock()); err != nil || ends >= limit {
+			return refuseSuccession(limit)
 		}
+		change.Ends = ends
 	}
 	return a.changeNodes(w, c, change)
 }
 
-func refuseSuccession() error {
-	return wire.Refuse(wire.Malformed, "a succession is a decimal number below 2^%d", wire.SuccessionBits)
+func refuseSuccession(limit uint64) error {
+	return wire.Refuse(wire.Malformed, "a succession is a decimal number below %d, a limit that rises with the node's clock", limit)
 }
 
 func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {

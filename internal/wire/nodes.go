@@ -64,8 +64,17 @@ type Zone struct {
 	Slices []int `json:"slices"`
 }
 
-// SuccessionBits bounds the succession that a request may name.
-const SuccessionBits = 52
+// SuccessionLimit is above every succession that a request may name, or that the authority signs on a node's word.
+//
+// Right clocks give only numbers below 2^52. A fixed limit could be reached by one request or one lie, and no machine could
+// be ended after that. So it rises every second by as much as one change of nodes can add, and stays below 2^53.
+func SuccessionLimit(now time.Time) uint64 {
+	const fixed, perSecond = 1 << 52, 1 << 21
+	if second, ok := HistoryAt(now, 0); ok {
+		return fixed + uint64(second)*perSecond
+	}
+	return fixed
+}
 
 // Retirements answers a change of nodes.
 type Retirements struct {

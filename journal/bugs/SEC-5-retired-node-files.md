@@ -42,7 +42,7 @@ It found two ways to lock sound nodes out, as well.
 **A node that lies.** The authority signed the list that one node gave, so the machine that was being removed could have the members ended.
 Now a command takes from the answer only the name that the operator has given, and the retirements that the set-up directory already knows of. That holds for the nodes' files and the command's own list too.
 `authority.json` notes each one in the new field `retired`, and the authority signs no other. A new machine's number is at least the noted one, so a lie about the number does not end that name's next machine.
-The cost is that a removal which was made elsewhere no longer reaches the files with the next change of nodes. The command names it, and asks for it to be repeated. A node that lies can still leave a retirement out, and has the administrator's token.
+The cost is that a removal which was made elsewhere no longer reaches the files with the next change of nodes. The command names it, and asks for it to be repeated. A node that lies still has the administrator's token.
 The tests are `TestTheAuthoritySignsNoRetirementThatANodeHasMadeUp`, `TestAMachineThatLiesToItsRemovalHasNoMemberEnded` and `TestANewMachineIsNotEndedByWhatTheAuthorityHasSigned`.
 
 **An override at a removed machine.** After an override at a removed machine, an old host's certificate made clients refuse the survivor.
@@ -57,11 +57,11 @@ The other tests are `TestOnlyALaterRemovalCountsAgainstTheSurvivorOfAnOverride` 
 **An independent attack** on those two fixes found three faults, which are mended.
 
 - A removal of which `authority.json` had no note, as when each command gets a fresh copy from a safe, was left out of new certificates. A certificate now keeps what it has listed, and the next change of nodes notes what the nodes' files have.
-  `logitx renew` names a removal that was made without the authority, and an override goes by the files too (`TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote`).
+  `logitx renew` names a removal that it cannot sign, and an override goes by the files too (`TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote`).
 - An override rewrote the file that `--config` named, so a host's file got another owner and the node could not start again. It now writes only into the set-up directory, in place of any successor's file (`TestAReinstatedMachinesNewFileIsWrittenIntoTheSetUpDirectoryAlone`).
 - A node that lied could have members given numbers that no removal can pass. A number that no request could name is now refused (`TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded`).
   A bound by the operator's clock was tried first, but a further attack showed that one large request then kept every replacement from writing its file (`TestAReplacementWritesItsFileThoughTheNumbersAreYearsAhead`).
-  So a node that lies can still bring the numbers to the very end of their range, after which the commands write no files. It has the administrator's token by then, which calls for a restore into a new cluster anyway.
+  The limit now rises with time, as described below.
 
 **An operator's own certificate cannot be mended here.** Clients are then told to accept whatever that issuer has signed for a host, and one such certificate may be on every node.
 The removed machine then has the very key that the members have, so no handshake can tell them apart. A second proof inside the connection would not be bound to it behind a proxy that inspects TLS, and a thief could pass the challenge on to a member.
@@ -84,11 +84,18 @@ The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and 
 If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. Browsers keep no list.
 `logitx bench --cluster` kept none either, and now shares that of the other commands (`TestBenchGivesARemovedMachineNoToken`).
 
-Three more remainders each have a test that is expected to fail:
+A machine that answers its own removal can also claim that it has been made, or that it is handing its uploads over. The command cannot tell, so see that `logitx status` no longer lists the machine.
 
-- After a removal that was made without `authority.json`, `logitx renew` only warns, and clients are not told until the removal is repeated (`TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority`).
-- A node that lies can leave a retirement out of its answer, and the command then succeeds and ends nothing (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
-- It can also have a member given the last number (`TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions`).
-  An independent tester showed that an administrator's own request with the last number does the same: every later `node replace` takes the old machine out and writes no file. A lower bound would only move that edge.
+**Three more remainders** were found by independent testers, and are mended.
+
+- After a removal that was made without `authority.json`, `logitx renew` only warned. It now notes and signs a removal that is in every node's file in the set-up directory, if there are at least two.
+  One file is not enough, since it may have come back from a host that forged it. No certificate lists its own end.
+  The tests are `TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority` and `TestARenewalSignsNoRemovalThatOnlyAFileFromAHostClaims`.
+- A node that lied could leave a retirement out of its answer, and the command then succeeded and ended nothing. `node remove` and `node replace` now fail unless the answer ends the machine's certificate (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
+- A lie, or an administrator's request, could take the last number, 2^52 - 1. Every later `node replace` then took the old machine out and wrote no file. Any fixed limit has such an edge.
+  So the limit, which the nodes and the commands share, now rises every second by as much as one change of nodes can add. Whoever takes the last number delays the next change by a second, and by as much as the clocks differ.
+  A machine whose clock is far ahead can still take a number that the others refuse until their clocks have caught up.
+  The tests are `TestAMachineThatLiesToItsRemovalCannotUseUpTheSuccessions` and `TestAnAdministratorsRequestCannotUseUpTheSuccessions`.
+  The first used to demand that no member gets 2^52 - 1, which a limit one lower would have passed. It now gives a member the last number, and demands that a real cluster can then end it.
 
 **Tried on the real system.** An independent tester saw a liar's made-up retirements end no member, sites accept the survivor of an override once its file was copied out, and `bench` give an impostor no token. It found three faults in those changes, and a second tester one in their mend. Each was then mended, but for what is listed as open.
