@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,28 +27,15 @@ func TestAKnownModelThatIsThenDeclaredFixedIsTreatedAsFixed(t *testing.T) {
 
 // The client sends a lost upload again under the next revision, which it declares as no model.
 func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
-	sendAgainUnderABan(t, 1)
-}
-
-func TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
-	if knownbug.Expect(t, "API-9", "the model is fixed: true") {
-		return
-	}
-	sendAgainUnderABan(t, 2)
-}
-
-func sendAgainUnderABan(t *testing.T, losses uint64) {
 	for _, fixed := range []bool{true, false} {
 		n := newNumberer(t)
 		m := model(1_000_001, 1)
 		m.Fixed = fixed
 		n.number(0, m)
-		for raised := range losses {
-			n.upload(m.Revision + raised)
-			n.loseContent(t)
-		}
+		n.upload(m.Revision)
+		n.loseContent(t)
 		n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
-		if got := n.upload(m.Revision + losses); (got == wire.FixedModel) != fixed {
+		if got := n.upload(m.Revision + 1); (got == wire.FixedModel) != fixed {
 			t.Errorf("the model is fixed: %v. Its lost upload got %q", fixed, got)
 		}
 	}

@@ -1,6 +1,6 @@
 # API-9. A lost upload of a fixed model comes back after those were forbidden
 
-State: partly fixed.
+State: partly fixed. It stays open only at a node that has applied neither of two losses.
 
 **How it showed.** Found by an independent tester of the API. The tester suspected it, and a test then showed it: the upload was sent again as the client does, and was accepted.
 
@@ -8,13 +8,20 @@ State: partly fixed.
 
 **Fix.** An upload with the content of its slot's lost receipt is refused if that receipt's revision was a fixed model's.
 
-**What stays open.** If the upload has been sent again and lost a second time before the ban, its receipt no longer has the model's revision, and it comes back.
-Two earlier fixes covered that by guessing the model from the nearest revision below. Independent testers showed that each refused the lost upload of a learning model, at a site that chooses its own revisions, so both were taken back.
-A mark in each receipt would mend it, at the price of a new format for every row. That has not been tried.
+After a second loss the slot no longer has the model's revision. So before a node proposes an upload that has its slot's content under a higher revision, at a site that has lost uploads, it passes a read barrier.
+If the receipt is lost and fixed models are forbidden, it follows the run of lost receipts with that content through the archive, and refuses if one of them was a fixed model's. A lookup gives the same answer.
 
-**Cost.** None.
+Two earlier fixes guessed the model from the nearest revision below. Independent testers showed that each refused the lost upload of a learning model, at a site that chooses its own revisions, so both were taken back.
 
-**Test.** `TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden` and `TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels`.
-`TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden` is expected to fail.
+**What stays open.** The second check is made by the node that takes the upload, and not by the ledger. A node that has applied none of the site's losses sees no reason to make it.
+Its record is void once it lags by 10 s, so both losses and the ban must fall within that time.
+Only a mark in each receipt would close that. It changes how entries are applied and every row, so every cluster would have to be set up anew and its backups would be refused, as in [API-11](API-11-old-log-under-new-rules.md). That is worse than what remains.
 
-**Tried on the real system.** An independent tester destroyed all payloads, and saw a fixed model's upload refused when it was sent again, and accepted once the ban was lifted. A later tester confirmed the present fix with consecutive revisions and with a jump.
+**Cost.** A batch that has such an upload waits for one read barrier. No format has changed.
+
+**Test.** `TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden` and `TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels` test the rules.
+`TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden` has moved to package `node`, where the check is, and passes.
+So do `TestALearningModelsUploadThatWasLostTwiceComesBackWhileFixedModelsAreForbidden` and `TestANodeThatHasMissedTheSecondLossAndTheBanRefusesAFixedModelsUpload`.
+`TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload` is expected to fail.
+
+**Tried on the real system.** An independent tester destroyed all payloads, and saw a fixed model's upload refused when it was sent again, and accepted once the ban was lifted. A later tester confirmed the fix for one loss with consecutive revisions and with a jump.
