@@ -31,6 +31,14 @@ type group struct {
 
 // nextToClose chooses the connection that gives way when the port is full.
 func (p *Port) nextToClose() *Conn {
+	blamed := p.mostToBlame()
+	if blamed.isSurplus() && blamed.headerBytes > 0 && !blamed.bare && p.idleSurplus.Len() > 0 {
+		return p.idleSurplus.Front().Value.(*Conn) // to close that breaks off no answer
+	}
+	return blamed
+}
+
+func (p *Port) mostToBlame() *Conn {
 	if len(p.ordinary) == 0 {
 		return p.suspects[0].first()
 	}
@@ -70,6 +78,17 @@ func (p *Port) regroup(c *Conn) {
 	}
 	p.charge(c, c.cost())
 	p.weigh(c.group)
+	p.noteIdle(c, c.isSurplus() && c.served && c.headerBytes == 0)
+}
+
+// noteIdle puts a connection into idleSurplus, or takes it out.
+func (p *Port) noteIdle(c *Conn, idle bool) {
+	if idle && c.idlePlace == nil {
+		c.idlePlace = p.idleSurplus.PushBack(c)
+	} else if !idle && c.idlePlace != nil {
+		p.idleSurplus.Remove(c.idlePlace)
+		c.idlePlace = nil
+	}
 }
 
 func (p *Port) joinGroup(c *Conn, key groupKey) {
@@ -90,6 +109,7 @@ func (p *Port) leaveGroup(c *Conn) {
 		return
 	}
 	p.charge(c, 0)
+	p.noteIdle(c, false)
 	g.conns.Remove(c.place)
 	c.group = nil
 	p.unprotected--

@@ -53,7 +53,7 @@ func newPortRig(t *testing.T, limits Limits) *portRig {
 		for _, c := range r.all {
 			c.Close()
 		}
-		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.ordinary)+len(r.suspects)+r.unprotected+len(r.protected) > 0 || r.lingering != 0 {
+		if open, bytes := r.Load(); open != 0 || bytes != 0 || len(r.groups)+len(r.ordinary)+len(r.suspects)+r.unprotected+len(r.protected)+r.idleSurplus.Len() > 0 || r.lingering != 0 {
 			t.Errorf("closed connections are remembered: %d are open, with %d bytes", open, bytes)
 		}
 	})
