@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +21,7 @@ func configFlag(cmd *cobra.Command) *string {
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "serve [--config FILE]", Short: "Run one node", Args: arguments(0),
-		Long: `Run one node until SIGINT or SIGTERM, logging to stderr.
+		Long: `Run one node until SIGINT, SIGTERM or SIGHUP, logging to stderr. Under nohup it goes on ignoring SIGHUP.
 
 It never creates a cluster. With an empty or old disk it catches up from the other nodes, and waits for them if it must.
 
@@ -52,9 +55,24 @@ with another node, so that it can come back even while a third is dead. deploy/l
 			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
 		}
 		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
-		ctx, goingDown, stopWatching := server.WatchMachine(cmd.Context())
+		signalled, stopSignals := endOnHangUp(cmd.Context())
+		defer stopSignals()
+		ctx, goingDown, stopWatching := server.WatchMachine(signalled)
 		defer stopWatching()
-		return server.Run(ctx, cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
+		err = server.Run(ctx, cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
+		if signalled.Err() != nil {
+			slog.Info("stopped", "reason", context.Cause(signalled).Error())
+		}
+		return err
 	}
 	return cmd
+}
+
+// endOnHangUp keeps SIGHUP from ending a node with no word. The kernel sends it when a terminal closes, and also to
+// a whole process group that loses its parent while one of its members is paused.
+func endOnHangUp(parent context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(parent)
+	}
+	return signal.NotifyContext(parent, syscall.SIGHUP)
 }
