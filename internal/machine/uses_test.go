@@ -72,12 +72,28 @@ func TestAResetMachineFreesNothingUntilItHasCaughtUpWithALeader(t *testing.T) {
 	}
 }
 
+// Up to its last entry, this replay is the same as the one below. So a machine cannot tell by itself that the copy is dead.
+func TestAReplayKeepsAnErasedPayloadThatALaterEntryUsesAgain(t *testing.T) {
+	m, erased := replayPastAnErasure(t)
+	m.payloads.Hold(erased, 0, 1000)
+	if !m.payloads.Has(erased) {
+		t.Error("the copy that the last entry uses has been freed")
+	}
+}
+
 // Such a node may have no room for the entries that it must apply first.
 func TestAMachineThatCannotCatchUpFreesAnErasedPayload(t *testing.T) {
 	if knownbug.Expect(t, "STORE-9", "the erased payload is still there") {
 		return
 	}
-	m := newRig(t, alone(), wire.Settings{Shards: 1})
+	m, erased := replayPastAnErasure(t)
+	if m.payloads.Has(erased) {
+		t.Error("the erased payload is still there")
+	}
+}
+
+func replayPastAnErasure(t *testing.T) (m *rig, erased wire.Digest) {
+	m = newRig(t, alone(), wire.Settings{Shards: 1})
 	m.Replaying(ledger.UnknownEnd)
 	m.uses.collectAfter = time.Time{}
 	m.ReplayEndsAt(1000)
@@ -89,7 +105,5 @@ func TestAMachineThatCannotCatchUpFreesAnErasedPayload(t *testing.T) {
 		m.uses.countAt(usesAt{first: index, last: index, cutoffMs: index * 60_000})
 		time.Sleep(20 * time.Millisecond)
 	}
-	if m.payloads.Has(content.Digest()) {
-		t.Error("the erased payload is still there")
-	}
+	return m, content.Digest()
 }

@@ -10,6 +10,13 @@ Backlogs of 3 to 15 MB recovered, but for one run on a link that stayed slow. Wi
 
 **Why STORE-8's fix stays.** Without it a node can delete the last good copy of an upload, which is worse than this wait.
 
-**Fix.** None has been tried. A node could perhaps free space at once when every other node reports that it lacks nothing.
+**Attempts.** Neither of two ways is safe, so the wait stays.
+
+1. Freeing erased payloads during the replay. We took the hold out, and the test of this bug passed. But a site that is admitted again can upload the same content, and the replay then freed the copy that a later entry used.
+   Until that entry the two replays are alike, so the node cannot tell them apart by itself.
+2. Freeing once every other node reports that it lacks nothing. This was judged by reading, and not built. A node reports that for as long as nothing has read its damaged copy, so STORE-8's own scene could lose its receipt again.
+
+A safe fix would ask a node that has caught up, payload by payload, whether a receipt still uses it. That needs a new message between the nodes, and a store that frees chosen payloads.
 
 **Test.** `TestAMachineThatCannotCatchUpFreesAnErasedPayload` is expected to fail. It shows the hold on freeing, and not the whole scene.
+`TestAReplayKeepsAnErasedPayloadThatALaterEntryUsesAgain` passes, and fails under the first attempt.
