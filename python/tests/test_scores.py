@@ -169,7 +169,9 @@ def test_a_site_whose_rows_are_out_of_order_hears_of_it_once(
     assert len(warnings(caplog)) == len(told)
 
 
-def test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged(file: Path, link: Link) -> None:
+def test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged(
+    file: Path, link: Link, caplog: pytest.LogCaptureFixture
+) -> None:
     with logitx.Site(file) as site:
         submit(site, 1, [0], site.new_model(1, validation_logits=TRUTH))
         drain(site)
@@ -183,9 +185,9 @@ def test_a_model_is_not_scored_under_a_revision_that_the_disk_has_damaged(file: 
     with logitx.Site(file) as site:
         drain(site)
         assert site.standing().scored_revision == scored
+    assert "not scored: the spool's copy of its revision is damaged" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=logitx.RefusedError, reason="SITE-84: a damaged revision is the next's floor")
 def test_a_revision_that_the_disk_has_damaged_does_not_block_the_next_model(file: Path) -> None:
     with logitx.Site(file) as site:
         submit(site, 1, [0])

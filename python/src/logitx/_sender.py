@@ -268,7 +268,6 @@ class Sender:
         revision = model["revision"]
         sealed = self._backlog.validation(model["id"])
         if sealed is None:
-            log.warning("revision %d was not scored: the spool's copy of its validation_logits is damaged", revision)
             return
         content = frame(self._classes, 0, revision, model["generation"], sealed)
         try:
