@@ -1,6 +1,6 @@
 # STALL-12. After one node had been paused and resumed, the Python client no longer failed over in time
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** Found by an independent tester of the clients, on an idle cluster. A node was paused for 18 s during a read, and resumed. When a node was paused again much later, `version()` raised `UnreachableError` after 30 s, although the other two answered.
 After two such pauses a receipt took 12.7 s. A stall of the site's own link did the same.
@@ -16,14 +16,16 @@ After two such pauses a receipt took 12.7 s. A stall of the site's own link did 
 
 The Go client needs none of this, by reading: it is told its link, and what it learns only shortens its waits.
 
-A client with only one address, such as a gateway's, can still fail. An independent tester had a router forget the eight connections that a `refresh` leaves open. The read raised `UnreachableError` after 30 s, and the next took 18 s.
-Each question takes another dead connection, and the intervals triple. Asking on a new connection should mend it, and has not been tried.
+A client with only one address, such as a gateway's, could still fail. An independent tester had a router forget the eight connections that a `refresh` leaves open. The read raised `UnreachableError` after 30 s, and the next took 18 s.
+Each question took another dead connection, and the intervals triple. Now, once every node has been asked and a question has had no answer either, the next questions and the repeated request use a second pool, which keeps an idle connection for only 5 s.
+Such a read takes 5 to 7 s. The other dead connections stay until they are met or 50 s have passed, so the next few calls can take as long. They are not dropped, since a congested link also leaves questions unanswered, and would pay for new handshakes.
 
 **Cost.** While large answers arrive over a slow link, the client asks one small question about every second. A site whose link is slower than 256 kbit/s, or whose node is overloaded, asks about its uploads more often than it did.
 
 **Test.** `test_a_read_leaves_a_silent_node_however_slow_the_link_once_was`, `test_a_read_whose_connection_has_died_is_made_again_however_slow_the_link_once_was`,
 `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` and `test_one_late_reply_does_not_put_off_the_next_failover`.
 In the tester's four cases, the reads now take 0.3 and 1.6 s, and both receipts 1.0 s.
-`test_a_client_with_one_address_gets_past_its_dead_connections` passes with one dead connection, and is expected to fail with eight.
+`test_a_client_with_one_address_gets_past_its_dead_connections` has one dead connection, and eight.
+Behind a relay that forgot eight connections, a read failed after 30 s without the second pool. With it, four reads took 6.2 to 6.6 s each, and the fifth 0.2 s.
 
 **Tried on the real system.** An independent tester saw the four first cases take 0.3 to 1.6 s, and 65 calls beside 13 pauses at most 1.7 s. Refreshes at 32 and 64 kbit/s were about 7% slower, in one run each. A read on a silently dead connection still failed, which was then mended. A second tester saw that read take 8 s, and no more reads than before on links of 32 to 256 kbit/s.
