@@ -168,6 +168,28 @@ On single shards of 200, sound clinics with a fit of 0.8 or more reached 0.35 in
 An independent tester then had 100 sound clinics train logistic regression on a few hundred cases. With 8 features, 5 were named in one run where 3 had been, and with 4 features 61 where 48 had been. With 16 features or more, none was.
 So the warnings as they stand also name sound clinics whose models have very few features.
 
+## Swaps in clinics, the second attempt
+
+A clinic is now given the test of differences if each of the two classes, once swapped back, fits the hospitals' and has nothing of their other classes in it (`belongsIn`; [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
+We made 26 kinds of network, each with five hospitals and 30 clinics: real models with all, 0.9 and 0.6 of their signal; the study's learners; and linear models, small neural networks and forests with 4 to 32 features and 3 to 14 classes.
+The thresholds were chosen on seeds 1 to 12. There, the sound clinics that looked swapped and had no other warning had a remainder of 0.27 or more, and the limit is 0.2.
+
+The figures are from 20 other seeds, with the real rules and the real inspector in one process. There were four shards of 500 items, or of 200 with every third seed, and a validation set with every second seed.
+A third of the clinics had the fault. Each figure is the number of sites that were named, at commit 9715da8 and then with the change.
+
+| models | sound sites, with no fault in the network | swaps that are in the predictions too | swaps in the uploads alone, while the hospitals inherit |
+| --- | --- | --- | --- |
+| real | 0, then 0, of 700 | 104, then 127, of 200 | 194, then 194, of 200 |
+| real, with 0.9 of their signal | 0, then 0, of 700 | 47, then 116, of 200 | 191, then 191, of 200 |
+| real, with 0.6 of it | 0, then 0, of 700 | 0, then 0, of 200 | 168, then 168, of 200 |
+| the study's learners on X-rays | 10, then 10, of 1,400 | 75, then 82, of 400 | 346, then 347, of 400 |
+| linear, with 32 features | 0, then 0, of 1,400 | 75, then 103, of 400 | 301, then 304, of 400 |
+| linear, with 4 features and 14 classes | 387, then 388, of 1,400 | 349, then 350, of 400 | 399, then 399, of 400 |
+| all 26 kinds | 602, then 600, of 18,200 | 2,683, then 2,824, of 5,200 | 4,837, then 4,841, of 5,200 |
+
+Of the 26,000 sound sites beside the faulty ones, 620 and then 621 were named. The inspector picks shards at random, so two runs of one commit differ by a few sites. We therefore also logged each time that the new test gave
+a sound clinic more evidence than the old ones did, in the networks with no fault. It did so in one comparison, with 0.42 of the threshold, which is too little even for a closer look. The sound sites that are named are mostly those of [LIAR-11](bugs/LIAR-11-sound-clinics-with-few-features.md).
+
 ## Where the predictions live
 
 | option | why not |
