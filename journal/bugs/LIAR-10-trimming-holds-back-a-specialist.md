@@ -34,7 +34,17 @@ No variant can do better beside blind clinics. Their values are independent of t
 Without a validation set, the rule then gets receipts that are equal and uploads that are equally likely in the two cases. Whatever lets the one through lets the other through, and the liar can make its values as loud as it likes.
 A clinic that does not know a class should abstain from it.
 
-So no fix is left for the case without a validation set. For the case with one, one variant has not been tried: to count towards the three only clinics that are not blind in the class.
-It changes the rule and its inputs, since a receipt does not say that, and it would let a liar loose beside blind clinics as the last variant above does. No change of the warnings can mend the labels, and the operator is already warned of too few voices.
+So no fix is left for the case without a validation set. For the case with one, we tried counting towards the three only clinics that are not blind in the class, in the small NumPy copy of [LIAR-5](LIAR-5-two-regions-cannot-outvote.md).
+Each figure is the class's mean AUROC over 24 draws.
+
+| the clinics | the rule as it is | only those that are not blind count |
+| --- | --- | --- |
+| a specialist and two blind ones | 0.658 | 0.683 |
+| a specialist and two weak ones | 0.670 | 0.685 |
+| twelve sound ones and a crude liar | 0.700 | 0.684 |
+| two specialists, three blind ones and the liar | 0.647 | 0.614 |
+| a specialist, five blind ones and the liar | 0.487 | 0.429 |
+
+It helps the specialist, but lets a liar loose, so it was not kept. We know of no fix left to try. No change of the warnings can mend the labels, and the operator is already warned of too few voices.
 
 **Test.** The case of `TestWhatOneClinicKnowsReachesTheLabels` with no validation set is expected to fail. Its case with one must pass.

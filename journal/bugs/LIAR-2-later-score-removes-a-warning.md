@@ -19,7 +19,18 @@ With real models, a clinic that planted findings behind a second score was [name
 A planter can still hide by planting in its validation predictions too, as it always could. Behind a later score, one such value is enough. Bounds that leave out the highest value would stop that, but we tried them, and they named only 6 of the 24. Clinics after the first 1,000 sites keep samples only under a warning.
 
 No change of the warnings alone is left to try, because the sample lacks the evidence. With 14 classes it has 292 items, so a sound model that is wild on 1% of items shows none there one time in nineteen, and then looks just like the planter.
-Judging by the clinic's newest predictions, which are whole, would name every such sound clinic whose next model is tamer. What would mend it is to keep 32 kB for every clinic, at the cost above. That has not been tried, and would not stop a planter who plants in all of its predictions.
+Judging by the clinic's newest predictions, which are whole, would name every such sound clinic whose next model is tamer.
+
+We then tried two changes with the real inspector and made-up models, on 48 seeds, with nothing to tune. Each figure is the number of runs in which the clinic was named behind a second score.
+
+| variant | a planter with one high prediction | a planter with 20 | a plain sound clinic | sound clinics that are wild on 0.5%, 1% and 2% of items |
+| --- | --- | --- | --- | --- |
+| the warnings as they are | 0 | 0 | 0 | 0, 0 and 0 |
+| wild values count even within the bounds | 48 | 0 | 0 | 2, 2 and 1 |
+| every clinic keeps 32 kB | 48 | 0 | 0 | 0, 0 and 0 |
+
+The first names sound clinics. The second mends this case and names none, but was not kept. It takes the 230 MB above on every node, and changes how a score is applied, so that nodes would have to refuse the released log.
+For that price, the planter would only have to plant in 20 of its predictions in place of one. We know of no other fix to try.
 
 **Cost.** The saved predictions have a new format. By arithmetic, the state grows by up to 38 MB at 634 sites, and a score rewrites up to 80 kB for a clinic and 390 kB for a hospital, in place of 28 kB. The log's entries do not grow.
 The bounds take two bytes for each class of a sample. They change the state's hash, so the log has format 5, and nodes of earlier releases are turned away in the handshake.

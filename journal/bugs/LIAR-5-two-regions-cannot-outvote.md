@@ -14,10 +14,25 @@ Making each clinic a voice would have let one region capture classes that are sa
 An independent check found that the second clinic need not lie. The bounds are taken over all clinics that answer, so one that has no score and whose logits are far too high sets the upper bound for the liar. With made-up models the liar then took a class from 0.788 to 0.723 beside a clinic that was trained with `pos_weight`, and to 0.641 beside an untrained one. We tried taking the bounds from the skilled clinics alone, on 186 cases in the NumPy copy, and 12 were clearly worse. Three liars of one region that know the validation labels are then the only skilled clinics, and take a class that twelve regions know from 0.732 to 0.339.
 
 A second attempt held only the skilled clinics to the skilled clinics' bounds, and the others to those of all. With real models and an unscored, shifted clinic, a crude liar then left 0.725 where it leaves 0.668, and the three liars gained nothing.
-But it holds a lone specialist back still further, by up to 0.012, and was clearly worse for that in 2 of the 493 cases and in 8 of the 24 that were made for [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md). So the rule was left as it is. It is the best candidate, should the rule be changed again.
+But it holds a lone specialist back still further, by up to 0.012, and was clearly worse for that in 2 of the 493 cases and in 8 of the 24 that were made for [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md). So the rule was left as it is.
 
-One variant has not been tried: to take the bounds from the clinics that have a score, skilled or not, where there are three. That would leave out the shifted clinic, which no score has calibrated, and keep the honest regions that three liars have put under the bar.
-It changes the rule and its inputs, since a receipt does not say whether its model was scored. No change of the warnings can mend the labels, and the operator is already warned of the class.
+Two more variants were tried in a small NumPy copy of the calibration and the trimming, with real models as the clinics of one region. One takes the bounds from the clinics that have a score, skilled or not.
+The other leaves out only unscored clinics whose mean is two logits or more from the scored ones'. Each figure is the class's mean AUROC over 24 draws of the rows, the models and the class.
+
+| the clinics | the rule as it is | bounds from the scored | bounds without the far-off unscored |
+| --- | --- | --- | --- |
+| twelve sound ones and a liar | 0.700 | 0.700 | 0.700 |
+| the same, and an unscored one that is shifted | 0.578 | 0.702 | 0.702 |
+| the same, and an untrained one in its place | 0.527 | 0.698 | 0.698 |
+| a specialist, two weak ones and six sound unscored ones | 0.702 | 0.664 | 0.702 |
+| a specialist, two blind ones and a good, shifted, unscored one | 0.685 | 0.666 | 0.666 |
+| a specialist, two weak ones and two good, shifted, unscored ones | 0.699 | 0.671 | 0.671 |
+
+Both mend this bug, and both make labels worse where nobody lies, because the wide bounds that let the liar through also let a specialist through. So neither was kept, and neither was run on the 493 cases.
+The second is now the best candidate, should the rule be changed again, since it gains far more than it loses. It would need new formats, and both checkers would have to change with it. We know of no variant that makes nothing worse.
+In the same copy, a crude liar beside one specialist and two or five blind clinics left 0.455 and 0.487 under the rule as it is, and under both variants.
+
+No change of the warnings can mend the labels, and the operator is already warned of the class.
 
 **Cost.** A clinic that is far better than the others is held back: 0.823 in place of 0.866 in the NumPy copy, which was the worst of 493 cases. [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md) is a worse one.
 While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.
