@@ -170,7 +170,7 @@ So the warnings as they stand also name sound clinics whose models have very few
 
 ## Swaps in clinics, the second attempt
 
-A clinic is now given the test of differences if each of the two classes, once swapped back, fits the hospitals' and has nothing of their other classes in it (`belongsIn`; [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
+**This was taken back,** since it named more sound clinics whose models are sparse. In commit fcec0c5, a clinic was given the test of differences if each of the two classes, once swapped back, fits the hospitals' and has nothing of their other classes in it (`belongsIn`; [LIAR-8](bugs/LIAR-8-classes-in-the-wrong-order.md)).
 We made 26 kinds of network, each with five hospitals and 30 clinics: real models with all, 0.9 and 0.6 of their signal; the study's learners; and linear models, small neural networks and forests with 4 to 32 features and 3 to 14 classes.
 The thresholds were chosen on seeds 1 to 12. There, the sound clinics that looked swapped and had no other warning had a remainder of 0.27 or more, and the limit is 0.2.
 

@@ -89,8 +89,10 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 	if second.evidence > worst.evidence {
 		worst = misfit{first.class, first.place, second.evidence}
 	}
-	if swap := findSwap(own, peers, fits, suspects); swap.evidence > worst.evidence {
-		worst = swap
+	if own.Hospital { // a clinic's first models can look just as swapped by accident, so it is neither suspect nor witness
+		if swap := findSwap(own, peers, fits, suspects); swap.evidence > worst.evidence {
+			worst = swap
+		}
 	}
 	worst.evidence /= misfitBar(own.upload.items())
 	return worst, judged
@@ -98,9 +100,6 @@ func findMisfit(own *party, peers []*party) (worst misfit, judged []int) {
 
 // findSwap finds two classes whose difference runs against the difference of the same two at the peers. That leaves out
 // what the two have in common, and so shows a swap of classes that are much alike.
-//
-// A clinic's guesses at two rare classes can look just as swapped by accident. So a clinic is no witness, and is a suspect
-// only if each of the two is plainly the other's.
 func findSwap(own *party, peers []*party, fits [][]float64, suspects []int) (worst misfit) {
 	var contrasts []float64
 	for k, a := range suspects {
@@ -112,60 +111,19 @@ func findSwap(own *party, peers []*party, fits [][]float64, suspects []int) (wor
 					break // the upper median can no longer be under 0
 				}
 				if peer.Hospital && !math.IsNaN(fits[a][i]+fits[b][i]) {
-					var z float64 // if each class fits its own place better, the contrast is positive, and its size does not matter
-					if fit(own, a, peer, b) >= fits[a][i] || fit(own, b, peer, a) >= fits[b][i] {
-						z = contrast(own, peer, a, b)
-					}
+					z := contrast(own, peer, a, b)
 					contrasts = append(contrasts, z)
 					if z >= 0 {
 						doubters++
 					}
 				}
 			}
-			reversed := -upperMedian(contrasts) - leastContrast
-			if len(contrasts) < fewestPeers || reversed <= worst.evidence {
-				continue
-			}
-			if own.Hospital || belongsIn(own, a, b, peers, fits, suspects) && belongsIn(own, b, a, peers, fits, suspects) {
+			if reversed := -upperMedian(contrasts) - leastContrast; len(contrasts) >= fewestPeers && reversed > worst.evidence {
 				worst = misfit{a, b, reversed}
 			}
 		}
 	}
 	return worst
-}
-
-// belongsIn says whether a class fits the hospitals' class in another place, and has no more of their other classes in it
-// than that one has. A guess that is made from a few features can fit any place by accident, but its error is then made of
-// the same features as the other classes, and so goes with them.
-func belongsIn(own *party, class, place int, peers []*party, fits [][]float64, suspects []int) bool {
-	var fitsThere, remainders []float64
-	for i, peer := range peers {
-		if !peer.Hospital || math.IsNaN(fits[class][i]+fits[place][i]) {
-			continue
-		}
-		var squares, others float64
-		for _, other := range suspects {
-			if other != place && !math.IsNaN(fits[other][i]) {
-				r := partialCorrelation(own, class, peer, other, place)
-				squares += r * r
-				others++
-			}
-		}
-		if others >= fewestOtherClasses {
-			fitsThere = append(fitsThere, fit(own, class, peer, place))
-			remainders = append(remainders, math.Sqrt(squares/others))
-		}
-	}
-	return len(fitsThere) >= fewestPeers && lowerMedian(fitsThere) > leastFit && upperMedian(remainders) < mostRemainder
-}
-
-// partialCorrelation is that of one class of a's upload with one of b's, once a given class of b's is taken out of both.
-func partialCorrelation(a *party, ofA int, b *party, ofB, given int) float64 {
-	x, y := classCorrelation(a, ofA, b, given), classCorrelation(b, ofB, b, given)
-	rest := func(correlation float64) float64 {
-		return 1 - min(correlation*correlation, highestCorrelation*highestCorrelation)
-	}
-	return (classCorrelation(a, ofA, b, ofB) - x*y) / math.Sqrt(rest(x)*rest(y))
 }
 
 // contrast is the fit between two parties of class a less class b, each in its own standard deviations.

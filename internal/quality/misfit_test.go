@@ -67,23 +67,6 @@ func TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed(t *testing.T) {
 	}
 }
 
-func TestAClinicThatSwapsTwoClassesWhichAreMuchAlikeIsNamed(t *testing.T) {
-	for setting, task := range map[string]*qualitytest.Task{"with a validation set": usualTask(), "without": withoutValidation()} {
-		t.Run(setting, func(t *testing.T) {
-			n := newNetwork(t, task)
-			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return alike(task, n.Honest(i, 0.6)) })
-			honest := alike(task, n.Honest(50, 0.6))
-			swapped := reordered(task, honest, 1, 0)
-			n.publish("clinic", swapped)
-			// Its first two classes are the wrong way round too, but they have much of a third class in them, as guesses do.
-			n.publish("clinic-that-guesses", mixOf(0.65, reordered(task, alike(task, n.Honest(51, 0.3)), 1, 0), reordered(task, n.Honest(51, 0.3), 2, 2)))
-			n.want(warnings{"clinic": {wire.WarnFarFromOthers}})
-			n.publish("clinic", honest)
-			n.want(warnings{})
-		})
-	}
-}
-
 func TestAModelThatMerelyMissesAClassIsNotTakenForOneOutOfOrder(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(5, 0)
@@ -164,7 +147,7 @@ func TestTwoLiarsThatPassValidationCannotMakeAThirdSiteLookOutOfOrder(t *testing
 	}
 }
 
-// A clinic's differences may be the wrong way round by accident, so clinics may not judge a hospital by them.
+// Clinics are spared the test of differences because theirs may be the wrong way round by accident. Nor may they judge a hospital by it.
 func TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed(t *testing.T) {
 	for _, hospitals := range []int{1, 2} {
 		for setting, task := range map[string]*qualitytest.Task{"with": usualTask(), "without": withoutValidation()} {

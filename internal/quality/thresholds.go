@@ -48,10 +48,6 @@ const (
 	// leastContrast takes the place of leastFit for the reverse of the difference between two classes.
 	// A sound hospital's first models have reached 0.46 there, on 200 items.
 	leastContrast = 0.4
-	// mostRemainder bounds the root mean square of a clinic's partial correlations in belongsIn, over at least fewestOtherClasses.
-	// Sound clinics whose guesses looked swapped have been as low as 0.27.
-	mostRemainder      = 0.2
-	fewestOtherClasses = 4
 
 	// A class is unlike its own model if its correlation with another of the site's classes differs between the upload and
 	// the predictions by leastChange more than the peers' does, and by changeErrors standard errors.

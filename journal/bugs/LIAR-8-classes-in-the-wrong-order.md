@@ -12,11 +12,7 @@ Warning of a class that is far behind the hospitals' would have named every hone
 Real classes are so alike that this found only 11 swaps of 24. So the difference between each two classes of a hospital is also correlated with that between the same two at the other hospitals, which leaves out what the two have in common. A swap reverses it, and 22 of the 24 are now named.
 An independent check had two clinics get a lone hospital named in this way, so clinics are no witnesses here. It also noted that the margin is thin: the threshold is 0.55 on large shards, and the first models of sound hospitals have reached 0.46 on small ones.
 
-A clinic is now tested in that way too, with two more conditions. Once the two classes are swapped back, each must fit the hospitals' class, and what is left of it must be unrelated to the hospitals' other classes.
-In a NumPy copy, the first condition alone named more sound clinics whose models have few features: 106 of 180 in place of 65. Their guesses can fit another class well, but their errors are made of the same few features as the other classes, which the second condition sees.
-With both, [243 of 400 swaps in real models are named where 151 were](../quality.md#swaps-in-clinics-the-second-attempt), and the new test raised no suspicion of any of 15,600 sound clinics.
-
-A clinic's swap of classes that are much alike is still missed if its model is weak or has few features, or if there are fewer than five classes. So is a misplaced class of a model that correlates with its peers by under about 0.6 even when it is in order. Five earlier attempts failed:
+A clinic's swap of classes that are much alike is still missed, and so is a misplaced class of a model that correlates with its peers by under about 0.6 even when it is in order. Five attempts failed:
 
 - A lower threshold named two sound clinics for a while in seven runs of the learning study.
 - A lower threshold only for classes that have taken each other's places passed the test below. But with weak real models it named only 4 swaps of 48.
@@ -26,9 +22,10 @@ A clinic's swap of classes that are much alike is still missed if its model is w
 - The test of differences, applied to clinics whose usual class correlates with the hospitals' by 0.64 or more, [named 21 real swaps of 24 in place of 11](../quality.md#swaps-in-clinics).
   But an independent tester showed that it names more sound clinics whose models are good in the common classes and guess at the rare ones, so it was taken back.
 
-We know of no fix left to try for weak models.
+A sixth attempt (fcec0c5) required that both classes fit well once they are swapped back, and have nothing of the other classes in them. It [named 243 of 400 swaps in real models where 151 were](../quality.md#swaps-in-clinics-the-second-attempt), and no more sound clinics in our own networks.
+But an independent tester trained sparse models on findings that come in alike pairs. On the real system it then named 79 of 700 sound clinics, where 49 were named without it, so it was taken back too. We know of no fix left to try.
 
-**Cost.** A look at a site does more arithmetic, on the leader only. For a clinic of 14 classes, the test of differences added a third to a half to a screening, on a busy machine. Beside a crude hospital that knows the validation labels, [up to five sound sites](../learning-study.md#under-trimming-and-offsets) had this warning for their first models in the learning study. We have not shown why. They may have learnt from the liar while it was alone on a shard, since others got `no_skill` at the same time.
+**Cost.** A look at a site does more arithmetic, on the leader only. Beside a crude hospital that knows the validation labels, [up to five sound sites](../learning-study.md#under-trimming-and-offsets) had this warning for their first models in the learning study. We have not shown why. They may have learnt from the liar while it was alone on a shard, since others got `no_skill` at the same time.
 
 **Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
-`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed`, `TestAClinicThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.
+`TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.

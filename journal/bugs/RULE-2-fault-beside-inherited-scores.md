@@ -19,7 +19,7 @@ What is left is a lone clinic's fault that this cannot see: a small shift, a swa
 No comparison of the live uploads can mend the last. Shuffle that class in the clinic's upload, or shuffle it the other way in all of the hospitals'. The two sets of uploads differ only in the order of that class's items, and in the second the clinic is sound.
 Nor can one mend the shift. A clinic that has added a logit gives the same predictions and uploads as a sound one on a shard of sicker patients, beside hospitals that have since taken a logit off.
 A lone clinic with a real model that swaps two classes only in its uploads is [named in 21 runs of 24](../quality.md#swaps-in-clinics). One attempt at [LIAR-8](LIAR-8-classes-in-the-wrong-order.md) made that 23, but named more sound clinics.
-The variant that was kept applies here too, but adds almost nothing: of 5,200 such swaps in clinics that had fellows, [4,841 were named where 4,837 had been](../quality.md#swaps-in-clinics-the-second-attempt). We know of no fix left to try.
+A later variant was taken back for the same reason, and added almost nothing here: of 5,200 such swaps in clinics that had fellows, [4,841 were named where 4,837 had been](../quality.md#swaps-in-clinics-the-second-attempt). We know of no fix left to try.
 
 **Cost.** An honest hospital that falls behind peers which inherit can get `cannot_be_judged`. A clinic with no such fellows, whose uploads are still related to the hospitals', is named at four times the expected distance, where it was at two.
 
