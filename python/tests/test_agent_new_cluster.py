@@ -1,0 +1,42 @@
+"""What a site keeps, when its cluster is set up anew."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from test_agent import ITEMS, SHARDS, Clinic, make_clinic
+
+import logitx
+from lab.cluster import Cluster
+
+
+def move(clinic: Clinic, cluster: Cluster, *flags: object, other_items: bool = False) -> None:
+    """Gives it the credentials of another cluster, whose exchange has the same name."""
+    reference = clinic.folder / "reference"
+    if other_items:
+        shutil.rmtree(reference / "logitx-manifest")
+        for item in sorted(reference.glob("*.png")):
+            item.with_stem(f"{int(item.stem) + 120}").write_bytes(item.read_bytes() + b"\0")
+            item.unlink()
+        cluster.run("manifest", "build", reference, "--items-per-shard", ITEMS, "--match", "*.png")
+    cluster.exchange(*flags, name=clinic.exchange, shards=SHARDS, items=ITEMS)
+    cluster.run("manifest", "pin", reference, "--exchange", clinic.exchange)
+    clinic.credentials.unlink()
+    clinic.cluster = cluster
+    cluster.enrol(clinic.exchange, clinic.credentials)
+
+
+@pytest.mark.parametrize("other_items", [False, True])
+def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
+    cluster: Cluster, tmp_path: Path, other_items: bool
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        move(clinic, another, other_items=other_items)
+        with logitx.Site(clinic.credentials) as site:
+            site.flush(timeout_s=120)
+            assert len(site.receipts()) == (0 if other_items else SHARDS)
+        clinic.once()
+        assert (clinic.version(0).number, clinic.logit(2)) == (1, 3.0 if other_items else -3.0)
