@@ -40,3 +40,17 @@ def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
             assert len(site.receipts()) == (0 if other_items else SHARDS)
         clinic.once()
         assert (clinic.version(0).number, clinic.logit(2)) == (1, 3.0 if other_items else -3.0)
+
+
+def test_a_model_that_never_learns_ages_out_in_a_new_cluster_too(cluster: Cluster, tmp_path: Path) -> None:
+    flags = ("--generation", "1ms", "--staleness-bound", 3)
+    clinic = make_clinic(cluster, tmp_path, *flags)
+    clinic.pass_generations(10)
+    clinic.once()
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        (tmp_path / "other.json").unlink()
+        shutil.rmtree(tmp_path / "other.json.spool")
+        move(clinic, another, *flags)
+        clinic.once()
+        clinic.pass_generations(4)
+        assert "is stale" in clinic.once(ok=False)

@@ -94,6 +94,7 @@ class Context:
         self.record.offline = str(error or "")
         if error is None:
             self.record.contact_at = time.time()
+            self.record.follow(self.generation)
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
