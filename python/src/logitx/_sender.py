@@ -10,6 +10,7 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from . import _revisions as revisions
@@ -132,6 +133,7 @@ class Sender:
         if refresh or not all(m["fixed"] for m in models):
             self._learn_standing(idle=not models)
             return True
+        self._declare_again()
         if losses := self._backlog.unhandled_losses():
             if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
                 return False
@@ -167,6 +169,9 @@ class Sender:
 
     def _learn_standing(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
+            if self._backlog.to_declare_again(revisions.AT_ONCE):  # after a restore, those must keep their places
+                self._spool.observe(self._link.ask("GET", "/site").json())
+                self._declare_again()
             standing = self._number(unfixed)
         else:
             standing = self._link.ask("GET", "/site").json()
@@ -182,20 +187,22 @@ class Sender:
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer is also a standing."""
-        models = [
-            {
-                "id": revisions.model_id(m["run"], m["revision"]),
-                "revision": m["revision"],
-                "generation": m["generation"],
-                **({"fixed": True} if m["declared_fixed"] else {}),
-            }
-            for m in unfixed
-        ]
+        models = [_declaration(m, m["revision"]) for m in unfixed]
         answer = self._link.ask(
             "POST", "/models", json={"above": self._backlog.highest_fixed(), "models": models}
         ).json()
         self._backlog.fix(zip(unfixed, answer["models"], strict=True))
         return answer
+
+    def _declare_again(self) -> None:
+        """A restored cluster may have forgotten which models do not learn. Their revisions stay as they are."""
+        histories = self._spool.note("histories")
+        if histories == self._spool.note("declared_in"):
+            return
+        if models := [_declaration(m, m["asked"]) for m in self._backlog.to_declare_again(revisions.AT_ONCE)]:
+            with suppress(RefusedError):  # their uploads will be told why
+                self._link.ask("POST", "/models", json={"above": 0, "models": models})
+        self._spool.remember("declared_in", histories)
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
         s = self._standing
@@ -334,3 +341,12 @@ class Sender:
             left_s = began + least_s + backoff_s(self._failures, self._longest_pause_s(), draw) - now
             if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
                 return
+
+
+def _declaration(model: sqlite3.Row, provisional: int) -> dict[str, Any]:
+    return {
+        "id": revisions.model_id(model["run"], provisional),
+        "revision": model["revision"],
+        "generation": model["generation"],
+        **({"fixed": True} if model["declared_fixed"] else {}),
+    }
