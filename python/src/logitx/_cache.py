@@ -67,17 +67,19 @@ class Cache:
         with self._database.write() as db:
             notes.put(db, "description", described)
 
-    def put(self, versions: list[bytes], stride: int, before: dict[int, int]) -> None:
+    def put(self, versions: list[bytes], stride: int, before: dict[int, int]) -> list[int]:
         """`before` is what `numbers` gave before these were asked for. A later version that has come since stays.
 
-        One that was there before gives way to a lower number, which only a restore can cause.
+        One that was there before gives way to a lower number, which only a restore can cause. Returns their shards.
         """
         rows = [((v := parse_version(data, self._exchange)).shard, v.number, data) for data in versions]
+        shards = [shard for shard, *_ in rows]
         with self._database.write() as db:
             later = "SELECT 1 FROM labels WHERE shard = ? AND number > ? AND number != ?"
             rows = [row for row in rows if not db.execute(later, (*row[:2], before.get(row[0], 0))).fetchone()]
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
             db.executemany("INSERT OR REPLACE INTO strides VALUES (?, ?)", [(shard, stride) for shard, *_ in rows])
+        return shards
 
     def drop(self, shard: int, number: int) -> None:
         """Any other version than this one has come since the cluster said that there was none, and stays."""

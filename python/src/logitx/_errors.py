@@ -29,6 +29,14 @@ class UnreachableError(LogitxError):
         """How long the cluster asked to be left alone."""
 
 
+class UnavailableShardsError(UnreachableError):
+    """The cluster answers, but has no labels for these shards at present. The others have been fetched."""
+
+    def __init__(self, message: str, wait_s: float = 0.0, shards: frozenset[int] = frozenset()) -> None:
+        super().__init__(message, wait_s)
+        self.shards = shards
+
+
 class OverQuotaError(UnreachableError):
     """The site has used its quota. Only the sender sees this: it keeps the uploads, warns, and tries again."""
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from .._errors import UnreachableError
+from .._errors import UnavailableShardsError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from .._values import COARSE, FINE
 from . import models
@@ -158,15 +158,23 @@ class Context:
         if self.online and time.time() - self.record.contact_at > _RECENT_S:
             self.contact()
         if self.online:
-            began = time.monotonic()
             try:
-                changed = self.client.refresh(shards)
-                self.note_speed(changed * self.shard_bytes(), time.monotonic() - began)
+                self._refresh(shards)
                 self.record.labels_generation = self.generation
                 self.record.labels_withdrawals = self.withdrawals
             except UnreachableError as error:
                 self.record.offline = str(error)
         return min(self.record.labels_generation or self.generation, self.generation)
+
+    def _refresh(self, shards: Sequence[int]) -> None:
+        began = time.monotonic()
+        try:
+            self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
+        except UnavailableShardsError as error:
+            if error.shards >= set(shards):
+                raise
+            self.client._forget_labels(error.shards)  # a model must not be dated later than labels that it learns from
+            self.warn(f"The agent learns without some shards for now, since {error}")
 
     def warn_if_too_slow(self, generation: int, work_s: float, shards: int) -> None:
         """Is called before work that is to end in the uploads of a model of this generation."""

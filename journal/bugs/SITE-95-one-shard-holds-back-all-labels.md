@@ -1,0 +1,14 @@
+# SITE-95. One unavailable shard holds back the labels of all
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the clients. The owners of the odd shards were killed. `dataset()` left out even shards that could be read, and an agent that learns went stale and stopped uploading to every shard.
+
+**Cause.** The first request that failed ended a refresh, and the agent took that for being offline.
+
+**Fix.** If a node refuses a request for labels with a wait, and the cluster still lists its versions, each remaining shard is asked for once, by itself. The error then names a shard that is left.
+The agent drops its older labels of those shards, warns, and learns from the rest.
+
+**Cost.** While a shard is unavailable, a refresh makes a request for each changed shard. `refresh` first waits for its `timeout_s`, as before.
+
+**Test.** Those of python/tests/test_unavailable_labels.py.

@@ -1,0 +1,54 @@
+"""A shard whose labels the cluster cannot give holds back no other."""
+
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import httpx
+import numpy as np
+import pytest
+from steps import drain, submit
+from test_agent import SHARDS, make_clinic
+
+import logitx
+from lab.cluster import Cluster
+from lab.proxy import Forward, Proxy
+from logitx._agent import context, settings
+
+
+def withhold(proxy: Proxy, shard: int) -> None:
+    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
+        if str(shard) not in request.url.params.get("shards", "").split(","):
+            return forward()
+        problem = {"reason": "unavailable", "detail": "its owners are away", "final": False, "retry_after_ms": 60_000}
+        return httpx.Response(503, json=problem, headers={"content-type": "application/problem+json"})
+
+    proxy.meddle = meddle
+
+
+def test_the_other_shards_are_fetched(file: Path, proxy: Proxy) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        drain(site)
+        withhold(proxy, 1)
+        assert np.isnan(site.labels().reshape(8, -1)).any(axis=1).tolist() == [shard == 1 for shard in range(8)]
+        with pytest.raises(logitx.UnreachableError, match="such as shard 1,"):
+            site.refresh()
+
+
+def test_the_agent_learns_from_the_other_shards(cluster: Cluster, tmp_path: Path, proxy: Proxy) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms")
+    top = settings.load(clinic.folder / "site.toml")
+    room: Any = None
+    with logitx.Site(clinic.credentials) as site:
+        top.exchanges[0].state.mkdir(exist_ok=True)
+        with closing(context.Context(top, top.exchanges[0], site, room, lambda: None)) as agent:
+            for seed in (1, 2):
+                submit(site, seed, range(SHARDS), site.new_model(site.generation()))
+                drain(site)
+                clinic.pass_generations(1)
+                agent.contact()
+                assert agent.refresh_labels(range(SHARDS)) == agent.generation
+                withhold(proxy, 1)
+        assert agent.online
+        assert np.isnan(site.labels(refresh=False).reshape(SHARDS, -1)).any(axis=1).tolist() == [False, True, False]
