@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import logging
+import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -10,16 +12,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _notes as notes
-from ._database import Database
+from ._database import DiscardedError, Disposable
 from ._exchange import Credentials
 from ._values import Floats
 from ._version import parse_version
+
+log = logging.getLogger("logitx")
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);
 -- The step in which a shard's labels were fetched, in eighths of a logit. With no row it is 1.
 CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
+-- Labels that an earlier release cached have no row.
+CREATE TABLE IF NOT EXISTS checksums (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, checksum INTEGER);
 """
+_ROW = """
+SELECT CAST(number AS INTEGER) AS number, CAST(data AS BLOB) AS data, CAST(checksum AS INTEGER) AS checksum
+FROM labels LEFT JOIN checksums USING (shard) WHERE shard = ?
+"""
+
+
+def _checksum(shard: int, number: int, data: bytes) -> int:
+    return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
 
 
 class Cache:
@@ -27,7 +41,20 @@ class Cache:
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._exchange = credentials.exchange
-        self._database = Database(directory / "labels.sqlite", notes.SCHEMA + _SCHEMA, durable=False)
+        self._credentials = credentials
+        self._path = directory / "labels.sqlite"
+        try:
+            self._open()
+        except DiscardedError as error:
+            self._start_anew(error)
+
+    def _start_anew(self, error: DiscardedError) -> None:
+        log.warning("%s was damaged, so its labels are fetched again: %s", self._path, error.__cause__)
+        self._open()
+
+    def _open(self) -> None:
+        credentials = self._credentials
+        self._database = Disposable(self._path, notes.SCHEMA + _SCHEMA)
         owner = [credentials.cluster, self._exchange.name]
         with self._database.write() as db:
             if (former := notes.get(db, "owner")) != owner:
@@ -46,15 +73,30 @@ class Cache:
     def manifest(self, fetch: Callable[[], str]) -> str:
         """A pin never changes, so it is fetched once."""
         with self._database.read() as db:
-            digest: str = notes.get(db, "manifest") or fetch()
+            known = notes.get(db, "manifest")
+        digest: str = known or fetch()
+        with self._database.read() as db:
             notes.put(db, "manifest", digest)
         return digest
+
+    def survey(self, shards: Sequence[int], stride: int) -> tuple[dict[int, int], set[int]]:
+        """`numbers`, and the shards to fetch whatever their number: too coarse, damaged, or with no checksum."""
+        try:
+            return self.numbers(), self._coarser_than(stride) | self._unproven(shards)
+        except DiscardedError as error:
+            self._start_anew(error)
+            return {}, set()
+
+    def _unproven(self, shards: Sequence[int]) -> set[int]:
+        with self._database.read() as db:
+            rows = ((shard, db.execute(_ROW, (shard,)).fetchone()) for shard in shards)
+            return {s for s, row in rows if row and row["checksum"] != _checksum(s, row["number"], row["data"])}
 
     def numbers(self) -> dict[int, int]:
         with self._database.read() as db:
             return {shard: number for shard, number in db.execute("SELECT shard, number FROM labels")}  # noqa: C416
 
-    def coarser_than(self, stride: int) -> set[int]:
+    def _coarser_than(self, stride: int) -> set[int]:
         with self._database.read() as db:
             return {shard for (shard,) in db.execute("SELECT shard FROM strides WHERE stride > ?", (stride,))}
 
@@ -78,6 +120,7 @@ class Cache:
             rows = [row for row in rows if not db.execute(later, (*row[:2], before.get(row[0], 0))).fetchone()]
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
             db.executemany("INSERT OR REPLACE INTO strides VALUES (?, ?)", [(shard, stride) for shard, *_ in rows])
+            db.executemany("INSERT OR REPLACE INTO checksums VALUES (?, ?)", [(r[0], _checksum(*r)) for r in rows])
 
     def drop(self, shard: int, number: int) -> None:
         """Any other version than this one has come since the cluster said that there was none, and stays."""
@@ -89,8 +132,11 @@ class Cache:
         labels = np.full((len(shards), x.items_per_shard, len(x.classes)), np.nan, np.float32)
         with self._database.read() as db:
             for i, shard in enumerate(shards):
-                if row := db.execute("SELECT data FROM labels WHERE shard = ?", (shard,)).fetchone():
-                    labels[i] = parse_version(row[0], x).probabilities
+                row = db.execute(_ROW, (shard,)).fetchone()
+                if row and row["checksum"] in (None, _checksum(shard, row["number"], row["data"])):
+                    labels[i] = parse_version(row["data"], x).probabilities
+                elif row:
+                    log.warning("the cached labels of shard %d are damaged, so it has none until a refresh", shard)
         return labels.reshape(-1, len(x.classes))
 
 

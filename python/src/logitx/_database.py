@@ -1,5 +1,6 @@
 """A SQLite file that threads and processes share."""
 
+import json
 import os
 import sqlite3
 import threading
@@ -15,6 +16,7 @@ from ._errors import SpoolError
 _BUSY_S = 60.0
 SMALL_LOG_BYTES = 600_000
 _SMALL_LOG_PAGES = 128
+_SIGNS_OF_DAMAGE = ("malformed", "not a database", "Could not decode")
 _KNOCK_S = 2.5
 """Some file systems keep times only to two seconds."""
 
@@ -124,6 +126,33 @@ class Database(_Connection):
             yield
         except (sqlite3.Error, OSError) as error:
             raise SpoolError(f"cannot use {self._path}: {error}") from error
+
+
+class DiscardedError(SpoolError):
+    """A `Disposable` was damaged. It is closed, and the next one to be opened at its path is empty."""
+
+
+class Disposable(Database):
+    """All that it holds can be fetched or computed again, so it deletes itself when it proves to be damaged."""
+
+    is_discarded = False
+
+    def __init__(self, path: Path, schema: str) -> None:
+        super().__init__(path, schema, durable=False)
+
+    @contextmanager
+    def _failures(self) -> Iterator[None]:
+        with super()._failures():
+            try:
+                yield
+            except (sqlite3.DatabaseError, json.JSONDecodeError) as error:
+                if isinstance(error, sqlite3.Error) and not any(sign in str(error) for sign in _SIGNS_OF_DAMAGE):
+                    raise
+                self.is_discarded = True
+                self._db.close()
+                for ending in ("-wal", "-shm", ""):
+                    Path(f"{self._path}{ending}").unlink(missing_ok=True)
+                raise DiscardedError(f"{self._path} was damaged and will be made anew, so try again") from error
 
 
 class Turn(_Connection):

@@ -6,6 +6,7 @@ That is how work resumes in the middle of a shard, and why a backbone runs only 
 from __future__ import annotations
 
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,8 +14,8 @@ from pathlib import Path
 import numpy as np
 
 from .. import _notes as notes
-from .._database import Database
-from .._errors import ManifestError, SpoolError
+from .._database import DiscardedError, Disposable
+from .._errors import ManifestError
 from .._reference import Item
 from .._values import Floats
 from .cases import Case
@@ -26,7 +27,8 @@ _SCHEMA = "CREATE TABLE IF NOT EXISTS outputs (item TEXT NOT NULL UNIQUE, output
 _BATCH = 16
 """How many items are saved at a time, and so the most work that a crash can undo."""
 _PAGE_BYTES = 4096
-_ROW_BYTES = 50
+_CHECKSUM_BYTES = 4
+_ROW_BYTES = 50 + _CHECKSUM_BYTES
 _INDEX_ENTRY_BYTES = 60
 """What SQLite takes for an output beside its numbers, in the table and in the index."""
 
@@ -53,19 +55,22 @@ class Outputs:
     def __init__(self, folder: Path, network: Network, room: Room) -> None:
         self.network = network
         self._room = room
-        path = folder / "outputs.sqlite"
+        self._path = folder / "outputs.sqlite"
         try:
-            self._open(path)
-        except SpoolError as error:
-            if "malformed" not in str(error) and "not a database" not in str(error):
-                raise
-            discard(folder)
-            self._open(path)
+            self._open()
+        except DiscardedError:
+            self._open()
 
-    def _open(self, path: Path) -> None:
-        self._database = Database(path, notes.SCHEMA + _SCHEMA, durable=False)
-        self._database.keep_log_small()
-        with self._database.write() as db:
+    @property
+    def _database(self) -> Disposable:
+        if self._opened.is_discarded:
+            self._open()
+        return self._opened
+
+    def _open(self) -> None:
+        self._opened = Disposable(self._path, notes.SCHEMA + _SCHEMA)
+        self._opened.keep_log_small()
+        with self._opened.write() as db:
             if notes.get(db, "network") != self.network.key:
                 (wipes,) = db.execute("PRAGMA secure_delete").fetchone()
                 db.execute("PRAGMA secure_delete = OFF")  # to wipe the pages takes a log as large as the file
@@ -76,7 +81,7 @@ class Outputs:
             self.seconds_per_item: float | None = notes.get(db, "seconds_per_item")
 
     def close(self) -> None:
-        self._database.close()
+        self._opened.close()
 
     def lacking(self, items: Sequence[Item | Case]) -> int:
         with self._database.read() as db:
@@ -95,8 +100,13 @@ class Outputs:
         """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
         keys = [_key(item) for item in items]
         with self._database.read() as db:
-            found = [db.execute("SELECT output FROM outputs WHERE item = ?", (key,)).fetchone() for key in keys]
-        rows = {i: np.frombuffer(row[0], np.float32) for i, row in enumerate(found) if row}
+            query = "SELECT CAST(output AS BLOB) FROM outputs WHERE item = ?"
+            found = [db.execute(query, (key,)).fetchone() for key in keys]
+        rows = {
+            i: np.frombuffer(row[0], np.float32, offset=_CHECKSUM_BYTES)
+            for i, row in enumerate(found)
+            if row and row[0] and row[0] == _with_checksum(keys[i], row[0][_CHECKSUM_BYTES:])
+        }
         lacking = [i for i in range(len(items)) if i not in rows]
         unreadable: dict[int, str] = {}
         is_saved = True
@@ -149,7 +159,8 @@ class Outputs:
         except NoRoomError:
             return False
         with self._database.write() as db:
-            db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", [(k, v.tobytes()) for k, v in rows.items()])
+            saved = [(key, _with_checksum(key, row.tobytes())) for key, row in rows.items()]
+            db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", saved)
             notes.put(db, "seconds_per_item", self.seconds_per_item)
         return True
 
@@ -161,9 +172,8 @@ def saved_bytes(width: int) -> int:
     return pages * _PAGE_BYTES + _PAGE_BYTES // (_PAGE_BYTES // rest) + _INDEX_ENTRY_BYTES
 
 
-def discard(folder: Path) -> None:
-    for path in folder.glob("outputs.sqlite*"):
-        path.unlink()
+def _with_checksum(key: str, output: bytes) -> bytes:
+    return zlib.crc32(key.encode() + output).to_bytes(_CHECKSUM_BYTES, "little") + output
 
 
 def _key(item: Item | Case) -> str:
