@@ -1,0 +1,68 @@
+"""Holds the settings against what an ONNX file states of itself. The file may have been replaced since `init`."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeGuard
+
+import numpy as np
+
+from .problems import ProblemError
+from .settings import ModelSettings, Preprocess
+
+_NUMBERS = ("rate_hz", "size", "standardise", "scale", "mean", "std")
+
+
+def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preprocess) -> None:
+    """Other tools use these keys too, so whatever is not in the form that `init` copies is ignored."""
+
+    def refuse(table: str, key: str, value: object) -> ProblemError:
+        return ProblemError(
+            f"{model.file} states {key} = {json.dumps(value):.400}, which is not what the settings say. Correct {key} "
+            f"under [{table}]. If the file is wrong, ask its author for one with the right metadata."
+        )
+
+    classes, steps = _parsed(metadata, "classes"), _parsed(metadata, "preprocess")
+    if _are_names(classes) and len(classes) == len(model.classes) and _is_reordered(classes, model.classes):
+        raise refuse("model", "classes", classes)
+    if not isinstance(steps, dict):
+        return
+    leads, fit = steps.get("leads"), steps.get("fit")
+    if _are_names(leads) and (
+        len(leads) != len(preprocess.leads or ()) or _is_reordered(leads, preprocess.leads or ())
+    ):
+        raise refuse("preprocess", "leads", leads)
+    if fit in ("stretch", "crop", "pad") and fit != preprocess.fit:
+        raise refuse("preprocess", "fit", fit)
+    for key in _NUMBERS:
+        if _numbers_differ(steps.get(key), getattr(preprocess, key)):
+            raise refuse("preprocess", key, steps[key])
+
+
+def _parsed(metadata: Mapping[str, str], key: str) -> Any:
+    try:
+        return json.loads(metadata.get(key, "null"))
+    except (ValueError, RecursionError):
+        return None
+
+
+def _are_names(value: Any) -> TypeGuard[list[str]]:
+    return isinstance(value, list) and bool(value) and all(isinstance(name, str) for name in value)
+
+
+def _is_reordered(stated: Sequence[str], settings: Sequence[str]) -> bool:
+    """A site may have had to spell the names otherwise, so only a name that both have can show another order."""
+    theirs, ours = ([name.strip().lower() for name in names] for names in (stated, settings))
+    return any(their != our and their in ours for their, our in zip(theirs, ours, strict=True))
+
+
+def _numbers_differ(stated: Any, setting: Any) -> bool:
+    """One number stands for the same in every channel, or on both sides."""
+    numbers = stated if isinstance(stated, list) else [stated]
+    if not numbers or not all(isinstance(number, int | float) for number in numbers):
+        return False
+    try:
+        return setting is None or not np.allclose(np.array(numbers, float), np.array(setting, float), rtol=1e-3)
+    except (ValueError, OverflowError):
+        return True

@@ -1,0 +1,54 @@
+"""The agent does not run an ONNX model with settings that the model's own metadata contradicts."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+import pytest
+
+from lab import files
+from logitx._agent import models
+from logitx._agent.problems import ProblemError
+from logitx._agent.settings import ModelSettings, Preprocess
+
+
+def load(folder: Path, stated: dict[str, Any], preprocess: Preprocess) -> None:
+    file = files.write_network(folder / "a.onnx", (3, 4, 4), ("Flatten", [], {}), ("MatMul", [np.zeros((48, 2))], {}))
+    model = onnx.load(file)
+    onnx.helper.set_model_props(model, {k: v if isinstance(v, str) else json.dumps(v) for k, v in stated.items()})
+    onnx.save(model, file)
+    models.load(ModelSettings(folder, file, None, classes=("nodule", "effusion")), preprocess, 1).close()
+
+
+@pytest.mark.parametrize(
+    ("stated", "line"),
+    [
+        ({"classes": ["effusion", "nodule"]}, 'classes = ["effusion", "nodule"]'),
+        ({"classes": ["mass", "Nodule"]}, 'classes = ["mass", "Nodule"]'),
+        ({"preprocess": {"mean": 0.4}}, "mean = 0.4"),
+        ({"preprocess": {"standardise": True}}, "standardise = true"),
+        ({"preprocess": {"fit": "crop"}}, 'fit = "crop"'),
+        ({"preprocess": {"rate_hz": 250}}, "rate_hz = 250"),
+        ({"preprocess": {"leads": ["II", "I"]}}, 'leads = ["II", "I"]'),
+    ],
+)
+def test_a_model_that_contradicts_its_settings_is_refused(tmp_path: Path, stated: dict[str, Any], line: str) -> None:
+    with pytest.raises(ProblemError) as refusal:
+        load(tmp_path, stated, Preprocess(mean=(0.5,), leads=("I", "II")))
+    assert line in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"classes": ["nodule", "effusion"], "preprocess": vars(Preprocess(mean=(0.5,)))},
+        {"classes": ["Lung nodule", "Effusion"], "preprocess": {"leads": ["MLI", "ii"]}},
+        {"preprocess": {"mean": [0.5, 0.5, 0.5], "std": 1, "size": 4}},
+        {"classes": "of another tool", "preprocess": [1]},
+        {"classes": [0, 1], "preprocess": {"other": 1, "mean": {"red": 1}, "leads": 12}},
+    ],
+)
+def test_a_model_that_says_the_same_in_other_words_or_nothing_is_run(tmp_path: Path, stated: dict[str, Any]) -> None:
+    load(tmp_path, stated, Preprocess(mean=(0.5,), leads=("I", "II")))
