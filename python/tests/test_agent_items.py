@@ -130,7 +130,28 @@ def test_a_photograph_is_turned_upright(tmp_path: Path) -> None:
     assert np.abs(items.load(tmp_path / "film.jpg", Preprocess())[0] - np.asarray(upright) / 255).max() < 0.02
 
 
-@pytest.mark.parametrize(("unit", "factor"), [("uV", 1000), ("\u00b5V", 1000), ("\u03bcV", 1000), ("V", 0.001)])
+def test_an_image_whose_bits_are_not_the_lowest_of_their_words_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(UnreadableError, match="HighBit"):
+        shown(tmp_path, HighBit=15, PixelData=(STORED.astype("<u2") << 4).tobytes())
+
+
+def test_a_voltage_of_unknown_size_is_refused_and_another_unit_is_taken_as_it_is(tmp_path: Path) -> None:
+    for name, unit in (("a", "mmHg"), ("b", "mikroVolt")):
+        wfdb.wrsamp(name, 100, [unit], ["I"], RAMP.reshape(-1, 1), fmt=["16"], write_dir=str(tmp_path))
+    assert items.load(tmp_path / "a.hea", Preprocess())[0] == pytest.approx(RAMP.ravel(), abs=0.01)
+    with pytest.raises(UnreadableError, match="mikroVolt"):
+        items.load(tmp_path / "b.hea", Preprocess())
+
+
+@pytest.mark.parametrize(
+    ("unit", "factor"),
+    [
+        *((unit, 1000) for unit in ("uV", "\u00b5V", "\u03bcV", "microV", "microvolt", "mcV", "\u00b5Volt")),
+        ("millivolts", 1),
+        ("V", 0.001),
+        ("Volts", 0.001),
+    ],
+)
 def test_one_heart_gives_one_input_whatever_the_units_of_its_record(tmp_path: Path, unit: str, factor: float) -> None:
     signal = np.sin(np.arange(400)[:, None] / [9, 13])
     wfdb.wrsamp("a", 100, ["mV"] * 2, ["I", "II"], signal * [factor, 1], fmt=["16"] * 2, write_dir=str(tmp_path))

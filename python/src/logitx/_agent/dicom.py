@@ -25,6 +25,8 @@ def read(path: Path) -> Doubles:
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
+    if dataset.get("BitsStored", np.inf) <= (dataset.get("HighBit") or 0) < dataset.BitsAllocated:
+        raise ValueError("its HighBit is not BitsStored - 1")  # pydicom would drop the highest bits
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         if "RedPaletteColorLookupTableData" in dataset:
             return np.stack([_of_palette(dataset, colour, stored) for colour in ("Red", "Green", "Blue")], axis=-1)
