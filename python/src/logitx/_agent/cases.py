@@ -24,8 +24,8 @@ HELD_OUT_SHARE = 0.25
 @dataclass(frozen=True)
 class Case:
     path: Path
-    stamp: tuple[int, int]
-    """The file's size and time, which show when it has been replaced."""
+    stamp: tuple[int, ...]
+    """The size and time of each of its files, which show when one has been replaced."""
     labels: tuple[float, ...]
     """1 or 0 for each of the exchange's classes, or NaN where the table does not say."""
     held_out: bool
@@ -65,7 +65,8 @@ def read(file: Path, exchange: Exchange) -> list[Case]:
         # Files that are all called IM0001 must not all fall on one side.
         name = path.name if namesakes[paths[line].name] == 1 else paths[line].as_posix()
         draw = hashlib.sha256((row.get(_PATIENT) or name).encode()).digest()[0] / 256
-        cases.append(Case(path, _stamp(path), tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
+        stamp = tuple(number for part in (path, *_named_by(path)) for number in _stamp(part))
+        cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
     return cases
 
 
@@ -115,6 +116,22 @@ def _places(where: str, names: list[str], exchange: Exchange) -> list[int]:
         return places(where, names, exchange.classes)
     except BadInputError as error:
         raise ProblemError(f"{error}. Correct the name, or remove it.") from error
+
+
+def _named_by(header: Path, *, is_segment: bool = False) -> list[Path]:
+    """The further files of a WFDB record. Each line of its header after the first names a signal file or a segment."""
+    if header.suffix.lower() != ".hea":
+        return []
+    try:
+        lines = header.read_text("ascii", errors="ignore").replace("\0", "").splitlines()
+    except (OSError, ValueError):
+        return []  # it is reported when it is read
+    names = [words[0] for words in map(str.split, lines) if words and not words[0].startswith("#")]
+    further = dict.fromkeys(names[1:])
+    if is_segment or not names or "/" not in names[0]:
+        return [header.parent / name for name in further]
+    segments = [header.parent / f"{name}.hea" for name in further]
+    return [part for segment in segments for part in (segment, *_named_by(segment, is_segment=True))]
 
 
 def _stamp(path: Path) -> tuple[int, int]:
