@@ -118,6 +118,25 @@ func TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload(t *testi
 	sendToALaggingNode(t, 0)
 }
 
+func TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused(t *testing.T) {
+	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
+		return
+	}
+	r := newResender(startCluster(t, 1)[0], true)
+	r.sendAndLose()
+	r.sendAndLose()
+	r.advanceClock(r.Machine.Clock().Ms + exchange.GraceMs) // so that the copy which the test has left is too old to be used again
+	r.syncs.shut()
+	answered := make(chan wire.Reason, 1)
+	go func() { answered <- r.sendTo(r.testNode) }()
+	waitUntil(t, "the payload is being synced", r.syncs.holdsSomeone)
+	r.forbidFixedModels(true)
+	r.syncs.open()
+	if got := <-answered; got != wire.FixedModel {
+		t.Errorf("the lost upload got %q", got)
+	}
+}
+
 func sendToALaggingNode(t *testing.T, lossesSeen int) {
 	nodes := startCluster(t, 3)
 	r := newResender(nodes[0], true)
