@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // leading is what a leader keeps for one term.
 type leading struct {
 	since int64
+	// establishedAt is when it first committed, or 0.
+	establishedAt int64
 	// progressAt is when it last committed, or had nothing to commit.
 	progressAt int64
 	// unfit rises while a handover is called for, and falls while not.
@@ -43,6 +47,7 @@ func (r *Replica) tickLeader() {
 	if !r.established() {
 		return
 	}
+	r.leading.establishedAt = cmp.Or(r.leading.establishedAt, r.now)
 	r.considerHandover()
 	if len(r.pendingMemberships()) > 0 {
 		return

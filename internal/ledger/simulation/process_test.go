@@ -256,7 +256,7 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 	received.Address = p.Address()
 	w.send(p.node, w.at(offer.Address), false, func(to *process) {
 		to.toMachine(func() {
-			if !to.replica.WantsSnapshot(received, mark) {
+			if w.way(p.node, to.node).losesSnapshots || !to.replica.WantsSnapshot(received, mark) {
 				return
 			}
 			to.after(w.upTo(200*ms), func() {
