@@ -33,7 +33,7 @@ Three nodes, `workloads/failover.toml` without its events at `--scale 0.4` (2,50
 | the same, with the pins taken out | 18,732 of 20,247 uploads missing |
 
 `TestASlowReaderGetsWhatWasReplacedMeanwhile` keeps the last two rows true. Nothing near 18 GB has been tried.
-The times are from before [API-7](bugs/API-7-export-outlasts-its-token.md), whose fix makes a backup about five times slower.
+The times are from before [API-7](bugs/API-7-export-outlasts-its-token.md), whose fix makes a backup about half as fast.
 
 Checking an export that has no uploads asks for one version at a time, and took 39 s here, by when most were past
 this 3 s window. An export that must stay checkable needs `--uploads`.

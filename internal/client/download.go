@@ -15,6 +15,9 @@ import (
 // maxBreaks is how many times a long answer may break off before Download gives up.
 const maxBreaks = 5
 
+// otherNodeWait is how long Download waits for each of the other nodes, once a slow one has offered to serve.
+const otherNodeWait = 2 * time.Second
+
 // Download passes a long answer to read, which starts afresh at a node that serves whenever the answer breaks off.
 // There is no limit on the time that it takes, only on how long the cluster may be silent or refuse.
 func (c *Client) Download(ctx context.Context, path string, patience time.Duration, read func(io.Reader) error) error {
@@ -26,9 +29,7 @@ func (c *Client) Download(ctx context.Context, path string, patience time.Durati
 	deadline := time.Now().Add(patience)
 	for breaks := 0; ; {
 		probing, cancel := context.WithDeadline(ctx, deadline)
-		node, err := AtAnyNode(probing, c, func(ctx context.Context, node int) (int, error) {
-			return node, c.CallAt(ctx, node, http.MethodGet, probe, nil, nil)
-		})
+		node, err := c.findServing(probing, probe)
 		cancel()
 		if err != nil {
 			return err
@@ -50,6 +51,26 @@ func (c *Client) Download(ctx context.Context, path string, patience time.Durati
 			return ctx.Err()
 		}
 	}
+}
+
+// findServing prefers a node that is not slow, since a long answer waits for the node's peers again and again.
+func (c *Client) findServing(ctx context.Context, probe string) (int, error) {
+	first, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) (int, error) {
+		return node, c.CallAt(ctx, node, http.MethodGet, probe, nil, nil)
+	})
+	if err != nil || !c.saidSlow(first) {
+		return first, err
+	}
+	for i := 1; i < c.Nodes(); i++ {
+		node := (first + i) % c.Nodes()
+		asking, cancel := context.WithTimeout(ctx, otherNodeWait)
+		err := c.CallAt(asking, node, http.MethodGet, probe, nil, nil)
+		cancel()
+		if err == nil && !c.saidSlow(node) {
+			return node, nil
+		}
+	}
+	return first, nil
 }
 
 var errBrokeOff = errors.New("the connection broke")

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"encoding/pem"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,5 +30,35 @@ func TestADownloadGoesOnAtAnotherNodeIfItsAnswerNeverBegins(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestADownloadBeginsAtASlowNodeOnlyIfThereIsNoOther(t *testing.T) {
+	const path = "/v1/backup"
+	for _, slow := range [][]bool{{true, false, true}, {true, true, true}} {
+		var servedBy atomic.Int32
+		credentials := wire.Credentials{Role: wire.RoleAdmin}
+		for node := range slow {
+			server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if slow[node] {
+					w.Header().Set(wire.SlowHeader, "true")
+				}
+				if r.URL.Path == path {
+					servedBy.Store(int32(node))
+				}
+			}))
+			defer server.Close()
+			credentials.Addresses = append(credentials.Addresses, server.URL)
+			credentials.CA = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+		}
+		c, err := New(credentials, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.preferred.Store(2)
+		if err := c.Download(t.Context(), path, time.Minute, func(io.Reader) error { return nil }); err != nil || !slow[1] && servedBy.Load() != 1 {
+			t.Errorf("with %v slow, node %d served it: %v", slow, servedBy.Load(), err)
+		}
 	}
 }

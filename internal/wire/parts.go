@@ -56,7 +56,17 @@ type PartWriter struct {
 	// to is behind w. Once there is a guard, w holds only whole parts between calls, so they can be dropped.
 	to    io.Writer
 	guard func() error
+	// room is how many bytes may wait in w. guardTook is the time of the last question, which was answered at answeredAt.
+	room       int
+	guardTook  time.Duration
+	answeredAt time.Time
 }
+
+// A PartWriter's buffer grows only while its guard takes more time than the parts do. At most it is as large as a socket's.
+const (
+	leastPartRoom = 256 << 10
+	mostPartRoom  = 4 << 20
+)
 
 // NewPartWriter begins a stream of a media type with its head.
 func NewPartWriter(w io.Writer, media string, head any) (*PartWriter, error) {
@@ -64,7 +74,7 @@ func NewPartWriter(w io.Writer, media string, head any) (*PartWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &PartWriter{w: bufio.NewWriterSize(w, 256<<10), sum: sha256.New(), to: w}
+	p := &PartWriter{w: bufio.NewWriterSize(w, leastPartRoom), sum: sha256.New(), to: w, room: leastPartRoom}
 	_, _ = io.MultiWriter(p.sum, p.w).Write(append([]byte(media+"\n"), Format)) // the error stays
 	return p, p.Write(partHead, text)
 }
@@ -77,7 +87,15 @@ func (p *PartWriter) Guard(guard func() error) error {
 }
 
 func (p *PartWriter) askGuard() error {
+	began := time.Now()
+	if began.Sub(p.answeredAt) < p.guardTook {
+		p.room = min(2*p.room, mostPartRoom)
+	} else {
+		p.room = max(p.room/2, leastPartRoom)
+	}
 	err := p.guard()
+	p.answeredAt = time.Now()
+	p.guardTook = p.answeredAt.Sub(began)
 	if err != nil {
 		p.w.Reset(p.to)
 	}
@@ -100,7 +118,7 @@ func (p *PartWriter) Write(kind byte, data []byte) error {
 	// Before the guard, which may wait, so that the checksum shows a bit that flips meanwhile.
 	p.sum.Write(header)
 	p.sum.Write(data)
-	leaves := p.guard != nil && len(header)+len(data) > p.w.Available()
+	leaves := p.guard != nil && p.w.Buffered()+len(header)+len(data) > p.room
 	if leaves {
 		if err := p.askGuard(); err != nil {
 			return err
@@ -109,7 +127,9 @@ func (p *PartWriter) Write(kind byte, data []byte) error {
 	_, _ = p.w.Write(header) // the error stays
 	_, err := p.w.Write(data)
 	if leaves {
-		return p.w.Flush()
+		if err = p.w.Flush(); err == nil && p.w.Size() < p.room {
+			p.w = bufio.NewWriterSize(p.to, p.room)
+		}
 	}
 	return err
 }

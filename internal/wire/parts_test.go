@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func readParts(stream []byte) (parts []string, err error) {
@@ -54,4 +56,40 @@ func TestPartsSayWhyTheyCannotBeRead(t *testing.T) {
 	if _, err := readParts(later); !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("a later format gave %v", err)
 	}
+}
+
+func TestASlowGuardIsAskedOnlyOnceForSeveralMegabytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		var asked, sent, most int
+		w, _ := NewPartWriter(&stream, MediaBackup, Backup{})
+		_ = w.Guard(func() error {
+			time.Sleep(400 * time.Millisecond)
+			asked++
+			most = max(most, stream.Len()-sent)
+			sent = stream.Len()
+			return nil
+		})
+		part := make([]byte, 50_000)
+		for range 800 {
+			_ = w.Write(PartUpload, part)
+		}
+		if asked > 15 || most > 4<<20+2*len(part) {
+			t.Errorf("for 40 MB it was asked %d times, and once let %d bytes pass", asked, most)
+		}
+		for i := range 800 { // as from a slow disk
+			if i == 400 {
+				most = 0
+			}
+			time.Sleep(time.Second)
+			_ = w.Write(PartUpload, part)
+		}
+		if most > 256<<10+2*len(part) {
+			t.Errorf("%d bytes were held back, though the guard was not what took the time", most)
+		}
+		_, _ = w.Flush(), w.End(nil)
+		if parts, err := readParts(stream.Bytes()); err != io.EOF || len(parts) != 1600 {
+			t.Errorf("read %d parts, and then %v", len(parts), err)
+		}
+	})
 }
