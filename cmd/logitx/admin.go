@@ -31,7 +31,7 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		if err := config.CreateJSON(pending, next); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		next, err := renewPending(pending, next)
+		next, err := renewPending(pending, next, c.Credentials().Token)
 		if err != nil {
 			return err
 		}
@@ -40,7 +40,14 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		if err := tryToken(ctx, pending, c.Ended()); err != nil {
 			return cmp.Or(refused, err)
 		}
-		if err := os.Rename(pending, path); err != nil {
+		err = rewriteCredentials(path, func(present wire.Credentials) error {
+			present.Token = next.Token
+			if err := config.WriteJSON(pending, present); err != nil {
+				return err
+			}
+			return os.Rename(pending, path)
+		})
+		if err != nil {
 			return err
 		}
 		rotate.Printf("the administrator has a new token, in %s\n", path)
@@ -59,11 +66,14 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 }
 
 // renewPending keeps only the token of a file that an earlier attempt may have left, since the nodes may have moved since.
-func renewPending(pending string, fresh wire.Credentials) (wire.Credentials, error) {
+// It keeps not even that if it is the very token which is to be ended.
+func renewPending(pending string, fresh wire.Credentials, toEnd string) (wire.Credentials, error) {
 	earlier, err := config.LoadCredentials(pending)
 	if err != nil {
 		return fresh, err
 	}
-	fresh.Token = earlier.Token
+	if earlier.Token != toEnd {
+		fresh.Token = earlier.Token
+	}
 	return fresh, config.WriteJSON(pending, fresh)
 }

@@ -123,8 +123,9 @@ func (r role) rotateCommand() *cobra.Command {
 			return err
 		}
 		fresh := c.NewCredentials(r.name, args[0], x)
+		var old wire.Credentials
 		if info, err := os.Stat(*out); err == nil && info.Size() > 0 {
-			if old, err := config.LoadCredentials(*out); err != nil || !sameHolder(old, fresh) {
+			if old, err = config.LoadCredentials(*out); err != nil || !sameHolder(old, fresh) {
 				return errOccupied(*out, fresh)
 			}
 		}
@@ -132,7 +133,8 @@ func (r role) rotateCommand() *cobra.Command {
 		pending := *out + ".pending"
 		hash, isNew, err := keep(pending, fresh)
 		if err == nil && !isNew {
-			_, err = renewPending(pending, fresh)
+			fresh, err = renewPending(pending, fresh, old.Token)
+			hash = wire.HashToken(fresh.Token)
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// rewriteCredentials gives write a file as it is now, and keeps other commands from rewriting it meanwhile.
+// Another may have replaced the token since this one began, and the file has the only copy.
+func rewriteCredentials(path string, write func(wire.Credentials) error) error {
+	locked, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer locked.Close()
+	_ = syscall.Flock(int(locked.Fd()), syscall.LOCK_EX) // some file systems have no locks
+	opened, openedErr := locked.Stat()
+	if named, err := os.Stat(path); err == nil && openedErr == nil && !os.SameFile(opened, named) {
+		return rewriteCredentials(path, write) // whoever had the lock has put another file in its place
+	}
+	present, err := config.LoadCredentials(path)
+	if err != nil {
+		return err
+	}
+	return write(present)
+}
+
+// readdress puts an address, which may be empty, in place of others in the administrator's file, from which new sites get theirs.
+func readdress(cmd *cobra.Command, old []string, new string) error {
+	path := credentialsFile(cmd)
+	return rewriteCredentials(path, func(credentials wire.Credentials) error {
+		var addresses []string
+		for _, address := range append(slices.Clip(credentials.Addresses), new) {
+			if slices.Contains(old, address) {
+				address = new
+			}
+			if address != "" && !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+		if len(addresses) == 0 || slices.Equal(addresses, credentials.Addresses) {
+			return nil // a file with no address could not be read again
+		}
+		credentials.Addresses = addresses
+		return config.WriteJSON(path, credentials)
+	})
+}
+
+// oldAddresses are those of the machines that have had a name. If the command is a repeat, only the file in dir still has the first.
+func oldAddresses(dir string, before wire.Status, name string) []string {
+	old := []string{addressOf(before, name)}
+	if file, err := config.Load(config.NodeFile(dir, name)); err == nil && file.Cluster == before.Cluster {
+		address := file.Self().Public
+		if !slices.ContainsFunc(before.Nodes, func(n wire.NodeStatus) bool { return n.Address == address }) {
+			old = append(old, address)
+		}
+	}
+	return old
+}

@@ -1,0 +1,15 @@
+# OPS-7. A removal drops an address that an override needs, and its repeat keeps one that has ended
+
+State: fixed.
+
+**How it showed.** Found by an independent tester of the operator's tools. `node override` could not find a node that was leaving its zone, or that had been removed while it was down.
+And after an interrupted `node remove` or `node replace` was repeated, new sites were given the old machine's address.
+
+**Cause.** A removal dropped the address from the credentials at once, and an override looked only there. A repeat took the old address from the cluster, which no longer had it.
+
+**Fix.** A leaving node keeps its address until the removal is repeated. An override also tries the address in the node's file, and adds it to the credentials once it is done.
+A repeat takes the old address from the node's file in the set-up directory.
+
+**Cost.** With zones, new sites get a removed node's address until the removal is repeated, as the command asks.
+
+**Test.** `TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials`, `TestARepeatedChangeOfNodesDropsTheOldMachinesAddress` and `TestALeavingNodeIsHeardByOneThatMissedItsRemoval`.
