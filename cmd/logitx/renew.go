@@ -20,11 +20,6 @@ The running node takes them up within seconds, with no restart, and sites need n
 	}
 	dir := requiredFlag(cmd, "dir", "the set-up `DIR`, which has authority.json")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		// An authority that cannot be written to must still renew. A removal that is then left out is named below.
-		noted, _ := config.NoteAgreedRetirements(*dir)
-		for _, name := range noted {
-			cmd.PrintErrf("The removal of %s was made without authority.json. Renewed certificates now tell clients of it, so renew every node's file.\n", name)
-		}
 		for _, path := range paths {
 			n, err := config.Renew(*dir, path)
 			if err != nil {
@@ -36,7 +31,7 @@ The running node takes them up within seconds, with no restart, and sites need n
 			}
 			cmd.Printf("%s: the certificates of %s are good until %s\n", path, n.Name, c.Leaf.NotAfter.Format(time.DateOnly))
 			for _, name := range slices.Sorted(maps.Keys(n.Retired)) {
-				if name != n.Name && n.SignedRetirements()[name] < n.Retired[name] {
+				if n.SignedRetirements()[name] < n.Retired[name] {
 					cmd.PrintErrf("%s does not tell clients of the removal of %s, which was made without authority.json.\n"+
 						"Next: unless it is a member again, repeat that removal with the credentials in the set-up directory\n", path, name)
 				}

@@ -335,28 +335,6 @@ func NoteRetirements(dir, cluster string, asked map[string]uint64) error {
 	return a.rewrite(AuthorityFile(dir))
 }
 
-// NoteAgreedRetirements records the removals that were made in dir without the authority's file, and returns their names.
-// Such a removal is in every node's file there. One file is not enough, since it may have come back from a host that forged it.
-func NoteAgreedRetirements(dir string) (names []string, _ error) {
-	a, err := readAuthority(dir)
-	if err != nil {
-		return nil, err
-	}
-	nodes, err := readNodes(dir, a.Cluster)
-	if err != nil || len(nodes) < 2 {
-		return nil, err
-	}
-	agreed := nodes[0].Retired
-	for _, n := range nodes {
-		agreed = inBoth(agreed, n.Retired)
-	}
-	maps.DeleteFunc(agreed, func(name string, succession uint64) bool { return succession <= a.Retired[name] })
-	if err := NoteRetirements(dir, a.Cluster, agreed); err != nil {
-		return nil, err
-	}
-	return slices.Sorted(maps.Keys(agreed)), nil
-}
-
 func authorityOf(dir, cluster string) (authority, error) {
 	a, err := readAuthority(dir)
 	if err == nil && a.Cluster != cluster {
@@ -501,8 +479,6 @@ func (a authority) certifyPublicAs(n *Node, succession uint64) (err error) {
 	asked := map[string]uint64{}
 	raise(asked, a.Retired)
 	raise(asked, n.SignedRetirements())
-	// No certificate ends itself. Its machine may be the survivor of an override that was made without the authority.
-	asked[n.Name] = min(asked[n.Name], succession)
 	n.Public, err = a.Authority.Public(n.Cluster, n.Name, succession, inBoth(n.Retired, asked), slices.Compact(hosts)...)
 	return err
 }

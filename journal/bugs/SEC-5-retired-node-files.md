@@ -86,11 +86,11 @@ If the nodes' files are not copied out, another administrator's `logitx` gets no
 
 A machine that answers its own removal can also claim that it has been made, or that it is handing its uploads over. The command cannot tell, so see that `logitx status` no longer lists the machine.
 
-**Three more remainders** were found by independent testers, and are mended.
+**Three more remainders** were found by independent testers. The last two are mended.
 
-- After a removal that was made without `authority.json`, `logitx renew` only warned. It now notes and signs a removal that is in every node's file in the set-up directory, if there are at least two.
-  One file is not enough, since it may have come back from a host that forged it. No certificate lists its own end.
-  The tests are `TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority` and `TestARenewalSignsNoRemovalThatOnlyAFileFromAHostClaims`.
+- After a removal that was made without `authority.json`, `logitx renew` only warns, and clients are not told until the removal is repeated. This is open (`TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority`).
+  A fix signed a removal that was in every node's file in the set-up directory. An independent tester then overrode at the removed machine, again without the authority, and the renewal made sites refuse the only serving node.
+  The files cannot show that a removal has been given up, and `renew` asks no node, so the fix was taken back. `TestARenewalSignsNoRemovalThatOnlyAFileFromAHostClaims` guards against another way to go wrong.
 - A node that lied could leave a retirement out of its answer, and the command then succeeded and ended nothing. `node remove` and `node replace` now fail unless the answer ends the machine's certificate (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
 - A lie, or an administrator's request, could take the last number, 2^52 - 1. Every later `node replace` then took the old machine out and wrote no file. Any fixed limit has such an edge.
   So the limit, which the nodes and the commands share, now rises every second by as much as one change of nodes can add. Whoever takes the last number delays the next change by a second, and by as much as the clocks differ.
