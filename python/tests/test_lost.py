@@ -100,3 +100,18 @@ def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Clu
     with logitx.Reader(single.enrol(exchange, tmp_path / "auditor.json", "reader")) as reader:
         inherited = reader.calibrations(reader.version(0))[before.calibration]
         assert_holds(reader, 0, seed=2, number=4, calibration=inherited)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-100: a withdrawal leaves lost uploads listed")
+def test_an_upload_that_was_lost_before_an_erasure_does_not_return(single: Cluster, tmp_path: Path) -> None:
+    exchange = single.exchange()
+    file = single.enrol(exchange, tmp_path / "clinic.json")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    lose_every_payload(single, file, 1)
+    single.run("site", "withdraw", "clinic", "--exchange", exchange, "--erase")
+    single.run("site", "withdraw", "clinic", "--exchange", exchange, "--undo")
+    with logitx.Site(file) as site:
+        site.standing()
+        assert not any(isinstance(answer, logitx.Receipt) for answer in drain(site))
