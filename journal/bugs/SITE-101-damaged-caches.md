@@ -1,6 +1,6 @@
 # SITE-101. One flipped bit in the label cache gives wrong labels, and one bad page stops the agent
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the Python client and the agent. Of 80 single flips in a cached shard, 59 gave wrong labels even right after `refresh`.
 With a page of `labels.sqlite` zeroed, every turn of the agent failed. The tester also saw in the code that the rows of `outputs.sqlite` had no checksum, and a test confirmed it.
@@ -18,4 +18,4 @@ A flip that leaves the digest or a table's definition well-formed can still end 
 **Cost.** A refresh reads the cached bytes of the shards that it is asked for. After the update, a site fetches its labels once more, and the agent computes its outputs once more and uploads them as a new revision.
 It keeps its spool, its record, its heads and its exported model.
 
-**Test.** `python/tests/test_damaged_caches.py`.
+**Test.** `python/tests/test_damaged_caches.py`. Its `test_a_cached_pin_with_a_flipped_bit_is_fetched_again` is expected to fail.

@@ -135,6 +135,12 @@ def test_an_image_whose_bits_are_not_the_lowest_of_their_words_is_refused(tmp_pa
         shown(tmp_path, HighBit=15, PixelData=(STORED.astype("<u2") << 4).tobytes())
 
 
+def test_a_picture_of_floats_is_refused(tmp_path: Path) -> None:
+    Image.fromarray(np.linspace(0, 1, 16, dtype=np.float32).reshape(4, 4)).save(tmp_path / "film.tif")
+    with pytest.raises(UnreadableError, match="floating"):
+        items.load(tmp_path / "film.tif", Preprocess())
+
+
 def test_a_voltage_of_unknown_size_is_refused_and_another_unit_is_taken_as_it_is(tmp_path: Path) -> None:
     for name, unit in (("a", "mmHg"), ("b", "mikroVolt")):
         wfdb.wrsamp(name, 100, [unit], ["I"], RAMP.reshape(-1, 1), fmt=["16"], write_dir=str(tmp_path))

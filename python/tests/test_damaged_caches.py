@@ -12,6 +12,7 @@ from steps import drain, submit
 from test_agent_room import CASES, open_outputs
 
 import logitx
+from logitx._cache import Cache
 
 ROOM: Any = SimpleNamespace(take=lambda *_: None)
 
@@ -57,6 +58,18 @@ def test_a_cache_that_cannot_be_read_is_fetched_again(file: Path, part: str) -> 
         flip(database, "SELECT CAST(value AS BLOB) FROM notes WHERE name = 'owner'", 0)
     with logitx.Reader(file) as reader:
         np.testing.assert_array_equal(reader.labels(), right)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-101: the cache's notes have no checksum")
+def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(file: Path) -> None:
+    database, _ = fill(file)
+    with logitx.Reader(file) as reader:
+        credentials, pin = reader._credentials, "b" * 64
+    with closing(Cache(database.parent, credentials)) as cache:
+        cache.manifest(lambda: pin)
+    flip(database, "SELECT CAST(value AS BLOB) FROM notes WHERE name = 'manifest'", 5)
+    with closing(Cache(database.parent, credentials)) as cache:
+        assert cache.manifest(lambda: pin) == pin
 
 
 def test_labels_that_an_earlier_release_cached_serve_until_they_are_fetched_again(file: Path) -> None:
