@@ -42,16 +42,26 @@ func TestALostUploadOfAFixedModelDoesNotComeBackOnceThoseAreForbidden(t *testing
 }
 
 func TestALostUploadUnderARevisionOfTheSitesOwnIsNotTakenForAnEarlierFixedModels(t *testing.T) {
-	n := newNumberer(t)
-	m := model(1, 1)
-	m.Fixed = true
-	n.number(0, m)
-	n.upload(1)
-	n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
-	n.upload(2)
-	n.loseContent(t)
-	if got := n.upload(3); got != "" {
-		t.Errorf("the lost upload got %q", got)
+	for name, c := range map[string]struct {
+		fixed, own    uint64
+		fixedUploaded bool
+	}{
+		"consecutive revisions": {fixed: 1, own: 2, fixedUploaded: true},
+		"a jump":                {fixed: 1_000_001, own: 2_000_000},
+	} {
+		n := newNumberer(t)
+		m := model(c.fixed, 1)
+		m.Fixed = true
+		n.number(0, m)
+		if c.fixedUploaded {
+			n.upload(c.fixed)
+		}
+		n.change(wire.ExchangeChange{ForbidFixedModels: new(true)})
+		n.upload(c.own)
+		n.loseContent(t)
+		if got := n.upload(c.own + 1); got != "" {
+			t.Errorf("with %s, the lost upload got %q", name, got)
+		}
 	}
 }
 
