@@ -1,6 +1,6 @@
 # STALL-15. A power cut beside a node with a full or hung disk stopped the cluster for good
 
-State: fixed.
+State: partly fixed. The outage ends, but only after about 10 s.
 
 **How it showed.** Found by an independent tester of the ledger. One node of three could not write its log, and a healthy follower came back from a power cut. There was no receipt in 25 s, in 9 runs of 9, until the leader was restarted. Nothing was lost.
 
@@ -10,4 +10,5 @@ State: fixed.
 
 **Cost.** As there.
 
-**Test.** `TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage`. In one run of the tester's script, the longest gap after the follower's start was 10.6 s. Until the follower is back, two nodes of three have failed.
+**Test.** `TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage`. `TestAnswersResumeInTimeAfterAPowerCutBesideANodeThatCannotWrite` is expected to fail.
+In one run of the tester's script, the longest gap after the follower's start was 10.6 s. Until the follower is back, two nodes of three have failed.

@@ -1,6 +1,6 @@
 # STALL-16. A leader with a bad link kept the lead while a rebooted node needed a snapshot
 
-State: fixed.
+State: partly fixed. The outage ends, but later than it would if the leader had died.
 
 **How it showed.** Found by an independent tester of the ledger. A rebooted node was being sent a snapshot of 40 MB when the leader's link began to lose large packets, or narrowed to 1.5 Mbit/s.
 There were almost no receipts for the 40 s that the fault lasted, in 5 runs of 5. With the leader dead instead, they returned in 12 s. Nothing was lost.
@@ -17,4 +17,5 @@ A leader whose snapshot for a fenced node fails, and fails again 3 s or more lat
 A snapshot that is still arriving slowly from the old leader is not broken off, and the next leader's waits behind it.
 
 **Test.** `TestALeaderWhoseEntriesAreLostGivesWayWhileANodeCatchesUp`, `TestALeaderWhoseSnapshotsFailLetsAnotherTry` and `TestTheLeadSettlesIfNoSnapshotCanBeTaken`.
+`TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` is expected to fail.
 In one run each of the tester's script, the longest wait was 15.2 s on the narrow link, and 12.9 s with large packets lost.

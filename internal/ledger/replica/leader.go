@@ -13,6 +13,10 @@ type leading struct {
 	establishedAt int64
 	// progressAt is when it last committed, or had nothing to commit.
 	progressAt int64
+	// lostLinksTicks is for how long a follower has heard a majority of other voters while this node has not.
+	lostLinksTicks int64
+	// leftOutTicks is for how long this node has heard such a majority, with some voter silent or fenced.
+	leftOutTicks int64
 	// unfit rises while a handover is called for, and falls while not.
 	unfit int
 	// offeredAt is when it last offered the lead because it was slow, or 0.
@@ -30,6 +34,7 @@ func (r *Replica) tickLeader() {
 		r.stepDown()
 		return
 	}
+	r.tickVotersLeftOut()
 	if why := r.whyStepDown(); why != "" {
 		r.Log.Warn("giving up the lead: " + why)
 		r.restUntil = r.now + restTicks

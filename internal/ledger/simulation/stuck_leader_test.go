@@ -45,17 +45,59 @@ func TestALeaderWhoseOnlyMajorityHasAHungDiskGivesWay(t *testing.T) {
 	})
 }
 
+func TestANewLeaderWhoseOnlyMajorityHasAHungDiskGivesWay(t *testing.T) {
+	if knownbug.Expect(t, "STALL-14", "no answers") {
+		return
+	}
+	eachSeed(t, 5, 100*ms, func(w *world, former *node, _ []*node) {
+		leads := func(n *node) bool { return n.process.replica.Leads() }
+		former.kill()
+		former.start()
+		if !w.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(w.nodes, leads) }) {
+			w.fail("election", "no node leads")
+		}
+		leader := w.nodes[slices.IndexFunc(w.nodes, leads)]
+		others := without(w.nodes, leader)
+		others[0].hangUnnoticed()
+		w.separate(leader, others[2])
+		w.separate(leader, others[3])
+		w.awaitAnswers(40*time.Second, others[1:]...)
+	})
+}
+
 func TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWay(t *testing.T) {
+	loseOneLinkBesideTwoHungDisks(t, 20*time.Second)
+}
+
+func TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWayInTime(t *testing.T) {
+	if knownbug.Expect(t, "STALL-14", "no answers") {
+		return
+	}
+	loseOneLinkBesideTwoHungDisks(t, 3*time.Second)
+}
+
+func loseOneLinkBesideTwoHungDisks(t *testing.T, limit time.Duration) {
 	eachSeed(t, 5, ms, func(w *world, leader *node, others []*node) {
 		leader.hangUnnoticed()
 		others[0].hangUnnoticed()
 		w.separate(leader, others[1])
-		w.awaitAnswers(20*time.Second, others[1:]...)
+		w.awaitAnswers(limit, others[1:]...)
 	})
 }
 
 // The roll call lets the follower follow only a later term.
 func TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage(t *testing.T) {
+	cutPowerBesideANodeThatCannotWrite(t, 20*time.Second)
+}
+
+func TestAnswersResumeInTimeAfterAPowerCutBesideANodeThatCannotWrite(t *testing.T) {
+	if knownbug.Expect(t, "STALL-15", "no answers") {
+		return
+	}
+	cutPowerBesideANodeThatCannotWrite(t, 3*time.Second)
+}
+
+func cutPowerBesideANodeThatCannotWrite(t *testing.T, limit time.Duration) {
 	for name, leaderHangs := range map[string]bool{"it leads": true, "it follows": false} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, ms, func(w *world, healthy *node, others []*node) {
@@ -69,11 +111,36 @@ func TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage(t *testing.T) {
 				rebooting.powerCut()
 				w.run(time.Second)
 				rebooting.start()
-				w.awaitAnswers(20*time.Second, healthy, rebooting)
+				w.awaitAnswers(limit, healthy, rebooting)
 			})
 		})
 	}
 }
+
+func TestALeaderStaysWhenTheVoterThatItWaitsForComesBack(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		eachSeed(t, size, ms, func(w *world, leader *node, others []*node) {
+			away := others[0]
+			others[1].hangUnnoticed()
+			if size == 5 {
+				others[2].powerCut()
+				away.kill()
+			} else {
+				w.stopCleanly(0, away)
+				away.powerCut()
+			}
+			w.run(12 * time.Second)
+			away.start()
+			if terms := w.termsWithin(8*time.Second, leader); terms > 0 || !leader.process.replica.Leads() {
+				w.fail("churn", "the leader gave up its term")
+			}
+			w.awaitAnswers(5*time.Second, leader)
+		})
+	}
+}
+
+// catchUpHeadStart is how long needSnapshot lets its node run.
+const catchUpHeadStart = 2 * time.Second
 
 // needSnapshot has a follower come back from a power cut so late that it needs a snapshot, which some nodes cannot give it.
 func (w *world) needSnapshot(n *node, failing ...*node) {
@@ -88,7 +155,7 @@ func (w *world) needSnapshot(n *node, failing ...*node) {
 	}
 	w.run(20 * time.Second)
 	n.start()
-	w.run(2 * time.Second)
+	w.run(catchUpHeadStart)
 	if n.ready() {
 		w.fail("snapshot", "the node has caught up without one")
 	}
@@ -107,6 +174,17 @@ func TestALeaderWhoseSnapshotsFailLetsAnotherTry(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		w.needSnapshot(others[0], leader)
 		w.awaitAnswers(15*time.Second, others...)
+	})
+}
+
+// Snapshots are small here, and had the leader died, the next one's would have arrived at once.
+func TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime(t *testing.T) {
+	if knownbug.Expect(t, "STALL-16", "no answers") {
+		return
+	}
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		w.needSnapshot(others[0], leader)
+		w.awaitAnswers(3*time.Second-catchUpHeadStart, others...)
 	})
 }
 
