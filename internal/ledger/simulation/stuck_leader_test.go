@@ -188,6 +188,23 @@ func TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime(t *testing.T) {
 	})
 }
 
+func TestALeaderWhoseSnapshotsFailDoesNotHandOverToOneThatCannotReachTheNode(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		eachSeed(t, size, ms, func(w *world, leader *node, others []*node) {
+			behind := others[0]
+			for _, other := range others[1:] {
+				w.separate(other, behind)
+			}
+			w.needSnapshot(behind, leader)
+			w.run(6 * time.Second)
+			w.way(leader, behind).losesSnapshots = false
+			if !w.runUntil(10*time.Second, func() bool { return behind.process.mark.At.Index >= leader.disk.log.Base.Index }) {
+				w.fail("snapshot", "the node was left behind")
+			}
+		})
+	}
+}
+
 func TestTheLeadSettlesIfNoSnapshotCanBeTaken(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		w.needSnapshot(others[0], leader, others[1])
