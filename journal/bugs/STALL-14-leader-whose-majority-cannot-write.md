@@ -25,4 +25,4 @@ The wait exceeds 3 s in the second case, and in the first if the vote splits, as
 
 **Test.** `TestALeaderThatCannotWriteGivesWayToAFollowerThatItCannotHear`, `TestALeaderWhoseOnlyMajorityHasAHungDiskGivesWay`, `TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWay` and `TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode`.
 `TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWayInTime` and `TestANewLeaderWhoseOnlyMajorityHasAHungDiskGivesWay` are expected to fail.
-The tester's script now shows longest gaps of 2.3 s with three nodes and 2.5 s with five, in one run each.
+The tester's script now shows longest gaps of 2.1 s with three nodes and 2.6 s with five, in one run each.

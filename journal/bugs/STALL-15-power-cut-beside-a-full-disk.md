@@ -11,4 +11,4 @@ State: partly fixed. The outage ends, but only after about 10 s.
 **Cost.** As there.
 
 **Test.** `TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage`. `TestAnswersResumeInTimeAfterAPowerCutBesideANodeThatCannotWrite` is expected to fail.
-In one run of the tester's script, the longest gap after the follower's start was 10.6 s. Until the follower is back, two nodes of three have failed.
+In one run of the tester's script, the longest gap after the follower's start was 11.9 s. Until the follower is back, two nodes of three have failed.

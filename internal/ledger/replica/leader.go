@@ -13,9 +13,9 @@ type leading struct {
 	establishedAt int64
 	// progressAt is when it last committed, or had nothing to commit.
 	progressAt int64
-	// lostLinksTicks is for how long a follower has heard a majority of other voters while this node has not.
+	// lostLinksTicks counts the ticks since progressAt in which a follower heard a majority of other voters and this node did not.
 	lostLinksTicks int64
-	// leftOutTicks is for how long this node has heard such a majority, with some voter silent or fenced.
+	// leftOutTicks counts those in which this node heard such a majority, with some voter silent or fenced.
 	leftOutTicks int64
 	// unfit rises while a handover is called for, and falls while not.
 	unfit int
