@@ -90,6 +90,9 @@ func (e *Ended) Enforce(config *tls.Config) {
 	}
 }
 
+// An endedError is why a handshake with such a machine has failed.
+type endedError struct{ error }
+
 func (e *Ended) check(state tls.ConnectionState) error {
 	certificate := state.PeerCertificates[0]
 	cluster, node := pki.Machine(certificate)
@@ -97,9 +100,9 @@ func (e *Ended) check(state tls.ConnectionState) error {
 		return nil
 	}
 	if e.refuses(cluster, node, pki.Succession(certificate)) {
-		return fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
+		return endedError{fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
 			"If an override has gone on from that machine, copy out its file as the override left it, "+
-			"or else stop the nodes that it left behind and delete %s", node, e.path)
+			"or else stop the nodes that it left behind and delete %s", node, e.path)}
 	}
 	e.Learn(cluster, pki.Retired(certificate))
 	return nil

@@ -106,3 +106,29 @@ func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
 		t.Error("the removed machine's answer was taken")
 	}
 }
+
+func TestAMemberThatShowsAnEndedCertificateIsDistrusted(t *testing.T) {
+	authority, err := pki.NewAuthority("one")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pair, _ := authority.Public("one", "a", 0, nil, "127.0.0.1")
+	shown, err := pair.TLS()
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{*shown}}
+	server.StartTLS()
+	defer server.Close()
+	ended := LoadEnded(filepath.Join(t.TempDir(), "ended"))
+	ended.Learn("one", map[string]uint64{"a": 7})
+	c, err := New(wire.Credentials{Addresses: []string{server.URL}, CA: authority.Certificate}, Options{Ended: ended})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if c.Distrusts(t.Context(), server.URL) == nil {
+		t.Error("status would count on a node that this client refuses")
+	}
+}
