@@ -163,3 +163,17 @@ func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 		t.Errorf("after a higher upload it is told of revision %d", got)
 	}
 }
+
+func TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale(t *testing.T) {
+	if knownbug.Expect(t, "API-6", "it is told of generation") {
+		return
+	}
+	n := newNumberer(t)
+	n.state.Exchanges[0].Generation = 100
+	for _, stale := range []wire.Model{model(100, 3), model(5000, 1)} {
+		n.state.NumberModels(n.site, wire.Models{Models: []wire.Model{stale}})
+	}
+	if told := n.state.Exchanges[0].Standing(n.site.ID); told.HighestRevision != 5000 || told.ModelGeneration != 1 {
+		t.Errorf("it is told of generation %d for revision %d", told.ModelGeneration, told.HighestRevision)
+	}
+}

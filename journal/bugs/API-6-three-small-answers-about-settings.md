@@ -1,6 +1,6 @@
 # API-6. Zeros become defaults, and a repeated creation is refused
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the API. `exchange create --window 0`, and a zero for the generation, horizon or cap, gave the default, for good. After the validation set was replaced, the very same creation was refused as `exists`. And `highest_revision` left out a revision that had only been given, where the guide seemed to count it.
 
@@ -17,3 +17,7 @@ The weights in that answer are still those of the newest model that was uploaded
 **An independent attack** found that a first set which was added later, under the name `initial`, passed for the one of the creation. The state now notes which it was.
 
 **Tried on the real system.** An independent tester saw zeros refused and a repeated creation succeed. An exchange that got a set named `initial` only later was judged wrongly, which was then mended. A second tester saw that judged rightly, also after restarts and wipes.
+
+**What remains.** An independent tester found that if the highest revision was given to a model that was already stale, `model_generation` can be that of another stale model.
+The cluster forgets such a model at once, and keeps only the highest revision and the highest generation that it has forgotten. To keep the pair would change the state's format.
+No client acts on the field. `TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale` is expected to fail.
