@@ -25,27 +25,14 @@ A node that has not heard of this still shows the old token its status, its metr
 One with an empty disk goes by its file, so the nodes' files beside the credentials are changed too: copy them out.`,
 	}
 	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
-		path, next := credentialsFile(rotate), c.Credentials()
-		pending := path + ".pending"
-		next.Token = wire.NewToken()
-		if err := config.CreateJSON(pending, next); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		next, err := renewPending(pending, next, c.Credentials().Token)
-		if err != nil {
-			return err
-		}
-		// Once the act has taken effect, a repeat of it is refused. Only the new token can tell.
-		refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
-		if err := tryToken(ctx, pending, c.Ended()); err != nil {
-			return cmp.Or(refused, err)
-		}
-		err = rewriteCredentials(path, func(present wire.Credentials) error {
-			present.Token = next.Token
-			if err := config.WriteJSON(pending, present); err != nil {
-				return err
+		path := credentialsFile(rotate)
+		var next wire.Credentials
+		err := rewriteCredentials(path, func(present wire.Credentials) (err error) {
+			if present.Token != c.Credentials().Token {
+				return fmt.Errorf("another command has replaced the token in %s meanwhile, so this one has done nothing", path)
 			}
-			return os.Rename(pending, path)
+			next, err = rotateAdmin(ctx, c, path, present)
+			return err
 		})
 		if err != nil {
 			return err
@@ -63,6 +50,25 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		noteInNodeFiles(rotate, s.Cluster, "shows its status to the new token alone", func(n *config.Node) { n.AdminTokenHash = wire.HashToken(next.Token) })
 		return nil
 	}))
+}
+
+// rotateAdmin replaces the token in the cluster, and then in the file at path, which the caller has locked.
+func rotateAdmin(ctx context.Context, c *client.Client, path string, next wire.Credentials) (wire.Credentials, error) {
+	pending := path + ".pending"
+	next.Token = wire.NewToken()
+	if err := config.CreateJSON(pending, next); err != nil && !errors.Is(err, fs.ErrExist) {
+		return next, err
+	}
+	next, err := renewPending(pending, next, c.Credentials().Token)
+	if err != nil {
+		return next, err
+	}
+	// Once the act has taken effect, a repeat of it is refused. Only the new token can tell.
+	refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
+	if err := tryToken(ctx, pending, c.Ended()); err != nil {
+		return next, cmp.Or(refused, err)
+	}
+	return next, os.Rename(pending, path)
 }
 
 // renewPending keeps only the token of a file that an earlier attempt may have left, since the nodes may have moved since.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -105,7 +106,10 @@ func TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials(t *testing.T) {
 
 // The first command ran elsewhere, which leaves the set-up directory as if it had been killed at the node's answer.
 func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
-	d := newDesk(t)
+	d, ok := openBugDesk(t, "OPS-8", "the survivor has no certificate")
+	if !ok {
+		return
+	}
 	d.onlyARemovedNodeRuns()
 	survivor := must(config.Load(d.file("node3.json")))
 	direct := d.credentials("admin.json")
@@ -125,5 +129,19 @@ func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
 	if must(config.LastHistory(d.file("authority.json"))) == 0 {
 		t.Error("the history has not been noted")
 	}
+}
+
+func TestRotationsSideBySideLeaveATokenThatWorks(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	var loops sync.WaitGroup
+	for range 3 {
+		loops.Go(func() {
+			for range 15 {
+				_, _, _ = d.try("admin rotate --timeout 2m") // one that is overtaken fails
+			}
+		})
+	}
+	loops.Wait()
 	d.run("exchange list --timeout 2m")
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -275,9 +274,6 @@ func TestALeavingNodeIsHeardByOneThatMissedItsRemoval(t *testing.T) {
 	d.run(fmt.Sprintf("node add node4 %s,%s@s --dir . --data-dir {name} --timeout 2m", a[3].Public, a[3].Peer))
 	end(nodes[1], syscall.SIGKILL)
 	d.run("node remove node3 --timeout 2m") // it stays a voter, since node4 has not been started
-	if !slices.Contains(d.credentials("admin.json").Addresses, a[2].Public) {
-		t.Error("the credentials have lost the address of a node that is still a voter")
-	}
 	d.serve(2)
 	admin := d.client("admin.json")
 	await(t, "node2 to serve", func() bool { return admin.CallAt(t.Context(), 1, http.MethodGet, "/v1/audit-log", nil, nil) == nil })

@@ -9,6 +9,9 @@ The tester also pointed out that a rotation succeeded and changed nothing if `FI
 
 **Fix.** Both commands lock the file, read it again, and change only their own part. A rotation, also a site's or a reader's, makes a new token if the pending one is the one to be ended.
 
-**Cost.** None. On a file system without locks, the two can still cross within one write.
+An independent tester showed that a rotation which was held up could then write its token over a later one's, and that three rotations at once could always do so.
+A rotation now holds the lock from before it makes its token, and does nothing if the file's token has changed since it began.
 
-**Test.** `TestAChangeOfNodesKeepsATokenThatWasRotatedMeanwhile` and `TestARotationDoesNotTakeThePresentTokenFromAnEarlierAttempt`.
+**Cost.** A rotation that is paused holds up other commands that rewrite the file. On a file system without locks, they can still cross.
+
+**Test.** `TestAChangeOfNodesKeepsATokenThatWasRotatedMeanwhile`, `TestRotationsSideBySideLeaveATokenThatWorks` and `TestARotationDoesNotTakeThePresentTokenFromAnEarlierAttempt`.

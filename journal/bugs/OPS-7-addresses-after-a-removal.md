@@ -7,9 +7,9 @@ And after an interrupted `node remove` or `node replace` was repeated, new sites
 
 **Cause.** A removal dropped the address from the credentials at once, and an override looked only there. A repeat took the old address from the cluster, which no longer had it.
 
-**Fix.** A leaving node keeps its address until the removal is repeated. An override also tries the address in the node's file, and adds it to the credentials once it is done.
+**Fix.** An override also tries the address in the node's file, and adds it to the credentials once it is done.
 A repeat takes the old address from the node's file in the set-up directory.
 
-**Cost.** With zones, new sites get a removed node's address until the removal is repeated, as the command asks.
+**Cost.** None. The first fix kept a leaving node's address until the removal was repeated. An independent tester showed that it could then stay for good, so it is dropped at once, as before.
 
-**Test.** `TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials`, `TestARepeatedChangeOfNodesDropsTheOldMachinesAddress` and `TestALeavingNodeIsHeardByOneThatMissedItsRemoval`.
+**Test.** `TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials` and `TestARepeatedChangeOfNodesDropsTheOldMachinesAddress`.

@@ -1,13 +1,13 @@
 # OPS-8. An interrupted override never writes its files
 
-State: fixed.
+State: open.
 
 **How it showed.** Found by an independent tester of the operator's tools. `node override --confirm` was killed once the node had carried it out. The repeat was refused, so a survivor that had been removed got no new certificate, and every client refused it.
 
 **Cause.** The command wrote the certificate, and noted the history, only after a successful answer.
 
-**Fix.** A repeat is still refused, but first takes those steps if the node serves as the only voter, in a history other than the first. So repeat the command before other nodes have rejoined and got their votes.
+**A fix that was taken back** had a refused repeat take those steps if the node served as the only voter. An independent tester showed that it also did so when nothing had been interrupted, and then took later removals out of the certificates.
 
-**Cost.** None.
+**What to do.** The tester's cluster came back after `admin.json.ended` was deleted, `logitx renew` was run, the dead nodes were removed and the survivor's file was copied out.
 
-**Test.** `TestARepeatedOverrideFinishesTheFiles`.
+**Test.** `TestARepeatedOverrideFinishesTheFiles` is expected to fail.
