@@ -1,5 +1,6 @@
 """What a site keeps, when its cluster is set up anew."""
 
+import json
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 
 import logitx
-from lab.cluster import Cluster
+from lab.cluster import Cluster, rewrite
 
 
 def move(clinic: Clinic, cluster: Cluster, *flags: object, other_items: bool = False) -> None:
@@ -54,3 +55,34 @@ def test_a_model_that_never_learns_ages_out_in_a_new_cluster_too(cluster: Cluste
         clinic.once()
         clinic.pass_generations(4)
         assert "is stale" in clinic.once(ok=False)
+
+
+UNKNOWN_PIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-91: one of the pins is not known")
+
+
+@pytest.mark.parametrize(
+    ("other_items", "unknown"),
+    [
+        (True, "in the spool"),
+        (False, "old"),
+        (False, "new"),
+        pytest.param(True, "old", marks=UNKNOWN_PIN),
+        pytest.param(True, "new", marks=UNKNOWN_PIN),
+    ],
+)
+def test_predictions_when_a_pin_is_not_known(cluster: Cluster, tmp_path: Path, other_items: bool, unknown: str) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    if unknown != "new":
+        with logitx.Site(clinic.credentials) as site:
+            site._spool.remember("manifest", None)  # as in earlier releases
+    if unknown == "old":
+        (tmp_path / "clinic.json.spool/labels.sqlite").unlink()
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        move(clinic, another, other_items=other_items)
+        if unknown == "new":  # as if it had been enrolled before the pin
+            described = json.loads(clinic.credentials.read_text())["exchange"]
+            rewrite(clinic.credentials, exchange={**described, "manifest": None})
+        with logitx.Site(clinic.credentials) as site:
+            site.flush(timeout_s=120)
+            assert len(site.receipts()) == (0 if other_items else SHARDS)

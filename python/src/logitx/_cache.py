@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _notes as notes
-from ._database import DiscardedError, Disposable
+from ._database import Database, DiscardedError, Disposable
+from ._errors import SpoolError
 from ._exchange import Credentials
 from ._values import Floats
 from ._version import parse_version
@@ -34,6 +36,22 @@ FROM labels LEFT JOIN checksums USING (shard) WHERE shard = ?
 
 def _checksum(shard: int, number: int, data: bytes) -> int:
     return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
+
+
+def cached_pin(directory: Path, cluster: str | None, exchange: str) -> str | None:
+    """The pin that the cache has noted for this cluster's exchange. Opening it as a `Cache` could empty it."""
+    path = directory / "labels.sqlite"
+    if cluster is None or not path.exists():
+        return None
+    with (
+        suppress(SpoolError, ValueError, AttributeError),
+        closing(Database(path, notes.SCHEMA, durable=False)) as cache,
+        cache.read() as db,
+    ):
+        if notes.get(db, "owner") == [cluster, exchange]:
+            pin: str | None = notes.get(db, "manifest") or (notes.get(db, "description") or {}).get("manifest")
+            return pin
+    return None
 
 
 class Cache:
