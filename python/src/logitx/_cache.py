@@ -75,14 +75,10 @@ class Cache:
         self._database = Disposable(self._path, notes.SCHEMA + _SCHEMA)
         owner = [credentials.cluster, self._exchange.name]
         with self._database.write() as db:
-            if (former := notes.get(db, "owner")) != owner:
+            if notes.get(db, "owner") != owner:
                 db.execute("DELETE FROM labels")
                 notes.put(db, "manifest", None)
-                # An earlier release went by the authority alone. What it knew stands until the next answer.
-                is_updated = former == [credentials.authority, self._exchange.name]
-                generation = (notes.get(db, "description") or {}).get("generation", 0)
-                if not is_updated or generation <= credentials.clock["generation"]:
-                    notes.put(db, "description", None)
+                notes.put(db, "description", None)
                 notes.put(db, "owner", owner)
 
     def close(self) -> None:
