@@ -13,10 +13,10 @@ Taking the generation of that contact would have made a model look new after wee
 An independent tester broke the first form of this. After a restart it went by the box's clock alone, so one that had stood still while the box was off made a model of 32 generations look new, and that counted.
 The agent now takes the longer of that time and the one until the `Date` of the cluster's answer. If the answer has none, the date is not raised.
 
-A second tester showed that a clock which was ahead, and then stood still, hid as much time as it had been ahead. At each contact the agent now notes how far its clock is ahead of the cluster's, and takes that off the time at which it saw the files.
-The record of an earlier release lacks the figure until its first contact.
+A second tester showed that a clock which was ahead, and then stood still, hid as much time as it had been ahead. Noting the clock's lead at each contact, and taking it off the time at which the files were seen, was tried and taken back.
+An independent tester showed that a new model was then stale for good if the clock had been put right in between. That is commoner, and the agent cannot tell the two apart.
 
-**What remains, and why no fix is possible.** A clock may jump ahead after the last contact. Take two boxes that last had contact on day 0, and connect again on day 22.
+**What remains, and why no fix is possible.** Suppose that a clock jumps ahead after the last contact. Take two boxes that last had contact on day 0, and connect again on day 22.
 
 1. The first has a right clock. It sees a new model on day 22, is restarted, and connects.
 2. The second sees one on day 12, while its clock says day 22. It is then off for ten days, in which its clock stands still, and connects.
@@ -25,8 +25,8 @@ Their records, their clocks, their uptimes and the cluster's answers are all the
 Never raising a date after a restart would refuse the first box's model for good, which is this bug again, and on boxes with nothing wrong. The second box's model gets the date that it would have had if it had been copied there on day 22,
 and the agent can never know how old a file was before that.
 
-**Cost.** If the date is raised, the model is a new revision, and its shards are spooled again. The date still errs on the old side: where generations last far longer than their period, or where the agent restarts and the box's clock was behind, or has been put back since the last contact.
-Only a clock that gained between the last contact and the sight of the files, and then stood still or was put back, can make a model look younger, by at most that gain.
+**Cost.** If the date is raised, the model is a new revision, and its shards are spooled again. The date still errs on the old side: where generations last far longer than their period, or where the agent restarts and the box's clock was behind.
+Only a clock that was ahead when the files were seen, and then stood still or was put back, can make a model look younger, by at most its lead.
 
 **Test.** Those of python/tests/test_agent_offline_dates.py.
 `test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new` shows what remains, and is expected to fail.

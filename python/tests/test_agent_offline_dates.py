@@ -10,7 +10,6 @@ from test_agent import SHARDS, Clinic, make_clinic
 
 from lab import agents
 from lab.cluster import Cluster, Link
-from logitx import Reader
 from logitx._agent import agent, context, settings
 
 PERIOD_S = 3600
@@ -79,35 +78,9 @@ def test_a_clock_that_stood_still_while_the_box_was_off_does_not_make_the_model_
     assert clinic.listed()["receipts"] == SHARDS
 
 
-@pytest.mark.parametrize("periods_off", [0, 10])
-def test_a_clock_that_was_ahead_at_the_last_contact_neither_renews_nor_ages_the_model(
-    clinic: Clinic, monkeypatch: pytest.MonkeyPatch, periods_off: int
-) -> None:
-    right, describe = time.time, Reader._describe
-
-    def describe_later(reader: Reader, timeout_s: float) -> object:
-        described = describe(reader, timeout_s)
-        assert reader._described_at
-        reader._described_at += periods_off * PERIOD_S
-        return described
-
-    monkeypatch.setattr(time, "time", lambda: right() + 10 * PERIOD_S)
-    with start(clinic).opened() as opened:
-        assert opened.once()
-    clinic.pass_generations(12)
-    clinic.edit("triage.py", "-2.0", "-3.0")
-    with closing(Link(clinic.credentials)) as link:
-        with start(clinic).opened() as opened:
-            turn_offline(opened, link)
-        monkeypatch.setattr(Reader, "_describe", describe_later)  # the box's clock has stood still meanwhile
-        with start(clinic).opened() as opened:
-            assert opened.once() == (not periods_off)
-    assert clinic.listed()["receipts"] == (2 if periods_off else 3) * SHARDS
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-81: neither clock shows the time that has passed")
 def test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new(clinic: Clinic) -> None:
-    """The clock jumped ten periods ahead after the last contact, and the box was then off for just as long."""
+    """The clock was ten periods ahead when the model was seen, and the box was then off for just as long."""
     with closing(Link(clinic.credentials)) as link:
         with start(clinic).opened() as opened:
             turn_offline(opened, link)
