@@ -7,8 +7,9 @@ State: fixed.
 **Cause.** The first request that failed ended a refresh, and the agent took that for being offline.
 
 **Fix.** If a node refuses a request for labels with a wait, and the cluster still lists its versions, each remaining shard is asked for once, by itself. The error then names a shard that is left.
-The agent drops its older labels of those shards, warns, and learns from the rest.
+The agent drops its older labels of those shards, warns, and learns from the rest. If no labels would be left, it counts as offline and keeps them.
+An independent tester showed that with 60 silent shards this made `labels()` take 93 s in place of 12 s. So shards are now asked for singly for only 5 s, in a random order and with a short time-out. Those that there was no time for count as unavailable.
 
-**Cost.** While a shard is unavailable, a refresh makes a request for each changed shard. `refresh` first waits for its `timeout_s`, as before.
+**Cost.** While a shard is unavailable, a refresh takes about 7 s longer, and with many such shards it may miss some that are well. `refresh` first waits for its `timeout_s`, as before.
 
 **Test.** Those of python/tests/test_unavailable_labels.py.

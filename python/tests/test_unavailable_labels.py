@@ -13,14 +13,22 @@ from test_agent import SHARDS, make_clinic
 import logitx
 from lab.cluster import Cluster
 from lab.proxy import Forward, Proxy
+from logitx import _reader
 from logitx._agent import context, settings
+from logitx._pace import Pace
+
+
+@pytest.fixture(autouse=True)
+def _no_hurry(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Pace, "patience_s", lambda _: 60.0)
+    monkeypatch.setattr(_reader, "_SINGLY_S", 600.0)
 
 
 def withhold(proxy: Proxy, shard: int) -> None:
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
         if str(shard) not in request.url.params.get("shards", "").split(","):
             return forward()
-        problem = {"reason": "unavailable", "detail": "its owners are away", "final": False, "retry_after_ms": 60_000}
+        problem = {"reason": "unavailable", "detail": "its owners are away", "final": False, "retry_after_ms": 10**6}
         return httpx.Response(503, json=problem, headers={"content-type": "application/problem+json"})
 
     proxy.meddle = meddle
@@ -52,3 +60,32 @@ def test_the_agent_learns_from_the_other_shards(cluster: Cluster, tmp_path: Path
                 withhold(proxy, 1)
         assert agent.online
         assert np.isnan(site.labels(refresh=False).reshape(SHARDS, -1)).any(axis=1).tolist() == [False, True, False]
+
+
+def test_shards_are_asked_for_singly_only_for_a_limited_time(
+    file: Path, proxy: Proxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_reader, "_SINGLY_S", 0.0)
+    monkeypatch.setattr(logitx.Reader, "_try_labels", lambda *_: pytest.fail("the time was up"))
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        drain(site)
+        withhold(proxy, 1)
+        site.labels()
+
+
+def test_the_agent_keeps_its_labels_if_it_would_be_left_with_none(
+    cluster: Cluster, tmp_path: Path, proxy: Proxy
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    top = settings.load(clinic.folder / "site.toml")
+    room: Any = None
+    with logitx.Site(clinic.credentials) as site:
+        with closing(context.Context(top, top.exchanges[0], site, room, lambda: None)) as agent:
+            for seed in (1, 2):
+                submit(site, seed, [1])
+                drain(site)
+                agent.refresh_labels(range(SHARDS))
+                withhold(proxy, 1)
+        assert not agent.online
+        assert not np.isnan(site.labels([1], refresh=False)).any()

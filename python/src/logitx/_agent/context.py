@@ -171,9 +171,9 @@ class Context:
         try:
             self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
         except UnavailableShardsError as error:
-            if error.shards >= set(shards):
+            # A model must not be dated later than labels that it learns from.
+            if not self.client._forget_labels(error.shards, among=shards):
                 raise
-            self.client._forget_labels(error.shards)  # a model must not be dated later than labels that it learns from
             self.warn(f"The agent learns without some shards for now, since {error}")
 
     def warn_if_too_slow(self, generation: int, work_s: float, shards: int) -> None:
