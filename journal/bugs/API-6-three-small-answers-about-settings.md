@@ -21,3 +21,4 @@ The weights in that answer are still those of the newest model that was uploaded
 **What remains.** An independent tester found that if the highest revision was given to a model that was already stale, `model_generation` can be that of another stale model.
 The cluster forgets such a model at once, and keeps only the highest revision and the highest generation that it has forgotten. To keep the pair would change the state's format.
 No client acts on the field. `TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale` is expected to fail.
+An independent tester also ran the Python client with old images, offline models and revisions near the limit against the changed answer, and found only what is said above to remain.

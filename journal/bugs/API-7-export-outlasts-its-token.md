@@ -23,3 +23,4 @@ With the third fix, the first tester's script gets 2 or 3 of the 800 uploads, an
 
 An independent tester found that the third fix, whose buffer did not grow at first, made a backup of 46 MB take 66 s at a node that was 400 ms from the others, and that the command chose such a node as readily as any.
 The buffer now grows, and the command begins at a slow node only if no other answers (`TestASlowGuardIsAskedOnlyOnceForSeveralMegabytes`, `TestADownloadBeginsAtASlowNodeOnlyIfThereIsNoOther`). It does not leave a node that turns slow later.
+A second attack saw eight exports and backups end after 2 of 1,600 uploads, and seven backups avoid a slow node. Once the buffer has grown, 7.7 MB still arrived after a rotation, with what the sockets held.

@@ -25,3 +25,4 @@ So do `TestALearningModelsUploadThatWasLostTwiceComesBackWhileFixedModelsAreForb
 `TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload` and `TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused` are expected to fail.
 
 **Tried on the real system.** An independent tester destroyed all payloads, and saw a fixed model's upload refused when it was sent again, and accepted once the ban was lifted. A later tester confirmed the fix for one loss with consecutive revisions and with a jump.
+A third saw uploads that were sent after the ban refused at every node, after one loss or two.

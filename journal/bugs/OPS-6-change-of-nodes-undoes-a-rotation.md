@@ -15,3 +15,5 @@ A rotation now holds the lock from before it makes its token, and does nothing i
 **Cost.** A rotation that is paused holds up other commands that rewrite the file. On a file system without locks, they can still cross.
 
 **Test.** `TestAChangeOfNodesKeepsATokenThatWasRotatedMeanwhile`, `TestRotationsSideBySideLeaveATokenThatWorks` and `TestARotationDoesNotTakeThePresentTokenFromAnEarlierAttempt`.
+
+**Tried on the real system.** An independent tester overlapped a rotation with 16 additions and removals, and the token and the nodes' files stayed right.

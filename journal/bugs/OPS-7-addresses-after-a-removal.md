@@ -13,3 +13,5 @@ A repeat takes the old address from the node's file in the set-up directory.
 **Cost.** None. The first fix kept a leaving node's address until the removal was repeated. An independent tester showed that it could then stay for good, so it is dropped at once, as before.
 
 **Test.** `TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials` and `TestARepeatedChangeOfNodesDropsTheOldMachinesAddress`.
+
+**Tried on the real system.** An independent tester killed additions, replacements and removals at four points and repeated them under load, with three nodes and with zones, and saw overrides find removed and leaving nodes.

@@ -1,6 +1,6 @@
 # OUT-11. A node with a hung disk that is then cut off breaks off a few answers
 
-State: fixed, as far as we have traced it.
+State: probably fixed. The scene that first showed it was never traced.
 
 **How it showed.** In both of [the later runs](../stall-runs.md#the-commands-of-out-4-out-5-and-out-6) of the independent check's command for OUT-5, in the scene `hung-then-cut`. Within 30 ms of the node's first refusal, the answers to 15 and 16 uploads ended with no reason.
 A client takes that for an unknown outcome and sends them again, and the other nodes served throughout. The scene alone, played twice at 122d618, did not show it, so we do not know whether it is new.
@@ -33,3 +33,5 @@ Once no surplus connection is idle, a busy one still gives way, as the API's gui
 | `hung-then-cut` twice | 3,000 | a gap of 4.70 s |
 | the whole command | 1,500 | in `starved-then-cut`, refusals of up to 5.58 s and one hang-up ([OUT-5](OUT-5-starved-node-refuses-late.md)) |
 | the same, two runs side by side | 1,500 | gaps of 6.48 and 4.54 s, as the load began |
+
+**Tried on the real system.** An independent tester saw protected and busy connections, and newcomers, survive three kinds of flood. One token's flood closed all 30 of another's idle surplus connections.

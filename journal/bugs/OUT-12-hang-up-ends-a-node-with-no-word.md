@@ -13,3 +13,5 @@ Under the same script the paused node now exits with status 0 and says why.
 **Cost.** None.
 
 **Test.** `TestAHangUpStopsANodeCleanlyAndItSaysWhy` and `TestANodeUnderNohupIgnoresAHangUp`.
+
+**Tried on the real system.** An independent tester sent 12 hang-ups under load, and no receipt was lost.

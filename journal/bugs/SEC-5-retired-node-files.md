@@ -99,3 +99,4 @@ A machine that answers its own removal can also claim that it has been made, or 
   The first used to demand that no member gets 2^52 - 1, which a limit one lower would have passed. It now gives a member the last number, and demands that a real cluster can then end it.
 
 **Tried on the real system.** An independent tester saw a liar's made-up retirements end no member, sites accept the survivor of an override once its file was copied out, and `bench` give an impostor no token. It found three faults in those changes, and a second tester one in their mend. Each was then mended, but for what is listed as open.
+A further tester made 13 honest removals and replacements, and none was refused for ending nothing.

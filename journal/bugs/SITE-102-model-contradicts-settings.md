@@ -14,3 +14,5 @@ Names that are only spelt otherwise are allowed. A step that the file does not s
 **Cost.** A site whose settings contradict its model's metadata, even on purpose, uploads nothing new until one of the two is corrected. Its exported model stays.
 
 **Test.** `python/tests/test_agent_stated.py`.
+
+**Tried on the real system.** An independent tester saw swapped classes refused, and three other kinds of metadata still run.

@@ -13,3 +13,5 @@ Units may be spelt with `volt` or `volts`, and with `milli`, `micro`, `mc` or `n
 
 **Test.** `test_an_image_whose_bits_are_not_the_lowest_of_their_words_is_refused`, `test_a_voltage_of_unknown_size_is_refused_and_another_unit_is_taken_as_it_is`
 and `test_one_heart_gives_one_input_whatever_the_units_of_its_record`.
+
+**Tried on the real system.** An independent tester saw `milliVolt` read as `mV`, and a record in `kV` and a shifted HighBit left out with a reason.

@@ -12,3 +12,5 @@ Rows 0 and 1 got the median, and the rows that were meant kept what they held.
 **Cost.** None.
 
 **Test.** `test_a_mask_is_not_taken_for_the_rows_0_and_1`.
+
+**Tried on the real system.** An independent tester saw masks of NumPy, pandas and plain lists refused. A mask of the integers 0 and 1 is still taken for the numbers of rows.

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** The agent reads the header of each ECG case at each turn.
 
 **Test.** `test_a_record_whose_signal_file_alone_changes_is_another_case`.
+
+**Tried on the real system.** An independent tester saw replaced and deleted signal files noticed.

@@ -31,3 +31,4 @@ and `test_a_field_of_the_wrong_type_or_range_does_not_stop_the_site` have the la
 **Tried on the real system.** An independent tester made 164 further flips. None counted in a wrong shard or generation, one counted a revision higher, and 48 ended in an error or stayed pending.
 
 A later tester saw nothing scored or sent under a damaged revision.
+A third flipped 132 bits of a saved receipt and got no wrong answer. This release and the last shared one spool through 21 rounds of kills, and their 1,883 receipts were the same.

@@ -12,3 +12,5 @@ No date is below 1, so in a cluster that is younger than the bound a stale model
 **Cost.** One more number in the agent's record.
 
 **Test.** `test_a_model_that_never_learns_ages_out_in_a_new_cluster_too`.
+
+**Tried on the real system.** An independent tester saw three kinds of agent keep right dates through an update, a rotation and two restores.

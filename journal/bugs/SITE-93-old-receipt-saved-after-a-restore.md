@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** One more lookup for each upload that is on its way when a new history is noticed.
 
 **Test.** `test_an_answer_that_is_saved_after_a_restore_was_noticed_is_asked_for_again`.
+
+**Tried on the real system.** An independent tester saw the first script hold, and one with an override, once each.

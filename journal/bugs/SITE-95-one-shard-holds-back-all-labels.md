@@ -13,3 +13,5 @@ An independent tester showed that with 60 silent shards this made `labels()` tak
 **Cost.** While a shard is unavailable, a refresh takes about 7 s longer, and with many such shards it may miss some that are well. `refresh` first waits for its `timeout_s`, as before.
 
 **Test.** Those of python/tests/test_unavailable_labels.py.
+
+**Tried on the real system.** An independent tester saw the healthy shards' labels arrive, and the agent go on uploading.

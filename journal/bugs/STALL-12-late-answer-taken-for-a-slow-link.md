@@ -29,3 +29,4 @@ In the tester's four cases, the reads now take 0.3 and 1.6 s, and both receipts 
 Behind a relay that forgot eight connections, a read failed after 30 s without the second pool. With it, four reads took 6.2 to 6.6 s each, and the fifth 0.2 s.
 
 **Tried on the real system.** An independent tester saw the four first cases take 0.3 to 1.6 s, and 65 calls beside 13 pauses at most 1.7 s. Refreshes at 32 and 64 kbit/s were about 7% slower, in one run each. A read on a silently dead connection still failed, which was then mended. A second tester saw that read take 8 s, and no more reads than before on links of 32 to 256 kbit/s.
+A third saw a read with one address and eight dead connections take 6.5 s, and links of 32 to 256 kbit/s at most 6% slower.

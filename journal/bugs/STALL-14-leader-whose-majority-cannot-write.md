@@ -26,3 +26,5 @@ The wait exceeds 3 s in the second case, and in the first if the vote splits, as
 **Test.** `TestALeaderThatCannotWriteGivesWayToAFollowerThatItCannotHear`, `TestALeaderWhoseOnlyMajorityHasAHungDiskGivesWay`, `TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWay` and `TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode`.
 `TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWayInTime` and `TestANewLeaderWhoseOnlyMajorityHasAHungDiskGivesWay` are expected to fail.
 The tester's script now shows longest gaps of 2.1 s with three nodes and 2.6 s with five, in one run each.
+
+**Tried on the real system.** An independent tester saw the first scenes hold. With all disks hung or full there were one or two new terms for each outage, and disks that were all slow caused no election.

@@ -12,3 +12,5 @@ State: partly fixed. The outage ends, but only after about 10 s.
 
 **Test.** `TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage`. `TestAnswersResumeInTimeAfterAPowerCutBesideANodeThatCannotWrite` is expected to fail.
 In one run of the tester's script, the longest gap after the follower's start was 11.9 s. Until the follower is back, two nodes of three have failed.
+
+**Tried on the real system.** An independent tester saw both scenes recover by themselves, in 9.9 and 10.8 s.

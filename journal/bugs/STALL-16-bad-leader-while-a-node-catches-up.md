@@ -22,3 +22,5 @@ A snapshot that is still arriving slowly from the old leader is not broken off, 
 **Test.** `TestALeaderWhoseEntriesAreLostGivesWayWhileANodeCatchesUp`, `TestALeaderWhoseSnapshotsFailLetsAnotherTry`, `TestALeaderWhoseSnapshotsFailDoesNotHandOverToOneThatCannotReachTheNode` and `TestTheLeadSettlesIfNoSnapshotCanBeTaken`.
 `TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` is expected to fail.
 In one run each of the tester's script, the longest wait was 15.2 s on the narrow link, and 12.9 s with large packets lost.
+
+**Tried on the real system.** An independent tester saw the lead move in both scenes, with waits of 12.9 and 21.7 s on busy cores. With every link narrow, no snapshot was begun again.
