@@ -434,6 +434,17 @@ An independent reading compared every changed test with that of 122d618, and fou
 - The crosscheck syncs its own copy of a disk, since a later power cut tore that copy. A first version also synced the node's files, which an independent check found less strict, so it was narrowed.
 - [TEST-8](bugs/TEST-8-site-waits-for-the-recorder.md), [TEST-9](bugs/TEST-9-reboot-simulations-on-other-seeds.md) and [TEST-10](bugs/TEST-10-planted-claim-is-never-heard.md) have their own files.
 
+## The changes that came with the ninth check
+
+An independent reading compared every changed test with that of 9715da8, and found none weaker.
+
+- API-9's test of a lost upload had earlier gone from two losses to one (17d0954). A reading found that this hid the case of a learning model, and had dropped a jump of revisions. Both cases are back.
+  The test of two losses has moved to package `node`, where the check is. The ledger's own rule is unchanged, and two tests that are expected to fail show that.
+- SEC-5's test of a machine that leaves itself out is stricter. Its test of the last succession now accepts that number, but demands that a real cluster can then end the member.
+- [TEST-20](bugs/TEST-20-slow-answer-taken-for-a-long-path.md) has its own file. It still fails if the client always sends again, or never leaves the node.
+- Two new simulations had their limits raised while they were written, before they were first committed. STALL-14's scene with five nodes went from 4 to 8 s after a split vote on one seed of 30, and STALL-15's from 15 to 20 s when the leader's wait was lengthened.
+  Each bug has other tests, which are expected to fail, for the promised 3 s.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

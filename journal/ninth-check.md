@@ -12,7 +12,7 @@ Four testers who had not written the code each took a part: the core with every 
 | the operator's tools | the procedures of docs/operations.md with three nodes and with zones, but for the override after a power cut and "Lost uploads"; 70 overrides and 16 restores | three: OPS-6 to OPS-8 |
 | the reading | the changes since 122d618; 12 runs with 111,653 receipts and about 535 faults | none |
 
-Their leads gave four more: SITE-104 to SITE-106, and OPS-9. Further testers then attacked the fixes, and found twelve regressions. Each was mended, or its fix taken back, as the bugs' files say.
+Their leads gave four more: SITE-104 to SITE-106, and OPS-9. Further testers then attacked the fixes, and found fifteen regressions. Each was mended, or its fix taken back, as the bugs' files say.
 
 ## The runs
 
@@ -108,4 +108,6 @@ In zones5, a voter that had rebooted beside a dead node was sound only after 4.2
 - With expired certificates for the peers, `doctor` once said that all nodes served, while `status` said that they did not.
 - `node replace` at the same address begins with a real addition, which could add a removed name again after a stale status. This is from a reading.
 - A node's ancestry grows by 24 bytes for each term, and is encoded again whenever entries are applied.
+- While many shards are unavailable, the agent also drops the labels of healthy ones that it had no time to fetch, and so may learn from few.
+- The counts by which a stuck leader resigns add up under links that flap.
 - An export that was forced onto a slow node sometimes crawled at 55 kB/s.

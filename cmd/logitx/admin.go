@@ -27,7 +27,7 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
 		path := credentialsFile(rotate)
 		var next wire.Credentials
-		err := rewriteCredentials(path, func(present wire.Credentials) (err error) {
+		err := rewriteCredentials(rotate, func(present wire.Credentials) (err error) {
 			if present.Token != c.Credentials().Token {
 				return fmt.Errorf("another command has replaced the token in %s meanwhile, so this one has done nothing", path)
 			}

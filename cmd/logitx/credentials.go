@@ -1,9 +1,13 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,18 +15,21 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// rewriteCredentials gives write a file as it is now, and keeps other commands from rewriting it meanwhile.
+// rewriteCredentials gives write the administrator's file as it is now, and keeps other commands from rewriting it meanwhile.
 // Another may have replaced the token since this one began, and the file has the only copy.
-func rewriteCredentials(path string, write func(wire.Credentials) error) error {
+func rewriteCredentials(cmd *cobra.Command, write func(wire.Credentials) error) error {
+	path := credentialsFile(cmd)
 	locked, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer locked.Close()
-	_ = syscall.Flock(int(locked.Fd()), syscall.LOCK_EX) // some file systems have no locks
+	if err := awaitLock(cmd.Context(), locked); err != nil {
+		return err
+	}
 	opened, openedErr := locked.Stat()
 	if named, err := os.Stat(path); err == nil && openedErr == nil && !os.SameFile(opened, named) {
-		return rewriteCredentials(path, write) // whoever had the lock has put another file in its place
+		return rewriteCredentials(cmd, write) // whoever had the lock has put another file in its place
 	}
 	present, err := config.LoadCredentials(path)
 	if err != nil {
@@ -31,10 +38,27 @@ func rewriteCredentials(path string, write func(wire.Credentials) error) error {
 	return write(present)
 }
 
+// lockWait is far longer than a rotation takes in a cluster that answers.
+const lockWait = 10 * time.Second
+
+// awaitLock succeeds at once on a file system that has no locks.
+func awaitLock(ctx context.Context, file *os.File) error {
+	ctx, cancel := context.WithTimeout(ctx, lockWait)
+	defer cancel()
+	for errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("another command is rewriting %s\nNext: let it finish, or end it if it is suspended, and repeat this one", file.Name())
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
 // readdress puts an address, which may be empty, in place of others in the administrator's file, from which new sites get theirs.
 func readdress(cmd *cobra.Command, old []string, new string) error {
 	path := credentialsFile(cmd)
-	return rewriteCredentials(path, func(credentials wire.Credentials) error {
+	return rewriteCredentials(cmd, func(credentials wire.Credentials) error {
 		var addresses []string
 		for _, address := range append(slices.Clip(credentials.Addresses), new) {
 			if slices.Contains(old, address) {

@@ -145,3 +145,13 @@ func TestRotationsSideBySideLeaveATokenThatWorks(t *testing.T) {
 	loops.Wait()
 	d.run("exchange list --timeout 2m")
 }
+
+func TestACommandSaysThatASuspendedOneHoldsTheCredentials(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	held := must(os.Open(d.file("admin.json")))
+	ensure(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
+	d.fails("admin rotate", "another command is rewriting")
+	ensure(held.Close())
+	d.run("admin rotate --timeout 2m")
+}

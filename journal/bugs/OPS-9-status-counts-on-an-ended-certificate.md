@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestAMemberThatShowsAnEndedCertificateIsDistrusted`.
+
+**Tried on the real system.** An independent tester saw a replaced machine at a member's address counted as lost, and no false alarm during a removal or a replacement.

@@ -6,8 +6,9 @@ State: fixed.
 
 **Cause.** The guide names only PNG and JPEG, but the agent opens whatever Pillow can. That converts floats to 8 bits by cutting off their fractions.
 
-**Fix.** Such a picture is unreadable, since nothing says what range its values have.
+**Fix.** Such a picture is unreadable if its values are all at most 1, or if any is outside 0 to 255.
+The first fix refused every picture of floats. An independent tester showed that those from 0 to 255 had been read rightly, so they still are.
 
-**Cost.** A site whose floats run from 0 to 255 must now convert its pictures too.
+**Cost.** None.
 
-**Test.** `test_a_picture_of_floats_is_refused`.
+**Test.** `test_a_picture_of_floats_is_refused` and `test_a_picture_of_floats_from_0_to_255_is_read`.

@@ -14,4 +14,4 @@ An independent tester showed that with 60 silent shards this made `labels()` tak
 
 **Test.** Those of python/tests/test_unavailable_labels.py.
 
-**Tried on the real system.** An independent tester saw the healthy shards' labels arrive, and the agent go on uploading.
+**Tried on the real system.** An independent tester saw the healthy shards' labels arrive, and the agent go on uploading. A second saw the case of 60 silent shards take 18.6 s, and three calls fetch 20, 30 and then 43 of the 59 healthy shards.

@@ -28,3 +28,4 @@ The wait exceeds 3 s in the second case, and in the first if the vote splits, as
 The tester's script now shows longest gaps of 2.1 s with three nodes and 2.6 s with five, in one run each.
 
 **Tried on the real system.** An independent tester saw the first scenes hold. With all disks hung or full there were one or two new terms for each outage, and disks that were all slow caused no election.
+After the mends, a second tester saw clean reboots resume within 0.5 s with no election, and stuck leaders still resign, with gaps of 2.3 and 2.5 s.

@@ -24,3 +24,4 @@ A snapshot that is still arriving slowly from the old leader is not broken off, 
 In one run each of the tester's script, the longest wait was 15.2 s on the narrow link, and 12.9 s with large packets lost.
 
 **Tried on the real system.** An independent tester saw the lead move in both scenes, with waits of 12.9 and 21.7 s on busy cores. With every link narrow, no snapshot was begun again.
+After the mend, a second tester saw the node that had been stranded become sound in 13 s.

@@ -1,6 +1,7 @@
 """What a site keeps only to save work is fetched or computed again if the disk damages it."""
 
 import sqlite3
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -70,6 +71,15 @@ def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(file: Path) -> None:
     flip(database, "SELECT CAST(value AS BLOB) FROM notes WHERE name = 'manifest'", 5)
     with closing(Cache(database.parent, credentials)) as cache:
         assert cache.manifest(lambda: pin) == pin
+
+
+def test_a_site_opens_while_another_process_is_stuck_in_writing_its_cache(file: Path) -> None:
+    database, _ = fill(file)
+    with closing(sqlite3.connect(database)) as stuck:
+        stuck.execute("BEGIN IMMEDIATE")
+        began = time.monotonic()
+        with logitx.Site(file):
+            assert time.monotonic() - began < 30
 
 
 def test_labels_that_an_earlier_release_cached_serve_until_they_are_fetched_again(file: Path) -> None:
