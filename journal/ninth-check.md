@@ -12,7 +12,7 @@ Four testers who had not written the code each took a part: the core with every 
 | the operator's tools | the procedures of docs/operations.md with three nodes and with zones, but for the override after a power cut and "Lost uploads"; 70 overrides and 16 restores | three: OPS-6 to OPS-8 |
 | the reading | the changes since 122d618; 12 runs with 111,653 receipts and about 535 faults | none |
 
-Their leads gave four more: SITE-104 to SITE-106, and OPS-9. Further testers then attacked the fixes, and found fifteen regressions. Each was mended, or its fix taken back, as the bugs' files say.
+Their leads gave four more: SITE-104 to SITE-106, and OPS-9. Further testers then attacked the fixes, and found eighteen regressions. Each was mended, or its fix taken back, as the bugs' files say.
 
 ## The runs
 

@@ -41,6 +41,8 @@ func rewriteCredentials(cmd *cobra.Command, write func(wire.Credentials) error) 
 // lockWait is far longer than a rotation takes in a cluster that answers.
 const lockWait = 10 * time.Second
 
+var errLocked = errors.New("another command is rewriting")
+
 // awaitLock succeeds at once on a file system that has no locks.
 func awaitLock(ctx context.Context, file *os.File) error {
 	ctx, cancel := context.WithTimeout(ctx, lockWait)
@@ -48,7 +50,7 @@ func awaitLock(ctx context.Context, file *os.File) error {
 	for errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("another command is rewriting %s\nNext: let it finish, or end it if it is suspended, and repeat this one", file.Name())
+			return fmt.Errorf("%w %s\nNext: let it finish, or end it if it is suspended, and repeat this one", errLocked, file.Name())
 		case <-time.After(10 * time.Millisecond):
 		}
 	}

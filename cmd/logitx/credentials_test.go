@@ -155,3 +155,19 @@ func TestACommandSaysThatASuspendedOneHoldsTheCredentials(t *testing.T) {
 	ensure(held.Close())
 	d.run("admin rotate --timeout 2m")
 }
+
+func TestAReplacementThatCannotLockTheCredentialsCanBeRepeated(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGKILL)
+	before := d.credentials("admin.json").Addresses
+	const public = "https://127.0.0.1:1"
+	const replace = "node replace node3 " + public + ",127.0.0.1:2 --dir . --timeout 2m"
+	held := must(os.Open(d.file("admin.json")))
+	ensure(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
+	d.fails(replace, "another command is rewriting")
+	ensure(held.Close())
+	d.run(replace)
+	if got := d.credentials("admin.json").Addresses; !slices.Equal(got, []string{before[0], before[1], public}) {
+		t.Errorf("after the replacement the addresses are %v", got)
+	}
+}

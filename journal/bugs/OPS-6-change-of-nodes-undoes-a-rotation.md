@@ -12,7 +12,8 @@ The tester also pointed out that a rotation succeeded and changed nothing if `FI
 An independent tester showed that a rotation which was held up could then write its token over a later one's, and that three rotations at once could always do so.
 A rotation now holds the lock from before it makes its token, and does nothing if the file's token has changed since it began.
 
-**Cost.** A rotation that is paused holds up other commands that rewrite the file. A further tester saw them wait without end, so they now give up after 10 s, and say why (`TestACommandSaysThatASuspendedOneHoldsTheCredentials`). On a file system without locks, they can still cross.
+**Cost.** A rotation that is paused holds up other commands that rewrite the file. A further tester saw them wait without end, so they now give up after 10 s, and say why (`TestACommandSaysThatASuspendedOneHoldsTheCredentials`).
+Those 10 s do not follow `--timeout`. A replacement that gives up writes no file, or its repeat would not know the old address (`TestAReplacementThatCannotLockTheCredentialsCanBeRepeated`). On a file system without locks, they can still cross.
 
 **Test.** `TestAChangeOfNodesKeepsATokenThatWasRotatedMeanwhile`, `TestRotationsSideBySideLeaveATokenThatWorks` and `TestARotationDoesNotTakeThePresentTokenFromAnEarlierAttempt`.
 

@@ -6,9 +6,9 @@ State: fixed.
 
 **Cause.** The guide names only PNG and JPEG, but the agent opens whatever Pillow can. That converts floats to 8 bits by cutting off their fractions.
 
-**Fix.** Such a picture is unreadable if its values are all at most 1, or if any is outside 0 to 255.
-The first fix refused every picture of floats. An independent tester showed that those from 0 to 255 had been read rightly, so they still are.
+**Fix.** Such a picture is unreadable, since nothing says what range its values have.
+We tried accepting those whose values lie between 0 and 255 and exceed 1. An independent tester showed that a resized picture with a maximum of 1.03 was then read as black again, so that was taken back.
 
-**Cost.** None.
+**Cost.** Floats from 0 to 255 were read rightly, and are now refused too, as another tester showed. A reference set that was pinned with such files needs a new exchange.
 
-**Test.** `test_a_picture_of_floats_is_refused` and `test_a_picture_of_floats_from_0_to_255_is_read`.
+**Test.** `test_a_picture_of_floats_is_refused`.

@@ -12,7 +12,7 @@ An earlier release's spool has no pin, so it is taken from the cache of labels, 
 At first a pin that was not known counted as another. An independent tester showed that this discarded good uploads after `restore --new-authority`, so now both pins must be known.
 If one is not, the uploads are sent as before, and the bug remains. That is so for a site that is enrolled before the new pin, and for one that never learnt the old pin. Nor is a cluster noticed that is restored to before its pin and then pinned to other items.
 
-A second tester saw the restore hold for all five sites. But every opening of a spool with no pin then waited for the cache's lock, so the cache is now read only when the cluster has changed (`test_a_site_opens_while_another_process_is_stuck_in_writing_its_cache`).
+A second tester saw the restore hold for all five sites. But every opening of a spool with no pin then waited for the cache's lock, so the cache is now read without that lock. A third tester showed that to read it only when the cluster has changed can be too late (`test_a_site_opens_while_another_process_is_stuck_in_writing_its_cache`).
 
 **Cost.** None.
 

@@ -141,12 +141,6 @@ def test_a_picture_of_floats_is_refused(tmp_path: Path) -> None:
         items.load(tmp_path / "film.tif", Preprocess())
 
 
-def test_a_picture_of_floats_from_0_to_255_is_read(tmp_path: Path) -> None:
-    values = np.linspace(0, 255, 16, dtype=np.float32).reshape(4, 4)
-    Image.fromarray(values).save(tmp_path / "film.tif")
-    assert items.load(tmp_path / "film.tif", Preprocess())[0] == pytest.approx(values / 255, abs=0.005)
-
-
 def test_a_voltage_of_unknown_size_is_refused_and_another_unit_is_taken_as_it_is(tmp_path: Path) -> None:
     for name, unit in (("a", "mmHg"), ("b", "mikroVolt")):
         wfdb.wrsamp(name, 100, [unit], ["I"], RAMP.reshape(-1, 1), fmt=["16"], write_dir=str(tmp_path))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import sqlite3
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -13,8 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _notes as notes
-from ._database import Database, DiscardedError, Disposable
-from ._errors import SpoolError
+from ._database import DiscardedError, Disposable
 from ._exchange import Credentials
 from ._values import Floats
 from ._version import parse_version
@@ -44,9 +44,8 @@ def cached_pin(directory: Path, cluster: str | None, exchange: str) -> str | Non
     if cluster is None or not path.exists():
         return None
     with (
-        suppress(SpoolError, ValueError, AttributeError),
-        closing(Database(path, notes.SCHEMA, durable=False)) as cache,
-        cache.read() as db,
+        suppress(sqlite3.Error, ValueError, AttributeError),
+        closing(sqlite3.connect(path)) as db,  # a `Database` would wait for any writer
     ):
         if notes.get(db, "owner") == [cluster, exchange]:
             pin: str | None = notes.get(db, "manifest") or (notes.get(db, "description") or {}).get("manifest")
