@@ -101,6 +101,38 @@ In zones5, a voter that had rebooted beside a dead node was sound only after 4.2
 | Y4 | `blocked` | held |
 | N1 to N5 | `clinic`, `learner`, `wiretap` | held |
 
+## The repeat after the last fixes
+
+We ran the independent checker's runs, scripts and drills again at a5a4e64, which has the last change to the commands and the clients, with seeds from 10501. Each had two to four cores, and several drills shared theirs.
+Of 63, 56 held, and none broke a rule of safety outside the known issues. The table above is from before the fixes, and was not worked through again.
+
+- All 43 drills held, as did the four scripts of the eighth check's bugs and both runs of `reload.py`.
+- Seven runs held: zones, snap3, snapz, members5, members9, long3 and over3. Their longest gap was 1.85 s, and their slowest refusal 2.59 s.
+- **Three runs broke the limit of 3 s, in one scene each.** In disk3 and slow3 a rebooted node refused for 3.1 and 3.2 s, which is the new bug STALL-18. In five, eleven shards waited 4.64 s, which was not traced (LOAD-3). None was played again.
+- The four cases of known issues were still broken: OUT-3, KNOWN-B5, RULE-20 and LIAR-1.
+
+## Torture and the other checks
+
+Every batch is reported, and no seed was played again in order to pass. Other cores of the machine were busy throughout.
+
+| commit | seeds | at once | result |
+| --- | --- | --- | --- |
+| 9715da8 | 200 from 770100001 | 4, on six cores | all passed |
+| 75960ad | 260 from 770200001 | 5, on seven cores | 257 passed |
+| 75960ad | 70 with zones from 1770200001 | 6, on ten cores | 62 passed |
+
+The server has not changed since 75960ad. **No seed broke a rule of safety, but eleven broke a limit of time.** A first start of the last batch was stopped after half a minute, before any seed had ended, to free its cores.
+
+- Seeds 770200029, 770200037 and 770200123 had gaps of 3.1, 4.5 and 4.5 s. In each, every receipt needed a node whose link was throttled, as in STALL-10.
+- Seeds 1770200003, 32, 36, 67, 69 and 70 had gaps of 3.1 to 5.5 s. In 1770200006, 38 and 70, which were all of that batch's seeds that hand over beside a zone that is cut off, reads at a cut-off node waited up to 7.9 s.
+  These were not traced. The lab noted that the machine had held its clients up for 0.3 to 0.9 s at a time, which is the overload of KNOWN-A10 and OUT-5.
+- To see whether the latest fixes were to blame, 1770200006 and 1770200038 were played once at 9715da8 and once at 75960ad, each alone on six cores. All four passed, in about half of the time or less. That does not clear the first failures.
+
+All 59 planted bugs were caught at 9715da8, and were not planted again afterwards. At 84ed2e4 an independent tester ran `make demo` and "Try it" from a fresh clone, and both worked as written.
+
+`test_sites_with_no_code_end_up_with_better_models` failed once, on three cores that other work was using. Its log shows that the agent's first step came after 34 s in place of 5 s, and its 240 s ran out.
+It then passed three times on this code, in 231 to 234 s, and three times at 9715da8, in 161 to 240 s. Two failures in an earlier run of the agent's tests were never identified, since that run was stopped. Later runs passed.
+
 ## Leads that nobody followed
 
 - A power cut of all nodes while one link is down may never finish its roll call. This is from a reading.

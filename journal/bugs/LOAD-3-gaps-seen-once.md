@@ -9,6 +9,8 @@ State: open.
 - A node went on catching up for 23 s after its narrow link had healed (KNOWN-U2).
 - [The inventory](../inventory.md#waits-that-were-not-traced) has seven more (KNOWN-U3 to U8, and U11).
 
+One more came at a5a4e64, in the run five of [the ninth check](../ninth-check.md#the-repeat-after-the-last-fixes). Eleven shards waited 4.64 s just after two nodes of five had been resumed from a pause of 14 s.
+
 **Cause.** None has been traced. The 125 s came at a load average of over 600. A repair that waits for one slow batch, as in [OUT-9](OUT-9-late-return-beside-a-starved-node.md), might explain the 23 s, but nothing shows that.
 
 **Fix.** None has been tried.
