@@ -9,7 +9,7 @@ FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|Te
 NARROW := TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
 HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions
 OPEN_STALLS := TestOpenStall
-COMPUTING := $(addprefix ./internal/,blend exchange lab/check ledger/simulation quality)
+COMPUTING := ./internal/consensus/blend ./internal/exchange ./internal/node/quality ./test/lab/check ./test/simulation
 CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
@@ -60,12 +60,12 @@ test-floods:
 # These time reads and receipts on bad links, so they too run alone. So does one that must be done within 3 s of holding up its node,
 # and one whose reads give way to uploads and must then be done within 15 s.
 test-narrow:
-	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/health ./internal/lab/torture
-	go test -race -p 1 -run '$(HELD_UP)' ./internal/node ./internal/lab/bench
+	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/ledger/health ./test/lab/torture
+	go test -race -p 1 -run '$(HELD_UP)' ./internal/node ./test/lab/bench
 
 # These show the open breaches of time limits, and must still break no rule of safety. Some overload the machine on purpose.
 test-open-stalls:
-	go test -timeout 25m -parallel $(CLUSTERS_AT_ONCE) -run '$(OPEN_STALLS)' ./internal/lab/torture
+	go test -timeout 25m -parallel $(CLUSTERS_AT_ONCE) -run '$(OPEN_STALLS)' ./test/lab/torture
 
 lint-python: .venv/installed-test
 	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
@@ -84,13 +84,13 @@ fuzz-api: .venv/installed
 
 # Plants each of a list of known bugs in turn, and requires a test to catch it. It takes a few minutes.
 planted-bugs:
-	go run ./internal/lab/planted
+	go run ./test/lab/planted
 
 # Over a quarter of an hour, and up to 6 GB of memory: every order of events in a small model of the fence, then a long simulation of the real code.
 check-fence:
 	command -v spin >/dev/null || { apt-get update -q && apt-get install -qy spin; }
 	internal/ledger/fence/check-model.sh
-	go test -count=1 -timeout 2h ./internal/ledger/simulation -seeds 5000
+	go test -count=1 -timeout 2h ./test/simulation -seeds 5000
 
 # Loads the alerting rules and runs their unit tests. It is apart from test because it needs Prometheus's promtool.
 check-alerts:
@@ -102,7 +102,9 @@ check-alerts:
 dist:
 	GOOS=linux GOARCH=amd64 $(GO_BUILD) -o out/logitx-linux-amd64 ./cmd/logitx
 	GOOS=linux GOARCH=arm64 $(GO_BUILD) -o out/logitx-linux-arm64 ./cmd/logitx
-	cd out && sha256sum logitx-linux-* > SHA256SUMS
+	GOOS=linux GOARCH=amd64 $(GO_BUILD) -o out/logitx-lab-linux-amd64 ./cmd/logitx-lab
+	GOOS=linux GOARCH=arm64 $(GO_BUILD) -o out/logitx-lab-linux-arm64 ./cmd/logitx-lab
+	cd out && sha256sum logitx-linux-* logitx-lab-linux-* > SHA256SUMS
 
 # The Python package as one file, to hand to sites.
 wheel: .venv/installed
@@ -111,9 +113,9 @@ wheel: .venv/installed
 clean:
 	rm -rf bin out .venv
 
-# Go knows best whether the binary is out of date.
+# Go knows best whether the binaries are out of date.
 bin/logitx:
-	$(GO_BUILD) -o $@ ./cmd/logitx
+	$(GO_BUILD) -o bin/ ./cmd/logitx ./cmd/logitx-lab
 
 # For the dashboard's tests. It comes from the system's packages, so only root can install it.
 chromium:

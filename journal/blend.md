@@ -18,7 +18,7 @@ The cache compares voices, never version numbers. That costs a pass over the lis
 make it wrong. It starts from nothing when that means fewer payloads, or when one that it must subtract has been reclaimed.
 
 ## Measurements
-Our own, from `go test -run '^$' -bench . ./internal/blend` on a 32-core VM (Sapphire Rapids), for 14 classes of 500 items.
+Our own, from `go test -run '^$' -bench . ./internal/consensus/blend` on a 32-core VM (Sapphire Rapids), for 14 classes of 500 items.
 
 | | |
 | --- | --- |

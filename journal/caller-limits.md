@@ -29,7 +29,7 @@ does not fit is refused and not queued, since a queue would be memory too. Reque
 Two kinds of answer are counted only once they are built, because their size is not known before: the administrator's lists, and a site's list of lost receipts.
 
 **Time.** An answer is written 32 KiB at a time, each piece under a deadline of its own. Before, a 2 MB answer had one deadline of twelve minutes. A body must keep up
-1,600 bytes a second after its first minute, where one byte a minute used to be enough. `internal/api/deadlines_test.go` plays a clinic against both on a simulated clock.
+1,600 bytes a second after its first minute, where one byte a minute used to be enough. `internal/server/api/deadlines_test.go` plays a clinic against both on a simulated clock.
 The longer deadlines were tried once by hand on a real node: a body that never came was given up after 60 s, a stalled stream of the dashboard was reset after 120 s,
 and idle connections of both protocols were closed after 300 s.
 

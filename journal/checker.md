@@ -27,7 +27,7 @@ worked out again from their uploads, since one clinic can move the bounds of all
 
 A record of the headline's size (1.5 million uploads, 150,000 versions read, lists of up to 634) is checked in
 4.0 s on a 32-core machine that was busy with other work, and the process that made and checked it peaked at
-890 MB: `go test ./internal/lab/check -run '^$' -bench Headline -benchtime 1x`. That figure is our own.
+890 MB: `go test ./test/lab/check -run '^$' -bench Headline -benchtime 1x`. That figure is our own.
 
 ## How we know that it works
 

@@ -79,8 +79,8 @@ Two more ran out of their 100 s. The model has no changes of voters, and lets ea
 
 **The simulation** runs the real replica. Among its faults are clean reboots, alone, in pairs or called off, and restored images.
 2,000 seeds without zones and 2,000 with them had no failure: 45 simulated hours and 40,606 leaders. Nor had 200 seeds of each script of reboots beside dead
-nodes or a dead zone, two of which lose a fifth of the messages (`go test ./internal/ledger/simulation -run 'CleanReboot|RebootsCleanly' -seeds 2000`).
-We then took each safeguard out of the real code by hand. The tests are in `internal/ledger/simulation` unless it says otherwise.
+nodes or a dead zone, two of which lose a fifth of the messages (`go test ./test/simulation -run 'CleanReboot|RebootsCleanly' -seeds 2000`).
+We then took each safeguard out of the real code by hand. The tests are in `test/simulation` unless it says otherwise.
 
 | taken out | a test that fails |
 | --- | --- |

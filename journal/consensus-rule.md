@@ -15,7 +15,7 @@ One site that is mistaken or lies crudely now costs about as much as if it had l
 and one hospital with its rows out of order to 0.53. If every model was trained with `pos_weight`, most classes were published as missing.
 
 The new rule began as a NumPy prototype. Earlier experiments with that prototype, which we did not repeat, chose the blocks of 100 items, the band of one logit,
-a scale and an offset for each class, and one pool for all clinics. Test vectors from the prototype are in the `testdata` folders of `internal/blend` and `internal/scoring`.
+a scale and an offset for each class, and one pool for all clinics. Test vectors from the prototype are in the `testdata` folders of `internal/consensus/blend` and `internal/consensus/scoring`.
 
 ## What it achieves
 
@@ -23,7 +23,7 @@ Eight real models (ChestX-ray14, from INQUIRELAB/casp-chestmnist) are eight hosp
 figures are macro AUROC on the other 23,500.
 
 ```sh
-go test ./internal/lab/attacks -run Real -v -predictions chest_xray_8_designs.npz
+go test ./test/lab/attacks -run Real -v -predictions chest_xray_8_designs.npz
 ```
 
 A receipt's weights are fixed when it is issued, so in the first round they depend on which models have been scored so far. *Settled* means that all have been.
@@ -92,11 +92,11 @@ reference labels from 0.073 to 0.103, so we kept two.
 ### The fit
 
 A fit must equal the search over all 7,936 calibrations, and rounding leaves the cost with local minima, so it cannot walk downhill. It skips ranges of offsets by a bound
-instead (`internal/scoring/fit.go`). A model of 2,000 items and 14 classes takes 0.7 to 0.9 ms, and one of pure noise 3 to 4 ms.
+instead (`internal/consensus/scoring/fit.go`). A model of 2,000 items and 14 classes takes 0.7 to 0.9 ms, and one of pure noise 3 to 4 ms.
 
 ### A read
 
-These are from `go test -run '^$' -bench Read ./internal/blend` on a busy, shared 32-core machine, for 500 items of 14 classes. They leave out the reading of payloads from disk.
+These are from `go test -run '^$' -bench Read ./internal/consensus/blend` on a busy, shared 32-core machine, for 500 items of 14 classes. They leave out the reading of payloads from disk.
 `GODEBUG=cpu.avx512f=off` and `cpu.avx2=off` select the slower kernels.
 
 | shard | AVX-512 | AVX2 | plain Go |

@@ -2,7 +2,7 @@
 
 Commit 122d618. The ids of promises are those of [the list](promise-list.md). Every node was its own process of the unchanged binary.
 Unlike the earlier checkers, this one also read the ledger, the fence and the stores, and aimed faults at what it saw there.
-It used `crosscheck/`, with new scenes, and a few scripts on the drills' rig.
+It used `test/crosscheck/`, with new scenes, and a few scripts on the drills' rig.
 
 **14 runs recorded 9.8 million operations and 751,243 receipts under 354 faults, and 43 drills were played.** In those runs no receipt was lost or doubled, and no version, list, label or score was wrong, beyond what an override or a restore gives up.
 **Aimed faults found four new bugs, and two of them lose receipts.**
@@ -25,7 +25,7 @@ sudo unshare -nm sh -c 'ip link set lo up; .venv/bin/python paysync.py DIR bug' 
 .venv/bin/python elections.py DIR 262                                            # 4; control: 20
 ```
 
-The scripts are in `crosscheck/cases`. The four bugs are LEDGER-17, LEDGER-16, LEDGER-20 and LEDGER-18 in [the index](bugs/README.md).
+The scripts are in `test/crosscheck/cases`. The four bugs are LEDGER-17, LEDGER-16, LEDGER-20 and LEDGER-18 in [the index](bugs/README.md).
 
 ### Known, and still broken
 
@@ -75,7 +75,7 @@ Each is `bin/crosscheck local -dir DIR` with these flags. They had two or three 
 
 `reload.py DIR 1 80` and `reload.py DIR 2 120 --zones` held, with 440 receipts, 37 snapshots and 616 comparisons.
 
-The drills are `.venv/bin/python crosscheck/drills NAME --dir DIR`, without zones but for `blocked`. These held: `lost`, `all_lost`, `fork`, `override`, `quota`, `chores`, `spools`, `upkeep`, `blocked`, `flipped`, `flipped_read`, `scrub`, `bad_reads`, `wiretap`, `squatter`, `clinic`, `far_failover`, `learner`, `liar`, `restless`, `rivals`, `laggard`, `cut_off`, `waiting`, `rotated`, `enemies`, `joining`, `members`, `restored`, `differ`, `undecided`, `late`, `imports`, `erasure`, `long_lists`, `moved`, `bad_syncs`, `rounds`, `outback`, `flood`, `storm`, `marker`, `full`.
+The drills are `.venv/bin/python test/crosscheck/drills NAME --dir DIR`, without zones but for `blocked`. These held: `lost`, `all_lost`, `fork`, `override`, `quota`, `chores`, `spools`, `upkeep`, `blocked`, `flipped`, `flipped_read`, `scrub`, `bad_reads`, `wiretap`, `squatter`, `clinic`, `far_failover`, `learner`, `liar`, `restless`, `rivals`, `laggard`, `cut_off`, `waiting`, `rotated`, `enemies`, `joining`, `members`, `restored`, `differ`, `undecided`, `late`, `imports`, `erasure`, `long_lists`, `moved`, `bad_syncs`, `rounds`, `outback`, `flood`, `storm`, `marker`, `full`.
 
 - `full` held ten checks, and was stopped by our limit of 240 s during its last, `verify`. It held when it was played again on five cores.
 - `marker` failed at first by our mistake: its file systems had been shut down and could not be mounted anew, it seems because another mount namespace held them. It held in a namespace of its own.

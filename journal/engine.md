@@ -55,7 +55,7 @@ Raft's own timer is random over a whole timeout and cannot be seeded, so followe
 Ticks are counted, not timed, so a node does not take its own stall for its peers' silence.
 
 From the fault to a receipt and a read at every remaining node, in simulated time. Median and longest of 300 seeds, three nodes
-(`go test ./internal/ledger/simulation -v -run Failover -seeds 3000`):
+(`go test ./test/simulation -v -run Failover -seeds 3000`):
 
 | the leader | 1 ms between nodes | 100 ms |
 | --- | --- | --- |

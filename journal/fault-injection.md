@@ -8,7 +8,7 @@ from a 32-core machine that was busy with other work (load average 70 to 240), u
 
 A node takes its file system, its dialler and its wall clock from `server.Env`, and knows nothing else of the lab.
 `logitx serve` leaves that empty. Lab nodes are the same binary, entered by a hidden first argument, and a test fails
-if package `server` ever depends on `internal/lab`. A cluster gives its nodes only the hooks that its plan needs, so
+if package `server` ever depends on `test/lab`. A cluster gives its nodes only the hooks that its plan needs, so
 a workload with no events runs on plain files and sockets.
 
 The faults in force are counters in a page of shared memory. A control socket was the obvious way, but it cannot
@@ -85,7 +85,7 @@ runs a small model of TCP (CUBIC, 1,448-byte segments, 52 bytes of headers) that
 connections of a site share one bottleneck. A sender blocks once about one window is waiting.
 
 I checked it against Linux 6.18 with CUBIC between two VMs, with real packets of 1,500 bytes delayed and dropped,
-using `go run ./internal/lab/link/measure` for 40 s a row. Loss is each way.
+using `go run ./test/lab/link/measure` for 40 s a row. Loss is each way.
 
 | path | measure | real | first model | now |
 | --- | --- | --- | --- | --- |

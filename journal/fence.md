@@ -40,7 +40,7 @@ A third way back, after a clean reboot, came later and has [an entry of its own]
 outlive both ends, slow disks, wipes, rollbacks, snapshots and changes of membership. It checks every commit against every
 other, every read, the copies of every payload, and that all becomes sound unaided. The disk, the witness, the payload store and the machine are
 stand-ins; tests on real sockets cover the host. 50,000 seeds had no failure: 461 simulated hours, 332,228 leaders, 11 minutes
-on 8 cores (`go test ./internal/ledger/simulation -run Random -seeds 50000`, at f719a60).
+on 8 cores (`go test ./test/simulation -run Random -seeds 50000`, at f719a60).
 
 `make test` shows that it finds the loss with no fence, with reboots trusted, with a skipped sync, with payloads left
 out of the witness, and with no wait for payloads. We also broke the code by hand in eight ways:

@@ -1,6 +1,6 @@
 # The fifth independent check
 
-It was made with `crosscheck/`, from the documents and the binary, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
+It was made with `test/crosscheck/`, from the documents and the binary, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
 Fixes were still arriving, so each run names its commit.
 
 **16 runs recorded 16.8 million operations and 1.64 million receipts under 449 faults, and 25 different drills were played. No receipt was lost or doubled, and no version, list, label or score was wrong.**
@@ -309,7 +309,7 @@ The loads lasted from 54 s to 211 s. Run r5 stands in for e10, which was left ou
 In r1 a node found seven files of its log and one of payloads damaged after a power cut, although nothing had been spoilt on purpose. It set them aside, and was sound 0.8 s after its start.
 The checker had just rolled that disk back to a copy that it had made six seconds earlier and never synced, so we infer that the power cut took the checker's own writes.
 
-The drills are `python crosscheck/drills NAME --dir DIR`, but for the two that say otherwise.
+The drills are `python test/crosscheck/drills NAME --dir DIR`, but for the two that say otherwise.
 
 | drill | checks | verdict |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The independent check
 
-[crosscheck/](../crosscheck) is a second client, recorder, fault driver and judge, written from the promises and `docs/`
+[test/crosscheck/](../test/crosscheck) is a second client, recorder, fault driver and judge, written from the promises and `docs/`
 without reading the code. **On commit 5b4e251 its 19 runs recorded 97.4 million operations and 13.6 million receipts under 422 faults, and broke no rule.**
 Receipts never stopped for more than 1.35 s while a majority stood. A cut-off node took at most 2.55 s to refuse the requests that were sent with over 5 s of the cut left;
 those already under way were only checked against 5 s. The 19 runs had too wide an allowance for hanging up, so [some were made again](#again-with-a-stricter-rule-on-hanging-up) without it.
@@ -132,7 +132,7 @@ version is fetched, and every node exports every live upload. Counts are over th
 | A valid token is never turned away; roles | every answer; a probe of 12 routes with 6 callers | 79,066,871 | held |
 | Refusals have the documented status and `final`; a response ends early only with one | every answer | 97,354,377 | held |
 
-**It can fail.** `go test ./crosscheck` plants 48 breaches in a real record, and each must be found under its rule's name.
+**It can fail.** `go test ./test/crosscheck` plants 48 breaches in a real record, and each must be found under its rule's name.
 `-faults planted-rollback -rate 1000 -seed 707` rolls back and reboots all nodes, which [the fence cannot see](../docs/fence.md): on 5b4e251 that broke 21 rules.
 Run 15 broke two on e51fa92.
 
@@ -241,7 +241,7 @@ This is as of 5b4e251. The second check has [its own list](#what-the-second-chec
 
 ## The second check
 
-Someone else, who had read neither the server nor its clients, listed what the docs now promise, and added fault scenes and [drills](../crosscheck/README.md#drills) for what the crosscheck lacked.
+Someone else, who had read neither the server nor its clients, listed what the docs now promise, and added fault scenes and [drills](../test/crosscheck/README.md#drills) for what the crosscheck lacked.
 **Its first 22 runs recorded 60.9 million operations and 6.8 million receipts under 1,004 faults. No receipt was lost or doubled, and no version or label was wrong, but eight runs broke a rule.**
 Two defects of the node explain those, and the drills found a third in the Python client.
 
@@ -334,7 +334,7 @@ crosscheck local -rate 1500 -seed 1421 -disk 4G -faults $NEW
 crosscheck local -rate 1000 -seed 1422 -disk 4G -faults $NEW -nodes 5
 crosscheck local -rate 1000 -seed 1423 -disk 4G -faults $NEW -nodes 6 -zones 3
 crosscheck drive -rate 4000 -classes 14 -items 500 -shards 256 -window 10s -seed 1431     # separate VMs; 1432 with markers on a device
-for drill in flood liar lost all_lost fork quota full; do python crosscheck/drills $drill --dir out/$drill; done
+for drill in flood liar lost all_lost fork quota full; do python test/crosscheck/drills $drill --dir out/$drill; done
 ```
 
 On separate VMs a power loss drops unsynced writes. With markers in memory, each node lost power in turn (one returned empty), and each was split off (one only one way). Then came a blackout,
@@ -393,7 +393,7 @@ Counts are over the first 22 runs. The drills' figures are from 8b33551.
 | **One site cannot ruin the consensus**, and is named within 10 s | drill `liar`: five crude liars among 16 Python sites, with the leader killed each time | 30 | held: 0.7 s, and at most 0.003 of AUROC |
 | **Backups**, restores and an override keep one instant, and use no number twice | four restores and an override | 1,981,426 | held |
 
-**The checks can fail.** The planted breaches of `go test ./crosscheck` are all found, and `planted-rollback` broke 28 rules. With SIGTERM in place of SIGUSR2,
+**The checks can fail.** The planted breaches of `go test ./test/crosscheck` are all found, and `planted-rollback` broke 28 rules. With SIGTERM in place of SIGUSR2,
 `clean-reboot-by-dead` broke a rule. Inflicting one stop more than `status` claimed broke two. The drills have no planted faults. The first draft of `full` looked up
 receipts that did not exist, and so could not have seen a loss; it was mended before the run at 8b33551.
 
@@ -423,7 +423,7 @@ But three runs broke a time limit, so P4 does not hold in full.** All eight dril
 | 24 | With one node of three dead, and the leader's link at 20 Mbit/s under a far greater load, a shard of the pulse waits just over 3 s for a receipt. | **Open:** 3.12 s. |
 | 25 | With one node dead and another full, the full one holds new uploads for 8 s or more, and meanwhile answers `overloaded`, not `disk_full`. The third refuses in 0.3 s. | Broken there, and [fixed since](#after-the-third-check). |
 
-Each run was made once, on an 8-core VM that ran nothing else. The commands are those of the second check and of [the README](../crosscheck/README.md), with `-compressible` but for the seeds 1402 and 1411.
+Each run was made once, on an 8-core VM that ran nothing else. The commands are those of the second check and of [the README](../test/crosscheck/README.md), with `-compressible` but for the seeds 1402 and 1411.
 The run of finding 24 is `local -compressible -rate 8000 -classes 14 -items 500 -shards 1000 -generation 2s -window 6s -seed 2211 -faults narrow,large-lost,starved,narrow-by-dead,narrow-then-cut`.
 
 | run on a57f3db | seed | operations | receipts | faults | longest gap | findings |

@@ -174,7 +174,7 @@ A gap in the tests breaks no promise by itself, so each row says only whether th
 | KNOWN-T4 | The black-box check excuses the closing of a kept connection. | The excuse remains, and KNOWN-A15 now has a test of its own. |
 | KNOWN-T5 | Torture excuses a node for 10 s, gives a silent fault 3.5 s, and judged no client across an override. | Clients are now judged across an override, which found LEDGER-12. The allowances remain. |
 | KNOWN-T6 | The lab's checker knows neither changes of members, slices nor exact weights. | It remains. The black-box check covers changes of members, zones and weights. |
-| KNOWN-T7 | Some tests retry, or wait far longer than the promise. | It remains, for example in the 20 s of `internal/health/zones_test.go`. |
+| KNOWN-T7 | Some tests retry, or wait far longer than the promise. | It remains, for example in the 20 s of `internal/ledger/health/zones_test.go`. |
 | KNOWN-T8 | The simulations left out a zone that is lost while its vote moves, overrides, and the passing of time. | The first has a test, under KNOWN-A24, and the seeded simulation now has overrides. We saw no change to the rest. |
 | KNOWN-T9 | The present code had met no real power cut on separate machines, and no failing disk. | It remains. [The fifth check](fifth-check.md) dropped unsynced writes on one machine. |
 | KNOWN-T10 | The last change had hardly been checked from outside. | The fifth check covers 4f170a1. `slow-node.toml` has still not been run at full size. |

@@ -28,7 +28,7 @@ We built only the last of these. The others were ruled out by argument, and two 
 | Ask every member once, then commit the loss | A payload can move to a member that has answered, from one that loses it before its own answer. A site's retry can also be answered between the last answer and the commit, and then be lost all the same. |
 | Have each member commit its own answer | Every member would have to get proposals through, those that are still fenced too, and the answers would all be state. It is no safer. |
 | Cancel a round by counting retries, with no list of payloads in the state | Any retry of anything would cancel every round, and a new receipt with the same content would cancel none. |
-| **Ask, commit the list, ask again, commit the loss** | Chosen. `internal/inquiry` has the argument. |
+| **Ask, commit the list, ask again, commit the loss** | Chosen. `internal/payload/inquiry` has the argument. |
 
 Some smaller choices:
 
@@ -58,10 +58,10 @@ On a shared 32-core machine that was very busy:
 | simulation: the random faults as before, with the real accounting | 1,500 runs without zones and 1,500 with, no violation |
 
 ```sh
-go test -race -v ./internal/copies -run MoreLosses
+go test -race -v ./internal/payload/copies -run MoreLosses
 go test ./internal/exchange -run xxx -bench DeclareLost -benchtime 10x
-go test -v ./internal/ledger/simulation -run 'Grown|NoDisk' -seeds 2000
-go test -v ./internal/ledger/simulation -run Sabotage
+go test -v ./test/simulation -run 'Grown|NoDisk' -seeds 2000
+go test -v ./test/simulation -run Sabotage
 ```
 
 The simulation finds each of three planted bugs within a second: the old giving up, a round that counts under any membership, and a
@@ -79,6 +79,6 @@ second answer that only repeats the first.
 
 - A copy that can never be read is not a lack, so it keeps a loss from being declared until its disk is replaced.
 - The simulation has its own copy of the order of a round's steps, and of the two answers. Those parts of the real node are covered
-  by the tests in `internal/copies`. Its clock never moves, so it never collects a payload.
+  by the tests in `internal/payload/copies`. Its clock never moves, so it never collects a payload.
 - If the content of a replaced upload is lost, the labels of the earlier versions that list it are refused as `unavailable`, and
   not as `too_old`, until its payload retention would have ended. The archive has no way to mark it.

@@ -96,7 +96,7 @@ These are the AUROCs of one class beside a crude liar, through a cluster, as rec
 In memory the same attack went from 0.022 to 0.073 when settled, and from 0.080 to 0.31 in that order. We think that two such liars bend a weak median far enough to agree with it, but did not check.
 
 Without a validation set, half of eight hospitals shifted as by `pos_weight` cost 0.010, where they cost 0.009. With five of the eight on each shard they cost 0.066, where they cost 0.084.
-Those two are from `go test ./internal/lab/attacks -run Real -predictions FILE`.
+Those two are from `go test ./test/lab/attacks -run Real -predictions FILE`.
 
 ## How it is built
 

@@ -35,7 +35,7 @@ In zones5, a voter that had rebooted beside a dead node was sound only after 4.2
 
 ## Each promise
 
-"The judge" is that of `crosscheck/`. "Partly" means that what was checked held, and the rest was not checked. The README's other known issues were not provoked, so "held" clears none of them.
+"The judge" is that of `test/crosscheck/`. "Partly" means that what was checked held, and the rest was not checked. The README's other known issues were not provoked, so "held" clears none of them.
 
 | id | how | result |
 | --- | --- | --- |

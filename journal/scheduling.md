@@ -33,9 +33,9 @@ follow what a site already holds. "Random, drawn once" below is what plain hashi
 
 ## Compared with random and sequential assignment
 
-`go run ./internal/lab/coverage` (a few minutes) models 14 hospitals that can run 600 shards each and 620 clinics, two thirds with a capacity
+`go run ./test/lab/coverage` (a few minutes) models 14 hospitals that can run 600 shards each and 620 clinics, two thirds with a capacity
 of 150 shards at 17 s each and the rest 50 at 68 s, in 12 regions. 40% of clinics fetch at 256 kbit/s. A generation is 30 minutes, the bound is 16, and a
-site works down its list until the generation's time is spent. It calls the real `internal/schedule`; there is no cluster in it.
+site works down its list until the generation's time is spent. It calls the real `internal/consensus/schedule`; there is no cluster in it.
 The percentages are the shards that meet the first goal. All figures are our own.
 
 **Clinics come and go, about 250 away at any time**
@@ -93,13 +93,13 @@ Each cell gives the old advice, and then the new.
 
 ### Warning of too few voices
 
-`internal/census` counts voices with the blend's own code, so abstentions and sitting out count as they do in the vote. Keeping the counts up to date
+`internal/node/census` counts voices with the blend's own code, so abstentions and sitting out count as they do in the vote. Keeping the counts up to date
 in the ledger would have added work to every upload, so they are taken when somebody asks. With all 634 sites on all 4,000 shards and 14 classes,
-a count takes 114 ms (`go test ./internal/census -bench Census`, on a shared 32-core machine). That is far too long to hold up the ledger, so it is taken
+a count takes 114 ms (`go test ./internal/node/census -bench Census`, on a shared 32-core machine). That is far too long to hold up the ledger, so it is taken
 in stretches of 0.2 ms, and its result is shared for 2.5 s, or for 25 s by the status and the metrics. A request for the status that finds no recent count waits for one.
 
 ## Cost
 
-`go test ./internal/schedule -bench Ask`, on one core of a 32-core machine, at 4,000 shards: 0.1 ms for a request among 634 sites, and
+`go test ./internal/consensus/schedule -bench Ask`, on one core of a 32-core machine, at 4,000 shards: 0.1 ms for a request among 634 sites, and
 0.9 ms among 20,000 sites with 1,250 shards each, most of it bringing the node's counts up to date, which a node does at most every 0.4 s at that size.
 The first version sorted all 4,000 shards on every request and took 0.7 and 1.2 ms; a site with nothing new to say now sorts only those that could displace one of its own.

@@ -1,6 +1,6 @@
 # The seventh independent check
 
-It was made with `crosscheck/`, from the documents, the binary and the Python package, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
+It was made with `test/crosscheck/`, from the documents, the binary and the Python package, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
 Fixes were still arriving, so each run names its commit. Seven of the eight longest runs were made at 1e9e935, before any of them, and the last runs at e9ba746.
 
 **33 runs recorded 24.7 million operations and 1,870,683 receipts under 792 faults, and drills were played 74 times. No receipt was lost or doubled, and no version, list, label or score was wrong,**
@@ -139,7 +139,7 @@ CLOCKS=clock-jumps,clock-kill,clock-wipe,clock-cut,clock-trap,clock-reboot
 | h1 | e9ba746 | `-compressible -rate 600 -seed 9491 -restores 1 -faults override-leader,override-follower,kill,trap-wipe,cut` | 561,083 | 19,061 | 9 | 0.85 s | 61% | held |
 | h2 | e9ba746 | `-compressible -rate 200 -seed 9492 -disk 3G -faults power-all-wipe,torn-all,all-full,replace,clean-reboot-by-dead` | 167,356 | 9,993 | 11 | 0.21 s | 57% | held |
 
-The drills are `python crosscheck/drills NAME --dir DIR`, in the order in which they were played. One that had failed was played again only after it or the system had been changed.
+The drills are `python test/crosscheck/drills NAME --dir DIR`, in the order in which they were played. One that had failed was played again only after it or the system had been changed.
 
 | drill | commit | checks | busy | verdict |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The sixth independent check
 
-It was made with `crosscheck/`, from the documents, the binary and the Python package, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
+It was made with `test/crosscheck/`, from the documents, the binary and the Python package, by somebody who did not read the server or its clients. The ids of promises are those of [the list](promise-list.md).
 Fixes were still arriving, so each run names its commit. The last of them was 3f8d2f7, and most runs were made before it.
 
 **14 runs recorded 10.9 million operations and 1,002,997 receipts under 277 faults, and drills were played 79 times. Once, after two rival overrides, receipts were lost and versions fell.
@@ -93,7 +93,7 @@ Each is `bin/crosscheck local -dir DIR` with these flags. They were chosen befor
 | e07 | 3f8d2f7 | `-compressible -rate 500 -seed 8104 -nodes 5 -faults claims-narrow` | 297,711 | 28,956 | 7 | 0.27 s | 89% | held |
 | e15 | 3f8d2f7 | `-compressible -rate 600 -seed 9325 -faults reboot-by-starved,reboot-by-starved` | 310,392 | 37,375 | 10 | 0.42 s | 46% | **a late return beside a starved node** |
 
-The drills are `python crosscheck/drills NAME --dir DIR`, in the order in which they were played. Besides those that were changed, most of the recoveries and `late` were played again on later commits.
+The drills are `python test/crosscheck/drills NAME --dir DIR`, in the order in which they were played. Besides those that were changed, most of the recoveries and `late` were played again on later commits.
 
 | drill | commit | checks | busy | verdict |
 | --- | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ only if it went missing after the node began to answer, less than 3 s ago, and n
 | --- | --- |
 | Each store reports its oldest outstanding sync. | It needs four mechanisms, one of them inside Pebble, and says nothing of an idle disk or of deleted files. |
 | Each request for `status` syncs a file and waits for that. | It would be exact at the moment of asking. But the answer is due in 900 ms, so one slow sync would withdraw the claim, and polling would load the disk. We did not build it. |
-| One wrapper around the file system, and a probe every second. | Chosen. It sees every store and the rollback marker, and it knows which files ought to exist. It adds 0.3 to 0.4 µs to each write or sync (`go test ./internal/diskwatch -bench Timing`), and nothing to each upload. |
+| One wrapper around the file system, and a probe every second. | Chosen. It sees every store and the rollback marker, and it knows which files ought to exist. It adds 0.3 to 0.4 µs to each write or sync (`go test ./internal/disk/diskwatch -bench Timing`), and nothing to each upload. |
 
 The price is that `status` can be up to 3 s behind. With a real `fsfreeze` of an ext4 image under a quiet three-node cluster, the claim
 was withdrawn after 2.0 s, and came back 5.1 s after the thaw. A sync that takes 2 s only withdraws the claim, and one must take 5 s before

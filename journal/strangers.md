@@ -44,5 +44,5 @@ of real answers against the description found two mistakes in the description: a
 
 ## What counting costs
 
-`go test ./internal/metrics -bench . -cpu 1,8`: 141 and 156 ns an upload, with no allocation. That is 0.4% of a core at 25,000 a
+`go test ./internal/server/metrics -bench . -cpu 1,8`: 141 and 156 ns an upload, with no allocation. That is 0.4% of a core at 25,000 a
 second, so every upload is timed and none is sampled.

@@ -10,14 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func adminCommand() *cobra.Command {
 	rotate := &cobra.Command{
-		Use: "rotate", Short: "Replace the administrator's token, in the cluster and in its credentials file", Args: arguments(0),
+		Use: "rotate", Short: "Replace the administrator's token, in the cluster and in its credentials file", Args: console.Arguments(0),
 		Long: `Replace the administrator's token, in the cluster and in its credentials file. Every other copy ends at once.
 If the command is interrupted, repeat it: the new token waits in FILE.pending.
 

@@ -13,13 +13,14 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestHelpIsOnStdout(t *testing.T) {
 	d := newDesk(t)
+	d.installLab()
 	var visit func(cmd *cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		line := strings.TrimPrefix(cmd.CommandPath(), "logitx") + " --help"

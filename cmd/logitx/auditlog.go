@@ -7,12 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func auditLogCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "audit-log", Short: "List every administrative act, oldest first", Args: arguments(0)}
+	cmd := &cobra.Command{Use: "audit-log", Short: "List every administrative act, oldest first", Args: console.Arguments(0)}
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		acts, err := c.AuditLog(ctx)
@@ -20,9 +21,9 @@ func auditLogCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), wire.AuditLog{Acts: acts})
+			return console.PrintJSON(cmd.OutOrStdout(), wire.AuditLog{Acts: acts})
 		}
-		return printTable(cmd.OutOrStdout(), "NUMBER,TIME,BY,EXCHANGE,WHAT", acts, func(a wire.Act) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "NUMBER,TIME,BY,EXCHANGE,WHAT", acts, func(a wire.Act) []any {
 			when := "-"
 			if !a.Time.IsZero() {
 				when = a.Time.UTC().Format(time.RFC3339)

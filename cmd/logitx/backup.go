@@ -6,13 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/backup"
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 )
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "backup FILE", Short: "Save the whole cluster, as of one instant, to a file", Args: arguments(1),
+		Use: "backup FILE", Short: "Save the whole cluster, as of one instant, to a file", Args: console.Arguments(1),
 		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
 
 The file has every exchange, site, receipt and live upload, the validation labels and the audit log. It is about
@@ -36,7 +37,7 @@ for every site. "logitx verify FILE" checks that a copy is still whole, and "log
 
 func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool) error {
 	if asJSON {
-		return printJSON(cmd.OutOrStdout(), s)
+		return console.PrintJSON(cmd.OutOrStdout(), s)
 	}
 	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %d live uploads\nchecksum %s\n",
 		path, s.Time.Format(time.RFC3339), s.Node, s.History, s.Uploads, s.Checksum)

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/lab/history"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/history"
 )
 
 func TestFaultsPlantedInARealRecordAreFound(t *testing.T) {
 	d := newDesk(t)
-	d.run("bench " + must(filepath.Abs("../../internal/lab/bench/testdata/steady.toml")) + " --duration 2s --history real.zst")
+	d.installLab()
+	d.run("bench " + must(filepath.Abs("../../test/lab/bench/testdata/steady.toml")) + " --duration 2s --history real.zst")
 	d.run("check real.zst", " 0 violations")
 
 	// Each plant gets a shard that has had several versions, and the last read of its labels and list.

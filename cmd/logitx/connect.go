@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -28,16 +28,6 @@ func credentialsFlag(cmd *cobra.Command) func() (wire.Credentials, error) {
 
 func credentialsFile(cmd *cobra.Command) string {
 	return cmp.Or(cmd.Flag("credentials").Value.String(), os.Getenv("LOGITX_CREDENTIALS"))
-}
-
-// endedFile is where commands keep the certificates that they have found to be ended.
-func endedFile(credentialsFile string) string { return credentialsFile + ".ended" }
-
-// learnEnded gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
-func learnEnded(ctx context.Context, file string, credentials wire.Credentials) *client.Ended {
-	ended := client.LoadEnded(endedFile(file))
-	ended.Ask(ctx, credentials)
-	return ended
 }
 
 // tryToken is nil if the cluster accepts the credentials in a file.
@@ -77,7 +67,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		if err != nil {
 			return err
 		}
-		c, err := client.New(credentials, client.Options{Ended: learnEnded(cmd.Context(), credentialsFile(cmd), credentials)})
+		c, err := client.New(credentials, client.Options{Ended: client.LearnEnded(cmd.Context(), credentialsFile(cmd), credentials)})
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
@@ -22,7 +23,7 @@ const justServe = `Next: run "logitx serve"; a node with an empty disk catches u
 
 func createCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "create [--config FILE]", Short: "Create a founding node's disk: once, by hand", Args: arguments(0),
+		Use: "create [--config FILE]", Short: "Create a founding node's disk: once, by hand", Args: console.Arguments(0),
 		Long: `Create the disk of one of a new cluster's nodes. Run it once on each host, as the user that will serve.
 
 Never run it again, nor from a service or start-up script: it declares that this node has never promised

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

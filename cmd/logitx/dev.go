@@ -6,12 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/dev"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/dev"
 )
 
 func devCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "dev --dir DIR [--nodes N] [--zones Z]", Short: "Run a whole cluster on this machine, to try it", Args: arguments(0),
+		Use: "dev --dir DIR [--nodes N] [--zones Z]", Short: "Run a whole cluster on this machine, to try it", Args: console.Arguments(0),
 		Long: `Run a whole cluster on this machine, in the foreground, on free ports, with a process for each node.
 
 DIR gets node1.pid, node1.log, node1.json and the data in node1/, and so on, and then admin.json once the
@@ -24,7 +25,7 @@ you can see what happens; the command that would start it is printed.`,
 	zones := zonesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if cmd.Flags().Changed("nodes") && (*nodes < 1 || *nodes > 15) {
-			return misuse(cmd, errors.New("--nodes must be from 1 to 15"))
+			return console.Misuse(cmd, errors.New("--nodes must be from 1 to 15"))
 		}
 		program, err := os.Executable()
 		if err != nil {

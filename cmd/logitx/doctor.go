@@ -10,12 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/doctor"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/doctor"
 )
 
 func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "doctor [--credentials FILE]", Short: "Say whether the name, proxy, TLS, token or link is what fails", Args: arguments(0),
+		Use: "doctor [--credentials FILE]", Short: "Say whether the name, proxy, TLS, token or link is what fails", Args: console.Arguments(0),
 		Long: `Walk the way from this machine to each node, and say which step fails and what to do about it.
 It takes anyone's credentials, changes nothing in the cluster, and prints no secret. The exit status is 1 if no node can be used.`,
 	}
@@ -27,7 +29,7 @@ It takes anyone's credentials, changes nothing in the cluster, and prints no sec
 			return err
 		}
 		reports, err := doctor.Examine(cmd.Context(), credentials, doctor.Options{
-			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: learnEnded(cmd.Context(), credentialsFile(cmd), credentials),
+			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: client.LearnEnded(cmd.Context(), credentialsFile(cmd), credentials),
 		})
 		if err != nil {
 			return err
@@ -36,7 +38,7 @@ It takes anyone's credentials, changes nothing in the cluster, and prints no sec
 			err = errors.New("no node can be used from here")
 		}
 		if *asJSON {
-			return errors.Join(printJSON(cmd.OutOrStdout(), map[string]any{"nodes": reports}), err)
+			return errors.Join(console.PrintJSON(cmd.OutOrStdout(), map[string]any{"nodes": reports}), err)
 		}
 		printReports(cmd.OutOrStdout(), reports)
 		return err

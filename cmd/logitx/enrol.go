@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -30,7 +31,7 @@ var (
 // addCommand enrols one site or reader, described by e once the flags are parsed.
 func (r role) addCommand(e *wire.Enrolment) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "add NAME --exchange X --out FILE", Args: arguments(1),
+		Use: "add NAME --exchange X --out FILE", Args: console.Arguments(1),
 		Short: fmt.Sprintf("Enrol a %s and write its credentials", r.name),
 		Long: fmt.Sprintf(`Enrol a %s and write its credentials: addresses, certificate authority and token.
 FILE has the only copy of the token. If the command is interrupted, repeat it: it carries on with that token.`, r.name),
@@ -113,7 +114,7 @@ func discardIfRefused(err error, paths ...string) {
 
 func (r role) rotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "rotate NAME --exchange X --out FILE", Args: arguments(1),
+		Use: "rotate NAME --exchange X --out FILE", Args: console.Arguments(1),
 		Short: fmt.Sprintf("Give a %s a new token, revoked or not; the old one ends at once", r.name),
 	}
 	exchange, out := exchangeFlag(cmd), requiredFlag(cmd, "out", "the credentials `FILE` to write or replace")
@@ -168,7 +169,7 @@ func (r role) revokeCommand() *cobra.Command {
 
 // amendCommand makes cmd send an amendment, and then say what is now true of the site or reader.
 func (r role) amendCommand(cmd *cobra.Command, amendment func() (a wire.Amendment, outcome string)) *cobra.Command {
-	cmd.Args = arguments(1)
+	cmd.Args = console.Arguments(1)
 	exchange := exchangeFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		a, outcome := amendment()

@@ -11,7 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func exchangeCommand() *cobra.Command {
 
 func exchangeCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: arguments(1),
+		Use: "create NAME --classes a,b,c --shards N --items-per-shard N", Args: console.Arguments(1),
 		Short:   "Create an exchange",
 		Long:    "Create an exchange. Only the validation set, and the settings of \"logitx exchange set\", can be changed later. Repeating the same command is harmless.",
 		Example: "  logitx exchange create xray --classes effusion,nodule,pneumonia --shards 51 --items-per-shard 500",
@@ -98,7 +99,7 @@ func exchangeCreateCommand() *cobra.Command {
 }
 
 func exchangeListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the exchanges", Args: arguments(0)}
+	cmd := &cobra.Command{Use: "list", Short: "List the exchanges", Args: console.Arguments(0)}
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		exchanges, err := c.Exchanges(ctx)
@@ -106,14 +107,14 @@ func exchangeListCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), wire.Exchanges{Exchanges: exchanges})
+			return console.PrintJSON(cmd.OutOrStdout(), wire.Exchanges{Exchanges: exchanges})
 		}
 		return printExchanges(cmd.OutOrStdout(), exchanges)
 	})
 }
 
 func exchangeShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show NAME", Short: "Show an exchange's settings and generation", Args: arguments(1)}
+	cmd := &cobra.Command{Use: "show NAME", Short: "Show an exchange's settings and generation", Args: console.Arguments(1)}
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x, err := c.Exchange(ctx, args[0])
@@ -126,7 +127,7 @@ func exchangeShowCommand() *cobra.Command {
 
 func exchangeSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "set NAME", Short: "Change an exchange's settings", Args: arguments(1),
+		Use: "set NAME", Short: "Change an exchange's settings", Args: console.Arguments(1),
 		Long: "Change an exchange's settings.\n\n" + quotaHelp + `
 
 A fixed model, such as a vendor's, does not learn from the consensus. Its site dates it when it predicts, so it never
@@ -163,7 +164,7 @@ refused, and those that were accepted count until they are stale.`,
 
 func exchangeLostCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "lost NAME", Short: "List the uploads that are lost, and that their sites have not sent again", Args: arguments(1),
+		Use: "lost NAME", Short: "List the uploads that are lost, and that their sites have not sent again", Args: console.Arguments(1),
 		Long: `List the uploads whose content was on no node, and that their sites have not sent again. Their shards have
 gone on without them. A site's Python client sends such an upload again by itself, if its spool still has it and
 the model is not stale. "logitx audit-log" names every receipt that was ever lost.`,
@@ -175,23 +176,23 @@ the model is not stale. "logitx audit-log" names every receipt that was ever los
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), wire.Lost{Receipts: lost})
+			return console.PrintJSON(cmd.OutOrStdout(), wire.Lost{Receipts: lost})
 		}
-		return printTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.Fate) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.Fate) []any {
 			return []any{f.Site, f.Shard, f.ID, f.Revision, f.Generation, f.EndVersion}
 		})
 	})
 }
 
 func printExchanges(w io.Writer, exchanges []wire.Exchange) error {
-	return printTable(w, "EXCHANGE,CLASSES,SHARDS,ITEMS PER SHARD,GENERATION,OLDEST ACCEPTED", exchanges, func(x wire.Exchange) []any {
+	return console.PrintTable(w, "EXCHANGE,CLASSES,SHARDS,ITEMS PER SHARD,GENERATION,OLDEST ACCEPTED", exchanges, func(x wire.Exchange) []any {
 		return []any{x.Name, len(x.Classes), x.Shards, x.ItemsPerShard, x.Generation.Generation, x.OldestAccepted}
 	})
 }
 
 func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 	if asJSON {
-		return printJSON(w, x)
+		return console.PrintJSON(w, x)
 	}
 	rows := [][]any{
 		{"classes", strings.Join(x.Classes, ", ")},
@@ -204,7 +205,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"positives cap", x.PositivesCap},
 		{"horizon", time.Duration(x.Horizon)},
 		{"window", time.Duration(x.Window)},
-		{"site quota", formatBytes(int64(x.SiteQuotaBytes))},
+		{"site quota", console.FormatBytes(int64(x.SiteQuotaBytes))},
 		{"validation items", x.ValidationItems},
 	}
 	if x.ValidationSet != "" {
@@ -222,5 +223,5 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 	if x.ForbidFixedModels {
 		rows = append(rows, []any{"fixed models", "forbidden"})
 	}
-	return printTable(w, "exchange,"+x.Name, rows, func(row []any) []any { return row })
+	return console.PrintTable(w, "exchange,"+x.Name, rows, func(row []any) []any { return row })
 }

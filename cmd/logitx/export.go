@@ -10,13 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/export"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/export"
 )
 
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "export DIR", Short: "Save every shard's labels, as of one instant, for NumPy", Args: arguments(1),
+		Use: "export DIR", Short: "Save every shard's labels, as of one instant, for NumPy", Args: console.Arguments(1),
 		Long: `Save the newest version of every shard, all as of one instant, to a new directory. It takes a reader's or an
 administrator's credentials.
 
@@ -39,14 +40,14 @@ administrator's credentials.
 		if own := c.Credentials().Exchange; own != nil {
 			source.Exchange = cmp.Or(*name, own.Name)
 		} else if *name == "" {
-			return misuse(cmd, errors.New("name the exchange with --exchange"))
+			return console.Misuse(cmd, errors.New("name the exchange with --exchange"))
 		}
 		m, err := source.Save(ctx, args[0], *uploads)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), m)
+			return console.PrintJSON(cmd.OutOrStdout(), m)
 		}
 		cmd.Printf("exported %d shards of %s at generation %d, with %d receipts, to %s\n",
 			len(m.Versions), m.Exchange.Name, m.Exchange.Generation.Generation, m.Receipts, args[0])

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/export"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/export"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/lab/link"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/link"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -73,7 +73,7 @@ func TestNoCallerCanStopTheOthers(t *testing.T) {
 		browser := must(client.New(anyone, client.Options{}))
 		defer browser.Close()
 		var requests errgroup.Group
-		for _, file := range must(os.ReadDir("../../internal/dashboard/static")) {
+		for _, file := range must(os.ReadDir("../../internal/server/dashboard/static")) {
 			requests.Go(func() error {
 				_, err := askNode1(t.Context(), browser, http.MethodGet, "/dashboard/"+strings.TrimSuffix(file.Name(), "index.html"), nil)
 				return err

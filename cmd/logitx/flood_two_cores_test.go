@@ -24,7 +24,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )

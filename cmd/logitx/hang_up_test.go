@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/cli/local"
 )
 
 // serveAlone starts a sole voter through env, with a flag that says what it inherits for SIGHUP.

@@ -8,17 +8,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/ledger/transport"
-	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
 // These tests run the real command, as processes: the test binary becomes logitx when this is set.
@@ -28,6 +31,7 @@ const asLogitx = "LOGITX_TEST_AS_COMMAND"
 const patientWithOutsiders = "LOGITX_TEST_PATIENT"
 
 func TestMain(m *testing.M) {
+	cluster.RunIfNode()
 	// Package knownbug also starts this binary, as a test, and with the same environment.
 	asTest := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test.")
 	if os.Getenv(asLogitx) != "" && !asTest {
@@ -124,8 +128,18 @@ func (d desk) checkLogs() {
 
 func (d desk) command(line string) *exec.Cmd {
 	cmd := exec.Command(must(os.Executable()), strings.Fields(line)...)
-	cmd.Dir, cmd.Env = d.dir, append(os.Environ(), "LOGITX_CREDENTIALS="+d.file("admin.json"))
+	cmd.Dir, cmd.Env = d.dir, append(os.Environ(), "LOGITX_CREDENTIALS="+d.file("admin.json"), "PATH="+d.dir+":"+os.Getenv("PATH"))
 	return cmd
+}
+
+// installLab lets the desk's commands find logitx-lab, which has the race detector if this test does.
+func (d desk) installLab() {
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	build := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", d.file(labProgram), "../logitx-lab")
+	if output, err := build.CombinedOutput(); err != nil {
+		d.Fatalf("go build: %v\n%s", err, output)
+	}
 }
 
 func (d desk) try(line string) (stdout, stderr string, err error) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -11,8 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 			nodes = append(nodes, parseHost(fmt.Sprint("node", i+1), host))
 		}
 		if *zones != 0 && slices.ContainsFunc(nodes, func(n config.Address) bool { return n.Zone != "" }) {
-			return misuse(cmd, errors.New("give either --zones or each host's @ZONE"))
+			return console.Misuse(cmd, errors.New("give either --zones or each host's @ZONE"))
 		}
 		if config.Deal(nodes, *zones); len(nodes)%2 == 0 && nodes[0].Zone == "" {
 			cmd.PrintErrf("logitx: %d nodes survive no more failures than %d\n", len(nodes), len(nodes)-1)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
 // longestGapBesideALargeImport enrols 20,000 sites with one command of about 3 MB, and times a site's receipts meanwhile.

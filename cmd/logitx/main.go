@@ -3,9 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -13,9 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/lab/cluster"
-	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/internal/cli/console"
 )
 
 func rootCommand() *cobra.Command {
@@ -29,7 +24,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		Version:       release(),
 		SilenceErrors: true, SilenceUsage: true,
 	}
-	root.SetFlagErrorFunc(misuse)
+	root.SetFlagErrorFunc(console.Misuse)
 	group(root, "Run a cluster:",
 		devCommand(),
 		initCommand(),
@@ -52,7 +47,12 @@ The exit status is 0 on success and 1 otherwise.`,
 		auditLogCommand(),
 		doctorCommand(),
 	)
-	group(root, "Measure and test it:", benchCommand(), checkCommand(), tortureCommand(), linkCommand())
+	group(root, "Measure and test it:",
+		labCommand("bench", "Run a workload against real nodes, measure it, and check every answer"),
+		labCommand("check", "Check a recorded run against the four promises"),
+		labCommand("torture", "Play seeded schedules of faults on local clusters, and check the promises"),
+		labCommand("link", "Put a slow, lossy link in front of any client"),
+	)
 
 	return root
 }
@@ -75,7 +75,6 @@ func group(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 func main() {
-	cluster.RunIfNode()
 	// The first signal ends cmd.Context(); a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
@@ -83,17 +82,7 @@ func main() {
 	root := rootCommand()
 	root.SetOut(os.Stdout)
 	if err := root.ExecuteContext(ctx); err != nil {
-		explain(os.Stderr, err)
+		console.Explain(os.Stderr, err)
 		os.Exit(1)
-	}
-}
-
-// explain prints an error with its next step.
-func explain(w io.Writer, err error) {
-	fmt.Fprintln(w, "logitx:", err)
-	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Next != "" {
-		fmt.Fprintln(w, "Next:", refusal.Next)
-	} else if _, ok := errors.AsType[*client.NoAnswer](err); ok {
-		fmt.Fprintln(w, `Next: "logitx doctor" tests the way to each node. The command may have taken effect, and is safe to repeat.`)
 	}
 }

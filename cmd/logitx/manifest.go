@@ -11,8 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/manifest"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/manifest"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (items *itemFlags) list(root string) ([]string, error) {
 
 func manifestBuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "build FOLDER --items-per-shard N", Args: arguments(1),
+		Use: "build FOLDER --items-per-shard N", Args: console.Arguments(1),
 		Short: "Hash the items in a folder, and write its manifest",
 		Long: `Hash the items in FOLDER, and write FOLDER/` + manifest.Folder + `, which is handed out with them.
 The items are in the order of their paths, or of the rows of --csv. No cluster is needed.`,
@@ -112,7 +113,7 @@ func noItemsIn(root, subfolder string) error {
 
 func manifestValidationCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "add-validation FOLDER SUBFOLDER --set SET", Args: arguments(2),
+		Use: "add-validation FOLDER SUBFOLDER --set SET", Args: console.Arguments(2),
 		Short: "List the items of a later validation set in a manifest",
 		Long: `List the items in SUBFOLDER of FOLDER as those of a validation set. Their order, by path or by the rows of --csv,
 must be that of the set's labels. Then run "logitx manifest pack", "logitx exchange replace-validation" and
@@ -145,7 +146,7 @@ must be that of the set's labels. Then run "logitx manifest pack", "logitx excha
 
 func manifestPackCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "pack FOLDER --out ARCHIVES", Args: arguments(1),
+		Use: "pack FOLDER --out ARCHIVES", Args: console.Arguments(1),
 		Short: "Pack the items into one archive for each shard, for sites to fetch",
 		Long: `Pack the items in FOLDER into one zip file for each shard, and one for each validation set. Put ARCHIVES on any
 static web server and record its URL with "logitx exchange set X --archives URL", or copy it to a USB drive.
@@ -161,9 +162,9 @@ reach it can have the items. A command that was cut short goes on where it stopp
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), packed)
+			return console.PrintJSON(cmd.OutOrStdout(), packed)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has %d archives, of %s in all\n", *out, packed.Archives, formatBytes(packed.Bytes))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has %d archives, of %s in all\n", *out, packed.Archives, console.FormatBytes(packed.Bytes))
 		return err
 	}
 	return cmd
@@ -171,7 +172,7 @@ reach it can have the items. A command that was cut short goes on where it stopp
 
 func manifestPinCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "pin FOLDER --exchange X", Args: arguments(1),
+		Use: "pin FOLDER --exchange X", Args: console.Arguments(1),
 		Short: "Pin an exchange to the manifest in a folder",
 		Long: `Pin an exchange to the manifest in FOLDER, for good. Repeating the same command is harmless.
 If the manifest lists the items of the exchange's present validation set, that list is pinned too.
@@ -232,7 +233,7 @@ type manifestReport struct {
 
 func (m manifestReport) print(w io.Writer, asJSON bool) error {
 	if asJSON {
-		return printJSON(w, m)
+		return console.PrintJSON(w, m)
 	}
 	text := fmt.Sprintf("manifest %s: %d shards of %d items", m.Digest, m.Shards, m.ItemsPerShard)
 	if m.Validation.Items > 0 {

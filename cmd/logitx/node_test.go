@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

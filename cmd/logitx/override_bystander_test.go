@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/cli/local"
 )
 
 // The node with the last copies is not the one that is overridden, so it discards its ledger and learns anew what it holds.

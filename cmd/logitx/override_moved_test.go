@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
 )
 
 // startInZones starts one node for each letter of zones, at the first of the addresses. It enrols one site in an exchange

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
 )
 
 // overrideTwiceAndRemoveEachOther has node1 go on alone, and then node2 while node1 is down. It leaves both running,

@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -19,7 +20,7 @@ const trendShown = 8
 
 func exchangeQualityCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "quality NAME", Short: "Show how good the consensus is, and which sites need attention", Args: arguments(1),
+		Use: "quality NAME", Short: "Show how good the consensus is, and which sites need attention", Args: console.Arguments(1),
 		Long: `Show the consensus's AUROC on the validation set beside the best single site's, how it has moved over the generations,
 and each site's warnings. A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
 The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/quality.md says what to do about each.`,
@@ -33,7 +34,7 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), q)
+			return console.PrintJSON(cmd.OutOrStdout(), q)
 		}
 		return printQuality(cmd.OutOrStdout(), &q, *everySite)
 	})
@@ -50,7 +51,7 @@ func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
 	printSiteWarnings(w, q.Sites)
 	if q.ValidationAUROC != nil {
 		fmt.Fprintln(w)
-		err := printTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH,NOTE", q.Classes, func(c wire.ClassQuality) []any {
+		err := console.PrintTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH,NOTE", q.Classes, func(c wire.ClassQuality) []any {
 			return []any{c.Class, c.ValidationPositives, formatFigure("%.3f", c.ValidationAUROC), formatFigure("%.3f", c.BestSiteAUROC), cmp.Or(c.BestSite, "-"), classNote(&c)}
 		})
 		if err != nil {
@@ -61,7 +62,7 @@ func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
 		return nil
 	}
 	fmt.Fprintln(w)
-	return printTable(w, "SITE,KIND,REGION,AUROC,DISAGREEMENT,WARNINGS", q.Sites, func(s wire.SiteQuality) []any {
+	return console.PrintTable(w, "SITE,KIND,REGION,AUROC,DISAGREEMENT,WARNINGS", q.Sites, func(s wire.SiteQuality) []any {
 		return []any{s.Name, s.Kind, cmp.Or(s.Region, "-"), formatFigure("%.3f", s.ValidationAUROC), formatFigure("%.1f", s.Disagreement), len(s.Warnings)}
 	})
 }

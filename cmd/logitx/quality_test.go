@@ -14,8 +14,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

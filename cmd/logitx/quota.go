@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (s *sizeFlag) String() string {
 	if *s == 0 {
 		return ""
 	}
-	return formatBytes(int64(*s))
+	return console.FormatBytes(int64(*s))
 }
 
 func (s *sizeFlag) Set(text string) error {

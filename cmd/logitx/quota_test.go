@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )

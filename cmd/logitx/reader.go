@@ -5,7 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func readerCommand() *cobra.Command {
 }
 
 func readerListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list --exchange X", Short: "List an exchange's readers", Args: arguments(0)}
+	cmd := &cobra.Command{Use: "list --exchange X", Short: "List an exchange's readers", Args: console.Arguments(0)}
 	exchange, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		readers, err := c.Readers(ctx, *exchange)
@@ -27,9 +28,9 @@ func readerListCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), wire.Readers{Readers: readers})
+			return console.PrintJSON(cmd.OutOrStdout(), wire.Readers{Readers: readers})
 		}
-		return printTable(cmd.OutOrStdout(), "READER,STATE", readers, func(r wire.Reader) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "READER,STATE", readers, func(r wire.Reader) []any {
 			return []any{r.Name, standing(r.Revoked, false)}
 		})
 	})

@@ -7,7 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/backup"
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -36,7 +37,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 	setUp := setUpFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {
 		if (*authority != "") == *newAuthority {
-			return misuse(cmd, errors.New("pass either --authority FILE or --new-authority"))
+			return console.Misuse(cmd, errors.New("pass either --authority FILE or --new-authority"))
 		}
 		s, err := backup.CheckFile(*file)
 		if err != nil {

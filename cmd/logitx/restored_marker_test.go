@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/lanternway/logitx/internal/knownbug"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // Only one node of three has lost synced writes, but its marker went back with its disk, as in a snapshot of a whole machine.

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -102,13 +102,14 @@ func TestTheAdministratorWhoRemovedAMachineGivesItNoToken(t *testing.T) {
 
 func TestBenchGivesARemovedMachineNoToken(t *testing.T) {
 	d := newDesk(t)
+	d.installLab()
 	nodes := d.foundThree()
 	stolen, before := d.setAside(), d.read("admin.json")
 	d.run("node remove node3 --timeout 2m")
 	d.write("admin.json", before)
 	end(nodes[2], syscall.SIGKILL)
 	thief := d.impersonate(stolen, must(stolen.PublicCertificate()))
-	steady := must(filepath.Abs("../../internal/lab/bench/testdata/steady.toml"))
+	steady := must(filepath.Abs("../../test/lab/bench/testdata/steady.toml"))
 	stdout, stderr, _ := d.try("bench " + steady + " --duration 1s --cluster admin.json --json")
 	if thief.gotToken.Load() {
 		t.Error("the removed machine has been sent a token")

@@ -17,16 +17,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/transport"
-	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/peer"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -11,17 +11,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/salvage"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/salvage"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "salvage [--config FILE]", Short: "List the receipts and acts that only this node's disk has", Args: arguments(0),
+		Use: "salvage [--config FILE]", Short: "List the receipts and acts that only this node's disk has", Args: console.Arguments(0),
 		Long: `List the receipts and the administrators' acts that a node's disk holds and the running cluster does not.
 Run it on the host of a node that has diverged, or that an override has left behind, with the administrator's
 credentials. Unless the node has stopped itself for good, stop it first.
@@ -55,7 +56,7 @@ room for both unless it is on the same file system. docs/operations.md says what
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), findings)
+			return console.PrintJSON(cmd.OutOrStdout(), findings)
 		}
 		return printFindings(cmd.OutOrStdout(), cfg.Name, findings)
 	})
@@ -65,7 +66,7 @@ func printFindings(w io.Writer, node string, f salvage.Findings) error {
 	fmt.Fprintf(w, "The disk of %s has %d receipts and %d acts that the cluster lacks.\n", node, len(f.Receipts), len(f.Acts))
 	if len(f.Receipts) > 0 {
 		fmt.Fprintln(w)
-		err := printTable(w, "RECEIPT,SITE,SHARD,REVISION,NEXT", f.Receipts, func(r salvage.Receipt) []any {
+		err := console.PrintTable(w, "RECEIPT,SITE,SHARD,REVISION,NEXT", f.Receipts, func(r salvage.Receipt) []any {
 			next := "have the site send this shard again"
 			if r.ClusterRevision >= r.Revision {
 				next = fmt.Sprintf("nothing: the cluster has its revision %d", r.ClusterRevision)
@@ -80,7 +81,7 @@ func printFindings(w io.Writer, node string, f salvage.Findings) error {
 		return nil
 	}
 	fmt.Fprintln(w)
-	return printTable(w, "TIME,EXCHANGE,ACT TO REPEAT", f.Acts, func(a wire.Act) []any {
+	return console.PrintTable(w, "TIME,EXCHANGE,ACT TO REPEAT", f.Acts, func(a wire.Act) []any {
 		return []any{a.Time.Format(time.RFC3339), cmp.Or(a.Exchange, "-"), a.What}
 	})
 }

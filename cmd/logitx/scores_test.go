@@ -15,10 +15,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
+	"github.com/lanternway/logitx/internal/cli/npy"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/local"
-	"github.com/lanternway/logitx/internal/npy"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

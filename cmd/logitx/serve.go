@@ -9,8 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/diskwatch"
+	"github.com/lanternway/logitx/internal/disk/diskwatch"
 	"github.com/lanternway/logitx/internal/server"
 )
 
@@ -20,7 +21,7 @@ func configFlag(cmd *cobra.Command) *string {
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "serve [--config FILE]", Short: "Run one node", Args: arguments(0),
+		Use: "serve [--config FILE]", Short: "Run one node", Args: console.Arguments(0),
 		Long: `Run one node until SIGINT, SIGTERM or SIGHUP, logging to stderr. Under nohup it goes on ignoring SIGHUP.
 
 It never creates a cluster. With an empty or old disk it catches up from the other nodes, and waits for them if it must.
@@ -45,7 +46,7 @@ with another node, so that it can come back even while a third is dead. deploy/l
 		case "text":
 			slog.SetDefault(slog.New(slog.NewTextHandler(log, options)))
 		default:
-			return misuse(cmd, fmt.Errorf("--log-format %q is neither json nor text", *format))
+			return console.Misuse(cmd, fmt.Errorf("--log-format %q is neither json nor text", *format))
 		}
 		cfg, err := config.Load(*path)
 		if err != nil {

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/local"
 )
 
 // TestSetUpByHand follows docs/operations.md.

@@ -8,7 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func siteAddCommand() *cobra.Command {
 }
 
 func siteListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list --exchange X", Short: "List an exchange's sites", Args: arguments(0)}
+	cmd := &cobra.Command{Use: "list --exchange X", Short: "List an exchange's sites", Args: console.Arguments(0)}
 	exchange, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		sites, err := c.Sites(ctx, *exchange)
@@ -42,9 +43,9 @@ func siteListCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
+			return console.PrintJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
 		}
-		return printTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP,USED,QUOTA", sites, func(s wire.Site) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP,USED,QUOTA", sites, func(s wire.Site) []any {
 			last := "never"
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
@@ -55,7 +56,7 @@ func siteListCommand() *cobra.Command {
 			}
 			return []any{
 				s.Name, s.Kind, cmp.Or(s.Region, "-"), state, s.HighestRevision, s.ModelGeneration, s.Receipts, last,
-				s.PositivesCap, formatBytes(int64(s.UsedBytes)), formatBytes(int64(s.QuotaBytes)),
+				s.PositivesCap, console.FormatBytes(int64(s.UsedBytes)), console.FormatBytes(int64(s.QuotaBytes)),
 			}
 		})
 	})

@@ -14,13 +14,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 func siteImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "import SITES.csv --exchange X --out-dir DIR", Args: arguments(1),
+		Use: "import SITES.csv --exchange X --out-dir DIR", Args: console.Arguments(1),
 		Short: "Enrol many sites, all or none, and write DIR/NAME.json for each",
 		Long: `Enrol many sites, all or none, and write DIR/NAME.json for each.
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
 // docs/operations.md, "A clean reboot": the process ends at most 3 s later than usual, and leaves its marker with another node.

@@ -12,7 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const handshakeWait = time.Second
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: arguments(0),
+		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: console.Arguments(0),
 		Long: `Say whether the cluster is serving, and what it can survive. One node that answers is enough, even if it is waiting.
 What it says the cluster can survive takes account of hung and full disks, missing uploads and broken links between nodes,
 and of nodes whose certificates these credentials do not trust.
@@ -50,7 +51,7 @@ docs/operations.md says what to do about each thing that it can report.`,
 			err = errors.New("the cluster did not become healthy in time")
 		}
 		if *asJSON {
-			return errors.Join(printJSON(cmd.OutOrStdout(), s), err)
+			return errors.Join(console.PrintJSON(cmd.OutOrStdout(), s), err)
 		}
 		return errors.Join(printStatus(cmd.OutOrStdout(), s), err)
 	})
@@ -121,7 +122,7 @@ func printStatus(w io.Writer, s wire.Status) error {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintln(w)
-	err := printTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,LEDGER STATE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
+	err := console.PrintTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,LEDGER STATE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
 		if n.State == wire.NodeUnreachable {
 			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-", "-"}
 		}
@@ -134,8 +135,8 @@ func printStatus(w io.Writer, s wire.Status) error {
 		if n.Zone != "" {
 			role = fmt.Sprintf("%s, %.0f%% of zone %s", role, 100*n.Share, n.Zone)
 		}
-		state := fmt.Sprintf("%s (archive %s)", formatBytes(n.StateBytes), formatBytes(n.ArchiveBytes))
-		return []any{n.Name, n.Address, n.State, role, n.Applied, formatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, state, formatBytes(n.FreeBytes)}
+		state := fmt.Sprintf("%s (archive %s)", console.FormatBytes(n.StateBytes), console.FormatBytes(n.ArchiveBytes))
+		return []any{n.Name, n.Address, n.State, role, n.Applied, console.FormatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, state, console.FormatBytes(n.FreeBytes)}
 	})
 	if err != nil || len(s.Exchanges) == 0 {
 		return err

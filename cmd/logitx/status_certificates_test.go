@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/lab/cluster"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
 // statusAt is what one node says, counting from 1, and its summary as one text.

@@ -7,9 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/npy"
-	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/npy"
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func warnOfRareClasses(cmd *cobra.Command, classes []string, labels []byte) {
 
 func exchangeReplaceValidationCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "replace-validation NAME --set SET --validation-labels FILE", Args: arguments(1),
+		Use: "replace-validation NAME --set SET --validation-labels FILE", Args: console.Arguments(1),
 		Short: "Replace an exchange's validation set, or give it its first",
 		Long: `Replace an exchange's validation set, or give it its first. Do it if the labels may have leaked, and give the
 sites the new items and the set's name beforehand. Repeating the same command is harmless.

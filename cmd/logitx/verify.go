@@ -9,9 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/backup"
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/export"
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/export"
 )
 
 func verifyCommand() *cobra.Command {
@@ -50,7 +51,7 @@ The exit status is 1 if anything differs, or could not be checked.`,
 		}
 		switch {
 		case what.Shard != nil && *name == "", what.Shard == nil && *version != 0, len(args) > 0 && *name != "":
-			return misuse(cmd, errors.New("--version needs --shard, that needs --exchange, and none goes with an argument"))
+			return console.Misuse(cmd, errors.New("--version needs --shard, that needs --exchange, and none goes with an argument"))
 		case len(args) == 0:
 			verify = func(ctx context.Context, s export.Source) (export.Report, error) { return s.Verify(ctx, what) }
 			return online(cmd, args)
@@ -79,7 +80,7 @@ The exit status is 1 if anything differs, or could not be checked.`,
 
 func printReport(cmd *cobra.Command, r export.Report, asJSON bool) (err error) {
 	if asJSON {
-		err = printJSON(cmd.OutOrStdout(), r)
+		err = console.PrintJSON(cmd.OutOrStdout(), r)
 	} else {
 		for _, problem := range r.Problems {
 			cmd.Println(problem)

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/backup"
-	"github.com/lanternway/logitx/internal/client"
-	"github.com/lanternway/logitx/internal/copies"
-	"github.com/lanternway/logitx/internal/lab/cluster"
-	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
+	"github.com/lanternway/logitx/internal/payload/copies"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
 // Half of these shards are more than the sockets hold, so a node waits for its reader before it comes to the other half.

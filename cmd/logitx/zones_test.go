@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/local"
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -1,4 +1,4 @@
-"""Assignments on a running cluster. The rules themselves are tested in internal/schedule."""
+"""Assignments on a running cluster. The rules themselves are tested in internal/consensus/schedule."""
 
 import json
 import time

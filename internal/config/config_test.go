@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

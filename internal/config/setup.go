@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/logitx/internal/pki"
+	"github.com/lanternway/logitx/internal/config/pki"
 )
 
 // peerProtocol changes with the rules by which entries are applied and labels are made. Nodes that differ in those must

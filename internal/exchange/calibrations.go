@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // These tests hold the system to promises that it made before, and that a fix has had to change. Each contradicts that fix.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/lanternway/logitx/internal/canonical"
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/canonical"
+	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

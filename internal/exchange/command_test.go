@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/strictjson"
 )
 
 func TestACommandThatIsNotFullyUnderstoodIsRefused(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/bitflip"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/bitflip"
 )
 
 // A flipScript gives commands, as to a state whose counters nothing has changed.

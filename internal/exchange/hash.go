@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/lanternway/logitx/internal/canonical"
+	"github.com/lanternway/logitx/internal/base/canonical"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

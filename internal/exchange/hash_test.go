@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/canonical"
+	"github.com/lanternway/logitx/internal/base/canonical"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package exchange
 import (
 	"strings"
 
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/seal"
 )
 
 // An index is a map that is kept twice. A key in which a bit has flipped looks like one that never was there, and a seal

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 type numberer struct {

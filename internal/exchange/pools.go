@@ -1,7 +1,7 @@
 package exchange
 
 import (
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

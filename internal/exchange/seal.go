@@ -1,8 +1,8 @@
 package exchange
 
 import (
-	"github.com/lanternway/logitx/internal/scoring"
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"unsafe"
 
-	"github.com/lanternway/logitx/internal/bitflip"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/bitflip"
 )
 
 // A pass over this state takes several checks, and the shard gets its next upload before the pass has come to it.

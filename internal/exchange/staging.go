@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/seal"
-	"github.com/lanternway/logitx/internal/strictjson"
+	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

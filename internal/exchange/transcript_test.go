@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

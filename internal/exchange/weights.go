@@ -3,8 +3,8 @@ package exchange
 import (
 	"slices"
 
-	"github.com/lanternway/logitx/internal/scoring"
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

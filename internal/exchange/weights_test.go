@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 // Refusal is the reason, in words, why a change of membership was not made.

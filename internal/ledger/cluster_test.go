@@ -14,12 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternway/logitx/internal/diskwatch"
-	"github.com/lanternway/logitx/internal/health"
+	"github.com/lanternway/logitx/internal/disk/diskwatch"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/memdisk"
-	"github.com/lanternway/logitx/internal/peer"
-	"github.com/lanternway/logitx/internal/peer/peertest"
+	"github.com/lanternway/logitx/internal/ledger/health"
+	"github.com/lanternway/logitx/internal/network/peer"
+	"github.com/lanternway/logitx/internal/network/peer/peertest"
+	"github.com/lanternway/logitx/test/memdisk"
 )
 
 // patience bounds every wait. It is no measure of speed: the simulation has those.

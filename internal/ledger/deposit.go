@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 // depositPoll is how often a node that is shutting down looks whether its peers have answered.

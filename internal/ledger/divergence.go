@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/dirs"
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/strictjson"
+	"github.com/lanternway/logitx/internal/disk/dirs"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/strictjson"
 )
 
 // divergenceFile is in the ledger's directory while the node differs from a peer, and may be the one that is wrong.

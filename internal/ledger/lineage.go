@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/dirs"
-	"github.com/lanternway/logitx/internal/integrity"
-	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/disk/dirs"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // lineageFile names an empty file in the ledger's directory for each override that the node has made or followed. A node

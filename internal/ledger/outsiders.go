@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (

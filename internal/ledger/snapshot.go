@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 // snapshotPause follows a snapshot that failed, before Raft may offer another.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/network/peer"
 )
 
 const (

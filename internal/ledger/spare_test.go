@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/network/peer"
 )
 
 // The error that keeps a node from starting may pass, and its disk may have the last copy of something.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/bitflip"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/bitflip"
 )
 
 // saveAnew gives the snapshot of a store that has only these rows, and what comes of sending that and of loading them.

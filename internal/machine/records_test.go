@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // One exchange with a long window once made a restart keep the dead payloads of all for that long.

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/machine/state"
 )
 
 // After each verification of the archive, a node waits for verifyPauseFactor times as long as it took, and for at least

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/consensus/schedule"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/schedule"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

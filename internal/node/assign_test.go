@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
+	"github.com/lanternway/logitx/internal/consensus/schedule"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/schedule"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

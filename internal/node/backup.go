@@ -13,8 +13,8 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/payload/copies"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/census"
+	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/seal"
+	"github.com/lanternway/logitx/internal/node/census"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/pace"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/api"
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )

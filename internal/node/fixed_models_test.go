@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // resender is a site with one model, of revision 1, that sends a lost upload again under the next revision.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/blend"
+	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/knownbug"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // twoViews is one crowd, whose shard is followed, as seen from two nodes of three.

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/pace"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

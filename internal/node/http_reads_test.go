@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/api"
+	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

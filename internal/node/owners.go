@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/health"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

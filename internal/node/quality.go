@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/quality"
+	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/quality"
+	"github.com/lanternway/logitx/internal/node/quality"
 )
 
 func TestAStarvedLeaderInspectsSeldomButNeverStops(t *testing.T) {

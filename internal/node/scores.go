@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/quality"
-	"github.com/lanternway/logitx/internal/scoring"
+	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

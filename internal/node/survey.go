@@ -10,12 +10,12 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/lanternway/logitx/internal/copies"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/inquiry"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/payload/copies"
+	"github.com/lanternway/logitx/internal/payload/inquiry"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/diskspace"
+	"github.com/lanternway/logitx/internal/disk/diskspace"
 )
 
 const largeDiskBytes = 100 << 30

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternway/logitx/internal/knownbug"
-	"github.com/lanternway/logitx/internal/memdisk"
+	"github.com/lanternway/logitx/test/knownbug"
+	"github.com/lanternway/logitx/test/memdisk"
 )
 
 // afterFailedSync gives a disk that is well again, with one payload whose sync succeeded and one whose sync failed.

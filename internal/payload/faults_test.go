@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternway/logitx/internal/memdisk"
+	"github.com/lanternway/logitx/test/memdisk"
 )
 
 // script takes a store through every kind of write: new and reused segments, indexes, compaction, removal.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

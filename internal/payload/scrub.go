@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound. It starts with

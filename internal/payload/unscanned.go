@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // An unscanned segment is one that could not be read at the start, and that has no index to say what it holds. Any payload

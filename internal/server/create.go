@@ -12,11 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/peer"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

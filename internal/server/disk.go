@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/integrity"
-	"github.com/lanternway/logitx/internal/metrics"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/pace"
-	"github.com/lanternway/logitx/internal/state"
+	"github.com/lanternway/logitx/internal/server/metrics"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/diskwatch"
+	"github.com/lanternway/logitx/internal/disk/diskwatch"
 )
 
 // watchDisks returns the file system that the node is to use, and tests the disk until stop is called.

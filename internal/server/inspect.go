@@ -12,8 +12,8 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 )
 
 // Inspect calls look with a machine that has everything in a node's state and log, but no payloads. The node must be

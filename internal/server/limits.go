@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/lanternway/logitx/internal/guard"
-	"github.com/lanternway/logitx/internal/metrics"
-	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/server/metrics"
 )
 
 // A limit is looked at every checkLimitEvery, and after a line in the log it is left alone for logLimitEvery.

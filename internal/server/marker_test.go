@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/volume"
+	"github.com/lanternway/logitx/internal/disk/volume"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/lanternway/logitx/internal/api"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/guard"
-	"github.com/lanternway/logitx/internal/metrics"
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/server/api"
+	"github.com/lanternway/logitx/internal/server/metrics"
 )
 
 // monitorBytes is the memory for the connections of the monitoring port.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/metrics"
+	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/api"
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/guard"
-	"github.com/lanternway/logitx/internal/metrics"
-	"github.com/lanternway/logitx/internal/pace"
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/server/api"
+	"github.com/lanternway/logitx/internal/server/metrics"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/dirs"
+	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

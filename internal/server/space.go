@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/diskspace"
+	"github.com/lanternway/logitx/internal/disk/diskspace"
 )
 
 // fitToDisk makes the log and the files of payloads smaller on a small disk, so that they fit its reserve.

@@ -38,6 +38,6 @@ No change of the warnings can mend the labels, and the operator is already warne
 While any class of a shard is trimmed, no sums are kept for its clinics, so each new version reads all of their uploads again.
 Old versions would get other labels, so the state has format 6, the log format 4 and exports format 3, and older ones are refused. Nodes of earlier releases are turned away in the handshake.
 
-**Test.** `test_twelve_clinics_of_two_regions_outvote_one`, and those of internal/blend/trim_test.go. `TestADirectoryWithAnEarlierLogIsRefusedUntouched`, `TestAFileWhoseStateHasAnEarlierFormatIsNotUsable` and `TestOnlyAClustersNodesAreItsPeers` have the refusals.
+**Test.** `test_twelve_clinics_of_two_regions_outvote_one`, and those of internal/consensus/blend/trim_test.go. `TestADirectoryWithAnEarlierLogIsRefusedUntouched`, `TestAFileWhoseStateHasAnEarlierFormatIsNotUsable` and `TestOnlyAClustersNodesAreItsPeers` have the refusals.
 `TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar` is expected to fail.
 Three old tests of kept sums used skilled clinics of one pool, which are now trimmed. `TestRunningFetchesOnlyWhatChanged` and `TestBecomingAListFetchesOnlyWhatChanged` now give those clinics no quality weight, and expect the same counts. `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` still compares the labels of its two such networks, and requires kept sums of unskilled copies of them.

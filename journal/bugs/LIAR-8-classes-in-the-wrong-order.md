@@ -27,5 +27,5 @@ But an independent tester trained sparse models on findings that come in alike p
 
 **Cost.** A look at a site does more arithmetic, on the leader only. Beside a crude hospital that knows the validation labels, [up to five sound sites](../learning-study.md#under-trimming-and-offsets) had this warning for their first models in the learning study. We have not shown why. They may have learnt from the liar while it was alone on a shard, since others got `no_skill` at the same time.
 
-**Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/quality/misfit_test.go.
+**Test.** `test_a_model_whose_classes_are_swapped_everywhere_is_named`, and those of internal/node/quality/misfit_test.go.
 `TestAHospitalThatSwapsTwoClassesWhichAreMuchAlikeIsNamed` and `TestClinicsWithAlikeClassesSwappedDoNotGetAHospitalNamed` have the differences. `TestAMisplacedClassIsNamedAmongWeakPeers` is expected to fail.

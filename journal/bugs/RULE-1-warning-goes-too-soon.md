@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TestAWarningStaysWhileTheUploadsThatEarnedItAreLive`.
 `TestAWarningStaysForASecondFaultyModel` and `TestPredictionsForANewValidationSetDoNotClearOldUploads` try two ways round the fix.
-An independent check found that a late score could acquit uploads with inherited weights, and that an honest hospital kept `offset` after the shifted ones were withdrawn. Both are mended, with tests in internal/quality/acquittals_test.go. It also found another escape, which is described in [LIAR-2](LIAR-2-later-score-removes-a-warning.md).
+An independent check found that a late score could acquit uploads with inherited weights, and that an honest hospital kept `offset` after the shifted ones were withdrawn. Both are mended, with tests in internal/node/quality/acquittals_test.go. It also found another escape, which is described in [LIAR-2](LIAR-2-later-score-removes-a-warning.md).

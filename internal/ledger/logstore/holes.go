@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // Most of the log on a disk is not needed: spare segments, and entries that the machine has. A bad sector there must not

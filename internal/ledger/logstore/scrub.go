@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // The log is read only when a node starts, so without a scrub its damage would be found at the worst moment: after

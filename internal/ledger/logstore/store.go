@@ -15,7 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/witness"
 )

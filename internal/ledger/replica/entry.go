@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/strictjson"
 )
 
 // commandHeaderBytes hold the proposing process and the proposal's number in it.

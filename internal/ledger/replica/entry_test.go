@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternway/logitx/internal/strictjson"
+	"github.com/lanternway/logitx/internal/base/strictjson"
 )
 
 func TestAMembershipThatIsNotFullyUnderstoodStopsTheNode(t *testing.T) {

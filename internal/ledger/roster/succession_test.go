@@ -3,7 +3,7 @@ package roster
 import (
 	"testing"
 
-	"github.com/lanternway/logitx/internal/knownbug"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // checkFileEnds has a node whose clock is a day ahead take a change, which an override by a right clock then gives up.

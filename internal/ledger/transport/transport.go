@@ -15,7 +15,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/peer"
+	"github.com/lanternway/logitx/internal/network/peer"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/peer"
-	"github.com/lanternway/logitx/internal/peer/peertest"
+	"github.com/lanternway/logitx/internal/network/peer"
+	"github.com/lanternway/logitx/internal/network/peer/peertest"
 )
 
 type indifferent struct{}

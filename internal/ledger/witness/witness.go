@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/dirs"
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/dirs"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternway/logitx/internal/integrity"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/ledger/fence"
 )
 

@@ -1,0 +1,137 @@
+// Package backup fetches a backup from a cluster, checks one, and declares the history that goes on from it.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Summary describes a backup that has been read to its end.
+type Summary struct {
+	wire.Backup
+	Checksum wire.Digest `json:"checksum"`
+	// Missing counts the live uploads whose content no node had.
+	Missing int `json:"missing"`
+
+	stateFormat byte
+}
+
+// Check reads a whole backup, and fails unless every byte is as it was written.
+func Check(r io.Reader) (s Summary, err error) {
+	parts, err := wire.NewPartReader(r, wire.MediaBackup, &s.Backup)
+	for s.Missing = s.Uploads; err == nil; {
+		var kind byte
+		var data []byte
+		kind, data, err = parts.Next()
+		switch {
+		case kind == wire.PartUpload:
+			s.Missing--
+		case kind == wire.PartState && s.stateFormat == 0 && len(data) > 0:
+			s.stateFormat = data[0]
+		}
+	}
+	if err != io.EOF {
+		return s, err
+	}
+	s.Checksum = parts.Checksum
+	return s, nil
+}
+
+// CheckFile is Check for a file, and also refuses one that this release could not restore. Save does not, so that
+// a cluster can still be backed up from a machine that has been upgraded before it.
+func CheckFile(path string) (Summary, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer f.Close()
+	s, err := Check(f)
+	if err == nil {
+		err = state.CheckSnapshotFormat(s.stateFormat)
+	}
+	if err != nil {
+		return s, fmt.Errorf("%s is not a usable backup: %w", path, err)
+	}
+	return s, nil
+}
+
+// Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
+// patience is how long the cluster may be silent or refuse.
+func Save(ctx context.Context, c *client.Client, path string, patience time.Duration, allowMissing bool) (s Summary, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return s, err
+	}
+	defer dir.Close()
+	f, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-")
+	if err != nil {
+		return s, err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	err = c.Download(ctx, "/v1/backup", patience, func(body io.Reader) (err error) {
+		if err = f.Truncate(0); err == nil {
+			s, err = Check(io.TeeReader(body, &steadyWriter{file: f}))
+		}
+		return err
+	})
+	if err != nil {
+		return s, err
+	}
+	if s.Missing > 0 && !allowMissing {
+		return s, fmt.Errorf("no node had the content of %d of the %d live uploads\n"+
+			`Next: try again in a moment, when the cluster has found them or declared them lost; or pass --allow-missing`, s.Missing, s.Uploads)
+	}
+	if err := f.Sync(); err != nil {
+		return s, err
+	}
+	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+}
+
+// steadyWriter writes a file from its start, and syncs as it goes. One sync of gigabytes at the end would hold up
+// every other on that disk, which may be a node's.
+type steadyWriter struct {
+	file       *os.File
+	at, synced int64
+}
+
+func (w *steadyWriter) Write(b []byte) (int, error) {
+	const stepBytes = 16 << 20
+	n, err := w.file.WriteAt(b, w.at)
+	if w.at += int64(n); err == nil && w.at-w.synced >= stepBytes {
+		w.synced, err = w.at, w.file.Sync()
+	}
+	return n, err
+}
+
+// Declare numbers a new history that goes on from a backup. It takes up to a second, so that the next gets another.
+func Declare(s Summary) (config.Restore, error) {
+	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
+	restore, err := declareAt(s, now)
+	time.Sleep(time.Until(now))
+	return restore, err
+}
+
+func declareAt(s Summary, now time.Time) (config.Restore, error) {
+	// The nodes' clock and this one need not agree to the second.
+	const tolerance = time.Minute
+	history, ok := wire.HistoryAt(now, s.History)
+	if !ok || now.Add(tolerance).Before(s.Time) {
+		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
+			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.History)
+	}
+	return config.Restore{Backup: s.Checksum, History: history, Time: now}, nil
+}

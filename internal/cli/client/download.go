@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// maxBreaks is how many times a long answer may break off before Download gives up.
+const maxBreaks = 5
+
+// otherNodeWait is how long Download waits for each of the other nodes, once a slow one has offered to serve.
+const otherNodeWait = 2 * time.Second
+
+// Download passes a long answer to read, which starts afresh at a node that serves whenever the answer breaks off.
+// There is no limit on the time that it takes, only on how long the cluster may be silent or refuse.
+func (c *Client) Download(ctx context.Context, path string, patience time.Duration, read func(io.Reader) error) error {
+	// A cheap read finds a node that serves. Asking several for the answer itself would make them all work.
+	probe := "/v1/exchanges"
+	if x := c.credentials.Exchange; x != nil {
+		probe = ExchangePath(x.Name)
+	}
+	deadline := time.Now().Add(patience)
+	for breaks := 0; ; {
+		probing, cancel := context.WithDeadline(ctx, deadline)
+		node, err := c.findServing(probing, probe)
+		cancel()
+		if err != nil {
+			return err
+		}
+		began, err := c.downloadAt(ctx, node, path, patience, read)
+		refusal := wire.AsRefusal(err)
+		if passing := errors.Is(err, errBrokeOff) || refusal != nil && !refusal.Final; !passing {
+			return err
+		}
+		if began {
+			breaks, deadline = breaks+1, time.Now().Add(patience)
+		}
+		wait := waitAfter(err)
+		if breaks > maxBreaks || time.Until(deadline) < wait {
+			return err
+		}
+		c.preferred.Store(int32((node + 1) % c.Nodes()))
+		if !pace.Sleep(ctx, wait) {
+			return ctx.Err()
+		}
+	}
+}
+
+// findServing prefers a node that is not slow, since a long answer waits for the node's peers again and again.
+func (c *Client) findServing(ctx context.Context, probe string) (int, error) {
+	first, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) (int, error) {
+		return node, c.CallAt(ctx, node, http.MethodGet, probe, nil, nil)
+	})
+	if err != nil || !c.saidSlow(first) {
+		return first, err
+	}
+	for i := 1; i < c.Nodes(); i++ {
+		node := (first + i) % c.Nodes()
+		asking, cancel := context.WithTimeout(ctx, otherNodeWait)
+		err := c.CallAt(asking, node, http.MethodGet, probe, nil, nil)
+		cancel()
+		if err == nil && !c.saidSlow(node) {
+			return node, nil
+		}
+	}
+	return first, nil
+}
+
+var errBrokeOff = errors.New("the connection broke")
+
+func (c *Client) downloadAt(ctx context.Context, node int, path string, patience time.Duration, read func(io.Reader) error) (began bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer silence.Stop()
+	r, err := c.NewRequest(ctx, node, http.MethodGet, path, nil)
+	if err != nil {
+		return false, err
+	}
+	resp, err := c.Send(r)
+	if wire.AsRefusal(err) != nil {
+		return false, err
+	} else if err != nil {
+		// A node that falls silent before its answer has used up the patience, like one that does so in the middle.
+		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
+	}
+	defer resp.Body.Close()
+	return true, read(&watchedBody{resp.Body, silence, patience})
+}
+
+// watchedBody marks its errors, to tell them from those of whoever reads it.
+type watchedBody struct {
+	io.Reader
+	silence  *time.Timer
+	patience time.Duration
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	b.silence.Reset(b.patience)
+	defer b.silence.Stop()
+	n, err := b.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: %w", errBrokeOff, err)
+	}
+	return n, err
+}

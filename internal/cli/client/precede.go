@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+)
+
+// Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See Along for try.
+//
+// The client's patience allows for a full link, which on a slow one is many seconds. These uploads have only 3 s, so the
+// call starts at the node that the site last heard from, and goes to a second as soon as the first has fallen silent.
+// It first waits for earlier uploads to be sent, so Run must be running.
+func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Context, node int) error) error {
+	c := s.uploaders[0].c
+	for s.backlogged() {
+		if !pace.Sleep(ctx, backlogPoll) {
+			return ctx.Err()
+		}
+	}
+	last, _ := s.lastAnswer()
+	nodes := []int{last}
+	if oneOfEachZone := c.layout.Load().holders(0, last); len(oneOfEachZone) > 1 {
+		nodes = append(nodes, oneOfEachZone[1:]...) // the other nodes of its own zone may have failed with it
+	}
+	route := c.route(nodes, last, NoNode)
+	first, began := route.nodes[0], time.Now()
+	connecting := silence + 2*s.path.RTT + s.path.Time(handshakeBytes)
+	sending := silence + s.path.RTT + s.path.Time(bytes)
+	var connectedAt atomic.Pointer[time.Time]
+	route.firstWaits = []time.Duration{min(connecting, sending, route.patience)}
+	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
+		route.firstWaits = append(route.firstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.patience))
+	}
+	route.firstOverdueAt = func() time.Time {
+		at := began.Add(connecting)
+		if connected := connectedAt.Load(); connected != nil {
+			at = connected.Add(sending)
+		}
+		// While the node answers uploads, it is those that the call is queued behind.
+		if node, heard := s.lastAnswer(); node == first && heard.Add(sending).After(at) {
+			at = heard.Add(sending)
+		}
+		return began.Add(min(at.Sub(began), route.patience))
+	}
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
+	_, err := Along(ctx, c, route, func(ctx context.Context, node int) (struct{}, error) {
+		if node == first {
+			ctx = httptrace.WithClientTrace(ctx, trace)
+		} else if s.path.isLong() { // there is no time for the uploads' handshake to follow this one
+			for _, u := range s.uploaders {
+				u.doubt()
+			}
+		}
+		return struct{}{}, try(ctx, node)
+	})
+	return err
+}
+
+const backlogPoll = 10 * time.Millisecond
+
+// backlogged says whether any new upload would wait behind others that the cluster is not ready for. A score would then
+// hasten nothing. And since no window holds scores back, they would take a narrow link or a starved node from the uploads.
+func (s Stripes) backlogged() bool {
+	if s.path.BytesPerS > 0 { // the site's own link explains its backlog
+		return false
+	}
+	return !slices.ContainsFunc(s.uploaders, func(u *Uploader) bool {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		return len(u.queue) == 0
+	})
+}
+
+// lastAnswer says which node last answered an upload, and when. Before the first answer it gives the site's home.
+func (s Stripes) lastAnswer() (node int, at time.Time) {
+	node = s.home
+	for _, u := range s.uploaders {
+		u.mu.Lock()
+		if u.answeredAt.After(at) {
+			node, at = u.answeredBy, u.answeredAt
+		}
+		u.mu.Unlock()
+	}
+	return node, at
+}

@@ -1,0 +1,264 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// conn is a connection to one node, on which an Uploader speaks HTTP/1.1 itself. That way a lookup
+// and the stream after it share one handshake, and a frame goes from its buffer to the socket in one step.
+type conn struct {
+	node int
+	host string
+	raw  net.Conn // closing this, unlike tls, never waits for the node
+	tls  *tls.Conn
+	in   *bufio.Reader
+	// late is how much longer connecting took than the path explains.
+	late time.Duration
+	// lookups holds the answers that showed the node to be well, until they are reported.
+	lookups []lookup
+}
+
+type lookup struct {
+	up *Upload
+	Attempt
+}
+
+// ticket is one node's TLS session. The usual cache goes by host name, which nodes may share.
+type ticket struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+func (t *ticket) Put(_ string, s *tls.ClientSessionState) { t.session.Store(s) }
+
+func (t *ticket) Get(string) (*tls.ClientSessionState, bool) {
+	s := t.session.Load()
+	return s, s != nil
+}
+
+func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
+	address, err := url.Parse(c.credentials.Addresses[node])
+	if err != nil {
+		return nil, err
+	}
+	raw, err := c.dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), "443")))
+	if err != nil {
+		return nil, err
+	}
+	config := c.tls.Clone()
+	config.ServerName, config.NextProtos, config.DynamicRecordSizingDisabled = address.Hostname(), []string{"http/1.1"}, true
+	config.ClientSessionCache = &c.tickets[node]
+	n := &conn{node: node, host: address.Host, raw: raw, tls: tls.Client(raw, config)}
+	n.in = bufio.NewReaderSize(n.tls, 1024)
+	if err := n.tls.HandshakeContext(ctx); err != nil {
+		n.discard()
+		return nil, err
+	}
+	return n, nil
+}
+
+// abort ends a stream. What the kernel has not sent yet is dropped, since it is about to go to another node,
+// and would only crowd the site's link and that of the node which it has left.
+func (n *conn) abort() {
+	if socket, ok := n.raw.(interface{ SetLinger(seconds int) error }); ok {
+		_ = socket.SetLinger(0) // failing that, it is sent in vain
+	}
+	_ = n.raw.Close()
+}
+
+// discard closes a connection that will carry no stream.
+func (n *conn) discard() {
+	_ = n.raw.Close() // nothing more is wanted of it
+	for _, l := range n.lookups {
+		l.up.Body.Tried(l.Attempt)
+	}
+}
+
+// call makes one JSON call, whose out may be nil. After any error but a refusal the connection is useless.
+func (n *conn) call(ctx context.Context, c *Client, method, path string, body []byte, out any) error {
+	defer context.AfterFunc(ctx, func() { _ = n.raw.Close() })()
+	r, err := c.NewRequest(ctx, n.node, method, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	r.Header.Set("Content-Type", "application/json")
+	if err := r.Write(n.tls); err != nil {
+		return err
+	}
+	resp, err := http.ReadResponse(n.in, r)
+	if err != nil {
+		return err
+	}
+	c.noteAdvice(n.node, resp.Header)
+	if resp.StatusCode != http.StatusOK {
+		return refusalIn(resp, n.host)
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err == nil && out != nil && json.Unmarshal(answer, out) != nil {
+		return garbled("%s gave %.200q", path, answer)
+	}
+	return err
+}
+
+// route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
+// Those that hold the same shards come before those that would have to pass every upload on, and slow ones come last.
+func (u *Uploader) route(first, lookups int) Route {
+	r := Route{nodes: []int{first}, notBefore: u.notBefore}
+	var spares, slow []int
+	for _, i := range rand.Perm(len(u.spares)) {
+		spares = append(spares, u.spares[i])
+	}
+	for _, node := range append(spares, rand.Perm(u.c.Nodes())...) {
+		switch {
+		case slices.Contains(r.nodes, node) || slices.Contains(slow, node):
+		case u.c.saidSlow(node):
+			slow = append(slow, node)
+		default:
+			r.nodes = append(r.nodes, node)
+		}
+	}
+	r.nodes = append(r.nodes, slow...)
+	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
+	// return at once all handshakes are slow, and more of them would not help.
+	if r.patience = u.askingTime(lookups); lookups == 0 {
+		r.patience += silence
+	}
+	if u.Path.isLong() {
+		r.firstWaits = u.overlappingTries(lookups)
+	}
+	return r
+}
+
+// overlappingTries is for a path on which each try takes seconds, so that waiting out even one would use up the 3 s.
+// All tries cross the same link, so a node that is well still answers before one that was asked a moment later.
+func (u *Uploader) overlappingTries(lookups int) (waits []time.Duration) {
+	headStart := nodeTime + u.Path.Time(handshakeBytes)
+	waits = []time.Duration{headStart}
+	if lookups == 0 {
+		waits[0] = silence + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
+	}
+	if twoMayFail := u.c.Nodes() >= 5; twoMayFail {
+		waits = append(waits, headStart)
+	}
+	return waits
+}
+
+const (
+	handshakeBytes = 4 << 10
+	// nodeTime is how long a node that is well may take over a handshake and a question.
+	nodeTime = 300 * time.Millisecond
+)
+
+// askingTime is how long a node that is well may take to connect and answer so many lookups.
+func (u *Uploader) askingTime(lookups int) time.Duration {
+	return nodeTime + 4*u.Path.RTT + u.Path.Time(handshakeBytes+lookups*answerBytes+2*u.FrameBytes)
+}
+
+var errSlow = errors.New("the node says that it is slow")
+
+// search connects to the first node on a route that can say what became of the doubtful uploads.
+// So nothing is sent twice while the whole cluster is stalled, nor to a node that would only refuse it.
+func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) (*conn, error) {
+	var question wire.Lookups
+	for _, up := range doubtful {
+		question.Uploads = append(question.Uploads, wire.Lookup{Shard: up.Shard, Revision: up.Revision, Generation: up.Generation, Digest: up.Body.Digest()})
+	}
+	body, err := json.Marshal(question)
+	if err != nil {
+		return nil, err
+	}
+	conns := make([]*conn, u.c.Nodes())
+	// A node that says that it is slow is taken only once the others have had their time.
+	lastResortAt := make([]time.Time, u.c.Nodes())
+	found, err := Along(ctx, u.c, route, func(ctx context.Context, node int) (n *conn, err error) {
+		if at := lastResortAt[node]; !at.IsZero() {
+			pace.Sleep(ctx, time.Until(at))
+			return conns[node], ctx.Err()
+		}
+		if conns[node] == nil {
+			began := time.Now()
+			if conns[node], err = u.c.connect(ctx, node); err != nil {
+				return nil, err
+			}
+			conns[node].late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
+		}
+		if n = conns[node]; len(doubtful) > 0 {
+			err = u.lookUp(ctx, n, doubtful, body)
+		}
+		if err != nil && wire.AsRefusal(err) == nil {
+			n.discard()
+			conns[node] = nil
+		}
+		if err == nil && u.c.saidSlow(node) && len(route.nodes) > 1 {
+			lastResortAt[node] = time.Now().Add(route.patience)
+			// A slow leader still answers while the others, who are about to replace it, cannot.
+			if len(doubtful) > 0 && slices.ContainsFunc(route.nodes, func(other int) bool { return !u.c.saidSlow(other) }) {
+				lastResortAt[node] = lastResortAt[node].Add(silence)
+			}
+			return nil, errSlow
+		}
+		return n, err
+	})
+	for _, n := range conns {
+		if n != nil && (n != found || err != nil) {
+			n.discard()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+func (u *Uploader) lookUp(ctx context.Context, n *conn, ups []*Upload, question []byte) error {
+	var reply wire.Answers
+	attempt := Attempt{Node: n.node, Sent: time.Now(), Lookup: true}
+	err := n.call(ctx, u.c, http.MethodPost, ExchangePath(u.Exchange)+"/lookups", question, &reply)
+	if err == nil && len(reply.Answers) != len(ups) {
+		err = garbled("%d answers to %d lookups", len(reply.Answers), len(ups))
+	}
+	for i := 0; i < len(ups) && err == nil; i++ {
+		err = checkAnswer(&reply.Answers[i], i, ups[i])
+	}
+	if attempt.Done, attempt.Err = time.Now(), err; err != nil {
+		ups[0].Body.Tried(attempt) // a lookup changes nothing, so one report of its failure is enough
+		return err
+	}
+	for i, up := range ups {
+		attempt.Answer = &reply.Answers[i]
+		n.lookups = append(n.lookups, lookup{up, attempt})
+	}
+	return nil
+}
+
+// tryHome returns a connection to the home node if that answers promptly and is not slow, and otherwise nil.
+func (u *Uploader) tryHome(ctx context.Context) *conn {
+	ctx, cancel := context.WithTimeout(ctx, u.askingTime(0))
+	defer cancel()
+	n, err := u.c.connect(ctx, u.Home)
+	if err != nil {
+		return nil
+	}
+	if n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation)) != nil || u.c.saidSlow(u.Home) {
+		n.discard()
+		return nil
+	}
+	return n
+}

@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+)
+
+const (
+	// silence is how long a node may say nothing, beyond what the link explains, before others are asked.
+	silence = time.Second
+	// busyGrace is how much longer a node gets if it still answers lookups, and so is only busy.
+	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
+	busyGrace     = 1500 * time.Millisecond
+	maxImpatience = 4
+	// awayFromHome is about how long a site stays at another node before it looks whether its own is back.
+	// Each look that finds it no better costs that node a handshake, so the time doubles, up to longestAway.
+	awayFromHome = 4 * time.Second
+	longestAway  = 16 * time.Second
+)
+
+// watch returns once the stream has ended or should be left; then with the next connection, if it has found one.
+func (s *stream) watch(ctx context.Context) *conn {
+	home := make(chan *conn)
+	if s.conn.node != s.Home {
+		var looking sync.WaitGroup
+		defer looking.Wait()
+		away, cancel := context.WithCancel(ctx)
+		defer cancel()
+		looking.Go(func() { s.awaitHome(away, home) })
+	}
+	timer := time.NewTimer(min(silence, s.Linger))
+	defer timer.Stop()
+	for {
+		doubted := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case next := <-home:
+			s.finish(ctx)
+			return next
+		case <-timer.C:
+		case <-s.warned:
+		case <-s.doubted:
+			doubted = s.c.isShunned(s.conn.node)
+		}
+		flying, waiting, heard := s.state()
+		switch quiet := time.Since(heard); {
+		case flying > 0 && (doubted || quiet >= s.patience(flying)):
+			if next := s.lookElsewhere(ctx, heard, doubted); next != nil {
+				return next
+			}
+		case doubted && !waiting:
+			if next := s.connectElsewhere(ctx); next != nil {
+				return next
+			}
+		case flying == 0 && !waiting && quiet >= s.Linger:
+			return nil
+		default:
+			s.impatience = max(0, s.impatience-1)
+		}
+		if flying, _, heard = s.state(); flying > 0 {
+			timer.Reset(max(s.patience(flying)-time.Since(heard), 10*time.Millisecond))
+		} else {
+			timer.Reset(min(silence, s.Linger))
+		}
+	}
+}
+
+// awaitHome gives a connection to the home node once that is well. It runs beside watch, since a look at a frozen node takes seconds.
+func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
+	for away := awayFromHome; pace.Sleep(ctx, away/2+rand.N(away)); away = min(2*away, longestAway) {
+		// On a slow link, going home amid a backlog would leave the link idle.
+		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, silence); {
+			flying, _, _ = s.state()
+		}
+		if next := s.tryHome(ctx); next != nil {
+			select {
+			case home <- next:
+			case <-ctx.Done():
+				next.discard()
+			}
+			return
+		}
+	}
+}
+
+// finish sends no more, and waits for the answers to what is in flight for as long as they keep coming. A busy cluster would
+// otherwise store those uploads twice, just when a node has come back and has its catching up to do.
+func (s *stream) finish(ctx context.Context) {
+	s.mu.Lock()
+	s.leaving = true
+	s.mu.Unlock()
+	for began := time.Now(); ; {
+		flying, _, heard := s.state()
+		left := silence/2 - min(time.Since(heard), time.Since(began))
+		if flying == 0 || left <= 0 || !pace.Sleep(ctx, left) { // the last answer ends ctx
+			return
+		}
+	}
+}
+
+// patience is how long the stream may be quiet with so many uploads in flight.
+func (s *stream) patience(flying int) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	usual := silence + s.Path.RTT + s.Path.Time(s.FrameBytes)
+	if s.flowing {
+		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
+		// The first upload after a pause is spared that wait, which would come on top of the time to connect.
+		usual += min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
+	} else if s.Path.isLong() {
+		usual -= min(s.conn.late, silence/2) // a node that was slow to connect has had part of its time
+	}
+	if s.slow && s.anotherIsWell() {
+		return min(usual, s.lateAfter(flying))
+	}
+	if s.stalled && len(s.flight) > 0 {
+		// The oldest upload still gets its whole time. Otherwise, after one stall, all sites would dial at each answer that is a little late.
+		waited := s.heard.Sub(s.flight[0].sent)
+		return min(usual, max(s.lateAfter(flying), usual-waited))
+	}
+	return usual
+}
+
+// lateAfter is longer than an upload takes at a node that keeps up, if it is one of so many in flight.
+func (s *stream) lateAfter(flying int) time.Duration {
+	return slowAnswer/2 + s.Path.RTT + s.Path.Time(flying*s.FrameBytes)
+}
+
+func (s *stream) state() (flying int, waiting bool, heard time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.flight), len(s.queue)+len(s.again) > 0, s.heard
+}
+
+// connectElsewhere finds a node to take over from a doubted one before any upload is at stake, or returns nil.
+func (s *stream) connectElsewhere(ctx context.Context) *conn {
+	route := s.route(s.conn.node, 0)
+	route.nodes = append(route.nodes[1:], s.conn.node)
+	next, _ := s.search(ctx, route, nil) // the stream stays if that fails
+	return next
+}
+
+// lookElsewhere finds a node to take over from one that has been silent since heard.
+// The stream stays open meanwhile, and if it speaks again the result is nil. A node that is doubted is asked last.
+func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted bool) *conn {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mu.Lock()
+	if s.interrupt = cancel; s.heard != heard {
+		cancel()
+	}
+	// A question costs a round trip, and on a long path that is more than it takes to send a few uploads again.
+	const fewUploads = 4
+	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
+		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
+	slow := s.slow && s.anotherIsWell()
+	s.stalled = s.stalled || !s.Path.isLong()
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		s.interrupt = nil
+		s.mu.Unlock()
+	}()
+
+	doubtful := s.doubtful(s)
+	route := s.route(s.conn.node, max(len(doubtful), 1))
+	if blindly || slow || doubted {
+		route.nodes = append(route.nodes[1:], s.conn.node)
+	}
+	if blindly {
+		doubtful = nil
+		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
+	}
+	next, err := s.search(ctx, route, doubtful)
+	if err == nil && next.node == s.conn.node {
+		route.nodes = slices.DeleteFunc(route.nodes, func(node int) bool { return node == s.conn.node })
+		s.giveGrace(ctx, next, route.nodes)
+		if next.discard(); ctx.Err() != nil {
+			return nil
+		}
+		route.nodes = append(route.nodes, s.conn.node) // it may be the only one that the site can reach
+		next, err = s.search(ctx, route, doubtful)
+	}
+	if err != nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		next.discard()
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.movedBlindly = blindly
+	return next
+}
+
+// giveGrace waits for a node that has answered a question on n, for as long as it seems to be only busy.
+// One that says that it is slow is more than that. It may find that out only a moment later, so it is asked a few more times.
+func (s *stream) giveGrace(ctx context.Context, n *conn, others []int) {
+	const looks = 4
+	grace := busyGrace << s.impatience
+	waiting, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	var err error
+	for waiting.Err() == nil {
+		if s.c.saidSlow(n.node) && slices.ContainsFunc(others, func(node int) bool { return !s.c.saidSlow(node) }) {
+			return
+		}
+		if pace.Sleep(waiting, grace/looks) && err == nil {
+			err = n.call(waiting, s.c, http.MethodGet, "/healthz", nil, nil) // this waits for no other node, and its answer has the advice
+		}
+	}
+	if ctx.Err() == nil {
+		s.impatience = min(s.impatience+1, maxImpatience)
+	}
+}

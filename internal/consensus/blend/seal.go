@@ -1,0 +1,90 @@
+package blend
+
+import (
+	"errors"
+
+	"github.com/lanternway/logitx/internal/base/seal"
+)
+
+// Labels and sums may be kept for days, and nodes do not compare them with each other. So each is sealed when it is
+// made, and its seal is tested before it is used again.
+
+// ErrChanged means that sums are no longer as they were left, or that two blends of one list differ, which only bad memory can cause.
+var ErrChanged = errors.New("what labels are made from has changed in memory")
+
+// NewLabels seals labels, and keeps the slices.
+func NewLabels(present, exact []byte) *Labels {
+	l := &Labels{Present: present, Exact: exact}
+	l.seal = l.checksum()
+	return l
+}
+
+func (l *Labels) checksum() seal.Sum { return seal.Of(seal.Of(0, l.Present), l.Exact) }
+
+// Seal is the checksum that the labels had when they were made.
+func (l *Labels) Seal() uint32 { return uint32(l.seal) }
+
+// Intact says whether the labels, in both their forms, are still as they were made.
+func (l *Labels) Intact() bool {
+	compact := l.compact.Load()
+	return l.seal == l.checksum() && (compact == nil || compact.seal == seal.Of(0, compact.packed))
+}
+
+func (m *member) checksum() seal.Sum {
+	return seal.Of(0, m.record).With(uint64(m.site)<<8 | uint64(m.seat))
+}
+
+func (m *member) intact() bool { return m.seal == m.checksum() }
+
+// checksum leaves out the members, which have seals of their own, so that its cost does not grow with the list.
+func (r *Running) checksum() seal.Sum {
+	var generations seal.Sum // in no order
+	for generation, count := range r.generations {
+		generations += seal.Sum(0).With(uint64(generation), uint64(count))
+	}
+	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.base),
+		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), seal.Flag(r.grouped))
+	for i := range r.seats {
+		t := &r.seats[i]
+		s = seal.Of(s, t.classes).With(uint64(t.uploads), uint64(t.changes))
+	}
+	for i, v := range r.b.voices {
+		if v != nil {
+			s = seal.Of(seal.Of(seal.Of(seal.Of(s, v.classes), v.weights), v.values), v.totals)
+			s = s.With(uint64(i), uint64(v.shape.Classes), uint64(v.shape.Items), uint64(v.base), seal.Flag(v.valuesAreTrue))
+		}
+	}
+	return s
+}
+
+// check tests the sums, and the members of some sites. A site that seems to be new must not have a member whose key has gone astray.
+func (r *Running) check(sites []uint32) error {
+	if r.seal != r.checksum() {
+		return ErrChanged
+	}
+	unknown := map[uint32]bool{}
+	for _, site := range sites {
+		at, known := r.memberOf[site]
+		if !known {
+			unknown[site] = true
+		} else if at < 0 || at >= len(r.members) || r.members[at].site != site || !r.members[at].intact() {
+			return ErrChanged
+		}
+	}
+	for i := 0; len(unknown) > 0 && i < len(r.members); i++ {
+		if unknown[r.members[i].site] {
+			return ErrChanged
+		}
+	}
+	return nil
+}
+
+// checkMembers is for those who go through all of them.
+func (r *Running) checkMembers() error {
+	for i := range r.members {
+		if !r.members[i].intact() {
+			return ErrChanged
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package blend
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/bitflip"
+)
+
+func listOfThirteen(w *world) (list []Upload) {
+	for site := range uint32(13) {
+		pool := uint8(1)
+		if site < 3 {
+			pool = wire.HospitalPool
+		}
+		list = append(list, w.upload(20+site%2, pool, uint8(site)))
+		list[site].Site = site
+	}
+	return list
+}
+
+// Each number of the sums is spoilt in turn after their seal has been tested, and before they are sealed again.
+func TestABitThatFlipsInTheMiddleOfABlendGivesNoWrongLabels(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
+	list := listOfThirteen(w)
+	next := slices.Clone(list)
+	next[12] = w.upload(22, 1, 12)
+	next[12].Site = 12
+	want := w.naive(next).Labels
+	kept := func() *Twins {
+		twins := NewTwins(w.shape, w.halfLife)
+		labels, err := twins.Become(list, w.fetch)
+		requireLabels(t, labels, err, w.naive(list).Labels)
+		return twins
+	}
+	// A wrong shape or flag leads out of bounds, which ends the process.
+	placesOf := func(twins *Twins) (places []bitflip.Place) {
+		for _, r := range twins.both {
+			places = append(places, bitflip.Places(&r.b.voices, "shape", "valuesAreTrue")...)
+		}
+		return places
+	}
+	noticed := 0
+	for i := range placesOf(kept()) {
+		twins := kept()
+		place, flipped := placesOf(twins)[i], false
+		got, err := twins.Advance(nil, next[12:], func(digests []wire.Digest, use func(int, wire.Content)) error {
+			if !flipped {
+				place.Flip()
+				flipped = true
+			}
+			return w.fetch(digests, use)
+		})
+		if errors.Is(err, ErrChanged) {
+			noticed++
+		} else if err != nil || !bytes.Equal(got.Exact, want.Exact) || !bytes.Equal(got.Present, want.Present) {
+			t.Fatalf("after a flip in %s, the labels are wrong or the error is %v", place.Path, err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no flip changed the labels, so nothing was tested")
+	}
+}
+
+func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
+	list := listOfThirteen(w)
+	fetched := 0
+	labels, err := Twice(w.shape, w.halfLife, list, func(digests []wire.Digest, use func(int, wire.Content)) error {
+		fetched += len(digests)
+		return w.fetch(digests, use)
+	})
+	requireLabels(t, labels, err, w.naive(list).Labels)
+	if fetched != len(list) {
+		t.Errorf("%d payloads were fetched for %d uploads", fetched, len(list))
+	}
+	gone := errors.New("gone")
+	if _, err := Twice(w.shape, w.halfLife, list, func([]wire.Digest, func(int, wire.Content)) error { return gone }); !errors.Is(err, gone) {
+		t.Errorf("a failed fetch gave %v", err)
+	}
+}

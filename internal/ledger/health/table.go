@@ -1,0 +1,248 @@
+// Package health is a node's one table of how it and its peers are doing, and the only place that judges it.
+//
+// The table has two kinds of measurement. Real work is timed as it happens: each push of payloads until its sync, and
+// each batch of uploads until its commit. Probes, small and large, test every link even while there is no work, and
+// bring back the peer's own row of the table.
+//
+// Three verdicts follow from them:
+//
+//   - This node is slow, compared with what a majority achieves. It then offers the lead to another node, advises its
+//     clients to leave, and is not counted on by status.
+//   - A peer has a Standing, by which it is asked first, last or not at all for payloads and labels.
+//   - This node's link is congested, and receipts are waiting for it. Reads and repair then give way.
+//
+// A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
+// an answer nor the cluster's availability. Elections keep their own timer for the same reason.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/network/peer"
+)
+
+const (
+	// RoundEvery is how often the table is judged, and how often a small probe goes to each peer.
+	RoundEvery = 50 * time.Millisecond
+	// lateAfter is longer than receipts take in a cluster that keeps up, and than admission lets them take in one that does not.
+	lateAfter = 300 * time.Millisecond
+	// busyDiskAfter is longer than a disk with capacity to spare takes to store a batch.
+	busyDiskAfter = 150 * time.Millisecond
+	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
+	reportAfter = 1250 * time.Millisecond
+)
+
+// Config is what a Table needs of its node.
+type Config struct {
+	Self    string
+	Network *peer.Network
+	// Members may return nil on a node that knows nothing yet.
+	Members func() *roster.Membership
+	// Leader names the node that leads the ledger, as far as this one knows. It may be nil.
+	Leader func() string
+	// InSync says whether this node's copies of payloads may be counted.
+	InSync func() bool
+	// DiskWait is for how long the oldest unfinished write or sync has been outstanding. It must not wait for the disk.
+	DiskWait func() time.Duration
+	// Advise is told whenever this node turns slow, or well again. It is called at once, since a node that is short of
+	// processor time would wait long for any other goroutine to look.
+	Advise func(slow bool)
+	Log    *slog.Logger
+}
+
+// Table is safe for concurrent use. Until Run it has only the measurements of real work, and nobody is slow.
+type Table struct {
+	cfg Config
+	// Store times this node's writes of payloads, whoever they are for, from the queue to the sync.
+	Store Work
+	// Receipts times this node's batches of uploads, from the save of their payloads to the commit of their record.
+	Receipts Work
+
+	budget   budget
+	shedding shedding
+	// verdict is never nil.
+	verdict atomic.Pointer[verdict]
+
+	mu    sync.Mutex
+	peers map[string]*Peer
+}
+
+// verdict is the outcome of one round.
+type verdict struct {
+	own row
+	// awaitsRepair is true while no receipt can be given until a node has caught up.
+	awaitsRepair bool
+	// stranded is true of a follower that loses large messages to or from the leader, while a majority does not.
+	// It is not slow, since it has a majority of good links, but it can give no receipt.
+	stranded bool
+	// why is empty unless the node is slow, as it has been from slowSince.
+	why       Cause
+	slowSince time.Time
+	congested bool
+	// starvedAt is the last round in which this node was short of processor time while receipts were slow.
+	starvedAt time.Time
+	slowLinks []string
+}
+
+// New answers the peers' probes from now on.
+func New(cfg Config) *Table {
+	t := &Table{cfg: cfg, peers: map[string]*Peer{}}
+	t.budget.line = make(chan struct{}, 1)
+	t.verdict.Store(new(verdict))
+	cfg.Network.Handle(probeService, t.serveProbes)
+	return t
+}
+
+// Peer returns a node's entry.
+func (t *Table) Peer(name string) *Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[name]
+	if p == nil {
+		p = new(Peer)
+		p.Hear() // a new peer has the benefit of the doubt
+		t.peers[name] = p
+	}
+	return p
+}
+
+// Slow says whether other nodes would serve a client, or lead, much better than this one.
+func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
+
+// AdvisesAll says whether every client had better use another node.
+func (t *Table) AdvisesAll() bool { return t.Slow() || t.verdict.Load().stranded }
+
+// Congested says whether receipts are late because of a link to or from this node.
+func (t *Table) Congested() bool { return t.verdict.Load().congested }
+
+// StarvedWithin says whether this node has lately been short of processor time while receipts were slow.
+// Work that can wait should then do so.
+func (t *Table) StarvedWithin(span time.Duration) bool {
+	return time.Since(t.verdict.Load().starvedAt) < span
+}
+
+// Busy says whether this node's disk or link has no capacity to spare.
+func (t *Table) Busy() bool { return t.Congested() || t.Store.Wait() > busyDiskAfter }
+
+// Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
+// peers that answer small probes but with which large ones get through late or not at all.
+func (t *Table) Troubles() (slow Cause, slowLinks []string) {
+	v := t.verdict.Load()
+	if v.why != "" && time.Since(v.slowSince) >= reportAfter {
+		slow = v.why
+	}
+	return slow, v.slowLinks
+}
+
+// Run probes the members and judges the table until ctx ends.
+func (t *Table) Run(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	stops := map[roster.Address]context.CancelFunc{}
+	var judge Judge
+	for last := time.Now(); pace.Sleep(ctx, RoundEvery); {
+		others := t.others()
+		for _, to := range others {
+			if stops[to] == nil {
+				stops[to] = t.startProbes(ctx, to, &probing)
+			}
+		}
+		maps.DeleteFunc(stops, func(to roster.Address, stop context.CancelFunc) bool {
+			gone := !slices.Contains(others, to)
+			if gone {
+				stop()
+			}
+			return gone
+		})
+		now := time.Now()
+		t.round(&judge, others, now, now.Sub(last))
+		last = now
+	}
+}
+
+func (t *Table) others() (others []roster.Address) {
+	m := t.cfg.Members()
+	if m == nil {
+		return nil
+	}
+	for _, member := range m.Members {
+		if member.Name != t.cfg.Self {
+			others = append(others, member.Address())
+		}
+	}
+	return others
+}
+
+func (t *Table) isAside(name string) bool {
+	m := t.cfg.Members()
+	if m == nil || !m.Zoned() {
+		return false
+	}
+	self, _ := m.Named(t.cfg.Self)
+	other, _ := m.Named(name)
+	return !other.Voter || other.Zone == self.Zone
+}
+
+// round draws the verdicts. elapsed is the time since the last round.
+func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
+	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait()}
+	for _, to := range others {
+		link := t.Peer(to.Name).link(now)
+		link.aside = t.isAside(to.Name)
+		sample.Links = append(sample.Links, link)
+	}
+	before := t.verdict.Load()
+	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince, starvedAt: before.starvedAt}
+	v.own = row{
+		Averages: judge.Averages(), Store: sample.Store, Receipts: t.Receipts.Wait(),
+		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: t.Receipts.Wait() > lateAfter,
+	}
+	v.own.HeldUp = v.own.ReceiptsLate && sample.holdsUpReceipts()
+	v.own.CrowdedPercent = t.shedding.round(now, sample.Links)
+	if sample.starves(v.own) {
+		v.starvedAt = now
+	}
+	v.awaitsRepair = sample.awaitsRepair(v.own)
+	congested, atThisEnd := sample.congestion(v.own)
+	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
+	// Otherwise the room stays small for as long as reads are held back, or uploads would take all that those may grow into.
+	v.congested = (congested || t.Limited() && sample.probesQueue()) && !sample.needsStarved(v.own)
+	for i, to := range others {
+		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
+			v.slowLinks = append(v.slowLinks, to.Name)
+		}
+		if t.cfg.Leader != nil && to.Name == t.cfg.Leader() {
+			v.own.LosesLeader = judge.linkIsSlow(sample.Links[i]) && sample.Links[i].small < lateAfter/2
+		}
+	}
+	v.stranded = v.own.LosesLeader && sample.othersReachLeader()
+	switch {
+	case before.why == "" && v.why != "":
+		v.slowSince = now
+		if v.why == SlowDisk {
+			v.slowSince = now.Add(-enoughForDisk) // which has lasted that long already
+		}
+		t.cfg.Log.Warn("this node is slow; it advises its clients to use another", "why", v.why, "delay", v.own.Delay, "disk", v.own.Disk)
+	case before.why != "" && v.why == "":
+		t.cfg.Log.Info("this node is no longer slow")
+	}
+	t.verdict.Store(v)
+	if v.own.Slow != before.own.Slow {
+		t.cfg.Advise(v.own.Slow)
+	}
+	t.budget.narrow, t.budget.nearlyFull = sample.probesQueue(), sample.nearlyFull()
+	t.budget.slowestReceipts = sample.slowestReceipts(v.own)
+	// The probes stop queueing as soon as the limit works, so only its beginning depends on them.
+	t.budget.adjust(atThisEnd || congested && t.Limited(), sample.idleBytesPerS(v.own), elapsed)
+	if sample.linkDelay() > SilentAfter {
+		t.budget.lift() // no receipt is to be had from a node that is cut off, and its readers must not hang
+	}
+}

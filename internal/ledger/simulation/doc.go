@@ -1,9 +1,0 @@
-// Package simulation runs the ledger's real replica, with its fence and with Raft, on
-// a simulated clock, network and disk. The rules, the accounting of payloads and the
-// rounds that declare them lost are the real ones too. A seed decides everything, so a failure
-// can be replayed. It has only tests:
-//
-//	go test ./internal/ledger/simulation                              # what make test runs
-//	go test ./internal/ledger/simulation -run Random -seeds 100000    # a long search
-//	go test ./internal/ledger/simulation -run Random -first 7 -seeds 1 -narrate
-package simulation

@@ -1,0 +1,77 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/base/canonical"
+	"github.com/lanternway/logitx/internal/base/strictjson"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+var errRowsChanged = fmt.Errorf("%w: its rows do not add up to their checksum, so one has changed in memory on its way to the disk", ErrDamaged)
+
+// withOwn extends the state's checksum to the rest of the head.
+func (h *head) withOwn(c exchange.Checksum) exchange.Checksum {
+	c.Rows += xxhash.Sum64(canonical.Append(canonical.Append(nil, &h.Position), h.Archived))
+	return c
+}
+
+// expect compares the head's checksum, if it has one, with that of the rows.
+func (h *head) expect(found exchange.Checksum) error {
+	if h.Checksum != (exchange.Checksum{}) && h.Checksum != h.withOwn(found) {
+		return errRowsChanged
+	}
+	return nil
+}
+
+// readChecked compares all rows but the archive's with their checksum. It returns what exchange.Load takes, less the windows.
+func readChecked(db pebble.Reader) (head, *exchange.Changes, error) {
+	h, err := readHead(db)
+	if err != nil {
+		return h, nil, err
+	}
+	c := &exchange.Changes{Meta: h.Meta}
+	err = errors.Join(checkKinds(db), scanJSON(db, kindCharter, &c.Charters), scanJSON(db, kindProgress, &c.Progress),
+		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers),
+		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindCalibration, &c.Calibrations),
+		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
+	summer := exchange.NewSummer(c)
+	_, acts, actsErr := readActs(db)
+	if err = errors.Join(err, actsErr, eachWindow(db, summer.AddWindow)); err != nil {
+		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
+	}
+	err = scanSlots(db, func(r exchange.Row) error {
+		summer.AddSlot(&r)
+		return nil
+	})
+	if err != nil {
+		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
+	}
+	c.Checksum = exchange.Checksum{Rows: summer.Sum, Acts: acts}
+	return h, c, h.expect(c.Checksum)
+}
+
+func readActs(db pebble.Reader) (acts []wire.Act, sum uint64, err error) {
+	acts = []wire.Act{}
+	err = scanJSON(db, kindAct, &acts)
+	for i := range acts {
+		sum += exchange.ActHash(&acts[i])
+	}
+	return acts, sum, err
+}
+
+// condemnIfChanged is for an error from reading a database that has been loaded. This release has understood all that
+// was in it then, and has written the rest, so a row that cannot be decoded has changed too.
+func (s *Store) condemnIfChanged(d *database, err error) {
+	switch {
+	case errors.Is(err, errRowsChanged):
+		s.condemn(d, err)
+	case errors.Is(err, exchange.ErrRowChanged), errors.Is(err, ErrArchiveDiffers), errors.Is(err, errMalformed), errors.Is(err, strictjson.ErrNotUnderstood):
+		s.condemn(d, fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
+}

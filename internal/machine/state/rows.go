@@ -1,0 +1,361 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/base/strictjson"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const format = 8
+
+// A key is a kind and then big-endian numbers.
+const (
+	kindAct         = 'a' // number
+	kindCharter     = 'c' // exchange
+	kindWindow      = 'e' // exchange, until, first
+	kindPiece       = 'g' // digest, offset
+	kindHead        = 'h'
+	kindCalibration = 'k' // exchange, id
+	kindValidation  = 'l' // exchange
+	kindTrend       = 'm' // exchange
+	kindPredictions = 'n' // exchange, site, and for a sample of earlier ones its row
+	kindProgress    = 'p' // exchange
+	kindSite        = 'q' // exchange, site
+	kindReader      = 'r' // exchange, reader
+	kindSlot        = 's' // exchange, shard, site
+	// Eras, volumes and revisions are inverted, so that going back in time is a forward scan.
+	kindArchived = 't' // exchange, ^era, ^volume, shard, site, ^revision
+)
+
+// knownKinds has every kind above. Load refuses a store that has rows of any other.
+var knownKinds = []byte{
+	kindCalibration, kindValidation, kindTrend, kindPredictions, kindPiece,
+	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
+}
+
+const slotKeyBytes = 1 + 3*4
+
+var be = binary.BigEndian
+
+var errMalformed = errors.New("a row is not in the format that this release reads")
+
+// Position is where in the ledger the rows stand.
+type Position struct {
+	Index  uint64
+	Opaque []byte
+}
+
+type head struct {
+	Format   int
+	Position Position
+	Meta     exchange.Meta
+	// Archived counts the rows that the archive has ever been given.
+	Archived uint64
+	// Checksum covers the head too.
+	Checksum exchange.Checksum `json:",omitzero"`
+}
+
+func key(dst []byte, kind byte, numbers ...uint32) []byte {
+	dst = append(dst[:0], kind)
+	for _, n := range numbers {
+		dst = be.AppendUint32(dst, n)
+	}
+	return dst
+}
+
+func calibrationKey(dst []byte, ex uint32, id wire.CalibrationID) []byte {
+	return be.AppendUint64(key(dst, kindCalibration, ex), uint64(id))
+}
+
+func pieceKey(of wire.Digest, offset uint32) []byte {
+	return be.AppendUint32(append([]byte{kindPiece}, of[:]...), offset)
+}
+
+// keyOf gives the key of a row that is saved as JSON.
+func keyOf(dst []byte, row any) []byte {
+	switch r := row.(type) {
+	case head:
+		return key(dst, kindHead)
+	case wire.Act:
+		return be.AppendUint64(key(dst, kindAct), r.Number)
+	case exchange.Charter:
+		return key(dst, kindCharter, r.ID)
+	case exchange.Keyed[exchange.Progress]:
+		return key(dst, kindProgress, r.Exchange)
+	case exchange.Keyed[exchange.Profile]:
+		return key(dst, kindSite, r.Exchange, r.ID)
+	case exchange.Keyed[exchange.Account]:
+		return key(dst, kindReader, r.Exchange, r.ID)
+	case exchange.Keyed[exchange.ValidationSet]:
+		return key(dst, kindValidation, r.Exchange)
+	case exchange.Keyed[exchange.Trend]:
+		return key(dst, kindTrend, r.Exchange)
+	case exchange.CalibrationRow:
+		return calibrationKey(dst, r.Exchange, r.Calibration.ID)
+	}
+	panic(fmt.Sprintf("a %T has no key", row))
+}
+
+// Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
+func (s *Store) Save(c *exchange.Changes, at Position) error {
+	size := 4096 + 100*(c.Slots.Len()+c.Archived.Len())
+	for _, r := range c.Predictions {
+		if r.Value != nil {
+			size += len(r.Value.Values)
+		}
+	}
+	b := s.db.NewBatchWithSize(size)
+	defer b.Close()
+	var k, v []byte
+	var errs []error
+	note := func(err error) {
+		if err != nil {
+			errs = append(errs, err)
+		}
+	}
+	setJSON := func(row any) {
+		v, err := json.Marshal(row)
+		k = keyOf(k, row)
+		note(errors.Join(err, b.Set(k, v, nil)))
+	}
+	volume := uint32(s.db.archived / volumeRows)
+	s.db.archived += uint64(c.Archived.Len())
+	h := head{Format: format, Position: at, Meta: c.Meta, Archived: s.db.archived}
+	if c.Checksum != (exchange.Checksum{}) {
+		h.Checksum = h.withOwn(c.Checksum)
+	}
+	setJSON(h)
+	for _, r := range c.Acts {
+		setJSON(r)
+	}
+	for _, r := range c.Charters {
+		setJSON(r)
+	}
+	for _, r := range c.Progress {
+		setJSON(r)
+	}
+	for _, r := range c.Sites {
+		setJSON(r)
+	}
+	for _, r := range c.Readers {
+		setJSON(r)
+	}
+	for _, r := range c.Validations {
+		setJSON(r)
+	}
+	for _, r := range c.Calibrations {
+		setJSON(r)
+	}
+	for _, r := range c.DroppedCalibrations {
+		note(b.Delete(calibrationKey(k, r.Exchange, r.ID), nil))
+	}
+	for _, r := range c.Trends {
+		setJSON(r)
+	}
+	for _, r := range c.Predictions {
+		if r.Value == nil {
+			note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID), nil))
+			for row := range uint32(exchange.KeptEarlier) {
+				note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID, row), nil))
+			}
+		} else {
+			v = r.Value.Append(v[:0])
+			note(b.Set(key(k, kindPredictions, r.Exchange, r.ID), v, nil))
+		}
+	}
+	for _, r := range c.Samples {
+		v = r.Value.Append(v[:0])
+		note(b.Set(key(k, kindPredictions, r.Exchange, r.ID, r.Value.Row), v, nil))
+	}
+	for _, p := range c.Pieces {
+		if len(p.Bytes) == 0 {
+			note(b.DeleteRange(pieceKey(p.Of, 0), pieceKey(p.Of, math.MaxUint32), nil))
+		} else {
+			note(b.Set(pieceKey(p.Of, p.Offset), p.Bytes, nil))
+		}
+	}
+	note(saveWindows(b, c))
+	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
+		r := c.Slots.At(i)
+		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
+		note(b.Set(k, v, nil))
+	}
+	for i := range inKeyOrder(c.Archived.Len(), func(i int) (*exchange.Row, uint32) { return &c.Archived.At(i).Row, c.Archived.At(i).Era }, false) {
+		r := c.Archived.At(i)
+		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
+		note(b.Set(k, v, nil))
+	}
+	for _, f := range c.Forgotten {
+		start, end := forgottenKeys(f)
+		note(b.DeleteRange(start, end, nil))
+	}
+	if len(errs) > 0 {
+		return errors.Join(errs...)
+	}
+	if err := b.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for _, f := range slices.Backward(c.Forgotten) { // an exchange's last covers its others
+		s.free(f)
+	}
+	return nil
+}
+
+// scan visits every row of one kind.
+func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = visit(it.Key(), it.Value())
+	}
+	return errors.Join(err, it.Close())
+}
+
+func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
+	return scan(db, kind, func(k, v []byte) error {
+		var row T
+		if err := strictjson.Unmarshal(v, &row); err != nil {
+			return err
+		}
+		if !bytes.Equal(k, keyOf(nil, row)) { // rows are loaded in the order of their keys
+			return errRowsChanged
+		}
+		*rows = append(*rows, row)
+		return nil
+	})
+}
+
+func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predictions]) error {
+	return scan(db, kindPredictions, func(k, v []byte) error {
+		if len(k) < len(key(nil, kindPredictions, 0, 0)) {
+			return errMalformed
+		}
+		ex, site := be.Uint32(k[1:]), be.Uint32(k[5:])
+		if isSample := len(k) > len(key(nil, kindPredictions, ex, site)); isSample {
+			last := len(*rows) - 1
+			if last < 0 || (*rows)[last].Exchange != ex || (*rows)[last].ID != site {
+				return errMalformed
+			}
+			return (*rows)[last].Value.LoadEarlier(v)
+		}
+		p, err := exchange.ParsePredictions(v)
+		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: ex, ID: site, Value: p})
+		return err
+	})
+}
+
+func scanPieces(db pebble.Reader, rows *[]exchange.Piece) error {
+	return scan(db, kindPiece, func(k, v []byte) error {
+		if len(k) != len(pieceKey(wire.Digest{}, 0)) {
+			return errMalformed
+		}
+		*rows = append(*rows, exchange.Piece{Of: wire.Digest(k[1:]), Offset: be.Uint32(k[len(k)-4:]), Bytes: slices.Clone(v)})
+		return nil
+	})
+}
+
+func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
+	var rows rowReader
+	return scan(db, kindSlot, func(k, v []byte) error {
+		if len(k) != slotKeyBytes {
+			return errMalformed
+		}
+		r, err := rows.read(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
+		if err != nil {
+			return err
+		}
+		return visit(r)
+	})
+}
+
+// readHead gives the zero position for an empty store.
+func readHead(db pebble.Reader) (head, error) {
+	var encoded []byte
+	err := scan(db, kindHead, func(_, v []byte) error {
+		encoded = slices.Clone(v)
+		return nil
+	})
+	if err != nil {
+		return head{}, err
+	}
+	if encoded == nil {
+		return head{}, nil
+	}
+	// The format comes first, since another format may have other fields.
+	var h head
+	if json.Unmarshal(encoded, &h) == nil && h.Format != format {
+		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", h.Format, format)
+	}
+	if err := strictjson.Unmarshal(encoded, &h); err != nil {
+		return head{}, fmt.Errorf("the head of the saved state: %w", err)
+	}
+	return h, nil
+}
+
+// checkKinds refuses rows that Load would pass over. It looks at one row of each kind.
+func checkKinds(db pebble.Reader) error {
+	it, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; ok = it.SeekGE([]byte{it.Key()[0] + 1}) {
+		if kind := it.Key()[0]; !slices.Contains(knownKinds, kind) {
+			return errors.Join(fmt.Errorf("%w (it is of the kind %q)", strictjson.ErrNotUnderstood, kind), it.Close())
+		}
+	}
+	return it.Close()
+}
+
+// Load reads the state, and where it stands. It fails with ErrDamaged only if a file, or the sum of the rows, does not match its checksum.
+// A row that cannot be decoded may be as some other release wrote it.
+func (s *Store) Load() (*exchange.State, Position, error) {
+	st, at, err := s.db.load()
+	return st, at, s.db.classify(err)
+}
+
+func (d *database) load() (*exchange.State, Position, error) {
+	h, c, err := readChecked(d)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	d.archived = h.Archived
+	if err := scanWindows(d, &c.Windows); err != nil {
+		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
+	}
+	st := exchange.Load(c)
+	if err := scanSlots(d, st.LoadSlot); err != nil {
+		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
+	}
+	if err := h.expect(st.Checksum()); err != nil { // the slots and the windows have been read a second time
+		return nil, Position{}, err
+	}
+	return st, h.Position, nil
+}
+
+// Acts reads the audit log.
+func (s *Store) Acts() ([]wire.Act, error) {
+	snap := s.db.NewSnapshot()
+	defer snap.Close()
+	h, headErr := readHead(snap)
+	acts, sum, err := readActs(snap)
+	if err = errors.Join(headErr, err); err == nil && h.Checksum != (exchange.Checksum{}) && h.Checksum.Acts != sum {
+		err = errRowsChanged
+	}
+	if err != nil {
+		s.condemnIfChanged(s.db, err)
+		return nil, err
+	}
+	return acts, nil
+}

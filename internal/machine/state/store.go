@@ -1,0 +1,358 @@
+// Package state saves the exchange's rows in Pebble. It has no log of its own: the ledger's is enough,
+// so a crash takes it back to its last flush, always between two whole calls of Save.
+package state
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/lanternway/logitx/internal/disk/dirs"
+	"github.com/lanternway/logitx/internal/disk/integrity"
+)
+
+const (
+	dbPrefix    = "db-"
+	tableSuffix = ".sst"
+	// keepPrefix, followed by the name of a database, names an empty file which says that the database is damaged.
+	// Once another is current, that database is set aside and not removed, by this process or by a later one.
+	keepPrefix = "keep-"
+	// backgroundErrorGap is the least time between two lines in the log about Pebble's work in the background.
+	backgroundErrorGap = 10 * time.Second
+)
+
+// Store is a directory with one current database, which can be swapped for another in one step.
+// Restore, Reset and Close must not overlap with any other call, except that snapshots may be read on.
+type Store struct {
+	// Counters counts damage by the database.
+	Counters integrity.Counters
+
+	fs      vfs.FS
+	dir     string
+	log     *slog.Logger
+	current *atomicfs.Marker
+	name    string // of the current database
+	db      *database
+	// inUse is db, for callers that hold no lock.
+	inUse atomic.Pointer[database]
+	// scrubEvery is 0 until StartScrub.
+	scrubEvery time.Duration
+}
+
+// Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside or
+// closed. After any other error, the database is as it was.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := dirs.Sync(fs, fs.PathDir(dir)); err != nil {
+		return nil, err
+	}
+	marker, name, err := atomicfs.LocateMarker(markerFS{fs}, dir, "state")
+	if err != nil {
+		return nil, fmt.Errorf("finding the current state: %w", integrity.Unreadable(err))
+	}
+	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name}
+	if name == "" {
+		err = s.startEmpty()
+	} else {
+		err = s.openCurrent()
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, err
+}
+
+func (s *Store) openCurrent() error {
+	db, err := s.openDB(s.name, true)
+	if err != nil {
+		return err
+	}
+	s.use(db)
+	s.removeOthers()
+	return nil
+}
+
+// startEmpty is for a directory in which no database is marked as current. If one is there and has tables, it is the
+// marker that has been lost, so the database is kept.
+func (s *Store) startEmpty() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return integrity.Unreadable(err)
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, dbPrefix) {
+			continue
+		}
+		files, err := s.fs.List(s.fs.PathJoin(s.dir, name))
+		if err != nil {
+			return integrity.Unreadable(err)
+		}
+		if !slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, tableSuffix) }) {
+			continue
+		}
+		s.Counters.Damaged.Add(1)
+		if err := s.setAside(name); err != nil {
+			return err
+		}
+	}
+	return s.Reset()
+}
+
+func (s *Store) use(db *database) {
+	s.db = db
+	s.inUse.Store(db)
+	s.startScrub(db)
+}
+
+// Reset empties the store.
+func (s *Store) Reset() error { return s.replace(func(*database) error { return nil }) }
+
+// SetAside empties a store that gave ErrDamaged, but keeps its files: on a lone node they are all that there is.
+func (s *Store) SetAside() error {
+	if s.db == nil || s.db.damaged() == nil {
+		s.Counters.Damaged.Add(1) // otherwise it has been counted
+	}
+	if s.db != nil {
+		s.closeOld(s.db)
+		s.db = nil
+	}
+	// A crash after this leaves a marker with no database, which is damage again, with nothing more to keep.
+	if err := s.setAside(s.name); err != nil {
+		return err
+	}
+	return s.Reset()
+}
+
+// SetAsideUnopened is for a store in dir that cannot be read. The next Open finds that its database has gone, and gives ErrDamaged.
+func SetAsideUnopened(fs vfs.FS, dir string, log *slog.Logger) error {
+	names, err := fs.List(dir)
+	if err != nil {
+		return integrity.Unreadable(err)
+	}
+	s := &Store{fs: fs, dir: dir, log: log}
+	for _, name := range names {
+		if strings.HasPrefix(name, dbPrefix) {
+			err = errors.Join(err, s.setAside(name))
+		}
+	}
+	return err
+}
+
+func (s *Store) setAside(name string) error {
+	path, err := integrity.SetAside(s.fs, s.dir, name)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		s.log.Warn("the saved state has been set aside", "path", path)
+	}
+	return err
+}
+
+// replace fills a new database and then makes it current. A crash or an error before that leaves the old one.
+// After that nothing is an error, since the caller would go on as if the old one were current.
+func (s *Store) replace(fill func(*database) error) error {
+	name := dbPrefix + strconv.FormatUint(s.current.NextIter(), 10)
+	if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
+		return err
+	}
+	db, err := s.openDB(name, false)
+	if err != nil {
+		return err
+	}
+	err = fill(db)
+	if err == nil {
+		err = s.keepIfDamaged(s.db)
+	}
+	if err == nil {
+		err = errors.Join(db.Flush(), dirs.Sync(s.fs, s.dir))
+	}
+	if err == nil {
+		err = s.current.Move(name)
+	}
+	if err != nil {
+		return errors.Join(err, db.close(), s.fs.RemoveAll(db.dir))
+	}
+	old := s.db
+	s.name = name
+	s.use(db)
+	if old != nil {
+		s.closeOld(old)
+	}
+	// Its readers may have found damage since it was last asked.
+	if err := s.keepIfDamaged(old); err != nil {
+		s.log.Warn("the damaged state has been replaced, but could not be set aside", "error", err)
+		return nil
+	}
+	s.removeOthers()
+	return nil
+}
+
+// keepIfDamaged writes the file that keeps a damaged database from being removed. The caller syncs the directory.
+func (s *Store) keepIfDamaged(db *database) error {
+	if db == nil || db.damaged() == nil {
+		return nil
+	}
+	f, err := s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, keepPrefix+s.fs.PathBase(db.dir)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (s *Store) closeOld(old *database) {
+	if err := old.close(); err != nil {
+		s.log.Warn("a state that is no longer in use did not close cleanly", "error", err)
+	}
+}
+
+// removeOthers removes the databases that the current one has replaced, and any that was never finished.
+// It sets aside those that are damaged.
+func (s *Store) removeOthers() {
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		kept, isKeepFile := strings.CutPrefix(name, keepPrefix)
+		switch {
+		case isKeepFile && kept != s.name:
+			err = errors.Join(err, s.setAsideKept(kept))
+		case strings.HasPrefix(name, dbPrefix) && name != s.name && !slices.Contains(names, keepPrefix+name):
+			err = errors.Join(err, s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)))
+		}
+	}
+	if err != nil {
+		s.log.Warn("a state that is no longer in use stays until the next start", "error", err)
+	}
+}
+
+func (s *Store) setAsideKept(name string) error {
+	if err := s.setAside(name); err != nil {
+		return err
+	}
+	return s.fs.Remove(s.fs.PathJoin(s.dir, keepPrefix+name))
+}
+
+// markerFS makes the move of a marker fail only if it has not happened. A marker is an empty file, which counts from
+// the moment that it is created, so an error in closing it means nothing.
+type markerFS struct{ vfs.FS }
+
+type markerFile struct{ vfs.File }
+
+func (fs markerFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return markerFile{f}, nil
+}
+
+func (f markerFile) Close() error {
+	_ = f.File.Close()
+	return nil
+}
+
+func (s *Store) openDB(name string, mustExist bool) (*database, error) {
+	d := &database{
+		dir:   s.fs.PathJoin(s.dir, name),
+		reads: &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
+	}
+	if mustExist {
+		if err := inspect(d.reads, d.dir); err != nil {
+			return nil, d.classify(err)
+		}
+	}
+	opts := &pebble.Options{
+		FS: d.reads, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
+		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
+		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		// Each compaction writes every slot again, and slots are read only at a start, so flushes may pile up: 16 deep.
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 1000, FlushSplitBytes: 64 << 20,
+		// Room for the slots at full size, which then need not move further down.
+		LBaseMaxBytes: 1 << 30,
+		EventListener: s.listener(d),
+	}
+	opts.TargetFileSizes[0], opts.Levels[0].BlockSize, opts.Experimental.SpanPolicyFunc = 8<<20, 8<<10, endOfFile
+	// Rows are mostly digests, which do not compress.
+	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	opts.EnsureDefaults()
+	d.tableOptions = opts.MakeReaderOptions()
+	db, err := pebble.Open(d.dir, opts)
+	if err != nil {
+		return nil, d.classify(err)
+	}
+	d.DB = db
+	d.closing, d.stop = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// listener hears of what Pebble finds in its own work.
+func (s *Store) listener(d *database) *pebble.EventListener {
+	var loggedAt atomic.Pointer[time.Time]
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.condemn(d, fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+		},
+		BackgroundError: func(err error) {
+			if last := loggedAt.Load(); last == nil || time.Since(*last) > backgroundErrorGap {
+				loggedAt.Store(new(time.Now()))
+				s.log.Warn("work on the saved state has failed, and will be tried again", "error", err.Error()) // without Pebble's stack trace
+			}
+		},
+	}
+}
+
+// endOfFile keeps the small rows, the slots and each volume of the archive in files of their own.
+// A file that straddled two would drag both into every compaction of either.
+func endOfFile(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	switch {
+	case len(first) == 0 || first[0] < kindSlot:
+		end = []byte{kindSlot}
+	case first[0] == kindSlot:
+		end = []byte{kindArchived}
+	case len(first) > volumeKeyBytes:
+		end = afterVolume(slices.Clone(first[:volumeKeyBytes]))
+	}
+	if bytes.Compare(end, first) <= 0 {
+		end = nil
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
+
+// Flush makes all that has been saved durable.
+func (s *Store) Flush() error { return s.db.Flush() }
+
+// Close loses what has not been flushed.
+func (s *Store) Close() error {
+	err := s.current.Close()
+	if s.db != nil {
+		err = errors.Join(err, s.db.close())
+	}
+	return err
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.log.Error("state store: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}

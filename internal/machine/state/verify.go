@@ -1,0 +1,100 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// ErrArchiveDiffers means that the archive's rows were read without an error, and are not those that the ledger's
+// commands archived.
+var ErrArchiveDiffers = errors.New("the archive on its disk is not the one that the ledger decided")
+
+// A verification works on so many rows at a time, and then rests for so many times as long as they took.
+const (
+	rowsBetweenRests = 10_000
+	restFactor       = 9
+)
+
+// VerifyArchive begins to compare the archive, as it is saved now, with the sums that were saved with it. Those sums are
+// part of the state that nodes compare with each other. The result is delivered once, and is an error of another kind if
+// ctx ends or the store is replaced or closed first.
+func (s *Store) VerifyArchive(ctx context.Context) <-chan error {
+	db, snap := s.db, s.db.NewSnapshot()
+	result := make(chan error, 1)
+	db.readers.Go(func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(db.closing, cancel)()
+		result <- errors.Join(verifyArchive(ctx, snap), snap.Close())
+	})
+	return result
+}
+
+func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
+	h, err := readHead(snap)
+	if err != nil {
+		return err
+	}
+	left := sumsOf(&h)
+	rows, began := 0, time.Now()
+	err = scanArchive(snap, func(a *exchange.Archived) error {
+		left.takeOff(a.Era, &a.Row)
+		rows++
+		if rows%rowsBetweenRests == 0 {
+			pace.Sleep(ctx, restFactor*time.Since(began))
+			began = time.Now()
+			return ctx.Err()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return left.check()
+}
+
+type bucket struct{ exchange, era uint32 }
+
+// archiveSums has each row's hash taken off its bucket's sum, which must leave nothing.
+type archiveSums map[bucket]uint64
+
+func sumsOf(h *head) archiveSums {
+	left := archiveSums{}
+	for _, b := range h.Meta.Hashes.Archive {
+		left[bucket{b.Exchange, b.Era}] = b.Sum
+	}
+	return left
+}
+
+func (left archiveSums) takeOff(era uint32, r *exchange.Row) {
+	left[bucket{r.Exchange, era}] -= r.Hash()
+}
+
+func (left archiveSums) check() error {
+	for b, sum := range left {
+		if sum != 0 {
+			return fmt.Errorf("%w (exchange %d, era %d)", ErrArchiveDiffers, b.exchange, b.era)
+		}
+	}
+	return nil
+}
+
+// scanArchive visits every archived row. A row lasts until the next is visited.
+func scanArchive(db pebble.Reader, visit func(*exchange.Archived) error) error {
+	var rows rowReader
+	var archived exchange.Archived
+	return scan(db, kindArchived, func(k, v []byte) (err error) {
+		if archived.Row, err = rows.readArchived(k, v); err != nil {
+			return fmt.Errorf("%w: %w", ErrArchiveDiffers, err)
+		}
+		archived.Era = eraOf(k)
+		return visit(&archived)
+	})
+}

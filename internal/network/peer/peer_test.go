@@ -1,0 +1,80 @@
+package peer_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/network/peer"
+	"github.com/lanternway/logitx/internal/network/peer/peertest"
+)
+
+func listen(t *testing.T, name string, config *tls.Config) *peer.Network {
+	n, err := peer.Listen(name, "127.0.0.1:0", config, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = n.Close() })
+	return n
+}
+
+func TestOnlyProvedNamesAreServed(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	server := listen(t, "a", authority.TLS("a"))
+	server.Handle("who", func(from string, c net.Conn) { _, _ = io.WriteString(c, from) })
+	stranger := peertest.NewAuthority(t).TLS("b")
+	stranger.RootCAs = authority.TLS("b").RootCAs
+
+	for _, c := range []struct {
+		name, claims    string
+		config          *tls.Config
+		callee, service string
+		want            string
+	}{
+		{"a member", "b", authority.TLS("b"), "a", "who", "b"},
+		{"another's name", "c", authority.TLS("b"), "a", "who", ""},
+		{"another authority", "b", stranger, "a", "who", ""},
+		{"the wrong callee", "b", authority.TLS("b"), "c", "who", ""},
+		{"no such service", "b", authority.TLS("b"), "a", "what", ""},
+	} {
+		var got []byte
+		if conn, err := listen(t, c.claims, c.config).Dial(t.Context(), c.callee, server.Addr(), c.service); err == nil {
+			got, _ = io.ReadAll(conn)
+		}
+		if string(got) != c.want {
+			t.Errorf("%s: served as %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestCloseEndsHandlers(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	server, entered := listen(t, "a", authority.TLS("a")), make(chan struct{})
+	server.Handle("sink", func(_ string, c net.Conn) {
+		close(entered)
+		_, _ = io.Copy(io.Discard, c)
+	})
+	if _, err := listen(t, "b", authority.TLS("b")).Dial(t.Context(), "a", server.Addr(), "sink"); err != nil {
+		t.Fatal(err)
+	}
+	<-entered
+	if err := server.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A search through a stranger's intermediates can take a hundred checks of signatures, with keys of its choosing.
+// That the chain here is refused, although it is valid, shows that no search is made.
+func TestACallersIntermediateCertificatesAreNotLookedAt(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	server := listen(t, "a", authority.TLS("a"))
+	server.Handle("who", func(from string, c net.Conn) { _, _ = io.WriteString(c, from) })
+	conn, err := listen(t, "b", authority.TLSByIntermediate("b")).Dial(t.Context(), "a", server.Addr(), "who")
+	if err != nil {
+		return
+	}
+	if got, _ := io.ReadAll(conn); len(got) > 0 {
+		t.Errorf("served as %q", got)
+	}
+}

@@ -1,0 +1,203 @@
+// Package census counts who is on each shard of an exchange, and finds the shards and classes that have too few voices
+// for the consensus rule to protect them.
+//
+// A count visits every live receipt, of which there can be millions. It is therefore taken in short stretches, between
+// which the caller lets go of the state. Each shard is counted as it stood at one moment, but not all at the same moment.
+package census
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/consensus/schedule"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// stretch is about how many receipts and shards one call of Continue visits.
+const stretch = 4096
+
+// Census is a count of one exchange that is under way.
+type Census struct {
+	// Visited counts the receipts and shards so far. It is a measure of what the census has cost.
+	Visited int
+
+	next      uint32 // the first shard that has not been counted
+	coverage  wire.Coverage
+	sites     []contribution // by ID
+	headcount blend.Headcount
+	// sighted is headcount with no quality weight for a class in which a model is blind. quality is its buffer.
+	sighted blend.Headcount
+	quality []byte
+	// thin has an entry for each class.
+	thin []thinClass
+	// hospitals counts those that are able to vote.
+	hospitals int
+}
+
+// A thinClass counts the shards on which enough voices answer a class, but only one or two know it.
+type thinClass struct {
+	shards uint32
+	// knownBy names those that do, on the first such shard.
+	knownBy []string
+}
+
+type contribution struct {
+	name string
+	// generation is that of the receipt from which the weights were taken.
+	generation uint32
+	wire.Contribution
+}
+
+// New begins a census.
+func New(e *exchange.Exchange) *Census {
+	c := &Census{coverage: wire.Coverage{
+		Sites: make([]uint32, e.Shards), Hospitals: make([]uint32, e.Shards), Voices: make([]uint32, e.Shards), Newest: make([]uint32, e.Shards),
+	}}
+	e.TestSitesBriefly()
+	for _, site := range e.Sites {
+		if site.Kind == wire.Hospital && site.Active() && site.PositivesCap > 0 {
+			c.hospitals++
+		}
+	}
+	c.coverage.Shortage.HospitalGoal = uint32(min(c.hospitals, schedule.GoalHospitals))
+	c.thin = make([]thinClass, len(e.Classes))
+	for _, class := range e.Classes {
+		c.coverage.Shortage.Classes = append(c.coverage.Shortage.Classes, wire.ClassShortage{Class: class})
+	}
+	return c
+}
+
+// Continue counts a few more shards of the same exchange, and reports whether that was all of them.
+func (c *Census) Continue(e *exchange.Exchange) (done bool) {
+	for _, site := range e.Sites[min(len(c.sites), len(e.Sites)):] {
+		c.sites = append(c.sites, contribution{name: site.Name})
+	}
+	for end := c.Visited + stretch; c.next < e.Shards && c.Visited < end; c.next++ {
+		c.count(e, c.next)
+		c.judge(e, c.next)
+		c.Visited += 1 + int(c.coverage.Sites[c.next])
+	}
+	c.coverage.Generation = e.Clock()
+	return c.next == e.Shards
+}
+
+func (c *Census) count(e *exchange.Exchange, shard uint32) {
+	classes := len(e.Classes)
+	for r, weights := range e.LiveRows(shard) {
+		c.coverage.Sites[shard]++
+		c.coverage.Newest[shard] = max(c.coverage.Newest[shard], r.Generation)
+		if r.Pool == wire.HospitalPool {
+			c.coverage.Hospitals[shard]++
+		}
+		c.sites[r.Site].add(r.Generation, weights[:classes], weights[classes:])
+	}
+	c.headcount.Begin(classes, int(c.coverage.Hospitals[shard]))
+	c.sighted.Begin(classes, int(c.coverage.Hospitals[shard]))
+	for r, weights := range e.LiveRows(shard) {
+		c.headcount.Add(r.Pool, r.Group, weights[:classes], weights[classes:])
+		c.sighted.Add(r.Pool, r.Group, weights[:classes], c.unlessBlind(e, r, weights[classes:]))
+	}
+	for class := range classes {
+		c.coverage.Voices[shard] = max(c.coverage.Voices[shard], uint32(c.headcount.Voices(class)))
+	}
+}
+
+// unlessBlind gives a receipt's quality weights, with 0 where its model is blind. A model that is good in most classes
+// has some weight in all. The result is valid until the next call.
+func (c *Census) unlessBlind(e *exchange.Exchange, r *exchange.Receipt, quality []byte) []byte {
+	c.quality = append(c.quality[:0], quality...)
+	for _, class := range e.BlindClasses(r.Site, r.Revision) {
+		c.quality[class] = 0
+	}
+	return c.quality
+}
+
+// whoKnows names the hospitals on a shard that know a class, and the regions of the clinics that do.
+func (c *Census) whoKnows(e *exchange.Exchange, shard uint32, class int) (names []string) {
+	for r, weights := range e.LiveRows(shard) {
+		if weights[class] == 0 || c.unlessBlind(e, r, weights[len(e.Classes):])[class] == 0 {
+			continue
+		}
+		site := e.Sites[r.Site]
+		name := site.Name
+		if site.Kind != wire.Hospital {
+			name = "clinics of " + cmp.Or(site.Region, "no region")
+		}
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (s *contribution) add(generation uint32, positives, quality []byte) {
+	s.Shards++
+	if generation <= s.generation {
+		return
+	}
+	var positivesSum, qualitySum uint32
+	for class := range positives {
+		positivesSum += wire.Positives(positives[class])
+		qualitySum += uint32(quality[class])
+	}
+	s.generation = generation
+	s.Positives = float64(positivesSum) / float64(len(positives))
+	s.Quality = float64(qualitySum) / float64(len(quality))
+}
+
+// judge notes what the shard that was just counted is short of. A class is blamed only if the shard itself has enough,
+// because the remedies differ: a shard needs more sites to run it, and a class needs more sites to answer it.
+func (c *Census) judge(e *exchange.Exchange, shard uint32) {
+	shortage := &c.coverage.Shortage
+	if c.coverage.Sites[shard] == 0 {
+		shortage.Empty++
+		return
+	}
+	fewVoices := c.coverage.Voices[shard] < blend.VoicesForAVote
+	fewHospitals := c.coverage.Hospitals[shard] < shortage.HospitalGoal
+	if fewVoices {
+		shortage.FewVoices++
+	}
+	if fewHospitals {
+		shortage.FewHospitals++
+	}
+	for class := range shortage.Classes {
+		// If no voice knows the class, they are all alike, and outvote one another as usual.
+		knowing := c.sighted.SkilledVoices(class)
+		switch {
+		case fewVoices:
+		case c.headcount.Voices(class) < blend.VoicesForAVote:
+			shortage.Classes[class].FewVoices++
+		case knowing > 0 && knowing < blend.VoicesForAVote:
+			if c.thin[class].shards == 0 {
+				c.thin[class].knownBy = c.whoKnows(e, shard, class)
+			}
+			c.thin[class].shards++
+		}
+		// A hospital that sits out is here already, and has nothing to add. It is a shortage only if another could take its place.
+		voting, sittingOut := c.headcount.Hospitals(class)
+		if !fewHospitals && voting < min(c.hospitals-sittingOut, schedule.GoalHospitals) {
+			shortage.Classes[class].FewHospitals++
+		}
+	}
+}
+
+// Result gives the count, once Continue has said that it is done. It does not need the state.
+func (c *Census) Result() wire.Coverage {
+	c.coverage.Contributions = map[string]wire.Contribution{}
+	for _, site := range c.sites {
+		if site.Shards > 0 {
+			c.coverage.Contributions[site.name] = site.Contribution
+		}
+	}
+	c.coverage.Shortage.Warnings = warnings(&c.coverage.Shortage, c.thin, c.next)
+	// The sentences tell the two causes apart. For the counts, a voice that does not know a class is no voice.
+	result := c.coverage
+	result.Shortage.Classes = slices.Clone(result.Shortage.Classes)
+	for class, thin := range c.thin {
+		result.Shortage.Classes[class].FewVoices += thin.shards
+	}
+	return result
+}

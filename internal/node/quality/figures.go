@@ -1,0 +1,192 @@
+package quality
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// The figures are measured again at most every figuresInterval, and only if something that they follow from has changed.
+	figuresInterval = 2 * time.Second
+	// figuresRest is how many times as long as a measuring took the next one waits, up to longestFiguresInterval.
+	figuresRest            = 100
+	longestFiguresInterval = 5 * time.Second
+)
+
+// Summarise gives what is kept of a model that has just been scored: so many items of its predictions, and its AUROCs.
+func Summarise(revision uint64, content wire.Content, labels []byte, calibration *wire.Calibration, keptItems int) *exchange.Predictions {
+	classes := len(calibration.Scale)
+	predictions, truth := matrix{content.Values(classes), classes}, matrix{labels, classes}
+	calibrated := matrix{make([]byte, len(labels)), classes}
+	blend.Calibrate(calibrated.values, predictions.values, classes, calibration)
+
+	p := &exchange.Predictions{Revision: revision, Positives: content.Positives(classes), Values: predictions.thinned(keptItems).values}
+	var shift, answered float64
+	for class, code := range p.Positives {
+		auroc := exchange.NoAUROC
+		if code != 0 {
+			auroc = valuesAUROC(truth.row(class), predictions.row(class))
+			shift += math.Abs(momentsOf(calibrated.row(class)).mean-momentsOf(predictions.row(class)).mean) / valuesPerLogit
+			answered++
+		}
+		p.AUROCs = append(p.AUROCs, auroc)
+	}
+	p.ShiftThousandths = thousandths(shift / max(answered, 1))
+	return p
+}
+
+// figuresWatch is what an Inspector remembers of its last measuring of an exchange's figures.
+type figuresWatch struct {
+	nextAt time.Time
+	// cards is what figures, bestSites and skills were measured from. skills has an entry for each card.
+	cards     []exchange.Scorecard
+	figures   exchange.Figures
+	bestSites []uint32
+	skills    []wire.WarningKind
+}
+
+// measureFigures adds to the round's report whatever has changed in all that follows from the validation labels.
+func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Time) {
+	f := &w.figures
+	if now.Before(f.nextAt) {
+		return
+	}
+	began := time.Now()
+	var cards []exchange.Scorecard
+	var set *exchange.ValidationSet
+	var trend exchange.Trend
+	var generation uint32
+	recorded := map[uint32]exchange.Findings{}
+	view(source, e, func(e *exchange.Exchange) {
+		cards = e.Scorecards()
+		set = e.TestedValidation()
+		trend = e.TestedTrend()
+		generation = e.Generation
+		for id, site := range e.Sites {
+			if site.Findings != (exchange.Findings{}) {
+				recorded[uint32(id)] = site.Findings
+			}
+		}
+	})
+	if len(cards) == 0 && len(trend.Points) == 0 {
+		f.nextAt = now.Add(figuresInterval / 4) // the first score is worth showing soon
+		return
+	}
+	if f.bestSites == nil || !slices.EqualFunc(cards, f.cards, sameCard) {
+		f.measure(&e.Charter, set.Labels, cards)
+	}
+	f.nextAt = now.Add(min(max(figuresInterval, figuresRest*time.Since(began)), longestFiguresInterval))
+
+	f.figures.Generation = generation
+	if !f.isEndOf(trend) {
+		w.report.Figures = new(f.figures)
+		w.report.BestSites = f.bestSites
+	}
+	skills := map[uint32]wire.WarningKind{}
+	for site := range recorded {
+		skills[site] = "" // unless it still has a card
+	}
+	for i, card := range f.cards {
+		skills[card.Site] = f.skills[i]
+	}
+	for site, skill := range skills {
+		findings, changed := w.changed[site]
+		if !changed {
+			findings = recorded[site]
+		}
+		if findings.Skill != skill {
+			findings.Skill = skill
+			w.changed[site] = findings
+		}
+	}
+}
+
+// sameCard need not compare calibrations, because a model's is fixed when its predictions are kept.
+func sameCard(a, b exchange.Scorecard) bool {
+	return a.Predictions == b.Predictions && a.Suspect == b.Suspect &&
+		bytes.Equal(a.Listed.Positives, b.Listed.Positives) && bytes.Equal(a.Listed.Quality, b.Listed.Quality)
+}
+
+// isEndOf is true if the ledger has these very figures already.
+func (f *figuresWatch) isEndOf(trend exchange.Trend) bool {
+	if len(trend.Points) == 0 {
+		return false
+	}
+	last := trend.Points[len(trend.Points)-1]
+	return last.Generation == f.figures.Generation && last.BestOverall == f.figures.BestOverall &&
+		slices.Equal(last.Consensus, f.figures.Consensus) && slices.Equal(last.Best, f.figures.Best) && slices.Equal(trend.BestSites, f.bestSites)
+}
+
+func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards []exchange.Scorecard) {
+	classes := len(charter.Classes)
+	f.cards = cards
+	f.skills = judgeSkill(cards, labels)
+	f.figures = exchange.Figures{
+		Consensus:   consensusAUROCs(charter, matrix{labels, classes}, cards),
+		Best:        slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, classes),
+		BestOverall: exchange.NoAUROC,
+	}
+	f.bestSites = make([]uint32, classes+1)
+	consider := func(best *exchange.AUROC, place int, auroc exchange.AUROC, site uint32) {
+		if auroc != exchange.NoAUROC && (*best == exchange.NoAUROC || auroc > *best) {
+			*best = auroc
+			f.bestSites[place] = site
+		}
+	}
+	for i, card := range cards {
+		if f.skills[i] == wire.WarnTooGood || card.Suspect {
+			continue // it is no standard to hold the consensus to
+		}
+		aurocs := card.Predictions.AUROCs
+		answersAll := true
+		for class, auroc := range aurocs {
+			consider(&f.figures.Best[class], class, auroc, card.Site)
+			answersAll = answersAll && (auroc != exchange.NoAUROC || f.figures.Consensus[class] == exchange.NoAUROC)
+		}
+		if answersAll { // or else its mean might be that of the easy classes alone
+			consider(&f.figures.BestOverall, classes, encodeAUROC(meanAUROC(aurocs, f.figures.Consensus)), card.Site)
+		}
+	}
+}
+
+// consensusAUROCs applies the rule to the validation predictions, as if they were the uploads of one shard.
+// Sites whose predictions were thinned are left out.
+func consensusAUROCs(charter *exchange.Charter, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
+	aurocs := slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, truth.classes)
+	var newest uint32
+	for _, card := range cards {
+		newest = max(newest, card.Listed.Generation)
+	}
+	var uploads []blend.Upload
+	var values [][]byte
+	for _, card := range cards {
+		l := &card.Listed
+		// A score can outlast its model's uploads. No version could list both that model and the newest.
+		if len(card.Predictions.Values) == len(truth.values) && l.Generation+*charter.StalenessBound >= newest {
+			uploads = append(uploads, blend.Upload{
+				Generation: l.Generation, Pool: l.Pool, Group: l.Group, Calibration: card.Calibration, Positives: l.Positives, Quality: l.Quality,
+			})
+			values = append(values, card.Predictions.Values)
+		}
+	}
+	if len(uploads) == 0 {
+		return aurocs
+	}
+	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *charter.HalfLife, uploads, values)
+	if err != nil {
+		return aurocs // the operator sees that there is no figure, which is better than a wrong one
+	}
+	consensus := matrix{explained.Labels.Exact, truth.classes}
+	for class, present := range explained.Labels.Present {
+		if present != 0 {
+			aurocs[class] = labelsAUROC(truth.row(class), consensus.row(class))
+		}
+	}
+	return aurocs
+}

@@ -1,0 +1,197 @@
+// Package api is a node's HTTP face, as docs/openapi.yaml describes it: routes, credentials and roles.
+package api
+
+import (
+	"log/slog"
+	"net/http"
+	"path"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/server/dashboard"
+	"github.com/lanternway/logitx/internal/server/metrics"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// API serves one node.
+type API struct {
+	Metrics *metrics.Metrics
+	// MemoryHits counts the requests that were refused for lack of memory.
+	MemoryHits guard.Hits
+
+	memory *admit.Memory
+	node   *node.Node
+	gate   *admit.Gate
+	reads  *admit.Reads
+	// pastReads admits the reads of versions by their numbers.
+	pastReads *admit.Reads
+	// These take their places for a crowded shard.
+	crowdedReads, crowdedPastReads *admit.Reads
+	exports                        *admit.Exports
+	logins                         *guard.Logins
+	log                            *slog.Logger
+	mux                            *http.ServeMux
+	// contents has a *sync.Pool of upload buffers for each size.
+	contents sync.Map
+
+	recentStatus recentStatus
+}
+
+// A handler returns a refusal only before it has written anything.
+type handler func(w http.ResponseWriter, r *http.Request, c node.Caller) error
+
+type route struct {
+	pattern string
+	roles   []wire.Role // nil for a route that needs no token
+	handle  handler
+}
+
+const statusRoute = "GET /v1/status"
+
+func (a *API) routes() []route {
+	const x = "/v1/exchanges/{exchange}"
+	site, admin := []wire.Role{wire.RoleSite}, []wire.Role{wire.RoleAdmin}
+	all := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin}
+	return []route{
+		{"GET " + x, all, a.exchange},
+		{"GET " + x + "/generation", all, a.generation},
+		{"GET " + x + "/manifest", all, a.manifest},
+		{"GET " + x + "/placement", all, a.placement},
+		{"GET " + x + "/shards", all, a.shards},
+		{"GET " + x + "/labels", all, a.labels},
+		{"GET " + x + "/shards/{shard}", all, a.version},
+		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
+		{"GET " + x + "/export", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.export},
+		{"GET " + x + "/calibrations", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.calibrations},
+		{"GET " + x + "/receipts/{id}", all, a.fate},
+		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.content},
+		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.lost},
+
+		{"POST " + x + "/uploads", site, a.uploads},
+		{"POST " + x + "/lookups", site, a.lookups},
+		{"POST " + x + "/assignments", site, a.assignments},
+		{"POST " + x + "/models", site, a.models},
+		{"GET " + x + "/site", site, a.standing},
+		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
+		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
+
+		{statusRoute, admin, a.status},
+		{"GET /v1/activity", admin, a.activity},
+		{"GET /v1/audit-log", admin, a.auditLog},
+		{"GET /v1/admin/point", admin, a.point},
+		{"GET /v1/backup", admin, a.backup},
+		{"PUT /v1/admin/token", admin, a.rotateAdmin},
+		{"PUT /v1/nodes/{name}", admin, a.placeNode},
+		{"DELETE /v1/nodes/{name}", admin, a.removeNode},
+		{overrideRoute, admin, a.override},
+		{"GET /v1/exchanges", admin, a.exchanges},
+		{"POST /v1/exchanges", admin, a.createExchange},
+		{"PATCH " + x, admin, a.changeExchange},
+		{"PUT " + x + "/manifest", admin, a.pin},
+		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
+		{"GET " + x + "/coverage", admin, a.coverage},
+		{"GET " + x + "/quality", admin, a.quality},
+		{"GET " + x + "/sites", admin, a.sites},
+		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
+		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},
+		{"GET " + x + "/readers", admin, a.readers},
+		{"POST " + x + "/readers", admin, a.enrol(wire.RoleReader)},
+		{"PATCH " + x + "/readers/{name}", admin, a.amend(wire.RoleReader)},
+
+		{"GET /healthz", nil, a.alive},
+		{"GET /readyz", nil, a.ready},
+		{metricsRoute, admin, a.scrape},
+	}
+}
+
+// New makes the handler of a node's public port.
+func New(n *node.Node, log *slog.Logger) *API {
+	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
+	a.memory = admit.NewMemory(bufferBytes)
+	// At 7 kB an upload, the largest room is a fifth of a second of a node's work at its peak, which grows with its cores.
+	// More would only be a longer queue for a site that sends little.
+	const roomBytesPerCore = 4 << 20
+	maxRoomBytes := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * roomBytesPerCore
+	a.gate = admit.New(admit.Limits{
+		MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes,
+		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
+		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
+	})
+	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
+	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})
+	// An earlier version is rebuilt, and may be blended from nothing.
+	a.pastReads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/4, 1), TurnLength: 500 * time.Millisecond, Wait: 2 * time.Second})
+	crowded := admit.ReadLimits{Turns: node.CrowdTurns(), TurnLength: 500 * time.Millisecond, Wait: 2 * time.Second, Rest: n.Rest}
+	a.crowdedReads, a.crowdedPastReads = admit.NewReads(crowded), admit.NewReads(crowded)
+	a.Metrics.Watch(a.report)
+	a.Metrics.Watch(a.reportSurvival)
+	a.Metrics.Watch(a.reportQuality)
+	for _, rt := range a.routes() {
+		a.mux.Handle(rt.pattern, a.handler(rt))
+	}
+	a.mux.Handle("GET "+dashboard.Path, dashboard.Handler())
+	a.mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
+	a.mux.HandleFunc("/", a.noRoute)
+	return a
+}
+
+func (a *API) noRoute(w http.ResponseWriter, r *http.Request) {
+	a.refuse(w, r, wire.Refuse(wire.NotFound, "there is no route %s %.200q", r.Method, r.URL.Path))
+}
+
+// ServeHTTP expects a server with ReadTimeout and WriteTimeout, which bound every request whose route sets no deadlines of its own.
+func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A cache between us and a reader would make versions go back.
+	w.Header()["Cache-Control"] = noCache
+	if p := r.URL.EscapedPath(); p != "/" && path.Clean(p) != strings.TrimSuffix(p, "/") {
+		a.noRoute(w, r) // the mux would redirect it, with no reason, to some other route
+		return
+	}
+	a.mux.ServeHTTP(w, r)
+}
+
+var noCache = []string{"private, no-cache"}
+
+func (a *API) handler(rt route) http.HandlerFunc {
+	served := a.Metrics.Route(rt.pattern)
+	return func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		advise(w, a.node.Health.AdvisesAll)
+		c, err := a.caller(rt, r)
+		if err == nil {
+			err = a.handle(rt, w, r, c)
+		}
+		if c.Role == wire.RoleSite && err == nil {
+			a.node.Recent.Contact(c.Of, c.Name, nil)
+		}
+		if c.Role == wire.RoleSite && wire.IsRefusal(err, wire.CatchingUp) {
+			a.node.RefusedWhileCatchingUp(c.Principal)
+		}
+		if err != nil {
+			a.refuse(w, r, err)
+			return
+		}
+		served(began)
+	}
+}
+
+// advise tells a client that it had better use another node, if that is so.
+func advise(w http.ResponseWriter, advisesAll func() bool) {
+	if advisesAll() {
+		w.Header().Set(wire.SlowHeader, "true")
+	}
+}
+
+func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.AdvisesAll, memory: a.memory.Reserve(holderOf(c))}
+	defer answer.memory.Release()
+	if r.Method == http.MethodGet && c.Of != "" {
+		answer.read = r.Context()
+	}
+	return rt.handle(answer, r, c)
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// caller says who is asking, if the route is for their role and their exchange.
+func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
+	if rt.roles == nil {
+		return node.Caller{}, nil
+	}
+	token := bearerToken(r)
+	if token == "" {
+		return node.Caller{}, wire.Refuse(wire.BadToken, "the request has no bearer token")
+	}
+	if (rt.pattern == statusRoute || rt.pattern == metricsRoute) && a.node.IsFoundingAdmin(token) {
+		return node.Caller{}, nil
+	}
+	p, err := a.authenticate(r, wire.HashToken(token))
+	if err != nil && rt.pattern == overrideRoute && !wire.IsFinal(err) && a.node.FileNamesToken(wire.HashToken(token)) {
+		return node.Caller{}, nil // the node may have missed a rotation, or its file may have; the handler demands the proof
+	}
+	if err != nil {
+		return node.Caller{}, err
+	}
+	if !slices.Contains(rt.roles, p.Role) {
+		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
+	}
+	c := node.Caller{Principal: p, Of: r.PathValue("exchange")}
+	if request := r.Header.Get(wire.RequestHeader); request != "" && p.Role == wire.RoleAdmin {
+		if c.Request, err = strconv.ParseUint(request, 10, 64); err != nil {
+			return node.Caller{}, wire.Refuse(wire.Malformed, "%s must be a decimal number below 2^64", wire.RequestHeader)
+		}
+	}
+	if after := r.Header.Get(wire.AfterHeader); after != "" && p.Role == wire.RoleAdmin {
+		if c.After, err = wire.ParseCommandPoint(after); err != nil {
+			return node.Caller{}, err
+		}
+	}
+	// A site's commands act on its own exchange, whatever the path says, so no handler may run before this check.
+	if p.Role != wire.RoleAdmin && c.Of != "" {
+		if _, err := a.node.Charter(c); err != nil {
+			return node.Caller{}, err
+		}
+	}
+	return c, nil
+}
+
+// bearerToken returns "" if the request has none.
+func bearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
+// authenticate looks at the address only once a token is unknown here, so failures never count against a valid one.
+func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principal, error) {
+	p, known := a.node.Known(hash)
+	if !known {
+		if a.logins.Flooding(r.RemoteAddr) {
+			a.logins.Hold(r.Context(), guard.MaxDelay)
+			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
+		}
+		var err error
+		if p, err = a.node.Authenticate(hash); err != nil {
+			if wire.IsRefusal(err, wire.BadToken) {
+				a.failed(r)
+			}
+			return p, err
+		}
+	}
+	guard.Vouch(r.Context(), hash)
+	return p, nil
+}
+
+func (a *API) failed(r *http.Request) {
+	delay, report := a.logins.Failed(r.RemoteAddr)
+	if report {
+		// Nothing that the caller wrote is logged: a token may be anywhere in it.
+		a.log.Warn("unknown token; more from this address go unlogged for a minute", "from", r.RemoteAddr, "route", r.Pattern)
+	}
+	a.logins.Hold(r.Context(), delay)
+}

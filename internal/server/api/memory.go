@@ -1,0 +1,114 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// bufferBytes is the node's budget for buffered answers and request bodies. One token's share, a third of it, holds
+// fifteen of the largest answers of labels, and a student in Python asks for eight at a time.
+const bufferBytes = 96 << 20
+
+// response is the http.ResponseWriter that every route is given. It carries the request's reservation of memory.
+//
+// A request reserves an estimate before it builds anything large. When its answer is ready, send replaces the estimate
+// with the answer's size, since that is all that a slow reader keeps in memory.
+type response struct {
+	http.ResponseWriter
+	api    *API
+	caller node.Caller
+	memory admit.Reservation
+	// advisesAll may be nil.
+	advisesAll func() bool
+	// read is the request's context if it is a read of an exchange, for which no receipt waits. Otherwise it is nil.
+	read context.Context
+}
+
+// giveWay waits until a congested link has room for so many bytes of the answer. It fails once the caller has gone.
+func giveWay(w http.ResponseWriter, bytes int) error {
+	// A site asks for the generation, and the like, before it uploads.
+	const smallBytes = 4 << 10
+	r, routed := w.(*response)
+	if !routed || r.read == nil || bytes < smallBytes {
+		return nil
+	}
+	return r.api.node.Health.GiveWay(r.read, holderOf(r.caller), bytes)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *response) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func holderOf(c node.Caller) admit.Holder {
+	return admit.Holder{Role: c.Role, Exchange: c.Exchange, ID: c.ID}
+}
+
+// reserve sets how much memory a request may hold, or returns a refusal that can be retried.
+func reserve(w http.ResponseWriter, bytes int) error {
+	r := w.(*response)
+	return r.api.resize(&r.memory, r.caller, bytes)
+}
+
+func (a *API) resize(memory *admit.Reservation, c node.Caller, bytes int) error {
+	refusal := memory.Resize(bytes)
+	if refusal == nil {
+		return nil
+	}
+	a.MemoryHits.Add(string(c.Role) + " " + c.Name)
+	return refusal
+}
+
+// reserveForShards reserves for an answer that may say something of every shard of the caller's exchange.
+func (a *API) reserveForShards(w http.ResponseWriter, c node.Caller, bytesEach int) error {
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
+	}
+	return reserve(w, int(charter.Shards)*bytesEach)
+}
+
+// These estimate, from above, what it takes to build an answer.
+const (
+	// bytesPerShardNumber is a shard's entry in a list of numbers, as a value and as JSON.
+	bytesPerShardNumber = 32
+	// bytesPerAnswer is a receipt or a refusal, with what was looked up for it, as a value and as JSON.
+	bytesPerAnswer = 768
+	// bytesPerListed is a receipt in a version's list, as copied from the state, as blended and as encoded, apart from its weights.
+	bytesPerListed = 360
+)
+
+// versionBytes estimates the memory that reading a version takes, with its binary form.
+func versionBytes(q node.Query, shape wire.Shape, receipts int) int {
+	const weightsPerClass = 4
+	const bytesPerLabel = 8 + 2 + 2 // its sum, the label, and the label in the answer
+	total := receipts * (bytesPerListed + weightsPerClass*shape.Classes)
+	if q.Labels != wire.NoLabels {
+		total += bytesPerLabel * shape.Values()
+	}
+	return total
+}
+
+// versionJSONBytes estimates what the JSON form adds to versionBytes.
+func versionJSONBytes(q node.Query, shape wire.Shape, receipts int) int {
+	const bytesPerNumber = 24 // as a value and as text, each in a slice that has grown
+	total := 0
+	if q.List {
+		total += receipts * (bytesPerAnswer + 2*bytesPerNumber*shape.Classes)
+	}
+	if q.Labels != wire.NoLabels {
+		total += bytesPerNumber * shape.Values()
+	}
+	return total
+}
+
+// decodedBytes estimates the memory of a JSON body while it is decoded and answered. Length alone would be a poor guide,
+// because the three bytes "{}," make a whole element of a list.
+func decodedBytes(body []byte) int {
+	const copies = 4 // the body, the decoder's buffer with its room to grow, and the strings
+	const bytesPerElement = 16
+	return copies*len(body) + bytesPerElement*bytes.Count(body, []byte(",")) + bytesPerAnswer*bytes.Count(body, []byte("{"))
+}

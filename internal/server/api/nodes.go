@@ -1,0 +1,86 @@
+package api
+
+import (
+	"crypto/hmac"
+	"net/http"
+	"strconv"
+
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func (a *API) placement(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	layout, err := a.node.Layout(c)
+	return reply(w, layout, err)
+}
+
+func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var p wire.Placement
+	if err := readJSON(w, r, maxSiteBody, &p); err != nil {
+		return err
+	}
+	change := ledger.Change{Verb: ledger.Add, Node: ledger.Member{Name: r.PathValue("name"), Peer: p.Peer, Public: p.Public, Zone: p.Zone}}
+	if err := (config.Address{Name: change.Node.Name, Peer: p.Peer, Public: p.Public, Zone: p.Zone}).Check(); err != nil {
+		return wire.Refuse(wire.Malformed, "%.300s", err)
+	}
+	if p.Replace {
+		change.Verb, change.Ends = ledger.Replace, p.Succession
+	}
+	if limit := wire.SuccessionLimit(a.node.WallClock()); p.Succession >= limit {
+		return refuseSuccession(limit)
+	}
+	return a.changeNodes(w, c, change)
+}
+
+func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	if err := config.CheckName(r.PathValue("name")); err != nil {
+		return wire.Refuse(wire.Malformed, "%.300s", err)
+	}
+	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
+	if succession := r.URL.Query().Get("succession"); succession != "" {
+		ends, err := strconv.ParseUint(succession, 10, 64)
+		if limit := wire.SuccessionLimit(a.node.WallClock()); err != nil || ends >= limit {
+			return refuseSuccession(limit)
+		}
+		change.Ends = ends
+	}
+	return a.changeNodes(w, c, change)
+}
+
+func refuseSuccession(limit uint64) error {
+	return wire.Refuse(wire.Malformed, "a succession is a decimal number below %d, a limit that rises with the node's clock", limit)
+}
+
+func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {
+	if err := a.node.ChangeNodes(c, change); err != nil {
+		return err
+	}
+	return reply(w, a.node.Retirements(change), nil)
+}
+
+const overrideRoute = "POST /v1/override"
+
+func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var tokenFromFile *wire.Digest
+	if c.Role != wire.RoleAdmin {
+		tokenFromFile = new(wire.HashToken(bearerToken(r)))
+	}
+	var o wire.Override
+	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
+		return err
+	}
+	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.
+	if o.Confirm || tokenFromFile != nil || o.Proof != (wire.Digest{}) {
+		if want := a.node.OverrideProof(wire.HashToken(bearerToken(r))); !hmac.Equal(o.Proof[:], want[:]) {
+			refusal := wire.Refuse(wire.Forbidden, "an override needs the file that %s runs with, as well as the administrator's token", a.node.Self.Name)
+			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node override" with --config`
+			return refusal
+		}
+		guard.Vouch(r.Context(), wire.HashToken(bearerToken(r))) // the count may take long, and only the file may know this token
+	}
+	plan, err := a.node.Override(r.Context(), o, tokenFromFile)
+	return reply(w, plan, err)
+}

@@ -1,0 +1,255 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// maxUnanswered is how far a request may run ahead of the answers that its client has taken.
+const maxUnanswered = 512
+
+// longWaitForRoom is long enough to be worth a system call, which asks whether the client is still there.
+const longWaitForRoom = 20 * time.Millisecond
+
+// recogniseEvery is how soon a request ends whose token has been revoked. The ledger refuses its uploads at once.
+const recogniseEvery = 250 * time.Millisecond
+
+// pending is one frame between its arrival and its answer. It is the upload's node.Sink.
+type pending struct {
+	upload   node.Upload
+	stream   *uploadStream
+	content  *[]byte
+	shard    uint32
+	revision uint64
+	digest   wire.Digest
+	arrived  time.Time
+	admitted time.Time
+
+	version  uint64
+	refusal  *wire.Refusal
+	answered atomic.Bool
+}
+
+func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
+	p.stream.api.gate.Free(len(*p.content), p.admitted)
+	p.stream.api.node.NoteUpload(time.Since(p.arrived))
+	p.settle(version, refusal)
+}
+
+func (p *pending) settle(version uint64, refusal *wire.Refusal) {
+	// A client that does not read its answers keeps hundreds of these alive, and must not keep their contents too.
+	if p.content != nil {
+		p.stream.buffers.Put(p.content)
+		p.content = nil
+		p.upload.DropContent()
+	}
+	p.version, p.refusal = version, refusal
+	p.answered.Store(true)
+	p.stream.wakeWriter()
+}
+
+// uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
+type uploadStream struct {
+	api     *API
+	caller  node.Caller
+	shape   wire.Shape
+	buffers *sync.Pool
+	order   chan *pending // nil is the end
+	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
+	wake chan struct{}
+}
+
+func (s *uploadStream) wakeWriter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	if err := a.node.Ready(); err != nil {
+		return err
+	}
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
+	}
+	admitted, refusal := a.gate.Open(uint64(c.Exchange)<<32 | uint64(c.ID))
+	if refusal != nil {
+		a.node.Recent.Contact(c.Of, c.Name, refusal)
+		return refusal
+	}
+	defer admitted.Close()
+	_ = http.NewResponseController(w).EnableFullDuplex() // answers leave while frames still arrive
+	w.Header().Set("Content-Type", wire.MediaAnswers)
+	w.Header().Set("X-Accel-Buffering", "no")
+
+	if w.Header().Get(wire.SlowHeader) != "" {
+		_ = http.NewResponseController(w).Flush() // the first answer may be long in coming
+	}
+
+	s := &uploadStream{
+		api: a, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
+		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+	}
+	var writing sync.WaitGroup
+	writing.Go(func() { s.writeAnswers(w) })
+	body := patiently(w, r)
+	last := s.readFrames(body, admitted)
+	s.order <- nil
+	s.wakeWriter()
+	writing.Wait()
+	if last != nil && last.Status != http.StatusServiceUnavailable {
+		body.drain()
+	} else if last != nil {
+		body.skipToNearEnd()
+		if body.refuseNextRequest(last.Jittered()) {
+			return nil
+		}
+	}
+	body.abandon()
+	return nil
+}
+
+func (a *API) buffers(size int) *sync.Pool {
+	pool, ok := a.contents.Load(size)
+	if !ok {
+		pool, _ = a.contents.LoadOrStore(size, &sync.Pool{New: func() any { return new(make([]byte, size)) }})
+	}
+	return pool.(*sync.Pool)
+}
+
+// readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
+func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
+	frames := wire.NewFrameReader(body, s.shape)
+	frames.Pace = admitted.Pace
+	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
+	arriving := s.api.memory.Reserve(holderOf(s.caller))
+	defer arriving.Release()
+	recognisedAt := time.Now()
+	for frames.Next() {
+		body.restart()
+		announced, bytes := frames.Announced()
+		err := s.api.resize(&arriving, s.caller, bytes)
+		if err == nil && time.Since(recognisedAt) > recogniseEvery {
+			_, err = s.api.node.Charter(s.caller)
+			recognisedAt = time.Now()
+		}
+		if err != nil {
+			refusal = wire.AsRefusal(err)
+			p := &pending{stream: s, shard: announced.Shard, revision: announced.Revision}
+			s.order <- p
+			p.settle(0, refusal)
+			break
+		}
+		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
+		var f wire.Frame
+		f, refusal = frames.Read(*p.content)
+		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
+		s.order <- p
+		if refusal != nil {
+			p.settle(0, refusal)
+			arriving.Release()
+			body.restart()
+			continue
+		}
+		// To refuse the rest one by one would take as long as the link needs to bring them.
+		if err := s.api.node.Ready(); err != nil {
+			refusal = wire.AsRefusal(err)
+			p.settle(0, refusal)
+			break
+		}
+		// Room always comes: every upload that holds some is answered within the node's patience.
+		p.admitted = admitted.Take(len(f.Content))
+		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
+		if waited {
+			s.api.node.Health.WaitedForRoom()
+		}
+		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
+		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
+		if waited && guard.HasLeft(body.r.Context()) {
+			refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
+			p.Answered(0, refusal)
+			break
+		}
+		arriving.Release()
+		body.restart()
+		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
+		s.api.node.Submit(&p.upload)
+	}
+	return refusal
+}
+
+func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
+	rc := http.NewResponseController(w)
+	var lines []byte
+	var renewed time.Time
+	flush := func() {
+		if len(lines) == 0 {
+			return
+		}
+		if time.Since(renewed) > silence/16 {
+			renewed = time.Now()
+			_ = rc.SetWriteDeadline(renewed.Add(WriteTimeout)) // it must outlast a silent request, to end it cleanly
+		}
+		if _, err := w.Write(lines); err != nil || rc.Flush() != nil {
+			_ = rc.SetReadDeadline(time.Now()) // nobody is listening, so stop reading too
+		}
+		lines = lines[:0]
+	}
+	for index := 0; ; index++ {
+		if len(lines) > 8<<10 {
+			flush()
+		}
+		for len(s.order) == 0 {
+			flush()
+			<-s.wake
+		}
+		p := <-s.order
+		if p == nil {
+			flush()
+			return
+		}
+		for !p.answered.Load() {
+			flush()
+			<-s.wake
+		}
+		s.api.Metrics.Upload(p.arrived, p.refusal)
+		s.api.node.Recent.Upload(s.caller.Of, s.caller.Name, p.arrived, p.refusal)
+		lines = s.appendAnswer(lines, index, p)
+	}
+}
+
+// appendAnswer writes a wire.Answer. Receipts are written by hand, being one for every upload;
+// names need no escaping.
+func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
+	if p.refusal != nil {
+		refusal := p.refusal.Jittered()
+		if refusal.Reason == wire.BadToken { // it is final for the token, and the upload may yet come with another
+			refusal.Final, refusal.RetryAfterMs = false, 1
+		}
+		line, _ := json.Marshal(wire.Answer{Index: index, Shard: p.shard, Revision: p.revision, Refusal: refusal})
+		return append(append(b, line...), '\n')
+	}
+	number := func(before string, n uint64) { b = strconv.AppendUint(append(b, before...), n, 10) }
+	number(`{"index":`, uint64(index))
+	number(`,"shard":`, uint64(p.shard))
+	number(`,"revision":`, p.revision)
+	b = wire.ReceiptID{Exchange: s.caller.Of, Shard: p.shard, Version: p.version, Site: s.caller.Name}.Append(append(b, `,"receipt":{"id":"`...))
+	number(`","version":`, p.version)
+	b = hex.AppendEncode(append(b, `,"digest":"`...), p.digest[:])
+	if s.api.node.Health.AdvisesSite() {
+		return append(b, `"},"slow":true}`+"\n"...)
+	}
+	return append(b, "\"}}\n"...)
+}

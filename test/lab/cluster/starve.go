@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+)
+
+const (
+	// starvePeriod is how often a starved process gets a new allowance. It is the default of a container's CPU limit.
+	starvePeriod = 100 * time.Millisecond
+	starvePoll   = 2 * time.Millisecond
+)
+
+// starve holds the node's processes to so many cores until end is called.
+//
+// It does with signals what the kernel does for a container, and so needs no privileges: a process that has used its
+// allowance is stopped until the next period. What it overdraws between two looks is taken from later periods.
+func (n *node) starve(cores float64) (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		allowance := time.Duration(cores * float64(starvePeriod))
+		left := allowance
+		refillAt := time.Now().Add(starvePeriod)
+		meter := cpuMeter{node: n}
+		stopped := false
+		for pace.Sleep(ctx, starvePoll) {
+			left -= meter.sinceLastLook()
+			for ; time.Now().After(refillAt); refillAt = refillAt.Add(starvePeriod) {
+				left = min(left+allowance, allowance)
+			}
+			if spent := left <= 0; spent != stopped {
+				stopped = spent
+				n.holdForStarving(stopped)
+			}
+		}
+		if stopped {
+			n.holdForStarving(false)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (n *node) holdForStarving(hold bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if hold {
+		n.starved++
+	} else {
+		n.starved--
+	}
+	if n.process != nil {
+		n.stopOrContinue()
+	}
+}
+
+// cpuMeter follows the processor time of a node through its restarts.
+type cpuMeter struct {
+	node *node
+	pid  int
+	used time.Duration
+}
+
+func (m *cpuMeter) sinceLastLook() time.Duration {
+	m.node.mu.Lock()
+	process := m.node.process
+	m.node.mu.Unlock()
+	if process == nil {
+		return 0
+	}
+	used, ok := processCPU(process.Pid)
+	if !ok {
+		return 0
+	}
+	before := m.used
+	if process.Pid != m.pid {
+		before = used
+	}
+	m.pid = process.Pid
+	m.used = used
+	return used - before
+}
+
+// processCPU reads a process's CPU clock, which is far finer than the figures in /proc. It fails once the process has ended.
+func processCPU(pid int) (used time.Duration, ok bool) {
+	// This is the clock that clock_getcpuclockid(3) names.
+	const kindBits, schedulerTime = 3, 2
+	var now unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<kindBits|schedulerTime), &now)
+	return time.Duration(now.Nano()), err == nil
+}

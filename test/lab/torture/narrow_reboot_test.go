@@ -1,0 +1,72 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/bench"
+	"github.com/lanternway/logitx/test/lab/cluster"
+)
+
+func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
+	playInTime(t, threeNodes(
+		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: 1000},
+		cluster.Fault{At: 5 * time.Second, For: 200 * time.Millisecond, Do: cluster.CleanReboot, Target: "1"},
+	))
+}
+
+// Beside a dead node, one that has rebooted is sound again within about a second.
+func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
+	returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
+}
+
+func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
+	returnsInTime(t, 3, cluster.Fault{Do: cluster.Starve, Target: "3", Cores: 0.03})
+}
+
+// returnsInTime reboots the last node but one, while a fault slows the last.
+func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
+	soundInTime(t, nodes, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+		slow, err := c.Begin(ctx, slowing)
+		if err != nil {
+			return 0, nil, err
+		}
+		pace.Sleep(ctx, 5*time.Second)
+		reboot, err := c.Begin(ctx, cluster.Fault{Do: cluster.CleanReboot, Target: strconv.Itoa(nodes - 1)})
+		if err != nil {
+			return 0, nil, err
+		}
+		return nodes - 1, slow.End, reboot.End()
+	})
+}
+
+// soundInTime times how long a node needs to be sound once setBack has returned, and then calls end.
+func soundInTime(t *testing.T, nodes int, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+	w := threeNodes().Workload
+	w.Cluster.Nodes = nodes
+	var took time.Duration
+	faults := func(ctx context.Context, c *cluster.Cluster, _ time.Time) ([]cluster.Span, error) {
+		node, end, err := setBack(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		began := time.Now()
+		err = c.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound })
+		took = time.Since(began)
+		return nil, errors.Join(err, end())
+	}
+	r, err := bench.Run(t.Context(), w, bench.Options{Faults: faults, Configure: func(o *cluster.Options) { o.AllFaults = true }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	judgeLimits(t, r.Violations)
+	t.Logf("the node was sound after %v", took)
+	if took > gapLimit {
+		t.Fatalf("%s: the node was sound after %v", missedLimit, took)
+	}
+}

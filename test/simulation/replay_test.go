@@ -1,0 +1,30 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/test/knownbug"
+)
+
+func TestAnswersResumeInTimeAfterARebootWithAQuickReplay(t *testing.T) {
+	rebootBesideADeadNode(t, 0)
+}
+
+func TestAnswersResumeInTimeAfterARebootWithASlowReplay(t *testing.T) {
+	if knownbug.Expect(t, "STALL-18", "no answers") {
+		return
+	}
+	rebootBesideADeadNode(t, 200*ms)
+}
+
+func rebootBesideADeadNode(t *testing.T, replayTime time.Duration) {
+	eachSeed(t, 3, ms, func(w *world, healthy *node, others []*node) {
+		rebooting := others[0]
+		others[1].kill()
+		w.run(5 * time.Second)
+		rebooting.replayTime = replayTime
+		w.rebootCleanly(0, rebooting)
+		w.awaitAnswers(3*time.Second, healthy, rebooting)
+	})
+}
