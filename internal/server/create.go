@@ -34,7 +34,7 @@ func Create(cfg *config.Node, env Env) error {
 		return err
 	}
 	// Every founder makes the same first entry, so it cannot carry a time.
-	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash}}.Encode()
+	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash, Level: wire.NewestLevel}}.Encode()
 	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
 }
 

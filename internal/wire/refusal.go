@@ -47,6 +47,7 @@ const (
 	FixedModel         Reason = "fixed_model"
 	Leap               Reason = "leap"
 	Overtaken          Reason = "overtaken"
+	NeedsUpgrade       Reason = "needs_upgrade"
 )
 
 const tryElsewhere = "send the same request to another node"
@@ -91,6 +92,7 @@ var reasons = map[Reason]struct {
 	FixedModel:         {403, asideWait, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
 	Leap:               {409, asideWait, "use a revision that is not above the limit"},
 	Overtaken:          {409, time.Millisecond, "if the command is still wanted, send it again as coming after the point that this refusal names"},
+	NeedsUpgrade:       {409, 0, "install this release on every node, then run \"logitx upgrade finalize\""},
 }
 
 // SetsAside is true of the reasons that hold until the operator or the site changes something. They are not final, since
