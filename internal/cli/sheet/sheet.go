@@ -1,0 +1,183 @@
+// Package sheet reads tables as people save them from spreadsheets: with commas, semicolons or tabs, in UTF-8 or UTF-16,
+// and with titles, empty rows and stray spaces. It gathers every fault of a table, so that all can be mended at once.
+package sheet
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+
+	encoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxBytes is room for the paths of several million items.
+	maxBytes = 1 << 30
+	// maxTitleRows is how far down the headings are looked for.
+	maxTitleRows = 20
+	separators   = ",;\t|"
+)
+
+// Table is a file's headings, and the rows below them that are not empty.
+type Table struct {
+	Headings []string
+	Rows     []Row
+
+	path        string
+	headingLine int
+	faults      []fault
+}
+
+// Row is one row of a table.
+type Row struct {
+	// Line is the line of the file on which the row begins.
+	Line  int
+	cells []string
+}
+
+// Cell gives a cell without the spaces around it. It is empty if the column is -1, or the row ends before it.
+func (r Row) Cell(column int) string {
+	if column < 0 || column >= len(r.cells) {
+		return ""
+	}
+	return r.cells[column]
+}
+
+// Open reads the table in a file. Its headings are the first row that has one of the keys, as Fold compares them.
+func Open(path string, keys ...string) (*Table, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{path: path}
+	var rest *csv.Reader
+	for _, separator := range separators {
+		r := csv.NewReader(strings.NewReader(text))
+		r.Comma, r.FieldsPerRecord = separator, -1
+		r.TrimLeadingSpace = separator != '\t' // it would swallow the tab of an empty cell
+		if headings := findHeadings(r, keys); len(headings.cells) > len(t.Headings) {
+			t.Headings, t.headingLine = headings.cells, headings.Line
+			rest = r
+		}
+	}
+	if rest == nil {
+		first, _, _ := strings.Cut(text, "\n")
+		return nil, fmt.Errorf("%s has no column %q; it begins with %.80q\nNext: put headings above the columns, and save it as \"CSV UTF-8\"", path, keys[0], first)
+	}
+	t.readRows(rest)
+	return t, nil
+}
+
+func readText(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, encoding.BOMOverride(encoding.UTF8.NewDecoder())), maxBytes+1))
+	if err != nil {
+		return "", err
+	}
+	if len(text) > maxBytes {
+		return "", fmt.Errorf("%s is larger than the 1 GiB that a table may have", path)
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), nil
+}
+
+func findHeadings(r *csv.Reader, keys []string) Row {
+	for range maxTitleRows {
+		row, err := nextRow(r)
+		if err == nil && slices.ContainsFunc(row.cells, func(cell string) bool { return isOneOf(cell, keys) }) {
+			return row
+		}
+	}
+	return Row{}
+}
+
+func isOneOf(heading string, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return Fold(name) == Fold(heading) })
+}
+
+// nextRow leaves out the empty cells at the row's end.
+func nextRow(r *csv.Reader) (Row, error) {
+	cells, err := r.Read()
+	if err != nil {
+		return Row{}, err
+	}
+	for i, cell := range cells {
+		cells[i] = strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
+	}
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	line, _ := r.FieldPos(0)
+	return Row{line, cells}, nil
+}
+
+func (t *Table) readRows(r *csv.Reader) {
+	for {
+		row, err := nextRow(r)
+		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			t.Fault(broken.StartLine, "%v", broken.Err)
+			continue
+		}
+		switch {
+		case err != nil:
+			return
+		case len(row.cells) == 0 || slices.Equal(row.cells, t.Headings): // tables that were joined repeat their headings
+		case len(row.cells) > len(t.Headings):
+			t.Fault(row.Line, "%.40q has no heading above it; a cell with %q in it needs quotes", row.cells[len(row.cells)-1], r.Comma)
+		default:
+			t.Rows = append(t.Rows, row)
+		}
+	}
+}
+
+// Column finds the column that has the first name, or else one of the others. It gives -1 if there is none.
+// Two columns that could both be meant are a fault.
+func (t *Table) Column(name string, others ...string) int {
+	exact := func(heading string) bool { return heading == name }
+	folded := func(heading string) bool { return isOneOf(heading, []string{name}) }
+	other := func(heading string) bool { return isOneOf(heading, others) }
+	for _, matches := range []func(string) bool{exact, folded, other} {
+		column := slices.IndexFunc(t.Headings, matches)
+		if column < 0 {
+			continue
+		}
+		if second := slices.IndexFunc(t.Headings[column+1:], matches); second >= 0 {
+			t.Fault(t.headingLine, "both %q and %q could be the column %q; give that heading to one of them, and another to the other",
+				t.Headings[column], t.Headings[column+1+second], name)
+		}
+		return column
+	}
+	return -1
+}
+
+// Text is Cell for a cell whose very letters matter. Bytes that are not UTF-8 are a fault, since different ones would be read alike.
+func (t *Table) Text(row Row, column int) string {
+	cell := row.Cell(column)
+	if strings.ContainsRune(cell, unicode.ReplacementChar) {
+		t.Fault(row.Line, "%.80q is not in UTF-8; in a spreadsheet, save as \"CSV UTF-8\"", cell)
+	}
+	return cell
+}
+
+// Label reads a cell that says whether an item is of a class. An empty cell is not known, and anything unclear is a fault.
+func (t *Table) Label(row Row, column int) (present, known bool) {
+	switch cell := row.Cell(column); strings.ToLower(cell) {
+	case "1", "1.0", "1,0", "1.00", "1,00", "yes", "y", "true":
+		return true, true
+	case "0", "0.0", "0,0", "0.00", "0,00", "no", "n", "false":
+		return false, true
+	case "", "na", "n/a", "#n/a", "nan", "null", "?":
+	default:
+		t.Fault(row.Line, "%.40q under %q is not 1, 0, yes or no; leave the cell empty if the label is not known", cell, t.Headings[column])
+	}
+	return false, false
+}

@@ -1,0 +1,93 @@
+package sheet
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func open(t *testing.T, text string) (*Table, error) {
+	path := filepath.Join(t.TempDir(), "table.csv")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Open(path, "name")
+}
+
+func TestATableAsPeopleSaveItIsReadLikeACleanOne(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Name\tnote\tRegion\r\na\t\tKédougou\r\nb\tx\t\r\n")
+	for name, text := range map[string]string{
+		"clean":                      "name,note,region\na,,Kédougou\nb,x,\n",
+		"Excel":                      "\ufeffName;Note;Region\r\na;;Kédougou\r\nb;1,5;\r\n;;\r\n;;\r\n",
+		"Unicode text":               utf16,
+		"old Macintosh":              "name,note,region\ra,,Kédougou\rb,x",
+		"titles":                     "sep=,\nSites of the \"north\", 2027\n,,\nNAME,NOTE,REGION\na,,Kédougou\n   \nb,x,\n",
+		"spaces":                     " name , note , region ,,\n a\u00a0, \"x, y\", Kédougou\u200b ,,\nb,x,,,\n",
+		"joined":                     "name,note,region\na,,Kédougou\n\ufeffname,note,region\nb,x,\n",
+		"an index and a long note":   ",name,note,region\n0,a,\"two\nlines\",Kédougou\n1,b,x,\n",
+		"Latin-1 in an unused place": "name,note,region\na,caf\xe9,Kédougou\nb,x,\n",
+	} {
+		table, err := open(t, text)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		var got []string
+		for _, row := range table.Rows {
+			got = append(got, table.Text(row, table.Column("name")), table.Text(row, table.Column("region")))
+		}
+		if diff := cmp.Diff([]string{"a", "Kédougou", "b", ""}, got); diff != "" || table.Err() != nil {
+			t.Errorf("%s: %v\n%s", name, table.Err(), diff)
+		}
+	}
+}
+
+func TestEveryFaultIsListedWithItsLine(t *testing.T) {
+	table, err := open(t, "name,district,county,sick\na,North, East,x,1\nb,K\xe9dougou,x,1\nc,North,x,maybe\nd,\"North,x,1\ne,South,x,0\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	region := table.Column("region", "district", "county")
+	for _, row := range table.Rows {
+		table.Text(row, region)
+		table.Label(row, 3)
+	}
+	lines := strings.Split(table.Err().Error(), "\n")[1:]
+	want := []string{`line 1: both "district" and "county"`, "line 2: \"1\" has no heading", "line 3: \"K\ufffddougou\" is not in UTF-8", `line 4: "maybe"`, "line 5: "}
+	if len(lines) != len(want) {
+		t.Fatal(table.Err())
+	}
+	for i := range want {
+		if !strings.Contains(lines[i], want[i]) {
+			t.Errorf("%q lacks %q", lines[i], want[i])
+		}
+	}
+}
+
+func TestAFileWithoutTheHeadingsIsRefused(t *testing.T) {
+	for _, text := range []string{"", "a,clinic,North\n", "PK\x03\x04\x14\x00"} {
+		if _, err := open(t, text); err == nil || !strings.Contains(err.Error(), `no column "name"`) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestFoldJoinsOnlySpellingsOfOneName(t *testing.T) {
+	seen := map[string]bool{}
+	for _, spellings := range [][]string{
+		{"North-East", "north east", "NORTHEAST", "North  East."}, {"Kédougou", "Ke\u0301dougou", "KEDOUGOU"},
+		{"zone 1.1", "Zone 1-1"}, {"zone 11", "Zone-11"}, {"कमल"}, {"कमाल"}, {"CD4+"}, {"CD4"},
+	} {
+		key := Fold(spellings[0])
+		for _, spelling := range spellings {
+			if Fold(spelling) != key || seen[key] {
+				t.Errorf("%q is folded to %q, and %q to %q", spelling, Fold(spelling), spellings[0], key)
+			}
+		}
+		seen[key] = true
+	}
+}
