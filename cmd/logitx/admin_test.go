@@ -110,11 +110,11 @@ func TestEnrolment(t *testing.T) {
 		t.Error("a token was replaced, or one that cannot work was left")
 	}
 
-	d.write("sites.csv", "name,kind,region\ngeneral,hospital,north\nclinic-1,,north\n")
+	d.write("sites.csv", "name,kind,region\ngeneral,hospital,north\nclinic-1,clinic,north\n")
 	d.run("site import sites.csv --exchange xray --out-dir kits", "2 sites")
 	d.write("sites.csv", d.read("sites.csv")+"clinic-2,clinic,south\n")
 	d.run("site import sites.csv --exchange xray --out-dir kits", "3 sites")
-	d.write("sites.csv", d.read("sites.csv")+"clinic-3,,\nclinic-7,,\n")
+	d.write("sites.csv", d.read("sites.csv")+"clinic-3,clinic,south\nclinic-7,clinic,south\n")
 	d.fails("site import sites.csv --exchange xray --out-dir kits", "clinic-7")
 
 	general := d.client("kits/general.json")
@@ -195,7 +195,7 @@ func (d desk) stores(dir, text string) (found bool) {
 	return found
 }
 
-// A site's kind and region can never be changed, so a command that asks for others must fail.
+// Enrolling changes no site's kind or region, so a command that asks for others must fail.
 func TestEnrollingASiteAgainAsSomethingElseDoesNotReportSuccess(t *testing.T) {
 	d := newDesk(t)
 	d.dev("--nodes 1")

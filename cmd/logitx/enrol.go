@@ -37,8 +37,11 @@ func (r role) addCommand(e *wire.Enrolment) *cobra.Command {
 FILE has the only copy of the token. If the command is interrupted, repeat it: it carries on with that token.`, r.name),
 	}
 	exchange, out := exchangeFlag(cmd), requiredFlag(cmd, "out", "the credentials `FILE` to write")
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		e.Name = args[0]
+		if e.Region, err = spellRegion(ctx, c, *exchange, e.Region, e.Name); err != nil {
+			return err
+		}
 		if err := r.add(ctx, c, *exchange, []wire.Enrolment{*e}, func(string) string { return *out }); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ func siteCommand() *cobra.Command {
 		siteAddCommand(),
 		siteImportCommand(),
 		siteListCommand(),
+		siteSetCommand(),
 		siteRole.revokeCommand(),
 		siteRole.rotateCommand(),
 		siteCapCommand(),
@@ -30,7 +31,7 @@ func siteAddCommand() *cobra.Command {
 	var e wire.Enrolment
 	cmd := siteRole.addCommand(&e)
 	cmd.Flags().StringVar(&e.Kind, "kind", wire.Clinic, "clinic or hospital")
-	cmd.Flags().StringVar(&e.Region, "region", "", "sites that tend to go offline together share a region `NAME`")
+	cmd.Flags().StringVar(&e.Region, "region", "", regionHelp)
 	return cmd
 }
 

@@ -3,19 +3,20 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/sitelist"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -23,86 +24,142 @@ func siteImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "import SITES.csv --exchange X --out-dir DIR", Args: console.Arguments(1),
 		Short: "Enrol many sites, all or none, and write DIR/NAME.json for each",
-		Long: `Enrol many sites, all or none, and write DIR/NAME.json for each.
+		Long: `Enrol many sites, all or none, and write DIR/NAME.json for each. Try it with --dry-run first, and read the counts.
 
-The first row names the columns: name, and optionally kind (clinic or hospital) and region. Other columns
-are ignored. It is safe to repeat with the same DIR, also after adding rows. A site's kind and region cannot be
-changed, so a row that asks for others is refused. A site that has been revoked stays so, and the command then says that and fails.`,
+The table has the columns name, kind (or type) and region (or district, province or county). Other columns are ignored.
+Kinds and regions decide the vote: each hospital is a voice, and so are the clinics of a region where hospitals are few.
+So an empty cell is refused unless --kind or --region says what it means, and "North" and "NORTH" are one region.
+
+It is safe to repeat, also after adding rows. A site that is enrolled already keeps its token. If the table gives it
+another kind or region, the command refuses, or with --update changes it as "logitx site set" does.`,
+		Example: "  logitx site import sites.csv --exchange xray --dry-run\n  logitx site import sites.csv --exchange xray --out-dir kits",
 	}
-	exchange, dir := exchangeFlag(cmd), requiredFlag(cmd, "out-dir", "the `DIR` for the credentials files")
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		text, err := os.ReadFile(args[0])
+	exchange, f := exchangeFlag(cmd), cmd.Flags()
+	var options sitelist.Options
+	dir := f.String("out-dir", "", "the `DIR` for the credentials files")
+	f.StringVar(&options.Kind, "kind", "", "the kind of the sites that the table gives none: clinic or hospital")
+	region := f.String("region", "", "the region `NAME` of the sites that the table gives none; with '' each is a region of its own")
+	f.BoolVar(&options.Update, "update", false, "change the kinds and regions of enrolled sites to those in the table")
+	dryRun := f.Bool("dry-run", false, "check the table and print the counts, and change nothing")
+	cmd.MarkFlagsOneRequired("out-dir", "dry-run")
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
+		if f.Changed("region") {
+			options.Region = region
+		}
+		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, out: cmd.OutOrStdout()}
+		enrolled, err := run.enrolled(ctx)
 		if err != nil {
 			return err
 		}
-		sites, err := parseSites(string(text))
-		if err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
-		path := func(name string) string { return filepath.Join(*dir, name+".json") }
-		if err := siteRole.add(ctx, c, *exchange, sites, path); err != nil {
-			return err
-		}
-		enrolled, err := c.Sites(ctx, *exchange)
+		plan, err := sitelist.Read(args[0], enrolled, options)
 		if err != nil {
 			return err
 		}
-		var revoked []string
-		for _, site := range enrolled {
-			if site.Revoked && slices.ContainsFunc(sites, func(e wire.Enrolment) bool { return e.Name == site.Name }) {
-				revoked = append(revoked, site.Name)
-			}
+		if err := printPlan(run.out, plan); err != nil {
+			return err
 		}
-		if len(revoked) > 0 {
-			return fmt.Errorf("%d sites are enrolled, with their credentials in %s, but these were enrolled earlier and have been revoked: %s\n"+
-				"Next: take them out of the file, or give each a new token with \"logitx site rotate\"", len(sites)-len(revoked), *dir, strings.Join(revoked, ", "))
+		if *dryRun {
+			cmd.Println("This was a dry run, and nothing was changed.")
+			return nil
 		}
-		cmd.Printf("%d sites are enrolled in %s; their credentials are in %s\n", len(sites), *exchange, *dir)
-		return nil
+		return run.carryOut(ctx, plan)
 	})
 }
 
-func parseSites(text string) ([]wire.Enrolment, error) {
-	// Spreadsheets add a byte-order mark, and in many countries separate with semicolons.
-	r := csv.NewReader(strings.NewReader(strings.TrimPrefix(text, "\ufeff")))
-	if first, _, _ := strings.Cut(text, "\n"); strings.Count(first, ";") > strings.Count(first, ",") {
-		r.Comma = ';'
+// siteImport gives each of its steps the whole timeout, since a table can ask for hundreds.
+type siteImport struct {
+	c             *client.Client
+	timeout       time.Duration
+	exchange, dir string
+	out           io.Writer
+}
+
+func (s siteImport) path(name string) string { return filepath.Join(s.dir, name+".json") }
+
+func (s siteImport) enrolled(ctx context.Context) ([]wire.Site, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	return s.c.Sites(ctx, s.exchange)
+}
+
+func (s siteImport) move(ctx context.Context, e wire.Enrolment) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	return s.c.AmendSite(ctx, s.exchange, e.Name, wire.Amendment{Kind: e.Kind, Region: &e.Region})
+}
+
+func (s siteImport) enrol(ctx context.Context, list []wire.Enrolment) error {
+	if len(list) == 0 {
+		return nil
 	}
-	columns, _ := r.Read() // a row that cannot be read has no name column either
-	for i, column := range columns {
-		columns[i] = strings.ToLower(strings.TrimSpace(column))
-	}
-	if !slices.Contains(columns, "name") {
-		return nil, errors.New(`the first row must name the columns, such as "name,kind,region"`)
-	}
-	var sites []wire.Enrolment
-	lines := map[string]int{}
-	for {
-		row, err := r.Read()
-		if err == io.EOF && len(sites) == 0 {
-			return nil, errors.New("it lists no sites")
-		} else if err == io.EOF {
-			return sites, nil
-		} else if err != nil {
-			return nil, err
-		}
-		cell := func(column string) string {
-			if i := slices.Index(columns, column); i >= 0 {
-				return strings.TrimSpace(row[i])
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	return siteRole.add(ctx, s.c, s.exchange, list, s.path)
+}
+
+func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
+	var list []wire.Enrolment
+	var elsewhere, revoked []string
+	for _, site := range plan.Sites {
+		if site.Moves() {
+			if err := s.move(ctx, site.Enrolment); err != nil {
+				return fmt.Errorf("changing %s: %w", site.Name, err)
 			}
-			return ""
 		}
-		line, _ := r.FieldPos(0)
-		e := wire.Enrolment{Name: cell("name"), Kind: cmp.Or(strings.ToLower(cell("kind")), wire.Clinic), Region: cell("region")}
-		if refusal := wire.CheckName("site", e.Name); refusal != nil {
-			return nil, fmt.Errorf("line %d: %s", line, refusal.Detail)
+		_, missing := os.Stat(s.path(site.Name))
+		switch {
+		case site.Enrolled != nil && site.Enrolled.Revoked:
+			revoked = append(revoked, site.Name)
+		case site.Enrolled != nil && missing != nil:
+			elsewhere = append(elsewhere, site.Name)
+		default: // the cluster confirms that a file which an earlier run left has the site's token
+			list = append(list, site.Enrolment)
 		}
-		if e.Kind != wire.Clinic && e.Kind != wire.Hospital {
-			return nil, fmt.Errorf("line %d: kind %q is neither clinic nor hospital", line, e.Kind)
-		}
-		if earlier := lines[e.Name]; earlier > 0 {
-			return nil, fmt.Errorf("line %d: %s is also on line %d", line, e.Name, earlier)
-		}
-		sites, lines[e.Name] = append(sites, e), line
 	}
+	if err := s.enrol(ctx, list); err != nil {
+		return err
+	}
+	fmt.Fprintf(s.out, "%d sites are enrolled in %s; their credentials are in %s\n", len(list), s.exchange, s.dir)
+	if len(elsewhere) > 0 {
+		fmt.Fprintf(s.out, "%d more were enrolled earlier and keep their credentials, so they have no file there: %s\n", len(elsewhere), someOf(elsewhere))
+	}
+	if len(revoked) > 0 {
+		return fmt.Errorf("these were enrolled earlier and have been revoked: %s\n"+
+			"Next: take them out of the file, or give each a new token with \"logitx site rotate\"", strings.Join(revoked, ", "))
+	}
+	return nil
+}
+
+func someOf(names []string) string {
+	const shown = 10
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return strings.Join(names[:shown], ", ") + ", ..."
+}
+
+func printPlan(w io.Writer, plan sitelist.Plan) error {
+	byRegion, all := map[string]map[string]int{}, map[string]int{}
+	added, moved := 0, 0
+	for _, site := range plan.Sites {
+		if byRegion[site.Region] == nil {
+			byRegion[site.Region] = map[string]int{}
+		}
+		byRegion[site.Region][site.Kind]++
+		all[site.Kind]++
+		if site.Enrolled == nil {
+			added++
+		} else if site.Moves() {
+			moved++
+		}
+	}
+	err := console.PrintTable(w, "REGION,HOSPITALS,CLINICS", slices.Sorted(maps.Keys(byRegion)), func(region string) []any {
+		return []any{cmp.Or(region, "-"), byRegion[region][wire.Hospital], byRegion[region][wire.Clinic]}
+	})
+	for _, typed := range slices.Sorted(maps.Keys(plan.Respelled)) {
+		fmt.Fprintf(w, "The region %q was taken for %q.\n", typed, plan.Respelled[typed])
+	}
+	fmt.Fprintf(w, "The table has %d hospitals and %d clinics: %d new, %d to change, and %d enrolled as they are.\n",
+		all[wire.Hospital], all[wire.Clinic], added, moved, len(plan.Sites)-added-moved)
+	return err
 }

@@ -114,7 +114,7 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 func (s *State) addExchange(c Charter) *Exchange {
 	e := &Exchange{
 		Charter: c, Progress: Progress{Generation: 1}, state: s,
-		Validation: new(ValidationSet), pools: pools{regions: newIndex[string, int]()},
+		Validation: new(ValidationSet), pools: newPools(),
 		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
 	e.seals.charter = charterLayout.Of(0, &e.Charter)

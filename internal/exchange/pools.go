@@ -1,39 +1,87 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// pools is what decides a site's pool and group. It follows from the sites in the order of their enrolment,
-// so it is not saved.
+// Place is a site's pool and group. A hospital's pool is wire.HospitalPool, and a clinic's group is 0.
+type Place struct{ Pool, Group uint8 }
+
+// pools gives each site its place: a hospital the group that has the fewest hospitals, and a new region the pool that has
+// the fewest regions, the lowest on a tie. Places follow from the order of enrolment until a site moves; see Exchange.move.
 type pools struct {
-	hospitals int
-	// regions numbers the regions from 0, in the order in which each had its first clinic enrolled.
-	// A clinic with no region is a region of its own. Otherwise an exchange of such clinics would be one voice, with no vote.
-	regions    index[string, int]
-	nextRegion int
-	seal       seal.Sum // of the two counts
+	// A clinic with no region is a region of its own, and is not in the index. Otherwise an exchange of such clinics would be
+	// one voice, with no vote.
+	regions          index[string, region]
+	regionsInPool    [wire.MaxPools]uint32 // from pool 1
+	hospitalsInGroup [wire.HospitalGroups]uint32
+	seal             seal.Sum // of the two arrays
+}
+
+type region struct {
+	pool    uint8
+	clinics uint32
+}
+
+func newPools() pools {
+	p := pools{regions: newIndex[string, region]()}
+	p.seal = p.checksum()
+	return p
 }
 
 func (p *pools) checksum() seal.Sum {
-	return seal.Sum(0).With(uint64(p.hospitals), uint64(p.nextRegion))
+	return seal.Of(seal.Of(0, p.regionsInPool[:]), p.hospitalsInGroup[:])
 }
 
-// place gives a site that has just been added its group or the pool of its region, for good.
+// place counts a site in its saved place, or else in the one that it is due.
 func (p *pools) place(s *State, site *Site) {
 	s.expect(p.seal, p.checksum())
-	defer func() { p.seal = p.checksum() }()
+	place := p.placeFor(s, site)
+	site.pool, site.group = place.Pool, place.Group
 	if site.Kind == wire.Hospital {
-		site.group = uint8(p.hospitals % wire.HospitalGroups)
-		p.hospitals++
-		return
+		p.hospitalsInGroup[site.group]++
+	} else {
+		r, known := p.regions.find(s, site.Region)
+		if !known {
+			p.regionsInPool[site.pool-1]++
+		}
+		if site.Region != "" {
+			p.regions.set(site.Region, region{site.pool, r.clinics + 1})
+		}
 	}
-	region, known := p.regions.find(s, site.Region)
-	if !known || site.Region == "" {
-		region = p.nextRegion
-		p.nextRegion++
-		p.regions.set(site.Region, region)
+	p.seal = p.checksum()
+}
+
+func (p *pools) placeFor(s *State, site *Site) Place {
+	if site.Place != nil {
+		return *site.Place
 	}
-	site.pool = uint8(1 + region%wire.MaxPools)
+	if site.Kind == wire.Hospital {
+		return Place{Pool: wire.HospitalPool, Group: emptiest(p.hospitalsInGroup[:])}
+	}
+	if r, known := p.regions.find(s, site.Region); known {
+		return Place{Pool: r.pool}
+	}
+	return Place{Pool: 1 + emptiest(p.regionsInPool[:])}
+}
+
+func emptiest(counts []uint32) uint8 { return uint8(slices.Index(counts, slices.Min(counts))) }
+
+// vacate undoes place.
+func (p *pools) vacate(s *State, site *Site) {
+	s.expect(p.seal, p.checksum())
+	r, _ := p.regions.find(s, site.Region)
+	switch {
+	case site.Kind == wire.Hospital:
+		p.hospitalsInGroup[site.group]--
+	case r.clinics > 1:
+		p.regions.set(site.Region, region{r.pool, r.clinics - 1})
+	default:
+		p.regions.delete(site.Region)
+		p.regionsInPool[site.pool-1]--
+	}
+	p.seal = p.checksum()
 }

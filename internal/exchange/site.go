@@ -33,6 +33,8 @@ type Site struct {
 type Profile struct {
 	Account
 	Kind, Region string
+	// Place is nil while it follows from the order of enrolment.
+	Place        *Place `json:",omitempty"`
 	Withdrawn    bool
 	PositivesCap uint32
 	// Scores holds the validation results of its latest models, by rising revision.

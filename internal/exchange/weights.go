@@ -83,6 +83,10 @@ func (e *Exchange) recountJudge(id uint32) {
 	if score := e.NewestScore(id); score != nil && site.mayJudge() {
 		losses = score.Losses
 	}
+	e.countJudge(site, losses)
+}
+
+func (e *Exchange) countJudge(site *Site, losses []uint32) {
 	if slices.Equal(losses, site.judgeLosses) {
 		return
 	}

@@ -104,6 +104,9 @@ const (
 	Hospital = "hospital"
 )
 
+// MaxRegionBytes bounds the name of a region.
+const MaxRegionBytes = 100
+
 // Enrolments adds sites or readers, all or none. Repeating the same request is harmless.
 type Enrolments struct {
 	Enrol []Enrolment `json:"enrol"`
@@ -131,6 +134,9 @@ type Amendment struct {
 	Erase bool `json:"erase,omitempty"`
 	// QuotaBytes gives the site a quota of its own; 0 gives it the exchange's again.
 	QuotaBytes *uint64 `json:"quota_bytes,omitempty"`
+	// Kind and Region hold for the site's later uploads. They need level 1.
+	Kind   string  `json:"kind,omitempty"`
+	Region *string `json:"region,omitempty"`
 }
 
 // Site describes an enrolled site.

@@ -1,0 +1,191 @@
+// Package sitelist reads an operator's table of sites, and compares it with the sites that are enrolled.
+// Kinds and regions decide the vote, so it guesses neither.
+package sitelist
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/cli/sheet"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The first of each is the proper heading.
+var (
+	nameHeadings   = []string{"name", "site", "site name", "facility", "facility name"}
+	kindHeadings   = []string{"kind", "type", "site kind", "site type", "facility type"}
+	regionHeadings = []string{"region", "district", "province", "county"}
+)
+
+// notRegions are what a spreadsheet or a person puts where there is no value, folded.
+var notRegions = []string{"na", "nan", "null", "none", "unknown"}
+
+// Options say what the table leaves open.
+type Options struct {
+	// Kind, unless it is empty, and Region, unless it is nil, stand for empty cells and missing columns.
+	Kind   string
+	Region *string
+	// Update allows the table to give an enrolled site another kind or region.
+	Update bool
+}
+
+// Plan is what a table asks for.
+type Plan struct {
+	Sites []Site
+	// Respelled has the spelling that was taken for each other spelling of a region.
+	Respelled map[string]string
+}
+
+// Site is one row of the table.
+type Site struct {
+	wire.Enrolment
+	// Enrolled is nil for a new site.
+	Enrolled *wire.Site
+	line     int
+}
+
+// Moves is true of an enrolled site to which the table gives another kind or region.
+func (s Site) Moves() bool {
+	return s.Enrolled != nil && (s.Enrolled.Kind != s.Kind || s.Enrolled.Region != s.Region)
+}
+
+// Kind gives the kind that a person means by a word.
+func Kind(typed string) (string, error) {
+	if kind := strings.TrimSuffix(sheet.Fold(typed), "s"); kind == wire.Clinic || kind == wire.Hospital {
+		return kind, nil
+	}
+	return "", fmt.Errorf("kind %.40q is neither clinic nor hospital", typed)
+}
+
+type reader struct {
+	*sheet.Table
+	Options
+	name, kind, region int
+	regions            Regions
+	plan               Plan
+}
+
+// Read gives the plan, or an error that lists every fault of the table.
+func Read(path string, enrolled []wire.Site, options Options) (Plan, error) {
+	if options.Kind != "" {
+		if _, err := Kind(options.Kind); err != nil {
+			return Plan{}, fmt.Errorf("--%w", err)
+		}
+	}
+	table, err := sheet.Open(path, nameHeadings...)
+	if err != nil {
+		return Plan{}, err
+	}
+	r := reader{Table: table, Options: options, regions: RegionsOf(enrolled), plan: Plan{Respelled: map[string]string{}}}
+	r.findColumns()
+	if len(table.Rows) == 0 {
+		table.Fault(0, "it lists no sites")
+	}
+	for _, row := range table.Rows {
+		r.plan.Sites = append(r.plan.Sites, Site{
+			Enrolment: wire.Enrolment{Name: r.nameOf(row), Kind: r.kindOf(row), Region: r.regionOf(row)}, line: row.Line,
+		})
+	}
+	r.checkClinicsHaveRegions()
+	r.compare(enrolled)
+	return r.plan, table.Err()
+}
+
+// findColumns allows a column to be missing only if no other could be it under a heading that is not known here.
+func (r *reader) findColumns() {
+	r.name = r.Column(nameHeadings[0], nameHeadings[1:]...)
+	r.kind = r.Column(kindHeadings[0], kindHeadings[1:]...)
+	r.region = r.Column(regionHeadings[0], regionHeadings[1:]...)
+	var unused []string
+	for column, heading := range r.Headings {
+		if column != r.name && column != r.kind && column != r.region {
+			unused = append(unused, heading)
+		}
+	}
+	if r.kind < 0 && r.Kind == "" {
+		r.Kind = wire.Clinic
+		if len(unused) > 0 {
+			r.Fault(0, `no column is headed "kind"; give that heading to one of %q, or pass --kind clinic if all the sites are clinics`, unused)
+		}
+	}
+	if r.region < 0 && r.Region == nil && len(unused) > 0 {
+		r.Fault(0, `no column is headed "region"; give that heading to one of %q, or pass --region '' if each clinic is a region of its own`, unused)
+	}
+}
+
+func (r *reader) nameOf(row sheet.Row) string {
+	name := row.Cell(r.name)
+	if slices.Contains([]string{"total", "totals", "subtotal", "grandtotal", "sum"}, sheet.Fold(name)) {
+		r.Fault(row.Line, "%q is a sum and not a site; delete the row", name)
+	} else if refusal := wire.CheckName("site", name); refusal != nil {
+		r.Fault(row.Line, "%s", refusal.Detail)
+	}
+	return name
+}
+
+func (r *reader) kindOf(row sheet.Row) string {
+	typed := cmp.Or(row.Cell(r.kind), r.Kind)
+	kind, err := Kind(typed)
+	if typed == "" { // merged cells are saved as one value above empty ones
+		r.Fault(row.Line, "%.80s has no kind; write clinic or hospital, or pass --kind for the empty cells", row.Cell(r.name))
+	} else if err != nil {
+		r.Fault(row.Line, "%v", err)
+	}
+	return kind
+}
+
+func (r *reader) regionOf(row sheet.Row) string {
+	typed := r.Text(row, r.region)
+	if key := sheet.Fold(typed); key == "" || slices.Contains(notRegions, key) {
+		typed = ""
+		if r.Region != nil {
+			typed = *r.Region
+		}
+	}
+	region := r.regions.Spell(typed)
+	if region != typed && region != "" {
+		r.plan.Respelled[typed] = region
+	}
+	if len(region) > wire.MaxRegionBytes {
+		r.Fault(row.Line, "a region has at most %d bytes", wire.MaxRegionBytes)
+	}
+	return region
+}
+
+// checkClinicsHaveRegions takes a gap in a column that is otherwise in use for a mistake, which would give that clinic a voice of its own.
+func (r *reader) checkClinicsHaveRegions() {
+	if r.Region != nil || !slices.ContainsFunc(r.plan.Sites, func(s Site) bool { return s.Region != "" }) {
+		return
+	}
+	for _, site := range r.plan.Sites {
+		if site.Kind == wire.Clinic && site.Region == "" {
+			r.Fault(site.line, "clinic %.80s has no region; write one, or pass --region '' if it is a region of its own", site.Name)
+		}
+	}
+}
+
+// compare ignores the case of names, as people and some file systems do.
+func (r *reader) compare(enrolled []wire.Site) {
+	exactly, alike := map[string]*wire.Site{}, map[string]string{}
+	for i, site := range enrolled {
+		exactly[site.Name], alike[strings.ToLower(site.Name)] = &enrolled[i], site.Name
+	}
+	lines := map[string]int{}
+	for i := range r.plan.Sites {
+		site, key := &r.plan.Sites[i], strings.ToLower(r.plan.Sites[i].Name)
+		site.Enrolled = exactly[site.Name]
+		switch {
+		case site.Name == "" || site.Kind == "": // it has a fault already
+		case lines[key] > 0:
+			r.Fault(site.line, "%.80s is also on line %d", site.Name, lines[key])
+		case site.Enrolled == nil && alike[key] != "":
+			r.Fault(site.line, "%s differs only in case from the enrolled site %s", site.Name, alike[key])
+		case site.Moves() && !r.Update:
+			r.Fault(site.line, "%s is enrolled as a %s in region %q; pass --update to make it a %s in region %q",
+				site.Name, site.Enrolled.Kind, site.Enrolled.Region, site.Kind, site.Region)
+		}
+		lines[key] = cmp.Or(lines[key], site.line)
+	}
+}

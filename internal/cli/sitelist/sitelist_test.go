@@ -1,0 +1,71 @@
+package sitelist
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func read(t *testing.T, text string, options Options, enrolled ...wire.Site) (string, error) {
+	path := filepath.Join(t.TempDir(), "sites.csv")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	plan, err := Read(path, enrolled, options)
+	var sites []string
+	for _, s := range plan.Sites {
+		sites = append(sites, fmt.Sprintf("%s %s %s", s.Name, s.Kind, s.Region))
+	}
+	return strings.Join(sites, "; "), err
+}
+
+func TestASheetAsPeopleSaveItEnrolsTheSameNetwork(t *testing.T) {
+	const want = "general hospital ; a clinic North East; b clinic North East"
+	for text, options := range map[string]Options{
+		"name,kind,region\ngeneral,hospital,\na,clinic,North East\nb,clinic,North East\n":                             {},
+		"Name,Type,District\ngeneral,HOSPITAL,-\na,Clinic,North  East\nb,clinic,NORTH-EAST\n,,\n":                     {},
+		"\ufeffRegion;Phone;Site name;Kind\r\n;555;general;Hospital\r\nNorth East;; a ;clinic\r\nnortheast;;b;clinic": {},
+		"name,kind,district,region\ngeneral,hospital,x,N/A\na,,y,North East\nb,,z,North East\n":                       {Kind: "clinic"},
+	} {
+		if got, err := read(t, text, options); got != want || err != nil {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestColumnsMayBeLeftOutWhenNothingElseCouldBeThem(t *testing.T) {
+	for text, want := range map[string]string{"name\na\n": "a clinic ", "name,region\na,x\n": "a clinic x", "name,kind,region\na,clinic,\n": "a clinic "} {
+		if got, err := read(t, text, Options{}); got != want || err != nil {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	if got, err := read(t, "name,beds\na,4\n", Options{Kind: "Hospital", Region: new("x")}); got != "a hospital x" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestASheetThatCouldMeanAnotherNetworkIsRefusedWithEveryFault(t *testing.T) {
+	enrolled := wire.Site{Name: "mercy", Kind: wire.Clinic, Region: "North"}
+	for text, wants := range map[string][]string{
+		"general,hospital\n":                   {`no column "name"`},
+		"name\n":                               {"no sites"},
+		"Name,Category,Area\na,hospital,North": {`headed "kind"`, `headed "region"`, `["Category" "Area"]`},
+		"name\na\n../b\nA\nTotal\n":            {"line 3: site name", "line 4: A is also on line 2", `line 5: "Total" is a sum`},
+		"name,kind,region\na,hospital,North\nb,,\nc,surgery,x\nd,clinic,\ne,clinic,n/a": {
+			"line 3: b has no kind", `line 4: kind "surgery"`, "line 5: clinic d has no region", "line 6: clinic e has no region",
+		},
+		"name,kind,region\nmercy,hospital,north\n": {`line 2: mercy is enrolled as a clinic in region "North"; pass --update to make it a hospital in region "North"`},
+		"name,kind,region\nMercy,clinic,north\n":   {"only in case"},
+	} {
+		_, err := read(t, text, Options{}, enrolled)
+		for _, want := range wants {
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%q: got %v, want %q", text, err, want)
+			}
+		}
+	}
+}
