@@ -3,6 +3,8 @@ package exchange
 import (
 	"slices"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T) {
@@ -46,5 +48,30 @@ func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
 	replaced := Receipt{Fate: Replaced, Version: first, End: second, AcceptedAtS: s.clockS(), EndedAtS: s.clockS()}
 	if !past.pastWindow(&past.trails[0], &replaced) {
 		t.Error("the content of the first is offered, though the override has let it go")
+	}
+}
+
+func TestOnlyARestoreEndsTheWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		level          wire.Level
+		restore, keeps bool
+	}{
+		"an override":            {wire.Level1, false, true},
+		"a restore":              {wire.Level1, true, false},
+		"an override at level 0": {wire.Level0, false, false},
+	} {
+		s := hashedState(1, 1)
+		s.Apply(Command{SetLevel: &SetLevel{Level: c.level}})
+		e := s.Exchanges[0]
+		before, _ := e.Trail(0, 0)
+		u := Upload{Revision: before.Revision + 1, Generation: e.Generation, Positives: []byte{1, 2}, Digest: wire.HashToken("later")}
+		s.Apply(Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{u}}})
+		s.Found(Genesis{History: 9, Provisional: c.restore})
+		replaced := before.Receipt
+		replaced.Fate, replaced.End, replaced.EndedAtS = Replaced, replaced.Version+1, s.clockS()
+		offered, retained := !e.PastWindow()(&before, &replaced), e.Retains(0, AppendEnded(nil, &replaced))
+		if offered != c.keeps || retained != c.keeps {
+			t.Errorf("after %s the replaced content is offered: %v, and retained: %v", name, offered, retained)
+		}
 	}
 }

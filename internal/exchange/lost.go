@@ -193,14 +193,20 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 	return lost
 }
 
-// LostSlots gives a site's lost receipts, by shard, except those that a later upload has made up for.
-func (e *Exchange) LostSlots(site uint32) (lost []Row) {
-	if e.testedSite(site).LostReceipts == 0 {
+// LostSlots gives a site's lost receipts, by shard, except those that a later upload has made up for or an erasure has ended.
+func (e *Exchange) LostSlots(id uint32) []Row { return e.lostSlots(e.testedSite(id), id) }
+
+func (e *Exchange) lostSlots(site *Site, id uint32) (lost []Row) {
+	if site.LostReceipts == 0 {
 		return nil
 	}
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		if i, found := e.findTested(sh, site); found && sh.receipt(i).Fate == Lost {
+		i, found := e.findTested(sh, id)
+		if !found || sh.receipt(i).Fate != Lost {
+			continue
+		}
+		if erased := sh.receipt(i).AcceptedAtS < site.ReleasedBeforeS; !erased || e.state.Level < wire.Level1 {
 			lost = append(lost, Row{Exchange: e.ID, Shard: number, Receipt: *sh.receipt(i)})
 		}
 	}

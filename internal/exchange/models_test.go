@@ -16,6 +16,7 @@ type numberer struct {
 
 func newNumberer(t *testing.T) numberer {
 	h := newHarness(t)
+	h.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
 	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
 	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
 	site, _ := h.state.Principal(wire.HashToken("ann"))
@@ -165,9 +166,6 @@ func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 }
 
 func TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale(t *testing.T) {
-	if knownbug.Expect(t, "API-6", "it is told of generation") {
-		return
-	}
 	n := newNumberer(t)
 	n.state.Exchanges[0].Generation = 100
 	for _, stale := range []wire.Model{model(100, 3), model(5000, 1)} {

@@ -1,6 +1,6 @@
 # API-6. Zeros become defaults, and a repeated creation is refused
 
-State: partly fixed.
+State: fixed at level 1.
 
 **How it showed.** Found by an independent tester of the API. `exchange create --window 0`, and a zero for the generation, horizon or cap, gave the default, for good. After the validation set was replaced, the very same creation was refused as `exists`. And `highest_revision` left out a revision that had only been given, where the guide seemed to count it.
 
@@ -18,7 +18,6 @@ The weights in that answer are still those of the newest model that was uploaded
 
 **Tried on the real system.** An independent tester saw zeros refused and a repeated creation succeed. An exchange that got a set named `initial` only later was judged wrongly, which was then mended. A second tester saw that judged rightly, also after restarts and wipes.
 
-**What remains.** An independent tester found that if the highest revision was given to a model that was already stale, `model_generation` can be that of another stale model.
-The cluster forgets such a model at once, and keeps only the highest revision and the highest generation that it has forgotten. To keep the pair would change the state's format.
-No client acts on the field. `TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale` is expected to fail.
-An independent tester also ran the Python client with old images, offline models and revisions near the limit against the changed answer, and found only what is said above to remain.
+**The last case.** An independent tester found that if the highest revision was given to a model that was already stale, `model_generation` could be that of another stale model.
+The cluster forgets such a model at once, and kept only the highest revision and the highest generation that it had forgotten. From level 1 it keeps that revision's own generation too
+(`TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale`).

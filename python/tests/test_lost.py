@@ -102,7 +102,6 @@ def test_an_upload_that_is_sent_again_keeps_its_weight_and_its_place(single: Clu
         assert_holds(reader, 0, seed=2, number=4, calibration=inherited)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-100: a withdrawal leaves lost uploads listed")
 def test_an_upload_that_was_lost_before_an_erasure_does_not_return(single: Cluster, tmp_path: Path) -> None:
     exchange = single.exchange()
     file = single.enrol(exchange, tmp_path / "clinic.json")
