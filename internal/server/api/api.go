@@ -64,6 +64,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/placement", all, a.placement},
 		{"GET " + x + "/shards", all, a.shards},
 		{"GET " + x + "/labels", all, a.labels},
+		{"GET " + x + "/support", all, a.support},
 		{"GET " + x + "/shards/{shard}", all, a.version},
 		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
 		{"GET " + x + "/export", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.export},

@@ -116,16 +116,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 			}
 		}
 	}
-	turns := a.reads
-	switch crowded, past := a.node.IsCrowded(c, q.Shard), q.Number != 0; {
-	case crowded && past:
-		turns = a.crowdedPastReads
-	case crowded:
-		turns = a.crowdedReads
-	case past:
-		turns = a.pastReads
-	}
-	err = turns.Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
+	err = a.readsFor(c, q).Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
 		q.Lend = turn.Lend
 		return a.node.Version(barrier, c, q, encode)
 	})
@@ -142,6 +133,19 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return send(w, wire.MediaVersion, encoded)
 	}
 	return reply(w, described, nil)
+}
+
+// readsFor gives the queue in which a read waits for its turn.
+func (a *API) readsFor(c node.Caller, q node.Query) *admit.Reads {
+	switch crowded, past := a.node.IsCrowded(c, q.Shard), q.Number != 0; {
+	case crowded && past:
+		return a.crowdedPastReads
+	case crowded:
+		return a.crowdedReads
+	case past:
+		return a.pastReads
+	}
+	return a.reads
 }
 
 func (a *API) fate(w http.ResponseWriter, r *http.Request, c node.Caller) error {

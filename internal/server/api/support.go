@@ -1,0 +1,97 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// support says who stands behind each class of many versions. A reader names the versions whose labels it holds,
+// since the newest may be others by now.
+func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	charter, err := a.node.Charter(c)
+	if err != nil {
+		return err
+	}
+	queries, err := parseSupportQueries(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	const compressorBytes = 1 << 20
+	const copiesOfAnswer = 10 // as counts, as bytes, and compressed
+	classes := len(charter.Classes)
+	answerBytes := compressorBytes + copiesOfAnswer*len(queries)*wire.SupportBytes(classes)
+	if err := reserve(w, answerBytes); err != nil {
+		return err
+	}
+	barrier, err := a.node.Barrier()
+	if err != nil {
+		return err
+	}
+	lanes := map[*admit.Reads][]int{}
+	for i, q := range queries {
+		lane := a.readsFor(c, q)
+		lanes[lane] = append(lanes[lane], i)
+	}
+	found := make([]wire.Support, len(queries))
+	for lane, indexes := range lanes {
+		err := lane.Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
+			for _, i := range indexes {
+				if err := turn.Yield(r.Context()); err != nil {
+					return err
+				}
+				if err := a.node.Ready(); err != nil { // the turns can take longer than a node that is cut off may
+					return err
+				}
+				q := queries[i]
+				q.Lend = turn.Lend
+				q.Reserve = func(shape wire.Shape, receipts int) error {
+					return reserve(w, answerBytes+versionBytes(q, shape, receipts))
+				}
+				if found[i], err = a.node.Support(barrier, c, q); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return send(w, wire.MediaSupport, wire.EncodeSupport(classes, found))
+}
+
+func parseSupportQueries(params url.Values) ([]node.Query, error) {
+	shards := strings.Split(params.Get("shards"), ",")
+	if len(shards) > wire.MaxSupportShards {
+		return nil, wire.Refuse(wire.TooLarge, "%d shards; the limit is %d", len(shards), wire.MaxSupportShards).With("limit", wire.MaxSupportShards)
+	}
+	queries := make([]node.Query, len(shards))
+	for i, field := range shards {
+		shard, err := strconv.ParseUint(field, 10, 32)
+		if err != nil {
+			return nil, wire.Refuse(wire.Malformed, "shards must be numbers with commas between them, unlike %.40q", field)
+		}
+		queries[i] = node.Query{Shard: uint32(shard), Labels: wire.NoLabels}
+	}
+	if !params.Has("versions") {
+		return queries, nil
+	}
+	versions := strings.Split(params.Get("versions"), ",")
+	if len(versions) != len(shards) {
+		return nil, wire.Refuse(wire.Malformed, "there are %d versions for %d shards", len(versions), len(shards))
+	}
+	for i, field := range versions {
+		number, err := strconv.ParseUint(field, 10, 64)
+		if err != nil || number == 0 {
+			return nil, wire.Refuse(wire.Malformed, "versions must be numbers from 1 with commas between them, unlike %.40q", field)
+		}
+		queries[i].Number = number
+	}
+	return queries, nil
+}
