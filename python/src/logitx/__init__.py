@@ -1,7 +1,7 @@
 """The client of a logitx exchange: `Site` hands in predictions, `Reader` fetches the consensus."""
 
 from ._answers import Answer, Fate, Progress, Receipt, Refusal, Standing, Weight
-from ._cache import Dataset
+from ._dataset import Dataset
 from ._errors import (
     BadInputError,
     CredentialsError,

@@ -10,20 +10,16 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from . import _notes as notes
 from ._database import DiscardedError, Disposable
 from ._exchange import Credentials
-from ._values import Floats
 from ._version import parse_version
 
 log = logging.getLogger("logitx")
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);
--- The step in which a shard's labels were fetched, in eighths of a logit. With no row it is 1.
+-- The step in which a shard's labels were fetched, in eighths of a logit: 0 if exact, and 1 with no row.
 CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
 -- Labels that an earlier release cached have no row.
 CREATE TABLE IF NOT EXISTS checksums (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, checksum INTEGER);
@@ -54,7 +50,7 @@ def cached_pin(directory: Path, cluster: str | None, exchange: str) -> str | Non
 
 
 class Cache:
-    """One compact version of each shard, and what is known of the exchange. All can be fetched again."""
+    """One version of each shard, and what is known of the exchange. All can be fetched again."""
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._exchange = credentials.exchange
@@ -142,34 +138,14 @@ class Cache:
         with self._database.write() as db:
             db.execute("DELETE FROM labels WHERE shard = ? AND number = ?", (shard, number))
 
-    def array(self, shards: Sequence[int]) -> Floats:
-        x = self._exchange
-        labels = np.full((len(shards), x.items_per_shard, len(x.classes)), np.nan, np.float32)
+    def versions(self, shards: Sequence[int]) -> dict[int, bytes]:
+        """The version of each of these shards that has one, in its binary form."""
+        found = {}
         with self._database.read() as db:
-            for i, shard in enumerate(shards):
+            for shard in shards:
                 row = db.execute(_ROW, (shard,)).fetchone()
                 if row and row["checksum"] in (None, _checksum(shard, row["number"], row["data"])):
-                    labels[i] = parse_version(row["data"], x).probabilities
+                    found[shard] = row["data"]
                 elif row:
                     log.warning("the cached labels of shard %d are damaged, so it has none until a refresh", shard)
-        return labels.reshape(-1, len(x.classes))
-
-
-class Dataset:
-    """Pairs of an item and its soft labels, for `torch.utils.data.DataLoader` or any other loop.
-
-    It holds no connection and no file, so worker processes can share it.
-    """
-
-    def __init__(self, rows: NDArray[np.int64], labels: Floats, items: Any = None) -> None:
-        self.rows = rows
-        """The row of the reference set behind each pair."""
-        self.labels = labels
-        self._items = items
-
-    def __len__(self) -> int:
-        return len(self.rows)
-
-    def __getitem__(self, index: int) -> tuple[Any, Floats]:
-        row = int(self.rows[index])
-        return row if self._items is None else self._items[row], self.labels[index]
+        return found

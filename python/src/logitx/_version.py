@@ -16,7 +16,7 @@ from ._values import FINE, Floats
 
 MEDIA_VERSION = "application/vnd.logitx.version"
 
-_EXACT, _COMPACT = 1, 2
+_NO_LABELS, _EXACT, _COMPACT = 0, 1, 2
 _NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
 _HEADER = struct.Struct("<BBBxIQIIIII")
 _LISTED = struct.Struct("<QQIQBBB")
@@ -101,6 +101,11 @@ def rebuild_version(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Ve
         raise LogitxError(f"cannot read a version of {exchange.name}: {error}") from error
 
 
+def is_exact(data: bytes) -> bool:
+    """Whether a version has its labels unrounded."""
+    return bool(_HEADER.unpack_from(data)[1] == _EXACT)
+
+
 def split_versions(data: bytes) -> list[bytes]:
     """The versions in an answer that has many, each after its length."""
     versions, at = [], 0
@@ -113,7 +118,7 @@ def split_versions(data: bytes) -> list[bytes]:
 
 def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, HeldList | None]:
     format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
-    if format_ != FORMAT or form not in (_EXACT, _COMPACT):
+    if format_ != FORMAT or form not in (_NO_LABELS, _EXACT, _COMPACT):
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")
@@ -121,7 +126,9 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
         raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
     at = _HEADER.size + classes
     present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]
-    if form == _EXACT:
+    if form == _NO_LABELS:
+        p = np.full((items, classes), np.nan)
+    elif form == _EXACT:
         p = np.frombuffer(labels, "<u2").reshape(classes, items).T / 65535
     else:
         p = _SIGMOID.take(unpack(labels, classes, items).T.view(np.uint8))

@@ -1,0 +1,112 @@
+"""Labels for training, which say which versions they are and can be kept beside a model."""
+
+from __future__ import annotations
+
+import hashlib
+import io
+import os
+import zlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from zipfile import BadZipFile
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _disk as disk
+from ._errors import BadInputError
+from ._exchange import Exchange
+from ._values import Floats
+from ._version import parse_version
+
+
+def labels_of(exchange: Exchange, shards: Sequence[int], encoded: Mapping[int, bytes]) -> tuple[Floats, dict[int, int]]:
+    """Shards x items x classes, with NaN for a shard that has no version, and the number of each one that has."""
+    labels = np.full((len(shards), exchange.items_per_shard, len(exchange.classes)), np.nan, np.float32)
+    numbers = {}
+    for i, shard in enumerate(shards):
+        if shard in encoded:
+            version = parse_version(encoded[shard], exchange)
+            labels[i] = version.probabilities
+            numbers[int(shard)] = version.number
+    return labels, numbers
+
+
+class Dataset:
+    """Pairs of an item and its soft labels, for `torch.utils.data.DataLoader` or any other loop.
+
+    It holds no connection and no file, so worker processes can share it.
+    """
+
+    def __init__(
+        self,
+        rows: NDArray[np.int64],
+        labels: Floats,
+        items: Any = None,
+        *,
+        exchange: str = "",
+        classes: Sequence[str] = (),
+        versions: Mapping[int, int] | None = None,
+    ) -> None:
+        self.rows = rows
+        """The row of the reference set behind each pair."""
+        self.labels = labels
+        self.exchange = exchange
+        self.classes = tuple(classes)
+        self.versions = dict(versions or {})
+        """The number of the version that each shard's labels are from."""
+        self._items = items
+
+    @classmethod
+    def _of(
+        cls, exchange: Exchange, shards: Sequence[int], labels: Floats, versions: Mapping[int, int], items: Any = None
+    ) -> Dataset:
+        """Takes what `labels_of` gives."""
+        size, flat = exchange.items_per_shard, labels.reshape(-1, len(exchange.classes))
+        rows = (np.array(shards, np.int64)[:, None] * size + np.arange(size)).ravel()
+        known = ~np.isnan(flat).all(axis=1)
+        return cls(rows[known], flat[known], items, exchange=exchange.name, classes=exchange.classes, versions=versions)
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, index: int) -> tuple[Any, Floats]:
+        row = int(self.rows[index])
+        return row if self._items is None else self._items[row], self.labels[index]
+
+    @property
+    def digest(self) -> str:
+        """The SHA-256 of the rows and their labels, to be put into a model that was trained on them."""
+        digest = hashlib.sha256(self.rows.astype("<i8").tobytes())
+        digest.update(np.nan_to_num(self.labels, nan=-1).astype("<f4").tobytes())  # NaN has many bit patterns
+        return digest.hexdigest()
+
+    def save(self, file: str | os.PathLike[str]) -> None:
+        """Writes all but the items to one file, which `Dataset.load` and `numpy.load` read with no cluster."""
+        content = io.BytesIO()
+        np.savez_compressed(
+            content,
+            exchange=self.exchange,
+            classes=self.classes,
+            versions=np.array(list(self.versions.items()), np.uint64).reshape(-1, 2),
+            rows=self.rows,
+            labels=self.labels,
+        )
+        disk.replace(Path(file), content.getvalue())
+
+    @classmethod
+    def load(cls, file: str | os.PathLike[str], items: Any = None) -> Dataset:
+        """The dataset that `save` wrote, bit for bit."""
+        try:
+            with np.load(file) as saved:
+                return cls(
+                    saved["rows"],
+                    saved["labels"],
+                    items,
+                    exchange=str(saved["exchange"]),
+                    classes=saved["classes"].tolist(),
+                    versions=dict(saved["versions"].tolist()),
+                )
+        except (ValueError, TypeError, KeyError, EOFError, BadZipFile, zlib.error) as error:
+            raise BadInputError(f"{os.fspath(file)} is damaged, or was not written by Dataset.save: {error}") from error

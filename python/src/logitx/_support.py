@@ -1,0 +1,44 @@
+"""Who stands behind each class of a version, and its binary form."""
+
+from __future__ import annotations
+
+import zlib
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._errors import LogitxError
+
+COUNTED = ("voices", "hospitals", "clinics")
+SHARDS_AT_ONCE = 512
+"""The most that the cluster takes in one request."""
+
+_NUMBER_BYTES = 8
+
+Counts = NDArray[np.int64]
+
+
+def path_of(shards: Sequence[int], numbers: Mapping[int, int] | None) -> str:
+    path = f"/support?shards={','.join(map(str, shards))}"
+    return path if numbers is None else f"{path}&versions={','.join(str(numbers[shard]) for shard in shards)}"
+
+
+def split(answer: bytes, shards: Sequence[int], classes: int) -> dict[int, bytes]:
+    """The counts of those shards for which the answer has a version."""
+    size = _NUMBER_BYTES + len(COUNTED) * classes
+    try:
+        plain = zlib.decompressobj().decompress(answer, size * len(shards) + 1)
+    except zlib.error as error:
+        raise LogitxError(f"cannot read the support of {len(shards)} shards: {error}") from error
+    if len(plain) != size * len(shards):
+        raise LogitxError(f"cannot read the support of {len(shards)} shards: it is not for {classes} classes")
+    parts = {shard: plain[i * size : (i + 1) * size] for i, shard in enumerate(shards)}
+    return {shard: part[_NUMBER_BYTES:] for shard, part in parts.items() if any(part[:_NUMBER_BYTES])}
+
+
+def counts_of(found: Mapping[int, bytes], shards: Sequence[int], classes: int) -> Counts:
+    """Shards x classes x `COUNTED`, with 0 for a shard that was not found."""
+    absent = bytes(len(COUNTED) * classes)
+    joined = np.frombuffer(b"".join(found.get(shard, absent) for shard in shards), np.uint8)
+    return joined.reshape(len(shards), classes, len(COUNTED)).astype(np.int64)

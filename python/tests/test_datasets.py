@@ -1,0 +1,102 @@
+"""A dataset names its versions and can be had again, and a reader can tell who stands behind them."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from steps import drain, submit
+
+import logitx
+from lab.clinic import predictions
+from lab.cluster import Cluster, Link, wait_for
+from logitx import _kept, _support
+
+
+def upload(file: Path, seed: int, shards: list[int], classes: list[str] | None = None) -> None:
+    with logitx.Site(file) as site:
+        model = site.new_model(site.generation(), classes=classes)
+        for shard in shards:
+            logits = predictions(site.exchange, seed, shard)
+            site.submit(model, shard, logits=logits[:, : len(classes or site.exchange.classes)])
+        drain(site)
+
+
+def test_a_dataset_has_the_exact_labels_of_the_versions_that_it_names(
+    cluster: Cluster, exchange: str, file: Path, tmp_path: Path
+) -> None:
+    upload(file, 1, [1, 2])
+    upload(cluster.enrol(exchange, tmp_path / "other.json"), 2, [2])
+    with logitx.Reader(file) as reader:
+        reader.labels()  # these are rounded
+        dataset = reader.dataset()
+        assert dataset.versions == {1: 1, 2: 2}
+        exact = np.concatenate([reader.version(shard).probabilities for shard in (1, 2)])
+        np.testing.assert_array_equal(dataset.labels, exact)
+        dataset.save(tmp_path / "release.npz")
+        upload(file, 3, [1, 2, 3])
+        assert reader.dataset().digest != dataset.digest
+    with logitx.Reader(file, spool=tmp_path / "elsewhere") as reader:
+        assert reader.dataset(versions=json.loads(json.dumps(dataset.versions))).digest == dataset.digest
+    loaded = logitx.Dataset.load(tmp_path / "release.npz", np.arange(160) * 10)
+    assert (loaded.digest, loaded.versions, loaded.classes) == (dataset.digest, {1: 1, 2: 2}, ("c0", "c1", "c2"))
+    assert loaded[0][0] == 200
+    (tmp_path / "release.npz").write_bytes((tmp_path / "release.npz").read_bytes()[:-40])
+    with pytest.raises(logitx.BadInputError, match=r"release\.npz is damaged"):
+        logitx.Dataset.load(tmp_path / "release.npz")
+
+
+def test_the_last_datasets_outlast_the_clusters_window(cluster: Cluster, tmp_path: Path) -> None:
+    file = cluster.enrol(cluster.exchange("--window", "1s"), tmp_path / "clinic.json")
+    datasets, versions = [], []
+    with logitx.Reader(file) as reader, logitx.Reader(file, spool=tmp_path / "elsewhere") as other:
+        for seed in range(_kept.DATASETS_KEPT + 1):
+            upload(file, seed, [0])
+            datasets.append(reader.dataset())
+            reader.dataset()
+            versions.append(reader.version(0))
+
+        def is_gone() -> bool:
+            try:
+                other.version(0, 2)
+            except logitx.RefusedError as error:
+                return error.reason == "too_old"
+            return False
+
+        wait_for("the window to pass", is_gone)
+        again = reader.version(0, 2)
+        np.testing.assert_array_equal(again.probabilities, versions[1].probabilities)
+        assert again.receipts == versions[1].receipts
+        assert reader.dataset(versions={0: 2}).digest == datasets[1].digest
+        with pytest.raises(logitx.RefusedError, match="too_old"):
+            reader.dataset(versions={0: 1})
+
+
+def test_support_is_that_of_the_newest_versions_or_of_a_datasets(
+    cluster: Cluster, exchange: str, file: Path, tmp_path: Path, link: Link, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_support, "SHARDS_AT_ONCE", 3)
+    upload(file, 1, [1, 7], ["c0", "c1"])
+    with logitx.Reader(file) as reader:
+        dataset = reader.dataset()
+        for n in range(2):
+            upload(
+                cluster.enrol(exchange, tmp_path / f"hospital{n}.json", "site", "--kind", "hospital"), n, [7], ["c1"]
+            )
+        nobody = [0, 0, 0]
+        assert reader.support().tolist() == [nobody, [1, 1, 0], *[nobody] * 5, [1, 3, 0]]
+        assert reader.support([7], of="hospitals").tolist() == [[0, 2, 0]]
+        assert reader.support([7, 0], versions=dataset.versions).tolist() == [[1, 1, 0], nobody]
+        with pytest.raises(logitx.RefusedError, match="version 9 of shard 1"):
+            reader.support(versions={1: 9})
+        link.do("down")
+        assert reader.support([7], versions=dataset.versions, timeout_s=0.1).tolist() == [[1, 1, 0]]
+
+
+def test_a_site_with_no_score_is_no_skilled_voice(cluster: Cluster, tmp_path: Path) -> None:
+    np.save(tmp_path / "labels.npy", np.eye(3, dtype=np.uint8))
+    exchange = cluster.exchange("--validation-labels", tmp_path / "labels.npy")
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+        submit(site, 1, [0])
+        drain(site)
+        assert (site.support([0]).tolist(), site.support([0], of="clinics").tolist()) == ([[0, 0, 0]], [[1, 1, 1]])
