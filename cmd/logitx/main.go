@@ -5,12 +5,12 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func rootCommand() *cobra.Command {
@@ -21,7 +21,7 @@ func rootCommand() *cobra.Command {
 
 Try it with "logitx dev --dir DIR". Results go to stdout and diagnostics to stderr.
 The exit status is 0 on success and 1 otherwise.`,
-		Version:       release(),
+		Version:       wire.Release(),
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.SetFlagErrorFunc(console.Misuse)
@@ -32,6 +32,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		serveCommand(),
 		nodeCommand(),
 		renewCommand(),
+		upgradeCommand(),
 		backupCommand(),
 		restoreCommand(),
 	)
@@ -55,14 +56,6 @@ The exit status is 0 on success and 1 otherwise.`,
 	)
 
 	return root
-}
-
-// release is the tag or commit that Go stamped on this build.
-func release() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }
 
 // group lists commands under a heading of the help.

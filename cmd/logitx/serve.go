@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/disk/diskwatch"
 	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func configFlag(cmd *cobra.Command) *string {
@@ -55,7 +56,7 @@ with another node, so that it can come back even while a third is dead. deploy/l
 		if *profiles && cfg.MonitorListen == "" {
 			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
 		}
-		slog.Info("starting", "node", cfg.Name, "release", release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
+		slog.Info("starting", "node", cfg.Name, "release", wire.Release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
 		signalled, stopSignals := endOnHangUp(cmd.Context())
 		defer stopSignals()
 		ctx, goingDown, stopWatching := server.WatchMachine(signalled)

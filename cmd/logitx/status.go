@@ -122,9 +122,9 @@ func printStatus(w io.Writer, s wire.Status) error {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintln(w)
-	err := console.PrintTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,LEDGER STATE,FREE", s.Nodes, func(n wire.NodeStatus) []any {
+	err := console.PrintTable(w, "NODE,ADDRESS,STATE,ROLE,APPLIED,PAYLOADS,MISSING,OVERDUE,LEDGER STATE,FREE,RELEASE,LEVEL", s.Nodes, func(n wire.NodeStatus) []any {
 		if n.State == wire.NodeUnreachable {
-			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-", "-"}
+			return []any{cmp.Or(n.Name, "?"), n.Address, n.State, "-", "-", "-", "-", "-", "-", "-", "-", "-"}
 		}
 		role := "learner"
 		if n.Leads {
@@ -136,7 +136,10 @@ func printStatus(w io.Writer, s wire.Status) error {
 			role = fmt.Sprintf("%s, %.0f%% of zone %s", role, 100*n.Share, n.Zone)
 		}
 		state := fmt.Sprintf("%s (archive %s)", console.FormatBytes(n.StateBytes), console.FormatBytes(n.ArchiveBytes))
-		return []any{n.Name, n.Address, n.State, role, n.Applied, console.FormatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads, state, console.FormatBytes(n.FreeBytes)}
+		return []any{
+			n.Name, n.Address, n.State, role, n.Applied, console.FormatBytes(n.PayloadBytes), n.MissingPayloads, n.OverduePayloads,
+			state, console.FormatBytes(n.FreeBytes), releaseOf(n.Build), n.Level,
+		}
 	})
 	if err != nil || len(s.Exchanges) == 0 {
 		return err

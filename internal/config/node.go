@@ -51,6 +51,9 @@ type Node struct {
 	Nodes []Address `json:"nodes"`
 	// MayCreate is set in a founding node's file until it has been used to create a disk.
 	MayCreate bool `json:"may_create,omitempty"`
+	// FoundingLevel, with MayCreate, is the level at which the cluster starts. It is in the file because every founder must make
+	// the same first entry, whichever release creates its disk. A cluster that is restored has the level of its backup.
+	FoundingLevel wire.Level `json:"founding_level,omitempty"`
 	// Restore, with MayCreate, says that the disk is to be created from a backup.
 	Restore *Restore `json:"restore,omitempty"`
 	// Succession goes into the node's certificate, and tells this machine from earlier ones of its name.

@@ -131,6 +131,9 @@ func (a authority) found(dir string, nodes []Address, edits []func(*Node)) (wire
 			return wire.Credentials{}, err
 		}
 		n.MayCreate = true
+		if n.Restore == nil {
+			n.FoundingLevel = wire.NewestLevel
+		}
 		files, admin.Addresses = append(files, n), append(admin.Addresses, address.Public)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {

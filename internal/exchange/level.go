@@ -10,13 +10,44 @@ import (
 // SetLevel finalizes an upgrade: from this entry on, every node follows the rules of Level. The level never falls.
 type SetLevel struct {
 	Level wire.Level
+	// Epoch is that of the membership whose members have all said that they know Level. Whoever applies the command checks it first.
+	// After UntilMs on the ledger's clock their word is too old. Either sets no condition if it is 0.
+	Epoch, UntilMs uint64
 	// By and Time are for the audit log.
 	By   string
 	Time time.Time
+
+	void bool
 }
+
+// Voided gives what is applied in place of a command that was made for another membership.
+func (c Command) Voided() Command {
+	if c.SetLevel == nil {
+		return Command{}
+	}
+	return Command{SetLevel: &SetLevel{Level: c.SetLevel.Level, void: true}}
+}
+
+// checkLevel refuses a command after which this release would follow the wrong rules.
+func (c Command) checkLevel() error {
+	switch {
+	case c.SetLevel != nil:
+		return c.SetLevel.Level.Check()
+	case c.Genesis != nil:
+		return c.Genesis.Level.Check()
+	}
+	return nil
+}
+
+// LoggedLevel is the least that a release must know to read the log. It stops even at a SetLevel that is void.
+func (m *Meta) LoggedLevel() wire.Level { return max(m.Level, m.VoidLevel) }
 
 func (s *State) setLevel(c *SetLevel) {
 	if c.Level <= s.Level {
+		return
+	}
+	if c.void || c.UntilMs != 0 && s.ClockMs > c.UntilMs {
+		s.VoidLevel = max(s.VoidLevel, c.Level)
 		return
 	}
 	s.raiseLevel(c.Level)

@@ -31,7 +31,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 		return err
 	}
 	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
-	n.Machine.View(func(s *exchange.State) { head.History = s.History })
+	n.Machine.View(func(s *exchange.State) { head.History, head.Level = s.History, s.LoggedLevel() })
 	// A payload may be replaced or withdrawn between the snapshot and its pin.
 	resumeCollection := n.Payloads.Postpone()
 	defer resumeCollection()

@@ -27,6 +27,9 @@ func Create(cfg *config.Node, env Env) error {
 	if cfg.Restore != nil {
 		return fmt.Errorf("%s is to go on from a backup: pass that with --backup FILE", cfg.Name)
 	}
+	if err := cfg.FoundingLevel.Check(); err != nil {
+		return fmt.Errorf("the file of %s: %w", cfg.Name, err)
+	}
 	if _, err := locateMarker(cfg, env); err != nil {
 		return err
 	}
@@ -34,7 +37,7 @@ func Create(cfg *config.Node, env Env) error {
 		return err
 	}
 	// Every founder makes the same first entry, so it cannot carry a time.
-	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash, Level: wire.NewestLevel}}.Encode()
+	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash, Level: cfg.FoundingLevel}}.Encode()
 	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
 }
 

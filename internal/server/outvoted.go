@@ -34,7 +34,7 @@ func runOutvoted(ctx context.Context, cfg *config.Node, env Env, outvoted *ledge
 	defer network.Close()
 	self := cfg.Self()
 	node.ServeStatus(network, wire.NodeStatus{
-		Name: self.Name, Address: self.Public, Peer: self.Peer,
+		Name: self.Name, Address: self.Public, Peer: self.Peer, Build: wire.ThisBuild(),
 		State: wire.NodeDiverged, Why: why, NeedsOperator: true, Applied: outvoted.Applied,
 	})
 

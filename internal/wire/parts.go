@@ -28,6 +28,8 @@ type Backup struct {
 	Time time.Time `json:"time"`
 	// History is the one that the backup was taken in.
 	History uint32 `json:"history"`
+	// Level is the least that a release must know to restore it.
+	Level Level `json:"level,omitempty"`
 	// Uploads counts the live receipts. The backup has the content of each, unless no node had it.
 	Uploads int `json:"uploads"`
 }

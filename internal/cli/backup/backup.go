@@ -2,6 +2,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func CheckFile(path string) (Summary, error) {
 	defer f.Close()
 	s, err := Check(f)
 	if err == nil {
-		err = state.CheckSnapshotFormat(s.stateFormat)
+		err = cmp.Or(s.Level.Check(), state.CheckSnapshotFormat(s.stateFormat))
 	}
 	if err != nil {
 		return s, fmt.Errorf("%s is not a usable backup: %w", path, err)

@@ -298,6 +298,9 @@ func readHead(db pebble.Reader) (head, error) {
 	if json.Unmarshal(encoded, &h) == nil && h.Format != format {
 		return head{}, fmt.Errorf("the saved state has format %d, and this release reads format %d: run the release that wrote it", h.Format, format)
 	}
+	if err := h.Meta.LoggedLevel().Check(); err != nil {
+		return head{}, fmt.Errorf("the saved state: %w", err)
+	}
 	if err := strictjson.Unmarshal(encoded, &h); err != nil {
 		return head{}, fmt.Errorf("the head of the saved state: %w", err)
 	}

@@ -86,6 +86,8 @@ func (a *API) routes() []route {
 		{"GET /v1/audit-log", admin, a.auditLog},
 		{"GET /v1/admin/point", admin, a.point},
 		{"GET /v1/backup", admin, a.backup},
+		{"GET /v1/upgrade", admin, a.upgrade},
+		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
 		{"PUT /v1/nodes/{name}", admin, a.placeNode},
 		{"DELETE /v1/nodes/{name}", admin, a.removeNode},
