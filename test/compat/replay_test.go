@@ -1,0 +1,160 @@
+package compat
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
+// "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
+func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
+	dir := unpack(t, level0)
+	met := map[string]bool{}
+	for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
+		want := snapshotIn(filepath.Join(dir, backup))
+		data := filepath.Join(dir, disk, "data")
+		m := &watched{Machine: openMachine(t, vfs.Default, data), met: met}
+		if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
+			t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
+		}
+		m.until = must(openMachine(t, vfs.NewMem(), "").Restore(bytes.NewReader(want))).Index
+		cluster := readJSON[recorded](t, dir, disk, "answers.json").Cluster
+		require(t, ledger.Replay(vfs.Default, filepath.Join(data, server.LedgerDir), cluster, m, quiet))
+		expectRows(t, m.Machine, want)
+	}
+	for _, kind := range []string{
+		"Record", "Piece", "Step", "Planned", "Made", "Genesis", "BeginHistory", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
+		"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
+	} {
+		if !met[kind] {
+			t.Errorf("the logs have no %s", kind)
+		}
+	}
+}
+
+func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
+	var logs []struct {
+		Commands       [][]byte
+		Hashes         []uint64
+		Mark, Snapshot []byte
+	}
+	require(t, gob.NewDecoder(bytes.NewReader(must(os.ReadFile(filepath.Join(unpack(t, level0), "random-logs.gob"))))).Decode(&logs))
+	met := map[string]bool{}
+	for number, log := range logs {
+		m := &watched{Machine: openMachine(t, vfs.NewMem(), ""), until: uint64(len(log.Commands)), met: met}
+		members := must(new(ledger.MarkReader).Membership(ledger.Mark{Index: 1, Opaque: log.Mark}))
+		for i, command := range log.Commands {
+			index := uint64(i + 1)
+			m.Apply([]ledger.Entry{{Index: index, Command: command, Membership: members}}, ledger.Mark{Index: index, Opaque: log.Mark})
+			var hash uint64
+			m.View(func(s *exchange.State) { hash = s.Hashes.State })
+			if hash != log.Hashes[i] {
+				t.Fatalf("log %d gives another hash from entry %d on. The entries before it are\n%q", number, index, log.Commands[max(i-8, 0):i])
+			}
+		}
+		expectRows(t, m.Machine, log.Snapshot)
+	}
+	if !met["RecordTurnedAway"] {
+		t.Error("the logs have no RecordTurnedAway")
+	}
+}
+
+func openMachine(t *testing.T, fs vfs.FS, data string) *machine.Machine {
+	payloads := must(payload.Open(fs, fs.PathJoin(data, server.PayloadDir), payload.Options{Log: quiet}))
+	store := must(state.Open(fs, fs.PathJoin(data, server.StateDir), quiet))
+	t.Cleanup(func() {
+		require(t, store.Close())
+		require(t, payloads.Close())
+	})
+	m, err := machine.New("node1", store, payloads)
+	require(t, err)
+	return m
+}
+
+// watched stops at an entry, and notes which fields of commands and acts it has met.
+type watched struct {
+	*machine.Machine
+	until uint64
+	met   map[string]bool
+}
+
+func (m *watched) Apply(entries []ledger.Entry, mark ledger.Mark) {
+	if mark.Index > m.until {
+		return
+	}
+	note := func(v any) {
+		for field, value := range reflect.ValueOf(v).Fields() {
+			m.met[field.Name] = m.met[field.Name] || !value.IsZero()
+		}
+	}
+	for _, e := range entries {
+		c := must(exchange.Decode(e.Command))
+		note(c)
+		if c.Act != nil {
+			note(*c.Act)
+		}
+	}
+	m.Machine.Apply(entries, mark)
+}
+
+func snapshotIn(backup string) []byte {
+	parts := must(wire.NewPartReader(bytes.NewReader(must(os.ReadFile(backup))), wire.MediaBackup, new(wire.Backup)))
+	return must(io.ReadAll(parts.Reader(wire.PartState)))
+}
+
+// expectRows is as strict as going back is: the old release must be able to read the rows that this one saves.
+func expectRows(t *testing.T, m *machine.Machine, oldSnapshot []byte) {
+	t.Helper()
+	_, stream, err := m.Snapshot()
+	require(t, err)
+	defer stream.Close()
+	snapshot := must(io.ReadAll(stream))
+	if snapshot[0] != oldSnapshot[0] {
+		t.Errorf("the snapshot had format %d, and has format %d", oldSnapshot[0], snapshot[0])
+	}
+	want, got := rowsOf(oldSnapshot), rowsOf(snapshot)
+	both := maps.Clone(want)
+	maps.Copy(both, got)
+	var shown int
+	for _, key := range slices.Sorted(maps.Keys(both)) {
+		if want[key] != got[key] && shown < 5 {
+			t.Errorf("row %q was\n%q\nand is\n%q", key, want[key], got[key])
+			shown++
+		}
+	}
+}
+
+// rowsOf leaves out the windows, which are cut into rows wherever the node happened to save. The head's checksum covers them.
+func rowsOf(snapshot []byte) map[string]string {
+	const kindWindow = 'e'
+	rows := map[string]string{}
+	for rest := snapshot[1:]; ; {
+		keyBytes, valueBytes := binary.BigEndian.Uint32(rest), binary.BigEndian.Uint32(rest[4:])
+		if keyBytes == 0 {
+			return rows
+		}
+		row := rest[8 : 8+keyBytes+valueBytes]
+		if row[0] != kindWindow {
+			rows[string(row[:keyBytes])] = string(row[keyBytes:])
+		}
+		rest = rest[8+len(row):]
+	}
+}

@@ -1,0 +1,118 @@
+package compat
+
+import (
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/export"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
+	for _, disk := range []string{"disk", "restored"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			n, old := serveDisk(t, filepath.Join(unpack(t, level0), disk))
+			// The backup was taken after the answers, and is in the audit log.
+			n.expect(t, old, everything, "acts")
+			n.expectActs(t, old)
+			n.expectVerified(t)
+
+			n.finalize(t)
+			n.expect(t, old, published)
+			n.expectVerified(t)
+			n.stop()
+			n.start(t)
+			n.expect(t, old, published)
+		})
+	}
+}
+
+func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
+	var all []byte
+	for _, a := range readJSON[recorded](t, unpack(t, level0), "disk/answers.json").Answers {
+		all = append(all, a.JSON...)
+	}
+	for _, word := range []string{`"live"`, `"replaced"`, `"expired"`, `"withdrawn"`, `"lost"`, `"too_old"`, "by an override"} {
+		if !strings.Contains(string(all), word) {
+			t.Errorf("no answer has %s", word)
+		}
+	}
+}
+
+var newestVersion = regexp.MustCompile(`/shards/\d+$`)
+
+// A backup has the content of the live uploads only, so earlier versions have no labels.
+func TestAnOldBackupIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, level0)
+	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
+	n.expect(t, old, func(path string, a answer) bool {
+		isReceipt := strings.Contains(path, "/receipts/") && !strings.HasSuffix(path, "/content") && a.Status == http.StatusOK
+		return isReceipt || newestVersion.MatchString(path) || slices.Contains([]string{"sites", "readers", "manifest", "lost"}, filepath.Base(path))
+	}, "history", "used_bytes")
+	n.expectActs(t, old)
+	n.expectVerified(t)
+
+	n.finalize(t)
+	n.expectVerified(t)
+	again := filepath.Join(dir, "backup-at-level-1")
+	must(backup.Save(bounded(t), n.admin, again, timeout, false))
+	n = serveBackup(t, again)
+	n.expectLevel(t, wire.NewestLevel)
+	n.expectVerified(t)
+}
+
+func TestAnOldExportVerifies(t *testing.T) {
+	for _, exchange := range []string{"xray", "ecg"} {
+		expectExportVerified(t, filepath.Join(unpack(t, level0), "export-"+exchange))
+	}
+}
+
+func expectExportVerified(t *testing.T, dir string) {
+	t.Helper()
+	m, err := export.ReadManifest(dir)
+	require(t, err)
+	report, err := export.Source{}.VerifySaved(t.Context(), dir, m)
+	if err != nil || len(report.Problems) > 0 || report.Versions != len(m.Versions) || report.Uploads != m.Receipts {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
+
+func (n *node) expectLevel(t *testing.T, want wire.Level) {
+	t.Helper()
+	if u, err := n.admin.Upgrade(bounded(t)); err != nil || u.Level != want {
+		t.Fatalf("the level is not %d: %+v, %v", want, u, err)
+	}
+}
+
+func (n *node) finalize(t *testing.T) {
+	t.Helper()
+	n.expectLevel(t, wire.Level0)
+	require(t, n.admin.Finalize(bounded(t), wire.NewestLevel))
+	n.expectLevel(t, wire.NewestLevel)
+}
+
+// expectActs wants the audit log to begin with the recorded one.
+func (n *node) expectActs(t *testing.T, old recorded) {
+	t.Helper()
+	want := decode(old.Answers["/v1/audit-log"].JSON).(map[string]any)["acts"].([]any)
+	got := decode(n.get(bounded(t), "/v1/audit-log").JSON).(map[string]any)["acts"].([]any)
+	if found := differences("the audit log", want, got[:min(len(got), len(want))], nil); len(found) > 0 {
+		t.Error(found)
+	}
+}
+
+// expectVerified recomputes the newest versions from their uploads.
+func (n *node) expectVerified(t *testing.T) {
+	t.Helper()
+	report, err := export.Source{Client: n.admin, Patience: timeout}.Verify(bounded(t), export.Selection{})
+	if err != nil || len(report.Problems)+len(report.TooOld) > 0 || report.Uploads == 0 {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
