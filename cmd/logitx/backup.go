@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
@@ -13,20 +16,28 @@ import (
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "backup FILE", Short: "Save the whole cluster, as of one instant, to a file", Args: console.Arguments(1),
+		Use: "backup FILE | -", Short: "Save the whole cluster, as of one instant, to a file or to standard output", Args: console.Arguments(1),
 		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
 
 The file has every exchange, site, receipt and live upload, the validation labels and the audit log. It is about
 as large as the live uploads and the ledger's state, which "logitx status" shows, together. It is not
 encrypted. It has no token and no certificate: keep authority.json too, or a restore means new credentials
-for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.`,
+for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.
+
+With - the backup goes to standard output, and the summary to standard error. A stream cannot begin again if its node
+fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.`,
+		Example: "  logitx backup /backups/monday\n  set -o pipefail; logitx backup - | gpg --encrypt --recipient KEY > monday.gpg",
 	}
+	console.AllowStream(cmd, "")
 	// This saves what is left when some uploads are on no node that answers. That gain was not measured. It is off because such a
 	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
 	// journal/reading-payloads.md.
-	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node")
+	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node that answers")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+		if args[0] == console.Stream {
+			return streamBackup(ctx, cmd, c, patience, *allowMissing, *asJSON)
+		}
 		s, err := backup.Save(ctx, c, args[0], patience, *allowMissing)
 		if err != nil {
 			return err
@@ -35,7 +46,27 @@ for every site. "logitx verify FILE" checks that a copy is still whole, and "log
 	})
 }
 
+func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, patience time.Duration, allowMissing, asJSON bool) error {
+	if term.IsTerminal(int(os.Stdout.Fd())) {
+		return console.Misuse(cmd, errors.New("standard output is a terminal; send the backup to a file or a program"))
+	}
+	s, err := backup.Stream(ctx, c, os.Stdout, patience, allowMissing)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		if err := os.Stdout.Sync(); err != nil {
+			return err
+		}
+	}
+	cmd.SetOut(cmd.ErrOrStderr())
+	return printBackup(cmd, console.Stream, s, asJSON)
+}
+
 func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool) error {
+	if path == console.Stream {
+		path = "the stream"
+	}
 	if asJSON {
 		return console.PrintJSON(cmd.OutOrStdout(), s)
 	}

@@ -31,7 +31,8 @@ anything. A node that has lost its disk needs only "logitx serve". To prevent th
 node's file as used, and refuses if any other node that answers has a ledger, even one that is not serving.`,
 	}
 	path := configFlag(cmd)
-	backup := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from")
+	backup := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from, or - for standard input")
+	console.AllowStream(cmd, "backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := config.Load(*path)
 		if err != nil {
@@ -64,7 +65,7 @@ func createDisk(cfg *config.Node, backup string) error {
 	if backup == "" {
 		return server.Create(cfg, env)
 	}
-	f, err := os.Open(backup)
+	f, err := console.Open(backup)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ Try it with "logitx dev --dir DIR". Results go to stdout and diagnostics to stde
 The exit status is 0 on success and 1 otherwise.`,
 		Version:       wire.Release(),
 		SilenceErrors: true, SilenceUsage: true,
+		PersistentPreRunE: console.CheckPaths,
 	}
 	root.SetFlagErrorFunc(console.Misuse)
 	group(root, "Run a cluster:",

@@ -29,7 +29,8 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		Example: "  logitx restore --backup monday.backup --authority setup/authority.json --dir setup2 lx1.example.org lx2.example.org lx3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	file := requiredFlag(cmd, "backup", "the `FILE` from \"logitx backup\"")
+	file := requiredFlag(cmd, "backup", "the `FILE` from \"logitx backup\", or - for standard input")
+	console.AllowStream(cmd, "backup")
 	authority := cmd.Flags().String("authority", "", "the old cluster's authority.json `FILE`")
 	// This allows a restore without authority.json. That gain was not measured. It is off because every site then needs new
 	// credentials. Turn it on only if that file is lost or was stolen. See journal/backups-and-exports.md.

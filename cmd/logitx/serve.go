@@ -39,6 +39,8 @@ with another node, so that it can come back even while a third is dead. deploy/l
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// Go ends a program that writes to a broken stderr. A node must outlive whatever reads its log.
+		signal.Ignore(syscall.SIGPIPE)
 		options := &slog.HandlerOptions{Level: level}
 		log := diskwatch.NewLogWriter(cmd.ErrOrStderr())
 		switch *format {

@@ -22,11 +22,12 @@ func verifyCommand() *cobra.Command {
 
 With no argument it checks the newest version of every shard, of one exchange or of all, or one version.
 Given the directory of an export it checks that. Both take an administrator's credentials, unless the export has
-its uploads. Given the file of a backup, it checks that every byte is as it was written.
+its uploads. Given the file of a backup, or - for standard input, it checks that every byte is as it was written.
 
 The exit status is 1 if anything differs, or could not be checked.`,
 		Example: "  logitx verify\n  logitx verify --exchange xray --shard 12 --version 345\n  logitx verify exports/monday",
 	}
+	console.AllowStream(cmd, "")
 	name := cmd.Flags().String("exchange", "", "only the exchange of this `NAME`")
 	shard := cmd.Flags().Uint32("shard", 0, "only this shard")
 	version := cmd.Flags().Uint64("version", 0, "with --shard: this version, not the newest")

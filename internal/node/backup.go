@@ -15,12 +15,14 @@ import (
 	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/payload/copies"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Backup writes the state at one position of the ledger, after every receipt issued before the call, and the content
 // of the receipts that are live there. Once it has begun to write, it reports a failure in the stream.
-func (n *Node) Backup(c Caller, w io.Writer) error {
+// With allowMissing it also leaves out the content whose holders do not answer.
+func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	if !n.backingUp.CompareAndSwap(false, true) {
 		return wire.Refuse(wire.Overloaded, "node %s is making a backup already", n.Self.Name)
 	}
@@ -75,7 +77,7 @@ func (n *Node) Backup(c Caller, w io.Writer) error {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
 		if err == nil {
-			err = n.writeSurvivors(out, shard, live[shard])
+			err = n.writeSurvivors(out, shard, live[shard], allowMissing)
 			unpins[shard]()
 			delete(live, shard)
 		}
@@ -114,19 +116,27 @@ func (n *Node) barrierAcrossElections() error {
 //
 // A payload that is no longer live has probably been freed before its pin reached the peers. A backup that is taken
 // again will not need it, so this one fails, and is not left with a shard that has no labels.
-func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest) error {
+func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest, allowMissing bool) error {
+	isMissing := func(err error) bool {
+		return errors.Is(err, payload.ErrMissing) || allowMissing && errors.Is(err, copies.ErrUnreachable)
+	}
+	parts := make([][]byte, uploadsAtOnce)
 	for batch := range slices.Chunk(digests, uploadsAtOnce) {
-		err := n.writeUploads(out, shard, batch)
-		if errors.Is(err, payload.ErrMissing) {
-			for i := 0; i < len(batch) && (err == nil || errors.Is(err, payload.ErrMissing)); i++ {
-				err = n.writeUploads(out, shard, batch[i:i+1])
-				if errors.Is(err, payload.ErrMissing) && !n.isLive(shard, batch[i]) {
-					return wire.Refuse(wire.Unavailable, "an upload of shard %d was withdrawn, replaced or lost before node %s could copy it", shard, n.Self.Name)
-				}
-			}
-		}
-		if err != nil && !errors.Is(err, payload.ErrMissing) {
+		var found [uploadsAtOnce]bool
+		err := n.contents(shard, batch, func(i int, c wire.Content) {
+			parts[i], found[i] = wire.AppendUpload(parts[i][:0], shard, c), true
+		})
+		if err != nil && !isMissing(err) {
 			return err
+		}
+		for i, digest := range batch {
+			if found[i] {
+				if err := out.Write(wire.PartUpload, parts[i]); err != nil {
+					return err
+				}
+			} else if !n.isLive(shard, digest) {
+				return wire.Refuse(wire.Unavailable, "an upload of shard %d was withdrawn, replaced or lost before node %s could copy it", shard, n.Self.Name)
+			}
 		}
 	}
 	return nil

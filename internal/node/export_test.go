@@ -74,7 +74,7 @@ func TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay(t *testing.T) {
 		"export": func(c *crowd, by node.Caller, w io.Writer) error {
 			return c.Export(by, node.ExportQuery{Uploads: true}, w)
 		},
-		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w) },
+		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w, false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(startCluster(t, 1)[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
@@ -114,7 +114,7 @@ func TestANodeThatHasMissedTheReplacementOfATokenBeginsNoFurtherWriteToIt(t *tes
 		"export": func(c *crowd, by node.Caller, w io.Writer) error {
 			return c.Export(by, node.ExportQuery{Uploads: true}, w)
 		},
-		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w) },
+		"backup": func(c *crowd, by node.Caller, w io.Writer) error { return c.Backup(by, w, false) },
 	} {
 		for size, sites := range map[string]int{"the rest fits the buffer": 8, "much is left": 30} {
 			t.Run(name+", "+size, func(t *testing.T) {

@@ -32,6 +32,11 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	if err := checkUnused(cfg, fs); err != nil {
 		return err
 	}
+	lock, err := fs.Lock(fs.PathJoin(cfg.DataDir, lockFile)) // a node that starts deletes the staging folder
+	if err != nil {
+		return fmt.Errorf("locking %s (is the node running?): %w", cfg.DataDir, err)
+	}
+	defer lock.Close()
 	staging := fs.PathJoin(cfg.DataDir, stagingDir)
 	if err := errors.Join(fs.RemoveAll(staging), dirs.Make(fs, staging)); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/wire"
@@ -48,10 +49,10 @@ func Check(r io.Reader) (s Summary, err error) {
 	return s, nil
 }
 
-// CheckFile is Check for a file, and also refuses one that this release could not restore. Save does not, so that
+// CheckFile is Check for a file or standard input, and also refuses one that this release could not restore. Save does not, so that
 // a cluster can still be backed up from a machine that has been upgraded before it.
 func CheckFile(path string) (Summary, error) {
-	f, err := os.Open(path)
+	f, err := console.Open(path)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -83,23 +84,34 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
-	err = c.Download(ctx, "/v1/backup", patience, func(body io.Reader) (err error) {
-		if err = f.Truncate(0); err == nil {
-			s, err = Check(io.TeeReader(body, &steadyWriter{file: f}))
-		}
-		return err
-	})
+	s, err = fetch(ctx, c, patience, allowMissing, func() (io.Writer, error) { return &steadyWriter{file: f}, f.Truncate(0) })
 	if err != nil {
 		return s, err
-	}
-	if s.Missing > 0 && !allowMissing {
-		return s, fmt.Errorf("no node had the content of %d of the %d live uploads\n"+
-			`Next: try again in a moment, when the cluster has found them or declared them lost; or pass --allow-missing`, s.Missing, s.Uploads)
 	}
 	if err := f.Sync(); err != nil {
 		return s, err
 	}
 	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+}
+
+// fetch checks a backup as it passes it on. It calls begin for each try.
+func fetch(ctx context.Context, c *client.Client, patience time.Duration, allowMissing bool, begin func() (io.Writer, error)) (s Summary, err error) {
+	path := "/v1/backup"
+	if allowMissing {
+		path += "?allow_missing=true"
+	}
+	err = c.Download(ctx, path, patience, func(body io.Reader) error {
+		w, err := begin()
+		if err == nil {
+			s, err = Check(io.TeeReader(body, w))
+		}
+		return err
+	})
+	if err == nil && s.Missing > 0 && !allowMissing {
+		err = fmt.Errorf("no node had the content of %d of the %d live uploads\n"+
+			`Next: try again in a moment, when the cluster has found them or declared them lost; or pass --allow-missing`, s.Missing, s.Uploads)
+	}
+	return s, err
 }
 
 // steadyWriter writes a file from its start, and syncs as it goes. One sync of gigabytes at the end would hold up

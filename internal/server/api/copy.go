@@ -31,8 +31,12 @@ func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	return a.node.Export(c, q, longAnswer{w, admitted, wire.MediaExport})
 }
 
-func (a *API) backup(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return a.node.Backup(c, longAnswer{w, w, wire.MediaBackup})
+func (a *API) backup(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	allowMissing, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("allow_missing"), "false"))
+	if err != nil {
+		return wire.Refuse(wire.Malformed, "allow_missing is true or false")
+	}
+	return a.node.Backup(c, longAnswer{w, w, wire.MediaBackup}, allowMissing)
 }
 
 // longAnswer gives up on a client that takes nothing, however long the whole may take.

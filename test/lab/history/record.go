@@ -14,6 +14,8 @@ type Header struct {
 	Seed uint64 `json:"seed"`
 	// Exchange is as the cluster described it, with every default filled in.
 	Exchange wire.Settings `json:"exchange"`
+	// History is the cluster's when the exchange was created. Its versions are numbered from above History * 2^22.
+	History uint32 `json:"history,omitempty"`
 	// Realistic is set if the values are like real predictions. Otherwise they are incompressible.
 	Realistic bool `json:"realistic,omitempty"`
 	// ValidationItems is the size of the exchange's validation set; 0 if it has none.

@@ -53,6 +53,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 		return nil, fmt.Errorf("enrolling the sites: %w", err)
 	}
 	l.header.Exchange = l.exchange.Settings // with the defaults filled in
+	l.header.History = l.exchange.History
 	l.header.Zones = len(l.layout.Zones)
 	l.recorder = history.NewRecorder(l.header)
 	if err := l.enrolReaders(ctx); err != nil {

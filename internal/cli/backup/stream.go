@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lanternway/logitx/internal/cli/client"
+)
+
+// Stream writes a backup to w, which cannot take anything back. Its end, with the checksum, follows only once all of it has been
+// checked, so whatever a failure leaves there is not taken for a whole backup.
+func Stream(ctx context.Context, c *client.Client, w io.Writer, patience time.Duration, allowMissing bool) (Summary, error) {
+	out := &laggingWriter{to: w}
+	s, err := fetch(ctx, c, patience, allowMissing, func() (io.Writer, error) {
+		if out.begun {
+			return nil, errors.New("the backup broke off, and a stream cannot begin again\nNext: repeat the command")
+		}
+		out.held = out.held[:0]
+		return out, nil
+	})
+	if err == nil {
+		_, err = w.Write(out.held)
+	}
+	if err != nil && out.begun {
+		err = fmt.Errorf("what was written is not a whole backup: %w", err)
+	}
+	return s, err
+}
+
+// heldBytes covers a backup's end. It also lets a backup begin again if the first node fails early.
+const heldBytes = 1 << 20
+
+// laggingWriter passes on all but the last heldBytes or more.
+type laggingWriter struct {
+	to    io.Writer
+	held  []byte
+	begun bool
+}
+
+func (w *laggingWriter) Write(b []byte) (int, error) {
+	w.held = append(w.held, b...)
+	if len(w.held) < 4*heldBytes {
+		return len(b), nil
+	}
+	w.begun = true
+	passed := len(w.held) - heldBytes
+	if _, err := w.to.Write(w.held[:passed]); err != nil {
+		return 0, err
+	}
+	w.held = append(w.held[:0], w.held[passed:]...)
+	return len(b), nil
+}
