@@ -92,6 +92,7 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 	if err := g.writer.SyncData(); err != nil {
 		return s.fail(fmt.Errorf("syncing %s: %w", s.path(g.mark, segmentKind), err))
 	}
+	g.syncedBytes.Store(new(g.end)) // before the test for a failure, so that noteSyncedBytes misses nothing that passes it
 	if err := s.witness.call(); err != nil {
 		return s.fail(fmt.Errorf("witnessing a sync of payloads: %w", err))
 	}

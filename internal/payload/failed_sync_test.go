@@ -1,12 +1,15 @@
 package payload
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternway/logitx/test/knownbug"
+	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
@@ -54,10 +57,51 @@ func TestAStartThatCannotWriteLeavesTheBytesOfAFailedSyncInTheCache(t *testing.T
 }
 
 func TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {
-	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
-		return
+	fs, synced, failed := afterFailedSync(t)
+	fs.Evict()
+	for range 2 {
+		s := openStill(t, fs)
+		requireHas(t, s, true, synced)
+		requireHas(t, s, false, failed)
+		must(t, s.Close())
 	}
-	fs, synced, _ := afterFailedSync(t)
+	if names, _ := fs.List(testDir); slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "synced") }) {
+		t.Errorf("a note is left among %v", names)
+	}
+}
+
+// The note excuses only what follows the last sync.
+func TestAStoreDoesNotOpenWithoutBytesThatWereSyncedBeforeAFailure(t *testing.T) {
+	fs, _, _ := afterFailedSync(t)
+	fs.Evict()
+	badStart := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, err := open(errorfs.Wrap(fs, badStart), testDir, testOptions()); !errors.Is(err, integrity.ErrUnreadable) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// The log's sync fails first, and the process ends while a write of payloads is under way.
+func TestAStoreOpensAfterAWriteHasFailedThatItWasAbandonedIn(t *testing.T) {
+	fs, synced := memdisk.NewPageCache(), newItem(100)
+	s := openStill(t, fs)
+	must(t, s.Put([]Item{synced}, 1))
+	s.Abandon(errors.New("the log has failed"))
+	if s.Put([]Item{newItem(100)}, 1) == nil {
+		t.Fatal("an abandoned store has acknowledged a write")
+	}
+	g := s.segments.all()[0]
+	f, err := fs.OpenReadWrite(s.path(g.mark, segmentKind), writeCategory)
+	must(t, err)
+	fs.FailSyncs(testDir, nil)
+	_, err = f.WriteAt(make([]byte, 2*pageBytes), *g.syncedBytes.Load())
+	must(t, errors.Join(err, f.Sync(), f.Close()))
+	_ = s.Close()
+	fs.FailSyncs("", nil)
 	fs.Evict()
 	requireHas(t, openStill(t, fs), true, synced)
 }

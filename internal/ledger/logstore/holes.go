@@ -10,8 +10,9 @@ import (
 
 // Most of the log on a disk is not needed: spare segments, and entries that the machine has. A bad sector there must not
 // keep the node from starting, because after a power cut the other nodes may be waiting for it. So a start reads around
-// sectors that fail, and goes on if what it has read proves that nothing in them is needed. Otherwise it fails, and
-// changes nothing: a node that guessed could tell the others that it has promised less than it has. Only a rescue
+// sectors that fail, and goes on if what it has read proves that nothing in them is needed, or the rollback
+// marker that nothing in them was acknowledged. Otherwise it fails, and changes nothing:
+// a node that guessed could tell the others that it has promised less than it has. Only a rescue
 // goes on, and the node then tells them that its disk is lost.
 
 const (
@@ -29,8 +30,8 @@ type contents struct {
 	cause error
 }
 
-// readAround fills data a page at a time. With too many holes it fails, or in a rescue takes all the rest for holes.
-func readAround(f io.ReaderAt, data []byte, rescue bool, counters *integrity.Counters) (contents, error) {
+// readAround fills data a page at a time. With too many holes it fails, or with anyHoles takes all the rest for holes.
+func readAround(f io.ReaderAt, data []byte, anyHoles bool, counters *integrity.Counters) (contents, error) {
 	c := contents{data: data}
 	for at := 0; at < len(data); at += pageBytes {
 		page := data[at:min(at+pageBytes, len(data))]
@@ -40,7 +41,7 @@ func readAround(f io.ReaderAt, data []byte, rescue bool, counters *integrity.Cou
 				continue
 			}
 			c.cause = integrity.Unreadable(err)
-			if len(c.holes) == maxHoles && !rescue || !integrity.BlamesDisk(err) {
+			if len(c.holes) == maxHoles && !anyHoles || !integrity.BlamesDisk(err) {
 				return contents{}, c.cause
 			}
 		}

@@ -26,7 +26,7 @@ func TestARescuedLogThatHasForgottenSyncedEntriesIsLost(t *testing.T) {
 		must(t, s.Save([]replica.Write{{State: d.State, Entries: d.append(1)}}, witness.Stamps{}))
 	}
 	bad := badSector{disk.CrashClone(vfs.CrashCloneCfg{}), s.path(s.segments[0]), 2 * pageBytes}
-	_, found, err := Rescue(bad, testDir, "test", 0, quiet)
+	_, found, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Rescue: true})
 	must(t, err)
 	if !found.Lost {
 		t.Fatalf("the node had synced %d entries and a vote in term %d; it starts with %d in term %d, and is not lost",
@@ -76,7 +76,7 @@ func TestARescueGoesOnWithoutAFileOfWhichNothingCanBeRead(t *testing.T) {
 			t.Fatalf("without segment %d, Open gave %v", i, err)
 		}
 		*disk.reads = 0
-		rescued, found, err := Rescue(disk, testDir, "test", 0, quiet)
+		rescued, found, err := OpenWith(disk, testDir, "test", 0, quiet, Unreadable{Rescue: true})
 		if err != nil || !found.Lost {
 			t.Fatalf("without segment %d, a rescue gave the error %v, and lost is %v", i, err, found.Lost)
 		}

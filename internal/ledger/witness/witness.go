@@ -86,6 +86,20 @@ func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.
 	return w, w.trust, nil
 }
 
+// LastStamp is that of the last write to the log which the marker in dir has seen, or 0 if it shows none.
+func LastStamp(fs vfs.FS, dir, cluster string) uint64 {
+	f, err := openMarker(fs, dir)
+	if err != nil {
+		return 0 // Open reports it
+	}
+	defer f.Close()
+	words, _ := (&Witness{cluster: cluster}).read(f, 3)
+	if words == nil {
+		return 0
+	}
+	return words[0]
+}
+
 // open makes the file's name durable too, or a power cut could take a marker from its device however often it was synced.
 func open(fs vfs.FS, dir, name string) (vfs.File, error) {
 	if err := dirs.Make(fs, dir); err != nil {
