@@ -111,7 +111,7 @@ func TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoine
 	d.overrideAt(1)
 	d.upload(site, 0, 0, 1)
 	end(nodes[0], syscall.SIGTERM)
-	ensure(os.CopyFS(d.file("image"), os.DirFS(d.file("node1"))))
+	takeImage(d.file("image"), d.file("node1"))
 
 	for i := range nodes {
 		if i > 0 {

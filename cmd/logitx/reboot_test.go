@@ -172,9 +172,32 @@ func TestACleanRebootDoesNotVouchForAnOlderImage(t *testing.T) {
 	ensure(os.Rename(d.file("image"), d.file("node1")))
 	d.serve(1)
 	vouched := func() bool { return strings.Contains(d.read("node1.log"), "shows that its log is current") }
-	await(t, "node1 to start", func() bool { return vouched() || strings.Contains(d.summary(), "after a reboot this node cannot tell") })
+	await(t, "node1 to start", func() bool {
+		return vouched() || strings.Contains(d.summary(), "waits for a leader or for every voter")
+	})
 	if within(5*time.Second, vouched) {
 		t.Error("a disk from before a receipt was taken for current")
+	}
+}
+
+// Here neither the anchor nor the holder's recollection has anything against the disk, so only the marker's stamp can tell.
+func TestACleanRebootDoesNotVouchForAnOlderImageOrAnyOtherLog(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	end(nodes[2], syscall.SIGKILL)
+	d.upload(d.client("site.json"), 0, 0, 1)
+	end(nodes[0], syscall.SIGUSR2)
+	d.contains("the log", d.read("node1.log"), "left the rollback marker with another node")
+	d.loseMemory(1)
+
+	ensure(nodes[1].Signal(syscall.SIGSTOP))
+	unheard := d.serve(1) // which writes to the log
+	await(t, "node1 to wait", func() bool { return strings.Contains(d.summary(), "after a reboot this node cannot tell") })
+	end(unheard, syscall.SIGTERM)
+	ensure(nodes[1].Signal(syscall.SIGCONT))
+	d.serve(1)
+	if within(5*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "shows that its log is current") }) {
+		t.Error("the marker was taken for that of a log which has changed since")
 	}
 }
 

@@ -34,6 +34,9 @@ func (l *Ledger) DepositMarker(ctx context.Context, badLinks []string) (holder s
 	if !offered {
 		return "", errors.New("no other voter has offered to hold it")
 	}
+	if err := l.renewAnchor(); err != nil { // the next process must know who may hold the marker
+		return "", err
+	}
 	stamp, err := l.witness.Surrender()
 	if err != nil {
 		return "", err

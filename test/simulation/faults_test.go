@@ -30,6 +30,9 @@ func randomRun(w *world) {
 	n := &nemesis{world: w, changes: w.chance(40) || w.membership.Zoned()}
 	gap := pick(w, 300*ms, time.Second, 3*time.Second)
 	w.load(300)
+	if w.hasOperator {
+		w.operate()
+	}
 	w.run(time.Second)
 	for range 30 {
 		n.strike()
@@ -83,6 +86,10 @@ func (n *nemesis) strike() {
 		target = leader
 	}
 	other := pick(w, w.members()...)
+	if w.hasOperator && w.chance(25) {
+		n.strikeForTheOperator(target, other)
+		return
+	}
 	if w.cleanReboots && w.chance(50) {
 		n.strikeAroundAReboot(target, other)
 		return

@@ -30,6 +30,12 @@ type node struct {
 	badLinks []string
 	// unrecovered is set from the loss of any synced write until the node says that it is sound.
 	unrecovered bool
+	// everLost is set for good by the first such loss.
+	everLost bool
+	// markerRestored is set by a script that puts back an image with its marker, at which the node must raise an alarm.
+	markerRestored bool
+	// holders are the processes that it has ever left its marker with.
+	holders []*process
 }
 
 // disk is all that a backup covers.
@@ -44,6 +50,10 @@ type disk struct {
 	// flaw, unless it is 0, makes the machine's state differ from what its entries call for.
 	flaw       uint64
 	divergence replica.Divergence
+	// notes are as the anchor would give them to a start.
+	notes replica.Notes
+	// marker is what a backup has that also covers the rollback marker.
+	marker testimony
 }
 
 type testimony struct {
@@ -52,7 +62,7 @@ type testimony struct {
 }
 
 func blankDisk() disk {
-	return disk{log: replica.Blank(), machine: replica.Origin(), payloads: map[uint64]bool{}}
+	return disk{log: replica.Blank(), machine: replica.Origin(), payloads: map[uint64]bool{}, notes: replica.NoNotes()}
 }
 
 func (d disk) clone() disk {
@@ -95,10 +105,15 @@ func (w *world) addresses() (addresses []roster.Address) {
 func (n *node) create(log replica.Disk) {
 	n.disk.log, n.disk.stamp, n.Replica = log, n.w.unique(), log.Replica
 	n.witness = testimony{stamp: n.disk.stamp, trust: fence.Sound}
+	n.disk.notes = replica.Notes{Finding: replica.InPlace}
 	n.backUp()
 }
 
-func (n *node) backUp() { n.backups = append(n.backups, n.disk.clone()) }
+func (n *node) backUp() {
+	backup := n.disk.clone()
+	backup.marker = n.witness
+	n.backups = append(n.backups, backup)
+}
 
 // verdict does what package witness does.
 func (n *node) verdict() fence.Trust {
@@ -131,9 +146,14 @@ func (n *node) start() {
 	config.Divergence = n.disk.divergence
 	config.Matches = n.matcher()
 	config.Seeds = w.addresses()
+	config.Found, config.TrustsDisk = n.disk.notes, w.trustsDisks
+	if w.sabotage == noAnchor && config.Found.Finding == replica.Copied {
+		config.Found.Finding = replica.InPlace
+	}
 	p := &process{node: n, mark: n.disk.machine, offers: map[uint64]bool{}}
 	p.replica = replica.New(config, n.disk.clone().log, p.mark, trust)
 	n.process = p
+	p.renewAnchor()
 	p.check()
 	p.openPayloads()
 	if _, sound := p.replica.Sound(); !sound {
@@ -183,7 +203,14 @@ func (n *node) replaceDisk(d disk) {
 			n.w.broughtBack[number] = true
 		}
 	}
-	n.disk, n.unrecovered = d.clone(), true
+	n.disk, n.unrecovered, n.everLost = d.clone(), true, true
+	if n.w.trustsDisks || n.w.hasOperator && n.w.chance(50) {
+		n.copyFiles()
+		if d.marker.trust >= fence.Voting && n.w.chance(50) {
+			n.witness = d.marker
+		}
+	}
+	n.disk.marker = testimony{}
 }
 
 func (n *node) ready() bool {

@@ -106,7 +106,7 @@ func (w *world) checkProcess(p *process) {
 	if w.divergent {
 		return
 	}
-	if w.sabotage == "" && p.replica.Mismatches() > 0 {
+	if w.sabotage == "" && !p.markerRestored && p.replica.Mismatches() > 0 {
 		w.fail("false alarm", "%s takes a peer's log or state to differ from its own", p.Name)
 	}
 	if !p.replica.Leads() {

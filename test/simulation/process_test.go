@@ -19,6 +19,8 @@ type process struct {
 	backlog []func()
 	// tickedAt is 0 before the first tick.
 	tickedAt time.Duration
+	// anchoredAt is when it last saved its notes.
+	anchoredAt time.Duration
 
 	keeper
 	// mustHold is the last entry whose payload it must hold before it is in sync; 0 once it is.
@@ -77,6 +79,9 @@ func (p *process) tick() {
 	}
 	p.tickedAt = p.w.now
 	p.replica.Tick()
+	if p.w.now-p.anchoredAt >= time.Second {
+		p.renewAnchor()
+	}
 	if index := p.replica.WholeWanted(); index != 0 && p.whole(index) {
 		p.replica.Whole(index)
 	}
@@ -92,6 +97,9 @@ func (p *process) carryOut(out replica.Output) {
 	for _, e := range out.Messages {
 		if len(e.Raft.GetEntries()) > 0 && e.Bulk() && w.way(p.node, w.at(e.To)).losesEntries {
 			continue
+		}
+		if e.Report != nil && w.sabotage != "" {
+			e.Report.Recalls = replica.Recollection{} // or this second safeguard would hide the loss of the first
 		}
 		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) {
 			w.lineages.noteMessage(to, e.Message)

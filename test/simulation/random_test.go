@@ -27,6 +27,9 @@ const firstRebooting = 500_000_000
 // In each of those ranges, seeds from firstLongSnapshots on have snapshots that take seconds.
 const firstLongSnapshots = 250_000_000
 
+// In each of those ranges, seeds from firstOperated on have an operator, and a third of them have nodes that trust their disks.
+const firstOperated = 125_000_000
+
 func playRandom(seed uint64, s sabotage) (*world, error) {
 	w := newWorld(seed, []int{3, 5, 3, 1, 3, 5}[seed%6], s)
 	if seed >= firstZoned {
@@ -36,6 +39,8 @@ func playRandom(seed uint64, s sabotage) (*world, error) {
 	if seed%firstRebooting >= firstLongSnapshots {
 		w.longSnapshots = rand.New(rand.NewPCG(seed, snapshotStream))
 	}
+	w.hasOperator = seed%firstLongSnapshots >= firstOperated
+	w.trustsDisks = w.hasOperator && seed/12%3 == 0
 	if *narrate {
 		w.trace = os.Stdout
 	}
@@ -79,6 +84,12 @@ func TestRandomFaultsWithLongSnapshots(t *testing.T) {
 	playSeeds(t, firstRebooting+firstLongSnapshots+*first)
 }
 
+func TestRandomFaultsWithAnOperator(t *testing.T) { playSeeds(t, firstRebooting+firstOperated+*first) }
+
+func TestRandomFaultsWithAnOperatorAndZones(t *testing.T) {
+	playSeedsWith(t, playRandom, firstZoned+firstRebooting+firstOperated+*first, max(*seeds/3, 1))
+}
+
 // These runs are several times as long as the others.
 func TestRandomFaultsWithOverrides(t *testing.T) {
 	playSeedsWith(t, playOverrides, *first, max(*seeds/3, 1))
@@ -87,17 +98,18 @@ func TestRandomFaultsWithOverrides(t *testing.T) {
 func playSeeds(t *testing.T, from uint64) { playSeedsWith(t, playRandom, from, *seeds) }
 
 func playSeedsWith(t *testing.T, play func(uint64, sabotage) (*world, error), from, count uint64) {
-	var failures, entries, terms int
+	var failures, entries, terms, vouches int
 	var hours float64
 	searchWith(play, from, count, "", func(seed uint64, w *world, err error) bool {
 		entries, terms, hours = entries+len(w.history), terms+len(w.leaders), hours+w.now.Hours()
+		vouches += w.vouches
 		if err != nil {
 			failures++
 			t.Errorf("seed %d: %v", seed, err)
 		}
 		return failures >= 10
 	})
-	t.Logf("%d runs: %.1f hours, %d entries, %d leaders", count, hours, entries, terms)
+	t.Logf("%d runs: %.1f hours, %d entries, %d leaders, %d vouches", count, hours, entries, terms, vouches)
 }
 
 func TestASeedDecidesEverything(t *testing.T) {
@@ -105,6 +117,20 @@ func TestASeedDecidesEverything(t *testing.T) {
 	b, _ := playRandom(1, "")
 	if a.serial != b.serial || a.rand.Uint64() != b.rand.Uint64() {
 		t.Error("two runs of one seed differ")
+	}
+}
+
+func TestSabotageOfTheAnchorIsFound(t *testing.T) {
+	found := false
+	search(firstRebooting+firstOperated, 3000, noAnchor, func(seed uint64, _ *world, err error) bool {
+		if v, ok := errors.AsType[violation](err); ok && v.kind == "lost entry" {
+			t.Logf("seed %d: %v", seed, err)
+			found = true
+		}
+		return found
+	})
+	if !found {
+		t.Error("no run found a lost entry")
 	}
 }
 

@@ -59,6 +59,10 @@ func (p *process) deposit() {
 		return
 	}
 	p.surrendered = true
+	p.renewAnchor()
+	if holder, ok := p.w.membership.Named(p.replica.Holder()); ok {
+		p.holders = append(p.holders, p.w.at(holder.Address()).process)
+	}
 	p.replica.Deposit(p.witness.stamp)
 	if p.w.sabotage != noErase {
 		p.witness.trust = fence.Doubtful

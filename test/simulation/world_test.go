@@ -29,6 +29,7 @@ const (
 	askOnce      sabotage = "a member's first answer stands for its second"
 	noErase      sabotage = "a node keeps the marker that it has deposited"
 	noMatch      sabotage = "a returned marker is not compared with the disk"
+	noAnchor     sabotage = "copied files pass for the node's own"
 )
 
 type world struct {
@@ -47,6 +48,12 @@ type world struct {
 	keepBytes int
 	// cleanReboots adds clean shutdowns to the random faults.
 	cleanReboots bool
+	// hasOperator adds an operator, who vouches for disks, moves files, and restores half of the backups as copies of files.
+	hasOperator bool
+	// trustsDisks lets every node resume on the evidence alone, and makes every restore a copy of files.
+	trustsDisks bool
+	// vouches counts those that were accepted.
+	vouches int
 	// longSnapshots, unless it is nil, draws how long each snapshot takes. It is a stream of its own.
 	longSnapshots *rand.Rand
 	// lineages is nil unless the run has overrides.

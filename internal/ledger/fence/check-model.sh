@@ -75,3 +75,17 @@ check 1 5 2 3 0 10 4 6 DOUBTFUL_CONFIRMS
 check 0 5 2 3 0 10 4 6 # a node that is asked to confirm forgets too
 may_deposit=6
 check 0 5 2 3 0 6 8 4 # two deposit with one holder, and either may be put back
+
+# An operator vouches for the disks that have lost nothing.
+may_deposit=0
+may_hold=0
+check 1 3 2 1 0 2 7 11 FALSE_VOUCH
+check 0 3 2 3 7 1 7 11 # any node reboots, and the first leader forgets
+check 0 3 2 3 7 2 7 11 # or a follower does
+check 0 3 3 2 7 2 7 11 # three terms
+check 0 5 2 2 6 3 16 9 # five nodes
+may_deposit=2
+may_hold=7
+check 1 3 2 2 0 2 7 15 EXCUSE_HOLDER
+check 0 3 2 2 7 2 7 15 # a follower deposits its marker, is vouched for, and may be put back to the image from its shutdown
+check 0 3 2 3 7 2 7 15

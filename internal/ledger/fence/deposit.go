@@ -18,6 +18,7 @@ import (
 //   - With its own marker. That was erased before the deposit was sent.
 //   - With this deposit. The holder returns it only to the first later process that it hears. See Custody.
 //   - By a roll call. Every voter answers that, so while the holder votes it has heard that process, and the same rule applies.
+//     An operator may have the holder excused from it, but only by stating that the holder has stopped, and so holds nothing.
 //   - By a leader. A majority of the others then has the ticket of that process. So the present process
 //     needs a majority, counting itself, to confirm that they have no such ticket. See Claim.
 

@@ -11,7 +11,7 @@
  *
  * The bounds: N nodes, TERMS terms and REBOOTS reboots, of nodes in the mask MAY_REBOOT. Those in
  * MAY_FORGET may also come back with their first disk, and those in MAY_STAND may be candidates.
- * WAYS back are the sum of 1 for the roll call, 2 for tickets and 4 for a deposited marker.
+ * WAYS back are the sum of 1 for the roll call, 2 for tickets, 4 for a deposited marker and 8 for an operator's word.
  * NO_FENCE, ONE_ROUND, NO_BEST, NO_FLOOR and EARLY_TICKET each take something out, and must each be found.
  *
  * With JOINT, N is 4, and nodes JOINT and JOINT + 1 are the two voters of a zone whose vote is moving. A majority must
@@ -30,9 +30,18 @@
  *   IGNORE_TICKETS     a node confirms although its log has the ticket of an earlier process
  *   HOLDER_ALONE       the holder's confirmation is enough, without a majority
  *   DOUBTFUL_CONFIRMS  a node confirms although it cannot show that its own disk is current
+ *
+ * An operator vouches for any disk that has lost nothing, and its roll call may then excuse any voter. These must be found:
+ *
+ *   FALSE_VOUCH        the operator vouches for a disk that was put back
+ *   EXCUSE_HOLDER      a voter is excused although it still holds the node's marker
+ *
+ * A roll call through another node needs no step of its own: an answer takes effect at once here, by whichever way it came,
+ * and NO_CLAIM shows that it must claim the deposit. Evidence against a disk acts as a reboot does.
  */
 
 #define DEPOSITS (WAYS & 4)
+#define VOUCHES (WAYS & 8)
 
 #define BIT(i) (1 << (i))
 #define IN(i, mask) (((mask) >> (i)) & 1)
@@ -120,6 +129,20 @@ bit x_appended;
 #define x_appended true
 #endif
 
+#if VOUCHES
+byte forgot; /* the nodes that have been put back, and have not caught up since */
+#ifdef FALSE_VOUCH
+#define VOUCHED(i) true
+#else
+#define VOUCHED(i) !IN(i, forgot)
+#endif
+#if DEPOSITS && !defined(EXCUSE_HOLDER)
+#define MAY_EXCUSE(j, i) !IN(j, holders[i])
+#else
+#define MAY_EXCUSE(j, i) true
+#endif
+#endif
+
 hidden byte k;
 
 inline step_down(n) {
@@ -133,6 +156,9 @@ inline enter(n, t) {
 
 inline set_fence(n, state, above, from, least, enough) {
 	fence[n] = state; heard[n] = 0;
+#if VOUCHES
+	forgot = (state == TRUSTED -> forgot & ~BIT(n) : forgot);
+#endif
 #if DEPOSITS
 	DROP(n, returned); confirmed[n] = 0;
 #endif
@@ -170,6 +196,9 @@ inline reboot(n) {
 }
 
 inline first_disk(n) {
+#if VOUCHES
+	ADD(n, forgot);
+#endif
 #if DEPOSITS
 	present_tickets[n] = 0; earlier_tickets[n] = 0;
 #endif
@@ -194,6 +223,9 @@ inline deposit(n, holder) {
 }
 
 inline restore_image(n) {
+#if VOUCHES
+	ADD(n, forgot);
+#endif
 	term[n] = image_term[n]; last[n] = image_last[n]; COPY(n, voted, image_voted); COPY(n, has_x, image_has_x);
 	present_tickets[n] = image_present[n]; earlier_tickets[n] = image_earlier[n]
 }
@@ -265,6 +297,12 @@ end:	do
 #endif
 		ADD(j, heard[i]); vote_above[i] = MAX(vote_above[i], term[j]); best[i] = MAX(best[i], last[j]);
 		if :: (heard[i] | BIT(i)) == ALL -> end_round(i) :: else fi }
+#if VOUCHES
+	/* the roll call of i goes on without j */
+	:: d_step { SILENT(i) && !IN(j, heard[i]) && VOUCHED(i) && MAY_EXCUSE(j, i) ->
+		ADD(j, heard[i]);
+		if :: (heard[i] | BIT(i)) == ALL -> end_round(i) :: else fi }
+#endif
 	/* leader i appends the ticket of j */
 	:: d_step { WAYS & 2 && IN(i, leads) && SILENT(j) && !IN(j, tickets[i]) ->
 #if DEPOSITS
