@@ -29,9 +29,12 @@ Every node holds everything, unless the hosts are put in 3 or 5 zones: places th
 then divide the uploads among them, and the cluster survives the loss of any minority of the zones. End each HOST
 with @ZONE, or have --zones deal them out in turn.
 
-Give --marker-dir if the hosts have a second device, however small. Each node keeps a file there by which it can tell
-that its data was not restored from a backup, and so votes again after a power cut even while another node is dead.
-Never let a snapshot or backup cover that device: restored together with the data, the file can cost receipts.
+After a power cut, a node must know that its disk was not restored from a backup. Choose how:
+  by default     It asks every other node. If one is dead, the cluster waits for it, or for "logitx node vouch".
+  --marker-dir   It keeps a file on a second device, however small, and needs nobody. Each sync takes a second one there.
+                 Never let a snapshot cover that device: restored together with the data, the file can cost receipts.
+  --trust-disk   It goes on with any majority, unless its files are copies or another node recalls more than it has.
+                 Never restore an image or snapshot of a node's disk: that can pass unseen, and cost receipts.
 
 DIR gets NAME.json for each host, admin.json, and authority.json, which no node needs. Keep the last two safe.`,
 		Example: "  logitx init --dir setup lx1.example.org lx2.example.org lx3.example.org\n" +
@@ -70,8 +73,11 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		if _, err := os.Lstat(adminFile); err == nil {
 			return fmt.Errorf("%s already holds a cluster's set-up; choose another directory", *dir)
 		}
-		inMemory := false
-		admin, err := found(*dir, nodes, edit, func(n *config.Node) { inMemory = inMemory || n.WitnessDir == "" })
+		inMemory, trusts := false, false
+		admin, err := found(*dir, nodes, edit, func(n *config.Node) {
+			inMemory = inMemory || n.WitnessDir == ""
+			trusts = n.TrustDisk
+		})
 		if err != nil {
 			return err
 		}
@@ -89,9 +95,13 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		}
 		cmd.Printf("On each host, run %q once, and then start \"logitx serve\". Then, here:\n", create)
 		cmd.Printf("  export LOGITX_CREDENTIALS=%s\n  logitx status --wait\n", adminFile)
-		if inMemory && len(nodes) > 1 {
+		if trusts {
+			cmd.Println("After a power cut the nodes will resume with any majority, unless a disk looks restored.\n" +
+				"Never restore an image or snapshot of a node's disk: that can pass unseen, and cost receipts. Start the node with an empty disk instead.")
+		} else if inMemory && len(nodes) > 1 {
 			cmd.Println("The rollback markers will be in memory. While one node is dead, a crash or power cut of another can then stop the cluster\n" +
-				"until the first is back. To avoid that, keep them on a second device: give --marker-dir, or set witness_dir in each file.")
+				"until the first is back, or you run \"logitx node vouch\". To avoid that, either keep them on a second device that no snapshot covers\n" +
+				"(--marker-dir), or give --trust-disk, with which a restored image of a node's disk can cost receipts.")
 		}
 		return nil
 	}
@@ -115,6 +125,8 @@ func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	// journal/clean-reboot.md.
 	marker := f.String("marker-dir", "", "a `DIR` for the node's rollback marker, on a second device that no snapshot or backup covers; "+
 		"{name} stands for its name (default in memory)")
+	// See config.Node.TrustDisk for what this gains, why it is off and when to turn it on, and journal/restored-disks.md.
+	trust := f.Bool("trust-disk", false, "resume after a power cut with any majority; safe only if no image or snapshot of a node's disk is ever restored")
 	// The monitoring port lets Prometheus and health checks do without the administrator's token. That gain was not measured. It is
 	// off because whoever reaches it can read the metrics, which include AUROCs. Turn it on where only your monitoring can reach the
 	// port. See journal/set-up.md.
@@ -127,6 +139,7 @@ func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 	cmd.MarkFlagsRequiredTogether("public-cert", "public-key")
 	return func(n *config.Node) {
 		n.MonitorListen = *monitor
+		n.TrustDisk = *trust
 		name := strings.NewReplacer("{name}", n.Name)
 		n.WitnessDir = name.Replace(*marker)
 		n.DataDir, n.PublicCertFile, n.PublicKeyFile = name.Replace(*data), name.Replace(*cert), name.Replace(*key)

@@ -41,6 +41,13 @@ type Node struct {
 	DataDir string `json:"data_dir"`
 	// WitnessDir must not be restored along with DataDir, so it is in memory or on another device.
 	WitnessDir string `json:"witness_dir,omitempty"`
+	// TrustDisk lets the node resume after a power cut with any majority, unless its anchor or a peer shows its disk to be old. In
+	// the simulation two nodes of three then answered within 3.7 s, where they otherwise wait for the third or for a vouch. It is off
+	// because a restored image of a disk can pass both tests, and then lose receipts. Turn it on only if no image or snapshot of the
+	// node's disk will ever be restored. See journal/restored-disks.md.
+	//
+	// A release of level 0 refuses a file with this key, so no command writes it for a cluster that may go back to one.
+	TrustDisk bool `json:"trust_disk,omitempty"`
 
 	PeerListen   string `json:"peer_listen"`
 	PublicListen string `json:"public_listen"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternway/logitx/internal/disk/integrity"
 	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/server/metrics"
 )
 
@@ -45,6 +47,14 @@ func retryUnreadable(ctx context.Context, env Env, start func() error) error {
 		if !pace.Sleep(ctx, startRetryPause) {
 			return nil
 		}
+	}
+}
+
+// exitAfterAbandoning ends the process when the ledger's disk has failed. The payloads are on the same disk.
+func exitAfterAbandoning(payloads *payload.Store) func(error) {
+	return func(err error) {
+		payloads.Abandon(err)
+		os.Exit(1)
 	}
 }
 

@@ -92,6 +92,7 @@ func (a *API) routes() []route {
 		{"PUT /v1/nodes/{name}", admin, a.placeNode},
 		{"DELETE /v1/nodes/{name}", admin, a.removeNode},
 		{overrideRoute, admin, a.override},
+		{vouchRoute, admin, a.vouch},
 		{"GET /v1/exchanges", admin, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
 		{"PATCH " + x, admin, a.changeExchange},
