@@ -50,38 +50,20 @@ func Under(items []string, subfolder string) (inside, outside []string) {
 }
 
 // furtherFiles gives the other files of an item: those with its name and one of these extensions, and, if the item is
-// the header of a WFDB record, the signal files that it names.
+// the header of a WFDB record, the files that it names.
 func furtherFiles(root, item string, extensions []string) (files []string, err error) {
 	for _, extension := range extensions {
 		files = append(files, strings.TrimSuffix(item, path.Ext(item))+"."+strings.TrimPrefix(extension, "."))
 	}
-	if path.Ext(item) == ".hea" {
-		header, err := os.ReadFile(filepath.Join(root, item))
+	if strings.EqualFold(path.Ext(item), ".hea") {
+		named, err := recordFiles(root, item, true)
 		if err != nil {
 			return nil, err
 		}
-		for _, name := range signalFiles(string(header)) {
-			files = append(files, path.Join(path.Dir(item), name))
-		}
+		files = append(files, named...)
 	}
 	slices.Sort(files)
 	return slices.DeleteFunc(slices.Compact(files), func(name string) bool { return name == item }), nil
-}
-
-// signalFiles reads a WFDB header. Its first line describes the record, and each later one begins with a signal's file.
-func signalFiles(header string) (names []string) {
-	pastRecordLine := false
-	for row := range strings.Lines(header) {
-		fields := strings.Fields(row)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		if pastRecordLine {
-			names = append(names, fields[0])
-		}
-		pastRecordLine = true
-	}
-	return names
 }
 
 // ListCSV gives the paths in one column of a table with headings, in the table's order.

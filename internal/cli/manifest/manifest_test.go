@@ -83,3 +83,29 @@ func TestListCSV(t *testing.T) {
 		t.Error("an unknown column was accepted")
 	}
 }
+
+func TestARecordIsListedWithEveryFileThatItsHeadersName(t *testing.T) {
+	root := folder(t)
+	for name, content := range map[string]string{
+		"night.hea":   "\ufeff# a layout, a gap, and one segment twice\r\nnight/5 2 125 40\r\nlayout 0\r\npart 10\r\n~ 10\r\npart 10\r\nlate 10\r\n",
+		"layout.hea":  "layout 2 125 0\n~ 0 200/mV 16 0 0 0 0 I\n~ 0 200/mV 16 0 0 0 0 II\n",
+		"part.hea":    "part 2 125 10\npart.dat 16\npart.dat 16\n",
+		"late.hea":    "late 1 125 10\nd\xe9riv\xe9.dat 16\n",
+		"nested.hea":  "nested/1 2 125 40\nnested 40\n",
+		"outside.hea": "outside/1 2 125 40\n../part 40\n",
+		"lacking.hea": "lacking/1 2 125 40\ngone 40\n",
+	} {
+		if err := os.WriteFile(filepath.Join(root, name), []byte(content), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := []string{"dérivé.dat", "late.hea", "layout.hea", "part.dat", "part.hea"}
+	if files, err := furtherFiles(root, "night.hea", nil); err != nil || !slices.Equal(files, want) {
+		t.Errorf("got %q, %v; want %q", files, err, want)
+	}
+	for header, told := range map[string]string{"nested.hea": "has segments itself", "outside.hea": "not a path inside", "lacking.hea": "gone.hea"} {
+		if _, err := furtherFiles(root, header, nil); err == nil || !strings.Contains(err.Error(), told) || !strings.Contains(err.Error(), header) {
+			t.Errorf("%s: got %v, want %q", header, err, told)
+		}
+	}
+}
