@@ -11,7 +11,7 @@ from PIL import Image
 
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import items
+from logitx._agent import items, records
 from logitx._agent.problems import UnreadableError
 from logitx._agent.settings import Preprocess
 
@@ -193,4 +193,4 @@ def test_cases_that_are_recorded_otherwise_than_the_reference_items_are_reported
 def test_leads_that_are_only_spelt_otherwise_are_accepted(tmp_path: Path) -> None:
     paths = [files.write_ecg(tmp_path / f"{name}.hea", np.zeros(3), np.random.default_rng(0)) for name in "ab"]
     paths[1].write_text(paths[1].read_text().replace(" I\n", " DI\n").replace(" II\n", " DII\n"))
-    items.check_alike(paths, Preprocess())
+    records.check_alike(paths, Preprocess())

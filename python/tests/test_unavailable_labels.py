@@ -44,22 +44,43 @@ def test_the_other_shards_are_fetched(file: Path, proxy: Proxy) -> None:
             site.refresh()
 
 
-def test_the_agent_learns_from_the_other_shards(cluster: Cluster, tmp_path: Path, proxy: Proxy) -> None:
+@pytest.mark.parametrize("why_dropped", ["age", "withdrawal"])
+def test_the_agent_keeps_an_unavailable_shards_labels_and_is_dated_by_them_until_they_must_go(
+    cluster: Cluster, tmp_path: Path, proxy: Proxy, why_dropped: str
+) -> None:
     clinic = make_clinic(cluster, tmp_path, "--generation", "1ms")
     top = settings.load(clinic.folder / "site.toml")
     room: Any = None
     with logitx.Site(clinic.credentials) as site:
         top.exchanges[0].state.mkdir(exist_ok=True)
         with closing(context.Context(top, top.exchanges[0], site, room, lambda: None)) as agent:
-            for seed in (1, 2):
+
+            def refresh(seed: int) -> tuple[int, Any]:
                 submit(site, seed, range(SHARDS), site.new_model(site.generation()))
                 drain(site)
                 clinic.pass_generations(1)
                 agent.contact()
-                assert agent.refresh_labels(range(SHARDS)) == agent.generation
-                withhold(proxy, 1)
+                return agent.refresh_labels(range(SHARDS)), site.labels(refresh=False).reshape(SHARDS, -1)
+
+            first_generation, first = refresh(1)
+            assert first_generation == agent.generation
+            withhold(proxy, 1)
+            generation, labels = refresh(2)
+            assert generation == first_generation < agent.generation
+            assert (labels == first).all(axis=1).tolist() == [False, True, False]
+            assert not np.isnan(labels).any()
+
+            if why_dropped == "age":
+                clinic.pass_generations(agent.bound // 2)
+            else:
+                with logitx.Site(cluster.enrol(clinic.exchange, tmp_path / "liar.json")) as liar:
+                    submit(liar, 9, [1], liar.new_model(liar.generation()))
+                    drain(liar)
+                cluster.run("site", "withdraw", "liar", "--exchange", clinic.exchange)
+            generation, labels = refresh(3)
+            assert generation == agent.generation
+            assert np.isnan(labels).any(axis=1).tolist() == [False, True, False]
         assert agent.online
-        assert np.isnan(site.labels(refresh=False).reshape(SHARDS, -1)).any(axis=1).tolist() == [False, True, False]
 
 
 def test_shards_are_asked_for_singly_only_for_a_limited_time(

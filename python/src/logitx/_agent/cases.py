@@ -14,6 +14,7 @@ import numpy as np
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._values import Doubles, places
+from . import records
 from .problems import ProblemError
 
 _FILE, _PATIENT, _LABEL = "file", "patient", "label"
@@ -65,7 +66,7 @@ def read(file: Path, exchange: Exchange) -> list[Case]:
         # Files that are all called IM0001 must not all fall on one side.
         name = path.name if namesakes[paths[line].name] == 1 else paths[line].as_posix()
         draw = hashlib.sha256((row.get(_PATIENT) or name).encode()).digest()[0] / 256
-        stamp = tuple(number for part in (path, *_named_by(path)) for number in _stamp(part))
+        stamp = tuple(number for part in (path, *records.further_files(path)) for number in _stamp(part))
         cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
     return cases
 
@@ -116,22 +117,6 @@ def _places(where: str, names: list[str], exchange: Exchange) -> list[int]:
         return places(where, names, exchange.classes)
     except BadInputError as error:
         raise ProblemError(f"{error}. Correct the name, or remove it.") from error
-
-
-def _named_by(header: Path, *, is_segment: bool = False) -> list[Path]:
-    """The further files of a WFDB record. Each line of its header after the first names a signal file or a segment."""
-    if header.suffix.lower() != ".hea":
-        return []
-    try:
-        lines = header.read_text("ascii", errors="ignore").replace("\0", "").splitlines()
-    except (OSError, ValueError):
-        return []  # it is reported when it is read
-    names = [words[0] for words in map(str.split, lines) if words and not words[0].startswith("#")]
-    further = dict.fromkeys(names[1:])
-    if is_segment or not names or "/" not in names[0]:
-        return [header.parent / name for name in further]
-    segments = [header.parent / f"{name}.hea" for name in further]
-    return [part for segment in segments for part in (segment, *_named_by(segment, is_segment=True))]
 
 
 def _stamp(path: Path) -> tuple[int, int]:

@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
-from typing import TypeVar
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import export, items, models, trainers
+from . import export, items, models, records, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -23,8 +22,7 @@ from .settings import ExchangeSettings, Settings
 from .stock import too_many
 from .supply import CLINIC_SHARDS, Supply
 
-_TRIED = 24
-T = TypeVar("T")
+_SHARDS_COMPARED = 200
 
 
 def check(top: Settings, settings: ExchangeSettings, say: Callable[[str], None]) -> bool:
@@ -57,6 +55,9 @@ class _Trial:
         self._settings = context.settings
         self._groups: dict[str, list[Path]] = {}
         """The files of the cases and of one shard, by what they are called."""
+        self._own: list[Path] = []
+        self._reference: list[Path] = []
+        """Some items of each of many shards."""
         context.record.warnings = []  # this copy of the record is never saved
 
     def credentials(self) -> None:
@@ -108,6 +109,7 @@ class _Trial:
             self._context.warn(sentence)
         trainers.usable_cases(learner.cases, found, self._context.exchange)
         self._groups[f"cases of {learner.cases}"] = [case.path for case in cases]
+        self._own = [case.path for case in found]
         positives = np.nansum(case_table.labels_of(found), axis=0)
         counts = ", ".join(
             f"{n:.0f} of {name}" for name, n in zip(self._context.exchange.classes, positives, strict=True)
@@ -137,12 +139,17 @@ class _Trial:
                 context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
                 return None
             listed = supply.reference.items(shard)
-            for item in _sample(listed):
+            for item in items.sample(listed):
                 try:
                     item.verify()
                 except ManifestError as error:
                     raise ProblemError(f"A reference item is damaged: {error}.") from error
             self._groups[f"items of shard {shard}"] = [item.path for item in listed]
+            self._reference = [item.path for item in items.sample(listed)]
+            for other in shards[:: -(-len(shards) // _SHARDS_COMPARED)]:
+                if supply.stock.has(supply.reference.part(other)):
+                    first, *_, last = 2 * supply.reference.items(other)
+                    self._reference += [first.path, last.path]
         return f"The reference items in {self._settings.reference} are the right ones, as far as they were tried."
 
     def model(self) -> str | None:
@@ -155,11 +162,11 @@ class _Trial:
 
     def _try_on_items(self, network: models.Network) -> str:
         context, settings = self._context, self._settings
-        paths = [path for group in self._groups.values() for path in _sample([*filter(Path.is_file, group)])]
+        paths = [path for group in self._groups.values() for path in items.sample([*filter(Path.is_file, group)])]
         if not paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
         if not settings.model.function:
-            items.check_alike(paths, settings.preprocess)
+            records.check_alike([*self._reference, *self._own], settings.preprocess)
         network.run(paths[:1])  # the first item is always slow
         began = time.monotonic()
         rows = network.run(paths)
@@ -171,6 +178,8 @@ class _Trial:
         for name, group in self._groups.items():
             if not failed.isdisjoint(group) or not all(map(Path.is_file, group)):
                 _refuse_too_many(network, name, group)
+        if self._own:
+            items.check_scale(self._reference, self._own, network.preprocess)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
@@ -181,11 +190,6 @@ class _Trial:
             context.warn_if_too_slow(context.generation, pass_s, shards)
         estimate = f"{count(shards, 'shard')} will take about {duration(max(pass_s, 1))}"
         return f"{settings.model.file} works on {count(len(rows), 'item')}. {estimate}."
-
-
-def _sample(paths: Sequence[T]) -> Sequence[T]:
-    """Files of one kind are often listed together, so these are taken from all over the list."""
-    return paths[:: max(1, -(-len(paths) // _TRIED))]
 
 
 def _refuse_too_many(network: models.Network, name: str, paths: list[Path]) -> None:

@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from .._errors import UnavailableShardsError, UnreachableError
+from .._errors import RefusedError, UnavailableShardsError, UnreachableError
 from .._reader import OFFLINE_S, Reader
+from .._support import Counts
 from .._values import COARSE, FINE
 from . import models
 from .outputs import Outputs, Table
@@ -29,6 +30,7 @@ _SLOW_ROUND_TRIP_S = 0.4
 _CLINIC_BYTES_PER_S = 32_000
 _BITS_A_VALUE = {FINE: 5.4, COARSE: 3.4}
 _RECENT_S = 5.0
+_SUPPORT_S = 30.0
 _MOVED_S = 600.0
 """How closely the record follows progress. Each change is a write to a small box's flash."""
 _ROUNDS_WITHIN_BOUND = 4
@@ -160,21 +162,41 @@ class Context:
         if self.online:
             try:
                 self._refresh(shards)
-                self.record.labels_generation = self.generation
-                self.record.labels_withdrawals = self.withdrawals
             except UnreachableError as error:
                 self.record.offline = str(error)
-        return min(self.record.labels_generation or self.generation, self.generation)
+        # A model must not be dated later than any labels that it learns from.
+        behind = max((self.record.labels_behind.get(str(shard), 0) for shard in shards), default=0)
+        return max(1, min(self.record.labels_generation or self.generation, self.generation) - behind)
 
     def _refresh(self, shards: Sequence[int]) -> None:
-        began = time.monotonic()
+        record, began = self.record, time.monotonic()
+        behind = dict.fromkeys(shards, 0)
         try:
             self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
         except UnavailableShardsError as error:
-            # A model must not be dated later than labels that it learns from.
-            if not self.client._forget_labels(error.shards, among=shards):
+            if not self.client._cached([shard for shard in shards if shard not in error.shards]):
                 raise
-            self.warn(f"The agent learns without some shards for now, since {error}")
+            # Their last labels serve on, unless they would age the model too far or may have a withdrawn site in them.
+            passed = max(0, self.generation - (record.labels_generation or 0))
+            ages = {s: record.labels_behind[str(s)] + passed for s in error.shards if str(s) in record.labels_behind}
+            may_serve = record.labels_withdrawals == self.withdrawals
+            kept = {shard: age for shard, age in ages.items() if may_serve and 2 * age <= self.bound}
+            dropped = error.shards - kept.keys()
+            self.client._forget_labels(dropped)
+            behind = {shard: kept.get(shard, 0) for shard in shards if shard not in dropped}
+            what = f"learns without {count(len(dropped), 'shard')}" if dropped else "uses some earlier labels"
+            self.warn(f"The agent {what} for now, since {error}")
+        record.labels_behind = {str(shard): age for shard, age in behind.items()}
+        record.labels_generation = self.generation
+        record.labels_withdrawals = self.withdrawals
+
+    def support(self, shards: Sequence[int], versions: Mapping[int, int]) -> Counts | None:
+        """Who stands behind these versions, or None if that cannot be had."""
+        try:
+            return self.client._support_of(shards, versions, _SUPPORT_S if self.online else None)
+        except (UnreachableError, RefusedError) as error:
+            log.info("%s: it is not known who stands behind the labels: %s", self.exchange.name, error)
+            return None
 
     def warn_if_too_slow(self, generation: int, work_s: float, shards: int) -> None:
         """Is called before work that is to end in the uploads of a model of this generation."""

@@ -13,12 +13,14 @@ from typing import Any
 import numpy as np
 
 from .._values import Doubles
+from . import depth
 from .problems import need
+from .settings import Preprocess
 
 _WORD = 2**16
 
 
-def read(path: Path) -> Doubles:
+def read(path: Path, preprocess: Preprocess) -> Doubles:
     """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
     pydicom = need("pydicom", "dicom", f"Reading {path}")
     dataset = pydicom.dcmread(path)
@@ -35,11 +37,26 @@ def read(path: Path) -> Doubles:
             raise ValueError("it has a segmented palette of over 256 entries of 8 bits")
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
-        return np.asarray(stored / (2**dataset.BitsStored - 1))
+        return np.asarray(stored / (2 ** depth.used_by(stored, dataset.BitsStored, preprocess) - 1))
     grey = _of_interest(dataset, *_rescaled(dataset, stored.astype(np.float64)))
+    if np.ptp(grey) <= depth.SLIVER:  # a window or a table may have made up for bits that are not used
+        bits = depth.used_by(stored, dataset.BitsStored, preprocess)
+        if bits < dataset.BitsStored:
+            grey = _without_window(dataset, stored.astype(np.float64), bits)
     # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     return 1 - grey if is_inverse else grey
+
+
+def _without_window(dataset: Any, stored: Doubles, bits: int) -> Doubles:
+    """Shows the whole range of so many bits."""
+    if stored.min() < 0:
+        raise ValueError(f"it has values below 0, and no window that suits its {bits} bits")
+    tags = _group(dataset, "PixelValueTransformationSequence")
+    if tags.get("ModalityLUTSequence") or _group(dataset, "FrameVOILUTSequence").get("VOILUTSequence"):
+        raise ValueError(f"its table of greys is made for {dataset.BitsStored} bits, and its values have {bits}")
+    grey: Doubles = stored / (2**bits - 1)
+    return 1 - grey if _first(tags, "RescaleSlope", 1.0) < 0 else grey
 
 
 def _of_palette(dataset: Any, colour: str, stored: Any) -> Doubles:
@@ -61,7 +78,7 @@ def _rescaled(dataset: Any, stored: Doubles) -> tuple[Doubles, float, float]:
     lowest = -(2 ** (dataset.BitsStored - 1)) if dataset.PixelRepresentation else 0
     tags = _group(dataset, "PixelValueTransformationSequence")
     if tags.get("ModalityLUTSequence"):
-        values, highest = _looked_up(dataset, tags.ModalityLUTSequence[0], stored, lowest)
+        values, highest = _looked_up(dataset, tags.ModalityLUTSequence[0], stored, lowest, by_entries=True)
         return values, 0, highest
     slope, intercept = _first(tags, "RescaleSlope", 1.0), _first(tags, "RescaleIntercept", 0.0)
     if not slope:
@@ -74,7 +91,7 @@ def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -
     """Applies the first table or the first window, and with neither shows the whole range (C.11.2)."""
     tags = _group(dataset, "FrameVOILUTSequence")
     if tags.get("VOILUTSequence"):
-        entries, white = _looked_up(dataset, tags.VOILUTSequence[0], values, lowest)
+        entries, white = _looked_up(dataset, tags.VOILUTSequence[0], values, lowest, by_entries=True)
         return entries / white
     centre, width = _first(tags, "WindowCenter", np.nan), _first(tags, "WindowWidth", np.nan)
     if np.isnan(centre + width):
@@ -91,8 +108,14 @@ def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -
     raise ValueError(f"it has a {function} window of width {width:g}")
 
 
-def _looked_up(dataset: Any, table: Any, values: Doubles, lowest: float) -> tuple[Doubles, int]:
-    """The entries for these values, and the highest that an entry can be. No value can be below `lowest`."""
+def _looked_up(
+    dataset: Any, table: Any, values: Doubles, lowest: float, *, by_entries: bool = False
+) -> tuple[Doubles, int]:
+    """The entries for these values, and the highest that an entry can be. No value can be below `lowest`.
+
+    Some machines declare 16 bits for entries of 12. A table spans its range whatever the image has, so `by_entries`
+    takes the depth from it where it fills only a sliver of the one that it declares.
+    """
     count, first, bits = table.LUTDescriptor
     count = count % _WORD or _WORD
     if lowest < 0 and first >= _WORD // 2:  # it is signed if the values are, whichever way it was read
@@ -105,6 +128,8 @@ def _looked_up(dataset: Any, table: Any, values: Doubles, lowest: float) -> tupl
     entries = words.astype("<u2").view(np.uint8) if bits == 8 and len(words) < count else words
     if len(entries) < count or entries[:count].max() >= 2**bits:
         raise ValueError("its table of greys or colours does not match its description")
+    if by_entries and 0 < entries[:count].max() < depth.SLIVER * 2**bits:
+        bits = int(entries[:count].max()).bit_length()
     places = np.clip(np.rint(values - first), 0, count - 1).astype(np.intp)
     return entries[places].astype(np.float64), 2**bits - 1
 

@@ -36,6 +36,7 @@ from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
+from .strength import Teaching
 
 _NAME_DIGITS = 12
 
@@ -48,11 +49,12 @@ def choose(
     lesson: Lesson,
     judge: HeldOut,
     heads: Mapping[str, Head],
+    teaching: Teaching,
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
     A class that the file took unjudged goes once a site that taught it is withdrawn, even if the whole file must go
-    with it. Nothing else would drive a lie out of it.
+    with it. Nothing else would drive a lie out of it. Otherwise weaker labels do not replace what stronger ones taught.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
     paths = [case.path for case in cases if case.held_out]
@@ -63,7 +65,7 @@ def choose(
     try:
         old = export.present(settings.export, backbone, x, threads)
         notes = old.notes if old else {}
-        own_heads = _unpacked(notes.get("heads", ""), key)
+        own_heads = unpacked(notes.get("heads", ""), key)
         heads = own_heads or heads
         if not old or (heads and not old.gives(heads["triage"], paths, judge.features)):
             heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
@@ -93,12 +95,20 @@ def choose(
     before = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
     orphaned = _lost_teachers(x.classes, before, record.labels_withdrawals)
     discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
+    labels_before = stated if old_logits is not None else {}
+    taught = labels_before.get("taught", {})
+    weaker = old_known & teaching.are_weaker(taught)
+    discredited &= ~teaching.outlasts_withdrawal(taught, weaker & discredited)
+    # A few cases would now and then prefer the weaker head by luck, so they must show a clear gain.
+    proven = weaker & lesson.judged
+    if heads:
+        proven = judge.surely_better_classes(lesson.twin, heads["kept"], proven)
 
     # The only sites that know a class may be away, and their uploads expired. The model must not forget it meanwhile,
     # nor exchange it for what the site's first few cases teach, unless that is better.
     unrenewed = old_borrowed & ~lesson.borrowed & ~lesson.judged
     dropped = discredited | unrenewed & ~lesson.trial.passed_by(heads["kept"]) if heads else discredited
-    lacking = (old_known & ~lesson.known | unrenewed) & ~dropped
+    lacking = (old_known & ~lesson.known | unrenewed | weaker & ~proven) & ~dropped
     can_carry_over = bool(heads) and not x.single_label
     learnt = {"kept": lesson.twin, "triage": lesson.triage}
     new_loss = judge.loss(_with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
@@ -119,7 +129,7 @@ def choose(
         is_kept, lacking = True, np.zeros_like(lacking)
         context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
 
-    taken = ~lacking if is_kept else (lesson.borrowed | dropped) & can_carry_over
+    taken = ~lacking if is_kept else (lesson.borrowed & ~lacking | dropped) & can_carry_over
     heads = learnt if taken.all() else _with_classes(heads, learnt, taken)
     known = np.where(taken, lesson.known, old_known)
     notes = {
@@ -127,7 +137,12 @@ def choose(
         "known_classes": _names(x.classes, known),
         "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
         "withdrawals": record.labels_withdrawals,
+        **teaching.notes(labels_before, taken, lesson.from_consensus),
     }
+    if relearnt := ", ".join(_names(x.classes, weaker & discredited & lesson.from_consensus)):
+        context.warn(
+            f"A site that taught {relearnt} was withdrawn, so {settings.export} now has that from weaker labels."
+        )
     if is_kept or taken.any() or has_failed:
         packed = {"heads": base64.b64encode(pack_heads(key, heads)).decode()}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, notes | packed)
@@ -141,7 +156,8 @@ def choose(
         "is_forced": is_forced,
         "is_softmax": x.single_label,
         "lacking_classes": _names(x.classes, lacking),
-        "renewed_classes": _names(x.classes, lesson.borrowed & (can_carry_over and not is_kept)),
+        "held_back": teaching.shortfalls(taught, weaker & lacking),
+        "renewed_classes": _names(x.classes, lesson.borrowed & taken & (can_carry_over and not is_kept)),
         "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
         "unknown_classes": _names(x.classes, ~known),
         "untested_classes": _names(x.classes, known & ~lesson.judged),
@@ -170,7 +186,7 @@ def _without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str
     return [name for name, positives in zip(classes, facts.get("positives", ()), strict=False) if not positives]
 
 
-def _unpacked(text: str, key: str) -> dict[str, Head]:
+def unpacked(text: str, key: str) -> dict[str, Head]:
     try:
         return load_heads(io.BytesIO(base64.b64decode(text)), key)
     except ValueError:

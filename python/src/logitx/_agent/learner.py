@@ -54,6 +54,8 @@ class Lesson:
     known: NDArray[np.bool_]
     """The classes that `triage` has learnt. In a single-label exchange it may have ignored the consensus."""
     trial: rare.Trial
+    from_consensus: NDArray[np.bool_]
+    """The classes in which `twin` and `triage` have learnt from the consensus, judged or not."""
 
 
 @dataclass(frozen=True)
@@ -76,6 +78,16 @@ class HeldOut:
             for ours, theirs, labels in rows
         ]
         return bool(np.mean(gains) > np.std(gains, ddof=1) / np.sqrt(len(gains)))
+
+    def surely_better_classes(self, head: Head, other: Head, asked: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Those of the classes in which it is surely better. A softmax is so in all of them or in none."""
+        if self.single_label:
+            return asked & (bool(asked.any()) and self.is_surely_better(head, other))
+        better = np.zeros_like(asked)
+        for c in np.flatnonzero(asked):
+            alone = HeldOut(self.features, np.where(np.arange(len(asked)) == c, self.labels, np.nan), False)
+            better[c] = alone.is_surely_better(head, other)
+        return better
 
     def is_about_as_right(self, logits: Doubles, others: Doubles) -> bool:
         """For a softmax. Its loss would count against it even a small share for a class that these cases lack."""
@@ -140,7 +152,7 @@ def learn(
     elif not echoed.any():
         shared = recipes[best]
     heads = recipes[best], shared, triage, alone[decay]
-    return Lesson(*heads, best[1], positives, has_cases, judged, borrowed, known, trial), judge
+    return Lesson(*heads, best[1], positives, has_cases, judged, borrowed, known, trial, from_consensus), judge
 
 
 def pack_heads(key: str, heads: Mapping[str, Head]) -> bytes:

@@ -1,0 +1,234 @@
+"""WFDB records, such as ECGs. The wfdb package reads their headers and their signals."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import re
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from fractions import Fraction
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .. import _disk as disk
+from .._errors import ManifestError
+from .._reference import File, Item
+from .._values import Floats
+from .problems import ProblemError, need
+from .settings import ExchangeSettings, Preprocess
+
+_MILLIVOLTS = {
+    **dict.fromkeys(("v", "\u0432"), 1e3),
+    **dict.fromkeys(("mv", "milliv", "\u043c\u0432"), 1.0),
+    **dict.fromkeys(("uv", "\u00b5v", "\u03bcv", "mcv", "microv", "\u043c\u043a\u0432"), 1e-3),
+    **dict.fromkeys(("nv", "nanov"), 1e-6),
+}
+_NO_VOLTAGE = re.compile(
+    r"(mm|cm)_?(hg|h2o)|[hk]?pa|%|percent|b?pm|hz|k?ohms?|°c|deg(rees)?_?c|celsius|m?g|m?l(/min|/s)?"
+)
+"""Such units are taken as they are."""
+_NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
+"""So are these, except in a lead of an ECG, whose size matters."""
+_ECG_LEAD = re.compile(r"(?:ECG|EKG|LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
+_NO_FILE = "~"
+_LARGEST_STEP = 1000
+"""Of the ratio by which a record is resampled."""
+
+Form = tuple[tuple[str, ...], float]
+"""A record's leads and its rate."""
+
+
+def is_record(path: Path) -> bool:
+    return path.suffix.lower() == ".hea"
+
+
+def read(path: Path, preprocess: Preprocess) -> Floats:
+    """Gives leads x samples, with voltages in millivolts."""
+    record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")))
+    names = [name or "" for name in record.sig_name]
+    chosen = [_place_of(lead, names) for lead in preprocess.leads] if preprocess.leads else range(len(names))
+    units = _units(path, record)
+    signal = np.array([record.p_signal[:, i] * _millivolts(units[i], names[i]) for i in chosen])
+    for i, lead in zip(chosen, signal, strict=True):
+        if np.isnan(lead).all():
+            raise ValueError(f"its lead {names[i] or i + 1} has no valid sample")
+    signal = np.nan_to_num(signal)  # a lead that came off for a moment is NaN
+    if preprocess.rate_hz and preprocess.rate_hz != record.fs:
+        signal = _resampled(signal, preprocess.rate_hz / record.fs)
+    if preprocess.size:
+        samples = preprocess.size[-1]
+        signal = np.pad(signal[:, :samples], ((0, 0), (0, max(0, samples - signal.shape[1]))))
+    return np.asarray(signal, np.float32)
+
+
+def _resampled(signal: Any, ratio: float) -> Any:
+    """It goes on along a line at each end. To take the record for periodic would turn a drift into a step."""
+    step = Fraction(ratio).limit_denominator(_LARGEST_STEP)
+    resample = need("scipy.signal", "wfdb", "Resampling a record").resample_poly
+    resampled = resample(signal, step.numerator, step.denominator, axis=1, padtype="line")
+    return resampled[:, : round(signal.shape[1] * ratio)]
+
+
+def _place_of(lead: str, names: Sequence[str]) -> int:
+    for spelt in (str.upper, _plain):
+        if spelt(lead) in (spellings := [spelt(name) for name in names]):
+            return spellings.index(spelt(lead))
+    raise ValueError(f"it has no lead {lead}, only {', '.join(names)}")
+
+
+def _plain(lead: str) -> str:
+    """Machines spell the leads of an ECG in many ways, such as II, DII, MLII and ECG II."""
+    standard = _ECG_LEAD.fullmatch(re.sub(r"[-_ ]", "", lead.upper()))
+    return standard[1] if standard else lead.upper()
+
+
+def _units(path: Path, record: Any) -> list[str]:
+    """The unit of each lead. wfdb gives those of one segment, and its releases for Python 3.10 drop all but ASCII."""
+    headers = _headers(path)
+    units_of: dict[str, set[str]] = {}
+    for file, header in headers.items():
+        units = getattr(header, "units", None) or []
+        if f"{vars(header)}".isascii() and not (content := re.sub(rb"#.*", b"", file.read_bytes())).isascii():
+            content, micro = re.subn(rb"/(\xc2?\xb5|\xce\xbc)[Vv]", b"", content.removeprefix(b"\xef\xbb\xbf"))
+            if not content.isascii():
+                raise ValueError("its header is not ASCII, which wfdb misreads before Python 3.11")
+            units = [f"u{unit}" if micro and unit.lower().startswith("v") else unit for unit in units]
+        if len(headers) == 1:
+            return list(units)
+        for name, unit, signal_file in zip(
+            header.sig_name or [], units, getattr(header, "file_name", []), strict=False
+        ):
+            if signal_file != _NO_FILE:
+                units_of.setdefault(name, set()).add(unit)
+    for name, found in units_of.items():
+        if len(found) > 1:
+            raise ValueError(f"its segments have the lead {name} in different units, {' and '.join(sorted(found))}")
+    return [min(units_of.get(name, {"mV"})) for name in record.sig_name]
+
+
+def _millivolts(unit: str, lead: str) -> float:
+    """How many there are in a unit. One that is known to be no voltage counts as 1."""
+    name = re.sub(r"[-_]?v(olts?)?$", "v", unit.lower())
+    if name in _MILLIVOLTS:
+        return _MILLIVOLTS[name]
+    if _NO_VOLTAGE.fullmatch(name) or (_NO_UNIT.fullmatch(name) and not _ECG_LEAD.fullmatch(_plain(lead))):
+        return 1.0
+    raise ValueError(
+        f"the unit {unit} of its lead {lead} is not known: write V, mV or uV, or leave it out of leads in the settings"
+    )
+
+
+def _headers(path: Path) -> dict[Path, Any]:
+    """The record's own header, and then those of its segments."""
+    read_header = need("wfdb", "wfdb", f"Reading {path}").rdheader
+    header = read_header(str(path.with_suffix("")))
+    names = dict.fromkeys(name for name in getattr(header, "seg_name", None) or () if name != _NO_FILE)
+    return {path: header} | {path.parent / f"{name}.hea": read_header(str(path.parent / name)) for name in names}
+
+
+def further_files(path: Path) -> list[Path]:
+    """Those that an item consists of beside its first. Only a record has any."""
+    if not is_record(path):
+        return []
+    try:
+        headers = _headers(path)
+    except ProblemError:
+        raise
+    except Exception:
+        return []  # it is reported when it is read
+    names = (name for header in headers.values() for name in getattr(header, "file_name", None) or ())
+    return [*list(headers)[1:], *(path.parent / name for name in dict.fromkeys(names) if name != _NO_FILE)]
+
+
+def _form_of(path: Path) -> Form | None:
+    """It is None if the header cannot be read, which is reported when the record is."""
+    try:
+        headers = list(_headers(path).values())
+        leads = next(header.sig_name for header in headers if header.sig_name)
+        return tuple((name or "").upper() for name in leads), float(headers[0].fs)
+    except ProblemError:
+        raise
+    except Exception:
+        return None
+
+
+def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
+    """A network cannot tell that a record has other leads than the rest, or another order of them, or another rate."""
+    if not (preprocess.leads and preprocess.rate_hz):
+        _compare(((_form_of(path), path) for path in paths if is_record(path)), preprocess)
+
+
+def check_reference(
+    parts: Mapping[File, Callable[[], list[Item]]], settings: ExchangeSettings, on_progress: Callable[[], None]
+) -> None:
+    """Is `check_alike` for every item of these parts of the manifest. Each part's headers are read only once."""
+    preprocess, file = settings.preprocess, settings.state / "record-forms.json"
+    if preprocess.leads and preprocess.rate_hz:
+        return
+    try:
+        saved = {
+            digest: {(tuple(leads), hz): name for leads, hz, name in forms}
+            for digest, forms in json.loads(file.read_bytes()).items()
+        }
+    except (OSError, ValueError, TypeError, AttributeError):
+        saved = {}
+    whole = {part.digest: saved[part.digest] for part in parts if part.digest in saved}
+    found = list(whole.values())
+    for part, list_items in parts.items():
+        if part.digest not in whole:
+            forms, is_whole = _forms_of(list_items())
+            found.append(forms)
+            if is_whole:
+                whole[part.digest] = forms
+            on_progress()
+    if whole != saved:
+        listed = {digest: [[*form, name] for form, name in forms.items()] for digest, forms in whole.items()}
+        with suppress(OSError):  # a full disk costs only time
+            disk.replace(file, json.dumps(listed).encode())
+    _compare(((form, settings.reference / name) for forms in found for form, name in forms.items()), preprocess)
+
+
+def _forms_of(items: Iterable[Item]) -> tuple[dict[Form, str], bool]:
+    """A record of each form, and whether every header was the manifest's. One that is not may yet be fetched again."""
+    forms: dict[Form, str] = {}
+    is_whole = True
+    for item in (item for item in items if is_record(item.path)):
+        try:
+            for header in (file for file in item.files if is_record(Path(file.name))):
+                header.read(item.root)
+        except ManifestError:
+            is_whole = False
+            continue
+        if form := _form_of(item.path):
+            forms.setdefault(form, item.files[0].name)
+    return forms, is_whole
+
+
+def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess) -> None:
+    examples: dict[Form, Path] = {}
+    for form, path in records:
+        if form:
+            examples.setdefault(form, path)
+    for ((leads, rate_hz), path), ((its_leads, its_rate_hz), other) in itertools.combinations(examples.items(), 2):
+        if not preprocess.leads and _differ(leads, its_leads):
+            setting, what, its = "leads", f"the leads {', '.join(leads)}", ", ".join(its_leads)
+        elif not preprocess.rate_hz and rate_hz != its_rate_hz:
+            setting, what, its = "rate_hz", f"{rate_hz:g} Hz", f"{its_rate_hz:g} Hz"
+        else:
+            continue
+        raise ProblemError(
+            f"{path} has {what}, but {other} has {its}. Set {setting} under [preprocess] to what the model was made "
+            "for, and the agent brings every record into that form."
+        )
+
+
+def _differ(leads: Sequence[str], others: Sequence[str]) -> bool:
+    """Two names may be spellings of one lead, unless both are standard or one has another place in the other record."""
+    ours, theirs = [*map(_plain, leads)], [*map(_plain, others)]
+    return len(ours) != len(theirs) or any(
+        our != their and (our in theirs or their in ours or all(map(_ECG_LEAD.fullmatch, (our, their))))
+        for our, their in zip(ours, theirs, strict=True)
+    )

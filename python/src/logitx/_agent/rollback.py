@@ -1,0 +1,58 @@
+"""`logitx-site rollback`: puts an earlier triage model back. It needs no connection, and the agent may be running."""
+
+from __future__ import annotations
+
+import argparse
+import time
+from collections.abc import Callable
+
+from .._exchange import Credentials
+from . import export
+from .earlier import EarlierModels, Entry
+from .problems import ProblemError
+from .settings import ExchangeSettings, LearnerSettings, Settings
+
+
+def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
+    x, learner = _chosen(settings, arguments.exchange)
+    models = EarlierModels(x, learner)
+    with models.locked():
+        if arguments.resume:
+            was_held = models.is_held()
+            models.release()
+            say(f"The agent {'again' if was_held else 'already'} replaces {learner.export} when it learns a new model.")
+            return
+        export.refuse_foreign(learner.export)
+        present = models.keep_present()
+        if arguments.list:
+            lines = [_described(entry) + " (in use)" * (entry == present) for entry in models.entries()]
+            say("\n".join(lines) or f"There is no model in {models.folder} yet.")
+            return
+        wanted = _wanted(models, present, arguments.to)
+        models.go_back_to(wanted)
+    say(f"{learner.export} is now {_described(wanted)}. Have your triage software load it again.")
+    say("The agent leaves it as it is until you run: logitx-site rollback --resume")
+
+
+def _chosen(settings: Settings, name: str | None) -> tuple[ExchangeSettings, LearnerSettings]:
+    learning = {Credentials.load(x.credentials).exchange.name: (x, x.learner) for x in settings.exchanges if x.learner}
+    if not learning:
+        raise ProblemError(f"{settings.file} does not use the built-in learner, so there is no triage model.")
+    if name is None and len(learning) == 1:
+        [name] = learning
+    if name not in learning:
+        raise ProblemError(f"Name the exchange with --exchange, as one of: {', '.join(learning)}.")
+    return learning[name]
+
+
+def _wanted(models: EarlierModels, present: Entry | None, number: int | None) -> Entry:
+    for entry in models.entries():
+        is_earlier = present is None or (entry.number < present.number and entry.weights != present.weights)
+        if entry.number == number or (number is None and is_earlier):
+            return entry
+    which = "earlier model" if number is None else f"model {number}"
+    raise ProblemError(f"There is no {which} in {models.folder}. `logitx-site rollback --list` says what there is.")
+
+
+def _described(entry: Entry) -> str:
+    return f"model {entry.number}, of {time.strftime('%Y-%m-%d %H:%M', time.localtime(entry.written_at))}"

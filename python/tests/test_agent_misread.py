@@ -1,0 +1,212 @@
+"""A file is read rightly, or gets a message that names it and the cause."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+import pytest
+import wfdb
+from PIL import Image
+from test_agent import make_clinic
+from test_agent_items import RAMP, STORED, shown, table
+
+import logitx
+from lab import agents, files
+from lab.cluster import Cluster
+from logitx._agent import cases, items, records
+from logitx._agent.problems import ProblemError, UnreadableError
+from logitx._agent.settings import Preprocess
+
+SIGNAL = np.sin(np.arange(200)[:, None] / [9, 13])
+needs_unicode = pytest.mark.skipif(wfdb.__version__ < "5", reason="this wfdb drops all but ASCII, and is refused")
+
+
+def write_image(path: Path, bits: int, **tags: Any) -> Path:
+    """The file declares 16 bits."""
+    stored = np.rint(RAMP * (2**bits - 1)).astype(np.uint16)
+    if path.suffix == ".dcm":
+        return files.write_dicom(path, RAMP, BitsStored=16, HighBit=15, PixelData=stored.tobytes(), **tags)
+    Image.fromarray(stored).save(path)
+    return path
+
+
+@pytest.mark.parametrize("bits", [10, 12, 14])
+@pytest.mark.parametrize(
+    ("name", "tags"),
+    [
+        ("a.png", {}),
+        ("a.tif", {}),
+        ("a.dcm", {"inverted": False}),
+        ("a.dcm", {"inverted": True}),
+        ("a.dcm", {"inverted": False, "PixelRepresentation": 1}),
+        ("a.dcm", {"inverted": False, "WindowCenter": 32768, "WindowWidth": 65536}),
+    ],
+)
+def test_an_image_with_fewer_bits_than_it_declares_is_refused_until_they_are_stated(
+    tmp_path: Path, name: str, tags: dict[str, Any], bits: int
+) -> None:
+    path = write_image(tmp_path / name, bits, **tags)
+    with pytest.raises(UnreadableError, match=rf"{name} .* only {2**bits - 1} of 65535.*bits = "):
+        items.load(path, Preprocess())
+    wanted = 1 - RAMP if tags.get("inverted") else RAMP
+    assert items.load(path, Preprocess(bits=bits))[0] == pytest.approx(wanted, abs=1e-3)
+    assert items.load(path, Preprocess(standardise=True)).std() == pytest.approx(1, abs=1e-3)
+
+
+def test_stated_bits_leave_other_images_as_they_are(tmp_path: Path) -> None:
+    windowed = write_image(tmp_path / "a.dcm", 11, inverted=False, WindowCenter=1024, WindowWidth=2048)
+    for path in (write_image(tmp_path / "a.png", 16), files.write_png(tmp_path / "b.png", RAMP), windowed):
+        for preprocess in (Preprocess(), Preprocess(bits=12)):
+            assert items.load(path, preprocess)[0] == pytest.approx(RAMP, abs=0.01)
+    with pytest.raises(UnreadableError, match="only 255 of 4095"):
+        items.load(write_image(tmp_path / "c.png", 8), Preprocess(bits=12))
+    with pytest.raises(UnreadableError, match="only 15 of 255"):
+        items.load(files.write_png(tmp_path / "d.png", RAMP / 17), Preprocess())
+
+
+@pytest.mark.parametrize("which", ["VOILUTSequence", "ModalityLUTSequence"])
+def test_a_table_that_overstates_its_depth_is_read_by_its_entries(tmp_path: Path, which: str) -> None:
+    assert shown(tmp_path, **{which: table(0, 16, np.arange(4096))}) == pytest.approx(STORED / 4095, abs=1e-6)
+
+
+def test_a_clinic_with_12_bit_cases_is_told_and_then_gets_a_model_that_states_them(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic, rng = make_clinic(cluster, tmp_path, side=8), np.random.default_rng(0)
+    paths, labels = [tmp_path / f"{n}.png" for n in range(40)], np.arange(40)[:, None] % 2
+    for path, label in zip(paths, labels, strict=True):
+        Image.fromarray(((rng.random((8, 8)) + label) * 2047).astype(np.uint16)).save(path)
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init()
+    for words in (["check"], ["run", "--once"]):
+        assert "bits = 12" in agents.command(tmp_path, *words, ok=False)
+    clinic.edit("site.toml", "[preprocess]", "[preprocess]\nbits = 12")
+    clinic.once()
+    assert '"bits": 12' in {e.key: e.value for e in onnx.load(tmp_path / "triage.onnx").metadata_props}["preprocess"]
+
+
+def test_cases_on_another_scale_than_the_reference_items_are_reported(cluster: Cluster, tmp_path: Path) -> None:
+    """The arrays of a third of the cases run to 255, where the images are read as 0..1."""
+    clinic, rng = make_clinic(cluster, tmp_path, side=8), np.random.default_rng(0)
+    paths = [tmp_path / f"{n}.npy" for n in range(45)]
+    for n, path in enumerate(paths):
+        np.save(path, rng.random((1, 8, 8)) * (255 if n >= 30 else 1))
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], np.arange(45)[:, None] % 2)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init()
+    for words in (["check"], ["run", "--once"]):
+        assert "30.npy vary 2" in agents.command(tmp_path, *words, ok=False)
+    assert not (tmp_path / "triage.onnx").exists()
+
+
+def write_record(path: Path, signal: Any = SIGNAL, leads: str = "I II", units: str = "mV mV", hz: int = 100) -> Path:
+    """Its samples are thousandths of the unit."""
+    path.parent.mkdir(exist_ok=True)
+    np.nan_to_num(np.rint(signal * 1000), nan=-(2**15)).astype("<i2").tofile(path.with_suffix(".dat"))
+    signals = zip(leads.split(), units.split(), strict=True)
+    lines = [f"{path.stem}.dat 16 1000/{unit} 16 0 0 0 0 {lead}\n" for lead, unit in signals]
+    path.write_text("".join([f"{path.stem} {len(lines)} {hz} {len(signal)}\n", *lines]), encoding="utf-8")
+    return path
+
+
+@needs_unicode
+@pytest.mark.parametrize(("unit", "millivolts"), [("\u043c\u043a\u0412", 1e-3), ("\u043c\u0412", 1), ("\u0412", 1e3)])
+def test_volts_in_cyrillic_are_read(tmp_path: Path, unit: str, millivolts: float) -> None:
+    read = items.load(write_record(tmp_path / "a.hea", units=f"{unit} {unit}"), Preprocess())
+    assert read / millivolts == pytest.approx(SIGNAL.T, abs=1e-3)
+
+
+@pytest.mark.parametrize("unit", ["\u5fae\u4f0f", "counts", "uVolt.", "10uV", "adu"])
+def test_a_lead_in_an_unknown_unit_is_refused(tmp_path: Path, unit: str) -> None:
+    path = write_record(tmp_path / "a.hea", units=f"mV {unit}")
+    with pytest.raises(UnreadableError, match=r"a\.hea .*(lead II is not known|not ASCII)"):
+        items.load(path, Preprocess())
+    if unit.isascii():
+        assert items.load(path, Preprocess(leads=("I",))) == pytest.approx(SIGNAL.T[:1], abs=1e-3)
+
+
+def test_a_lead_may_come_off_for_a_moment_but_not_for_good(tmp_path: Path) -> None:
+    signal = SIGNAL.copy()
+    signal[:9, 1] = np.nan
+    assert items.load(write_record(tmp_path / "a.hea", signal), Preprocess())[1, :9].tolist() == [0] * 9
+    signal[:, 1] = np.nan
+    with pytest.raises(UnreadableError, match="lead II has no valid sample"):
+        items.load(write_record(tmp_path / "a.hea", signal), Preprocess())
+
+
+def test_resampling_puts_no_step_into_a_record_that_drifts(tmp_path: Path) -> None:
+    drift = np.arange(720)[:, None] / [720, 360]
+    read = items.load(write_record(tmp_path / "a.hea", drift, hz=360), Preprocess(rate_hz=100))
+    assert read == pytest.approx((np.arange(200)[:, None] / [200, 100]).T, abs=0.01)
+
+
+def test_a_record_of_segments_is_read_whole_unless_their_units_differ(tmp_path: Path) -> None:
+    write_record(tmp_path / "one.hea", units="uV uV")
+    write_record(tmp_path / "two.hea", units="uV uV")
+    (path := tmp_path / "both.hea").write_text("both/2 2 100 400\none 200\ntwo 200\n")
+    assert items.load(path, Preprocess()) * 1000 == pytest.approx(np.tile(SIGNAL.T, 2), abs=1e-3)
+    with pytest.raises(ProblemError, match="Set leads"):
+        records.check_alike([path, write_record(tmp_path / "other.hea", leads="II I")], Preprocess())
+    write_record(tmp_path / "two.hea")
+    with pytest.raises(UnreadableError, match="unit"):
+        items.load(path, Preprocess())
+
+
+@needs_unicode
+@pytest.mark.parametrize("name", ["D\u00e9part", "\u042d\u041a\u0413", "\u5fc3\u96fb\u56f3"])
+def test_a_case_is_new_when_its_signal_file_is_whatever_that_is_called(tmp_path: Path, name: str) -> None:
+    write_record(tmp_path / f"{name}.hea")
+    (tmp_path / "cases.csv").write_text(f"file,a\n{name}.hea,1\n", encoding="utf-8")
+    [before] = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("a",), 1, 1))
+    (tmp_path / f"{name}.dat").write_bytes(bytes(804))
+    [after] = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("a",), 1, 1))
+    assert before.stamp != after.stamp
+
+
+@pytest.mark.parametrize("leads", ["MLII V5", "V1 DII"])
+def test_other_leads_are_not_taken_for_other_spellings(tmp_path: Path, leads: str) -> None:
+    paths = [write_record(tmp_path / "a.hea", leads="II V1"), write_record(tmp_path / "b.hea", leads=leads)]
+    with pytest.raises(ProblemError, match="Set leads"):
+        records.check_alike(paths, Preprocess())
+
+
+@pytest.mark.parametrize("setting", ['leads = ["I", "II"]', "rate_hz = 100"])
+def test_one_reference_record_that_is_unlike_the_rest_stops_a_finished_model(
+    cluster: Cluster, tmp_path: Path, setting: str
+) -> None:
+    exchange, level = cluster.exchange(shards=3, items=5), np.full((200, 2), [1.0, -2.0])
+    for number in range(15):
+        write_record(tmp_path / f"reference/{number:02}.hea", level)
+    odd = tmp_path / "reference/12.hea"
+    write_record(odd, level[:, ::-1], "II I") if "leads" in setting else write_record(odd, level, hz=200)
+    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 5, "--match", "*.hea")
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
+    file = cluster.enrol(exchange, tmp_path / "clinic.json")
+    network = onnx.load(files.write_network(tmp_path / "m.onnx", (2, 200), ("GlobalAveragePool", [], {})))
+    network.graph.input[0].type.tensor_type.shape.dim[2].dim_param = "samples"
+    onnx.save(network, tmp_path / "m.onnx")
+    agents.command(tmp_path, "init", "--fixed", "--classes", "c0,c1")
+    for _ in range(2):  # the second turn has saved what it found
+        printed = agents.command(tmp_path, "run", "--once", ok=False)
+        assert "12.hea has" in printed
+        assert f"Set {setting.split()[0]} under" in printed
+    with logitx.Reader(file) as reader:
+        assert np.isnan(reader.labels()).all()
+        with (tmp_path / "site.toml").open("a") as settings:
+            print(setting, file=settings)
+        agents.command(tmp_path, "run", "--once")
+        assert reader.labels()[:, :2] == pytest.approx(np.full((15, 2), 1 / (1 + np.exp([-1, 2]))), abs=0.01)
+
+
+def test_a_probability_that_rounding_has_put_outside_its_range_is_uploaded(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    rows = "[[{'000': 0.02, '001': 1.0000001, '002': -1e-8}.get(path.stem, 0.5), 0.25] for path in paths]"
+    (tmp_path / "triage.py").write_text(f"def predict(paths):\n    return {rows}\n")
+    assert "seems to give probabilities" in agents.command(tmp_path, "check")
+    clinic.edit("site.toml", "[model]", '[model]\ngives = "probabilities"')
+    clinic.once()
+    assert clinic.version(0).probabilities[:3, 2] == pytest.approx([0.02, 1, 0], abs=2e-3)
+    clinic.edit("triage.py", "1.0000001", "1.5")
+    assert "to 1.5, so they are not probabilities" in clinic.once(ok=False)

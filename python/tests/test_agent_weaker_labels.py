@@ -1,0 +1,239 @@
+"""Weaker labels do not replace what stronger ones taught, and a clinic can go back to an earlier model."""
+
+from __future__ import annotations
+
+import json
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+import onnxruntime
+import pytest
+from numpy.typing import NDArray
+from sklearn.metrics import roc_auc_score
+
+import logitx
+from lab import agents, files
+from lab.cluster import Cluster, wait_for
+from logitx._agent import earlier, strength
+
+WIDTH, ITEMS, CASES = 12, 200, 48
+HOSPITALS = [f"hospital{n}" for n in range(4)]
+CLINICS = [f"clinic{n}" for n in range(6)]
+
+
+class Network:
+    """An item's first three numbers show its three classes. The clinic has no case of c2."""
+
+    def __init__(self, cluster: Cluster, folder: Path, *, validated: bool, single_label: bool = False) -> None:
+        self.cluster, self.folder, self.rng = cluster, folder, np.random.default_rng(0)
+        self.single_label = single_label
+        (self.reference, _), (self.validation, labels), self.test = (self.patients(n) for n in (ITEMS, 400, 2000))
+        self.validated = validated
+        for name, items in (("items", self.reference), ("validation", self.validation)):
+            (folder / "reference" / name).mkdir(parents=True)
+            for n, item in enumerate(items):
+                np.save(folder / f"reference/{name}/{n:03}.npy", item)
+        np.save(folder / "labels.npy", labels)
+        flags = ["--validation-labels", folder / "labels.npy"] * validated + ["--single-label"] * single_label
+        self.exchange = cluster.exchange(*flags, shards=1, items=ITEMS)
+        if not validated:
+            shutil.rmtree(folder / "reference/validation")
+        scored = ["--validation", "validation"] * validated
+        cluster.run("manifest", "build", folder / "reference", "--items-per-shard", ITEMS, *scored)
+        cluster.run("manifest", "pin", folder / "reference", "--exchange", self.exchange)
+        cluster.enrol(self.exchange, folder / "own.json")
+        own, truth = self.patients(4 * CASES)
+        rows = np.flatnonzero(truth[:, 2] == 0)[:CASES]
+        for n, row in enumerate(rows):
+            np.save(folder / f"case{n}.npy", own[row])
+        known = 2 if single_label else 1
+        paths = [folder / f"case{n}.npy" for n in range(CASES)]
+        files.write_cases(folder / "cases.csv", paths, ["c0", "c1"][:known], truth[rows, :known])
+        files.write_network(folder / "backbone.onnx", (WIDTH,), ("Flatten", [], {}))
+        self.set_up(upload=False)
+
+    def set_up(self, *, upload: bool) -> None:
+        top = f'credentials = "own.json"\nreference = "reference"\nlink = "fast"\nupload = {json.dumps(upload)}\n'
+        (self.folder / "site.toml").write_text(top + 'model.backbone = "backbone.onnx"\nlearn.cases = "cases.csv"\n')
+
+    def patients(self, count: int) -> tuple[NDArray[Any], NDArray[Any]]:
+        truth = np.eye(3)[self.rng.integers(3, size=count)] if self.single_label else self.rng.random((count, 3)) < 0.3
+        items = self.rng.normal(size=(count, WIDTH))
+        items[:, :3] += 3 * truth
+        return items.astype(np.float32), truth.astype(np.uint8)
+
+    def teach(self, names: Sequence[str], *, confusion: float = 0.0, away: bool = False) -> None:
+        """A confused model heeds numbers that mean nothing. A site that is away leaves the classes c1 and c2."""
+        for name in names:
+            file = self.folder / f"others/{name}.json"
+            if not file.exists():
+                kind = ["--kind", "hospital"] if name.startswith("hospital") else ["--region", name]
+                self.cluster.enrol(self.exchange, file, "site", *kind)
+
+            def logits(items: NDArray[Any]) -> NDArray[Any]:
+                return np.asarray(3 * (items[:, :3] + confusion * items[:, 3:6]) / (1 + confusion**2) ** 0.5 - 5)
+
+            with logitx.Site(file) as site:
+                scored = logits(self.validation) if self.validated else None
+                model = site.new_model(site.generation(), [99, 0, 0] if away else None, scored)
+                site.submit(model, 0, logits=logits(self.reference))
+                assert [type(answer) for answer in site.flush()] == [logitx.Receipt]
+
+    def command(self, *words: object, ok: bool = True) -> str:
+        return agents.command(self.folder, *words, ok=ok)
+
+    def once(self) -> str:
+        return self.command("run", "--once")
+
+    def aurocs(self) -> NDArray[Any]:
+        items, truth = self.test
+        [given] = onnxruntime.InferenceSession(self.folder / "triage.onnx").run(["probabilities"], {"items": items})
+        return np.asarray(roc_auc_score(truth, given, average=None))
+
+    def notes(self) -> Any:
+        stated = {entry.key: entry.value for entry in onnx.load(self.folder / "triage.onnx").metadata_props}
+        return json.loads(stated["agent_notes"])
+
+
+@pytest.mark.parametrize(("validated", "single_label"), [(False, False), (True, False), (False, True)])
+def test_what_hospitals_taught_stays_while_only_clinics_teach_it(
+    cluster: Cluster, tmp_path: Path, validated: bool, single_label: bool
+) -> None:
+    """The clinics are more voices than the hospitals were, and all of them count as skilled."""
+    network = Network(cluster, tmp_path, validated=validated, single_label=single_label)
+    network.teach(HOSPITALS)
+    assert "all is well" in network.once()
+    taught = network.notes()["taught"]["c2"]["labels"]
+    network.teach(HOSPITALS, away=True)
+    network.teach(CLINICS, confusion=1.2)
+    shutil.rmtree(tmp_path / "own.json.agent")  # the file alone knows what taught it
+    for _ in range(2):
+        printed = network.once()
+        assert network.aurocs()[2] > 0.95, printed
+        assert "c2 (0 hospitals and 6 clinics now, and 4 hospitals and 0 clinics before)" in printed
+        assert "all is well" not in printed
+    assert "holds back" in network.command("status")
+
+    network.teach(HOSPITALS[:3])
+    assert "all is well" in network.once()
+    assert network.notes()["taught"]["c2"]["labels"] != taught
+    assert network.aurocs()[2] > 0.95
+
+
+def test_poor_hospitals_do_not_take_the_place_of_as_many_good_ones(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS)
+    network.once()
+    for _ in range(2):  # by their second models they are the bar, and have the weights that the good ones had
+        network.teach(HOSPITALS, confusion=1.5)
+    assert "tell the items apart" in network.once()
+    assert network.aurocs()[2] > 0.95
+
+
+def test_labels_cannot_creep_down_a_little_in_each_round() -> None:
+    taught: dict[str, Any] = {}
+    labels, renewed = np.full((1, 4, 1), 0.5, np.float32), []
+    dataset = logitx.Dataset(np.arange(4), labels[0], classes=["a"])
+    for hospitals in (12, 10, 8, 7, 6, 9):
+        support = np.array([[[hospitals, hospitals, 0]]])
+        teaching = strength.Teaching(dataset, labels, support, lambda _: None, is_calibrated=False)
+        taken = ~teaching.are_weaker(taught.get("taught", {}))
+        taught = teaching.notes(taught, taken, np.array([True]))
+        renewed.append(bool(taken[0]))
+    assert renewed == [True, True, True, False, False, True]
+    unknown = strength.Teaching(dataset, labels, None, lambda _: None, is_calibrated=False)
+    assert "has not said" in unknown.shortfall(taught["taught"], "a")
+
+
+@pytest.mark.parametrize(("teachers", "stays"), [(HOSPITALS, True), (HOSPITALS[:1], False)])
+def test_one_withdrawal_does_not_undo_what_a_vote_taught(
+    cluster: Cluster, tmp_path: Path, teachers: list[str], stays: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    network.teach([*teachers, CLINICS[0]])
+    network.once()
+    network.teach(teachers, away=True)
+    network.teach(CLINICS, confusion=1.2)
+    cluster.run("site", "withdraw", CLINICS[0], "--exchange", network.exchange)
+    printed = network.once()
+    assert (network.aurocs()[2] > 0.95) == stays, printed
+    assert ("was withdrawn" in printed) != stays
+
+
+def test_a_model_names_its_labels_and_they_are_kept_beside_it(cluster: Cluster, tmp_path: Path) -> None:
+    """Its classes come from two rounds."""
+    network = Network(cluster, tmp_path, validated=False)
+    network.teach(HOSPITALS)
+    network.once()
+    with logitx.Reader(tmp_path / "own.json") as reader:
+        labels = reader.labels()
+    network.teach(HOSPITALS, away=True)
+    for name in CLINICS[:4]:
+        network.teach([name], confusion=1.2)
+        network.once()
+    notes = network.notes()
+    digest = notes["taught"]["c2"]["labels"]
+    kept = logitx.Dataset.load(tmp_path / f"triage-models/labels-{digest}.npz")
+    assert (kept.digest, kept.versions, notes["versions"][digest]) == (digest, {0: 4}, {"0": 4})
+    np.testing.assert_array_equal(kept.labels, labels)
+
+
+def test_a_rollback_lasts_until_it_is_resumed(cluster: Cluster, tmp_path: Path) -> None:
+    network, file, models = Network(cluster, tmp_path, validated=False), tmp_path / "triage.onnx", []
+    assert "no earlier model" in network.command("rollback", ok=False)
+    for confusion in (0, 1, 2):
+        network.teach(HOSPITALS, confusion=confusion)
+        network.once()
+        models.append(file.read_bytes())
+    network.once()  # the same model again
+    for wanted in (1, 0):
+        network.command("rollback")
+        assert file.read_bytes() == models[wanted]
+    assert "no earlier model" in network.command("rollback", ok=False)
+    assert "has been rolled back" in network.once()
+    assert file.read_bytes() == models[0]
+    assert network.command("rollback", "--list").splitlines()[-1].endswith("(in use)")
+
+    damaged = tmp_path / "triage-models/2.onnx"
+    damaged.write_bytes(damaged.read_bytes()[::-1])
+    assert "2.onnx is damaged" in network.command("rollback", "--to", 2, ok=False)
+    assert file.read_bytes() == models[0]
+    network.command("rollback", "--resume")
+    with agents.running(tmp_path):
+        wait_for("a new model", lambda: file.read_bytes() != models[0])
+    assert network.aurocs()[2] < 0.9
+
+
+def test_a_model_that_is_brought_back_still_loses_what_a_withdrawn_site_taught(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    network.teach(HOSPITALS[:1])
+    network.once()
+    cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", network.exchange)
+    network.once()
+    network.command("rollback")
+    network.command("rollback", "--resume")
+    assert "knows nothing yet of c1, c2" in network.once()
+
+
+def test_models_of_earlier_days_and_weeks_are_kept_and_no_more() -> None:
+    entries: list[earlier.Entry] = []
+    for number in range(12 * 30):
+        entries = earlier.worth_keeping([earlier.Entry(number, number * 7200.0, "", str(number), []), *entries])
+        assert len(entries) <= 7
+    assert [359 - entry.number for entry in entries] == [0, 1, 2, 12, 24, 108]
+
+
+def test_a_model_that_no_case_can_test_is_not_said_to_be_the_same(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    paths = [tmp_path / f"case{n}.npy" for n in range(CASES)]
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], np.zeros((CASES, 1), int))
+    network.teach(HOSPITALS)
+    printed = network.once()
+    assert "It is not tested" in printed
+    assert "0.000" not in printed
