@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/lanternway/logitx/internal/cli/sheet"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -145,7 +147,7 @@ func (r *reader) regionOf(row sheet.Row) string {
 		}
 	}
 	region := r.regions.Spell(typed)
-	if region != typed && region != "" {
+	if region != norm.NFC.String(typed) && region != "" {
 		r.plan.Respelled[typed] = region
 	}
 	if len(region) > wire.MaxRegionBytes {
