@@ -1,6 +1,10 @@
 package knownbug
 
-import "testing"
+import (
+	"fmt"
+	"os"
+	"testing"
+)
 
 func TestAMarkedTestPassesWhileItsBodyFails(t *testing.T) {
 	if Expect(t, "an example", "the symptom") {
@@ -10,20 +14,74 @@ func TestAMarkedTestPassesWhileItsBodyFails(t *testing.T) {
 }
 
 func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
-	for _, c := range []struct {
-		name, output              string
-		failed, mayPass, accepted bool
-	}{
-		{name: "the symptom", output: "--- FAIL: the symptom", failed: true, accepted: true},
-		{name: "another failure", output: "--- FAIL: no port is free", failed: true},
-		{name: "another failure of a rare bug", output: "--- FAIL: no port is free", failed: true, mayPass: true},
-		{name: "a race beside the symptom", output: "WARNING: DATA RACE\nthe symptom", failed: true},
-		{name: "no test at all", output: "PASS", mayPass: true},
-		{name: "a pass", output: "--- PASS"},
-		{name: "a pass of a rare bug", output: "--- PASS", mayPass: true, accepted: true},
-	} {
-		if complaint := objection(c.output, c.failed, "the symptom", c.mayPass); (complaint == "") != c.accepted {
-			t.Errorf("%s: the objection is %q", c.name, complaint)
+	symptom := func(t *testing.T) { t.Error("some words,\nand the symptom") }
+	other := func(t *testing.T) { t.Error("a lost entry") }
+	subtests := func(bodies ...func(*testing.T)) func(*testing.T) {
+		return func(t *testing.T) {
+			for _, body := range bodies {
+				t.Run("sub", func(t *testing.T) {
+					t.Parallel()
+					body(t)
+				})
+			}
 		}
+	}
+	pass := func(*testing.T) {}
+	for _, c := range []struct {
+		name              string
+		body              func(*testing.T)
+		mayPass, accepted bool
+	}{
+		{name: "the symptom", body: symptom, accepted: true},
+		{name: "the symptom in some subtests", body: subtests(symptom, pass, symptom), accepted: true},
+		{name: "the symptom and a log", accepted: true, body: func(t *testing.T) {
+			t.Log("it took 4 s")
+			symptom(t)
+		}},
+		{name: "a skip", body: func(t *testing.T) { t.Skip("not here") }, accepted: true},
+		{name: "a pass of a rare bug", body: pass, mayPass: true, accepted: true},
+		{name: "a pass", body: pass},
+		{name: "another failure", body: other},
+		{name: "another failure of a rare bug", body: other, mayPass: true},
+		{name: "another failure in another subtest", body: subtests(symptom, other)},
+		{name: "a silent failure in another subtest", body: subtests(symptom, (*testing.T).Fail)},
+		{name: "another failure after the symptom", body: func(t *testing.T) {
+			symptom(t)
+			other(t)
+		}},
+		{name: "another failure while cleaning up", body: func(t *testing.T) {
+			t.Cleanup(func() { other(t) })
+			t.Fatal("the symptom")
+		}},
+		{name: "the symptom only in a log", body: func(t *testing.T) {
+			t.Log("the symptom")
+			other(t)
+		}},
+		{name: "a panic after the symptom", body: func(t *testing.T) {
+			symptom(t)
+			panic("the symptom")
+		}},
+		{name: "an exit after the symptom", body: func(t *testing.T) {
+			symptom(t)
+			os.Exit(1)
+		}},
+		{name: "a race beside the symptom", body: func(t *testing.T) {
+			fmt.Println("WARNING: DATA RACE")
+			symptom(t)
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if os.Getenv(bodyVariable) != "" {
+				c.body(t)
+				return
+			}
+			r := runBody(t, t.Name())
+			if complaint := r.objection([]string{"the symptom"}, c.mayPass); (complaint == "") != c.accepted {
+				t.Errorf("the objection is %q, to:\n%s", complaint, r.output)
+			}
+		})
+	}
+	if runBody(t, "TestThatIsNotThere").objection([]string{"the symptom"}, true) == "" {
+		t.Error("a test that did not run was accepted")
 	}
 }
