@@ -53,12 +53,20 @@ func TestSearchAgreesWithAList(t *testing.T) {
 	s, random := open(t, newFS()), rand.New(rand.NewPCG(1, 1))
 	var all []exchange.Row
 	revision := uint64(1)
+	var sums []exchange.BucketHash
+	for ex := range uint32(2) {
+		for era := range uint32(3) {
+			sums = append(sums, exchange.BucketHash{Exchange: ex, Era: era})
+		}
+	}
 	for save := range uint32(60) {
 		var c exchange.Changes
+		c.Meta.Hashes.Archive = sums
 		for range 20 {
 			revision += 1 + random.Uint64N(1+revision/20) // through every length of key
 			all = append(all, row(random.Uint32N(2), random.Uint32N(3), random.Uint32N(8), revision))
 			c.Archived.Add(exchange.NewArchived(save/25, all[len(all)-1]))
+			sums[all[len(all)-1].Exchange*3+save/25].Sum += all[len(all)-1].Hash()
 		}
 		s.db.archived += volumeRows / 3
 		check(s.Save(&c, Position{}))

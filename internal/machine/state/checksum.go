@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -21,9 +22,16 @@ func (h *head) withOwn(c exchange.Checksum) exchange.Checksum {
 	return c
 }
 
-// expect compares the head's checksum, if it has one, with that of the rows.
+// emptyHead stands for the head of a store in which nothing has been saved. Rows that have lost their head do not add up to it.
+func emptyHead() head {
+	var h head
+	h.Checksum = h.withOwn(exchange.Checksum{Rows: exchange.NewSummer(&exchange.Changes{}).Sum})
+	return h
+}
+
+// expect compares the head's checksum with that of the rows.
 func (h *head) expect(found exchange.Checksum) error {
-	if h.Checksum != (exchange.Checksum{}) && h.Checksum != h.withOwn(found) {
+	if h.Checksum != h.withOwn(found) {
 		return errRowsChanged
 	}
 	return nil
@@ -31,6 +39,29 @@ func (h *head) expect(found exchange.Checksum) error {
 
 // readChecked compares all rows but the archive's with their checksum. It returns what exchange.Load takes, less the windows.
 func readChecked(db pebble.Reader) (head, *exchange.Changes, error) {
+	h, c, err := readAndSum(db)
+	if err != nil {
+		return h, nil, err
+	}
+	return h, c, h.expect(c.Checksum)
+}
+
+// sumRowsMadeByHand gives the head the checksum of the rows as they are.
+func (d *database) sumRowsMadeByHand() error {
+	h, c, err := readAndSum(d)
+	if err != nil {
+		return err
+	}
+	h.Checksum = h.withOwn(c.Checksum)
+	encoded, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return d.Set(keyOf(nil, h), encoded, pebble.NoSync)
+}
+
+// readAndSum is readChecked without the comparison. The checksum of its Changes is that of the rows as they are.
+func readAndSum(db pebble.Reader) (head, *exchange.Changes, error) {
 	h, err := readHead(db)
 	if err != nil {
 		return h, nil, err
@@ -53,7 +84,7 @@ func readChecked(db pebble.Reader) (head, *exchange.Changes, error) {
 		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
 	}
 	c.Checksum = exchange.Checksum{Rows: summer.Sum, Acts: acts}
-	return h, c, h.expect(c.Checksum)
+	return h, c, nil
 }
 
 func readActs(db pebble.Reader) (acts []wire.Act, sum uint64, err error) {

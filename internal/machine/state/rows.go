@@ -131,9 +131,7 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	volume := uint32(s.db.archived / volumeRows)
 	s.db.archived += uint64(c.Archived.Len())
 	h := head{Format: format, Position: at, Meta: c.Meta, Archived: s.db.archived}
-	if c.Checksum != (exchange.Checksum{}) {
-		h.Checksum = h.withOwn(c.Checksum)
-	}
+	h.Checksum = h.withOwn(c.Checksum)
 	setJSON(h)
 	for _, r := range c.Acts {
 		setJSON(r)
@@ -207,6 +205,9 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 	}
 	for _, f := range slices.Backward(c.Forgotten) { // an exchange's last covers its others
 		s.free(f)
+	}
+	if c.Checksum == (exchange.Checksum{}) {
+		return s.db.sumRowsMadeByHand()
 	}
 	return nil
 }
@@ -291,7 +292,7 @@ func readHead(db pebble.Reader) (head, error) {
 		return head{}, err
 	}
 	if encoded == nil {
-		return head{}, nil
+		return emptyHead(), nil
 	}
 	// The format comes first, since another format may have other fields.
 	var h head
@@ -353,7 +354,7 @@ func (s *Store) Acts() ([]wire.Act, error) {
 	defer snap.Close()
 	h, headErr := readHead(snap)
 	acts, sum, err := readActs(snap)
-	if err = errors.Join(headErr, err); err == nil && h.Checksum != (exchange.Checksum{}) && h.Checksum.Acts != sum {
+	if err = errors.Join(headErr, err); err == nil && h.Checksum.Acts != sum {
 		err = errRowsChanged
 	}
 	if err != nil {

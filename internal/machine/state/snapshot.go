@@ -88,10 +88,7 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	var left archiveSums
-	if h.Checksum != (exchange.Checksum{}) { // or the rows were made by hand
-		left = sumsOf(&h)
-	}
+	left := sumsOf(&h)
 	it, err := snap.NewIter(nil)
 	if err != nil {
 		return err
