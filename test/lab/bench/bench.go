@@ -264,6 +264,7 @@ func (r *run) judge() *Result {
 		}
 	}
 	result := r.summarise(r.load.Measure(verdict.Missed))
+	result.LongestHang = verdict.LongestHang
 	result.CalibrationsChecked = verdict.CalibrationsChecked
 	result.Record, result.VersionsChecked, result.VersionsUnchecked = record, verdict.VersionsChecked, verdict.VersionsUnchecked
 	result.Violations = append(append([]check.Violation{}, verdict.Violations...), r.violations...)

@@ -72,6 +72,8 @@ type Result struct {
 	Probes []Probe `json:"probes,omitempty"`
 
 	Record *history.Record `json:"-"`
+	// LongestHang is that of check.Result.
+	LongestHang time.Duration `json:"-"`
 }
 
 // Group is the result of one group of sites.

@@ -34,6 +34,8 @@ type Result struct {
 	Receipts int `json:"receipts"`
 	// Missed lists the valid uploads that were sent, and got neither a receipt nor a justified final refusal.
 	Missed []history.Upload `json:"-"`
+	// LongestHang is the longest of the waits that break the rule cut-off-does-not-hang.
+	LongestHang time.Duration `json:"-"`
 }
 
 // Check judges a record, on every core. It reorders the record's events.

@@ -98,6 +98,7 @@ func (o *outages) checkHang(f *findings, what string, c *history.Call) {
 		from, to := max(cut.from, c.Sent), min(cut.to, c.Done)
 		if to-from > refuseWithin && !slices.ContainsFunc(o.halted[c.Node], func(h span) bool { return h.from < to && from < h.to }) {
 			f.violate(ruleCutOffHangs, "%s %v waited %v at a node that was cut off", what, when(*c), to-from)
+			f.LongestHang = max(f.LongestHang, to-from)
 		}
 	}
 }

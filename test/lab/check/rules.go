@@ -104,6 +104,7 @@ func (f *findings) add(part *findings) {
 	f.VersionsUnchecked += part.VersionsUnchecked
 	f.CalibrationsChecked += part.CalibrationsChecked
 	f.Receipts += part.Receipts
+	f.LongestHang = max(f.LongestHang, part.LongestHang)
 	f.Missed = append(f.Missed, part.Missed...)
 }
 

@@ -57,6 +57,13 @@ func enrolAlone(ctx context.Context, admin *client.Client, settings wire.Setting
 // goesOn requires a new receipt for each of the canary's shards, and the labels of each of the workload's shards.
 // Labels need the content of every upload that their version lists, so they show that none of it is out of reach.
 func (c *canary) goesOn(ctx context.Context, credentials wire.Credentials) error {
+	if err := c.getsReceipts(ctx, credentials); err != nil {
+		return err
+	}
+	return c.readsLabels(ctx, credentials)
+}
+
+func (c *canary) getsReceipts(ctx context.Context, credentials wire.Credentials) error {
 	admin, err := client.New(credentials, client.Options{})
 	if err != nil {
 		return err
@@ -69,6 +76,15 @@ func (c *canary) goesOn(ctx context.Context, credentials wire.Credentials) error
 	if err != nil {
 		return fmt.Errorf("no node gave a receipt for %w", err)
 	}
+	return nil
+}
+
+func (c *canary) readsLabels(ctx context.Context, credentials wire.Credentials) error {
+	admin, err := client.New(credentials, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
 	err = atAnyNode(ctx, admin.Nodes(), c.loadShards, func(ctx context.Context, node int, shard uint32) error {
 		_, err := admin.VersionAt(ctx, node, loadExchange, client.Query{Shard: shard, Labels: wire.ExactLabels}, new(bytes.Buffer))
 		return err

@@ -23,7 +23,8 @@ const (
 	noticeTime = 3500 * time.Millisecond
 	// goOnWithin is how long the cluster has to show that it has survived. How soon receipts resume is the
 	// business of Options.MaxGap; this only tells a cluster that goes on from one that does not.
-	goOnWithin = 20 * time.Second
+	goOnWithin  = 20 * time.Second
+	labelsGrace = 10 * time.Second
 	// claimWait is how long a random schedule waits for a claim, and challengeTime how much longer its load lasts.
 	claimWait     = 1500 * time.Millisecond
 	challengeTime = 9 * time.Second
@@ -97,14 +98,35 @@ func (s *stage) challenge(d dice, claims []claim, order []int, wait time.Duratio
 	} else {
 		defer lift()
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, goOnWithin)
-	defer cancel()
-	if err := s.canary.goesOn(ctx, s.cluster.Admin()); err != nil && s.ctx.Err() == nil {
+	if err := s.goesOnInTime(); err != nil && s.ctx.Err() == nil {
 		evidence := fmt.Sprintf("%s said that the cluster tolerates %d %s (%q), but after %s of %v, %v",
 			status.Node, count, c.name, status.Summary, fault.Do, victims, err)
 		s.locked(func() { s.disproved = append(s.disproved, evidence) })
 	}
 	return &cluster.Span{Fault: fault, Nodes: victims}
+}
+
+// lateLabels ends the evidence against a cluster that went on, and whose labels alone were late.
+const lateLabels = "the labels came, but late"
+
+// goesOnInTime requires receipts and labels within goOnWithin. It follows late labels for labelsGrace more,
+// to tell them from labels that never come.
+func (s *stage) goesOnInTime() error {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(s.ctx, goOnWithin+labelsGrace)
+	defer cancel()
+	inTime, cancelInTime := context.WithTimeout(ctx, goOnWithin)
+	defer cancelInTime()
+	if err := s.canary.getsReceipts(inTime, s.cluster.Admin()); err != nil {
+		return err
+	}
+	if err := s.canary.readsLabels(ctx, s.cluster.Admin()); err != nil {
+		return err
+	}
+	if took := time.Since(began); took > goOnWithin {
+		return fmt.Errorf("in %.1fs %s", took.Seconds(), lateLabels)
+	}
+	return nil
 }
 
 // noticedAt is when status must know of every fault that is in force. It must know at once of a node that does not answer.

@@ -15,6 +15,8 @@ import (
 // fullDisks is part of the name of each scenario that waits for uploads to expire.
 const fullDisks = "full-disks"
 
+const resumeOnFullDisks = "receipts resume on full disks"
+
 // outliveUploads makes uploads expire within seconds, and the load last long enough for that to happen twice.
 // Space returns no sooner than 10 s after it was written.
 func outliveUploads(w *workload.Workload) {
@@ -35,7 +37,7 @@ func (s *stage) fillDisks() {
 	enlarge := leave(budget.UploadFloor + 3<<20)
 	s.expectOfAll("the load fills the disks", func(n wire.NodeStatus) bool { return n.DiskFull })
 	leaveNone := leave(budget.UploadFloor - 1<<20) // as the log and the state go on growing
-	s.expect("receipts resume on full disks", s.awaitReceipts)
+	s.expect(resumeOnFullDisks, s.awaitReceipts)
 	leaveNone()
 	enlarge()
 

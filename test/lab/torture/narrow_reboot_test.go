@@ -17,7 +17,7 @@ func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
 	playInTime(t, threeNodes(
 		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: 1000},
 		cluster.Fault{At: 5 * time.Second, For: 200 * time.Millisecond, Do: cluster.CleanReboot, Target: "1"},
-	))
+	), noSymptom)
 }
 
 // Beside a dead node, one that has rebooted is sound again within about a second.
@@ -31,7 +31,7 @@ func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
 
 // returnsInTime reboots the last node but one, while a fault slows the last.
 func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
-	soundInTime(t, nodes, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+	soundInTime(t, nodes, gapLimit, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		slow, err := c.Begin(ctx, slowing)
 		if err != nil {
 			return 0, nil, err
@@ -46,7 +46,9 @@ func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
 }
 
 // soundInTime times how long a node needs to be sound once setBack has returned, and then calls end.
-func soundInTime(t *testing.T, nodes int, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+// A wait between the limit and the ceiling is the symptom of a known bug.
+func soundInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+	skipIfShort(t)
 	w := threeNodes().Workload
 	w.Cluster.Nodes = nodes
 	var took time.Duration
@@ -60,13 +62,24 @@ func soundInTime(t *testing.T, nodes int, setBack func(context.Context, *cluster
 		took = time.Since(began)
 		return nil, errors.Join(err, end())
 	}
-	r, err := bench.Run(t.Context(), w, bench.Options{Faults: faults, Configure: func(o *cluster.Options) { o.AllFaults = true }})
+	var o Outcome
+	r, err := bench.Run(t.Context(), w, bench.Options{
+		Faults: faults, Configure: func(o *cluster.Options) { o.AllFaults = true },
+		Finally: func(c *cluster.Cluster, _ *bench.Result) {
+			for node := range nodes {
+				o.requirePayloads(t.Context(), c, node+1)
+			}
+		},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, r.Violations)
+	o.takeVerdict(r)
+	judgeOutcome(t, o, noSymptom)
 	t.Logf("the node was sound after %v", took)
-	if took > gapLimit {
-		t.Fatalf("%s: the node was sound after %v", missedLimit, took)
+	if took > ceiling {
+		t.Errorf("that is more than %v", ceiling)
+	} else if took > gapLimit {
+		t.Errorf("%s: that is more than %v", asKnown, gapLimit)
 	}
 }

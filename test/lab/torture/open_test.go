@@ -3,7 +3,6 @@ package torture
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -11,50 +10,35 @@ import (
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/bench"
-	"github.com/lanternway/logitx/test/lab/check"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
-// These tests show the open breaches of the time limits. Each shows only now and then, so each may pass. None may break
-// a rule of safety. The Makefile runs them apart from all other tests.
+// These tests show the open breaches of the time limits. Each shows only now and then, so each may pass. Each names the
+// one symptom that its bug has, and a ceiling somewhat above the longest wait that the bug's file in journal/bugs records.
+// Anything else fails it. Package suite gives them cores of their own.
 
-const (
-	gapLimit    = 3 * time.Second
-	missedLimit = "a time limit was missed"
-)
-
-// judgeLimits fails with missedLimit only if nothing worse has happened. A claim of status counts as a time limit, since
-// its challenge has 20 s. The cluster must resume once the faults are lifted, unless that rule is among alsoTimed.
-func judgeLimits(t *testing.T, violations []check.Violation, alsoTimed ...string) {
-	t.Helper()
-	timed := append(alsoTimed, "gap", "cut-off-does-not-hang", "survives")
-	if slices.ContainsFunc(violations, func(v check.Violation) bool { return !slices.Contains(timed, v.Rule) }) {
-		t.Fatalf("more than a time limit was broken: %+v", violations)
-	}
-	if len(violations) > 0 {
-		t.Fatalf("%s: %+v", missedLimit, violations)
-	}
-}
-
-func playWithinLimits(t *testing.T, bug string, s Schedule, alsoTimed ...string) {
+func playOpenStall(t *testing.T, bug string, s Schedule, known symptom) {
+	skipIfShort(t)
 	t.Parallel()
-	if knownbug.ExpectSometimes(t, bug, missedLimit) {
+	if knownbug.ExpectSometimes(t, bug, asKnown) {
 		return
 	}
-	playInTime(t, s, alsoTimed...)
+	playInTime(t, s, known)
 }
 
-func playInTime(t *testing.T, s Schedule, alsoTimed ...string) {
+func playInTime(t *testing.T, s Schedule, known symptom) {
+	skipIfShort(t)
 	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir(), MaxGap: gapLimit})
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, o.Violations, alsoTimed...)
+	judgeOutcome(t, o, known)
 }
 
-func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(*workload.Workload)) {
-	if knownbug.ExpectSometimes(t, bug, missedLimit) {
+func runOpenStall(t *testing.T, bug, file string, scale float64, change func(*workload.Workload), known symptom) {
+	skipIfShort(t)
+	if knownbug.ExpectSometimes(t, bug, asKnown) {
 		return
 	}
 	w, err := workload.Load(filepath.Join("..", "..", "..", "workloads", file))
@@ -62,14 +46,18 @@ func runWithinLimits(t *testing.T, bug, file string, scale float64, change func(
 		t.Fatal(err)
 	}
 	change(w)
-	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale})
+	var o Outcome
+	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale, Finally: func(c *cluster.Cluster, _ *bench.Result) {
+		for node := range w.Cluster.Nodes {
+			o.requirePayloads(t.Context(), c, node+1)
+		}
+	}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	judgeLimits(t, r.Violations, "resumes") // an overload may outlast the run
-	if float64(r.LongestGapS) > gapLimit.Seconds() {
-		t.Fatalf("%s: %s waited %.1f s", missedLimit, r.LongestGapSite, r.LongestGapS)
-	}
+	o.takeVerdict(r)
+	o.limitGap(gapLimit)
+	judgeOutcome(t, o, known)
 }
 
 // threeNodes has the workload of a seed that draws three nodes, with other faults.
@@ -79,39 +67,39 @@ func threeNodes(faults ...cluster.Fault) Schedule {
 }
 
 func TestOpenStallOfAPowerCutBehindNarrowLinks(t *testing.T) {
-	playWithinLimits(t, "STALL-7", NewSchedule(330108601))
+	playOpenStall(t, "STALL-7", NewSchedule(330108601), gapUpTo(6*time.Second))
 }
 
 func TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets(t *testing.T) {
-	playWithinLimits(t, "STALL-9", NewSchedule(330109013))
+	playOpenStall(t, "STALL-9", NewSchedule(330109013), gapUpTo(6*time.Second))
 }
 
 func TestOpenStallOfANarrowLinkThatEveryReceiptNeeds(t *testing.T) {
-	playWithinLimits(t, "STALL-10", NewSchedule(940041))
+	playOpenStall(t, "STALL-10", NewSchedule(940041), gapUpTo(7*time.Second))
 }
 
 // Seed 330109013 without its later faults, which would excuse the rest of the wait.
 func TestOpenStallOfAnElectionAmongStarvedNodes(t *testing.T) {
-	playWithinLimits(t, "STALL-9", threeNodes(
+	playOpenStall(t, "STALL-9", threeNodes(
 		cluster.Fault{At: 1500 * time.Millisecond, For: 9 * time.Second, Do: cluster.Starve, Target: cluster.All, Cores: 0.15},
 		cluster.Fault{At: 3 * time.Second, For: 9 * time.Second, Do: cluster.BlackHole, Target: "1"},
-	))
+	), gapUpTo(6*time.Second))
 }
 
 func TestOpenStallOfANarrowLinkBesideAStarvedNode(t *testing.T) {
-	playWithinLimits(t, "STALL-10", NewSchedule(6100170))
+	playOpenStall(t, "STALL-10", NewSchedule(6100170), gapUpTo(9*time.Second))
 }
 
 func TestOpenStallOfLabelsBehindNarrowLinks(t *testing.T) {
-	playWithinLimits(t, "STALL-3", NewSchedule(220106007))
+	playOpenStall(t, "STALL-3", NewSchedule(220106007), labelsWithinGrace)
 }
 
 func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
-	playWithinLimits(t, "STALL-11", NewSchedule(7400110))
+	playOpenStall(t, "STALL-11", NewSchedule(7400110), gapUpTo(6*time.Second))
 }
 
 func TestOpenStallOfAWipeAmongStarvedNodes(t *testing.T) {
-	playWithinLimits(t, "STALL-11", NewSchedule(550100018))
+	playOpenStall(t, "STALL-11", NewSchedule(550100018), gapUpTo(8*time.Second))
 }
 
 func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
@@ -121,7 +109,7 @@ func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {
 		pauses = append(pauses, cluster.Fault{At: at, For: pause, Do: cluster.Pause, Target: cluster.Leader})
 		at += pause + 20*time.Millisecond
 	}
-	playWithinLimits(t, "OUT-4", threeNodes(pauses...))
+	playOpenStall(t, "OUT-4", threeNodes(pauses...), gapUpTo(5*time.Second))
 }
 
 // These pauses are all too short for an election, and keep to the one node.
@@ -141,27 +129,28 @@ func TestOpenStallOfALeaderThatStutters(t *testing.T) {
 			pace.Sleep(s.ctx, 20*time.Millisecond)
 		}
 	}
-	playWithinLimits(t, "OUT-4", s)
+	playOpenStall(t, "OUT-4", s, gapUpTo(5*time.Second))
 }
 
 func TestOpenStallOfAStarvedNodeThatIsCutOff(t *testing.T) {
-	playWithinLimits(t, "OUT-5", threeNodes(
+	playOpenStall(t, "OUT-5", threeNodes(
 		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Starve, Target: "1", Cores: 0.03},
 		cluster.Fault{At: 3 * time.Second, For: 10 * time.Second, Do: cluster.Isolate, Target: "1"},
-	))
+	), refusalUpTo(9*time.Second))
 }
 
 func TestOpenStallOfASatelliteSiteThroughTwoFreezes(t *testing.T) {
 	t.Parallel()
-	runWithinLimits(t, "KNOWN-A9", "two-frozen.toml", 1, func(*workload.Workload) {})
+	const firstSatellite = 6 + 60 + 1 // after the hospitals and the mobile sites
+	runOpenStall(t, "KNOWN-A9", "two-frozen.toml", 1, func(*workload.Workload) {}, gapFromSite(firstSatellite, 7*time.Second))
 }
 
 func TestOpenStallOfCrowdedShards(t *testing.T) {
-	runWithinLimits(t, "LOAD-2", "crowd.toml", 1, func(w *workload.Workload) { w.Duration = 15 * time.Second })
+	runOpenStall(t, "LOAD-2", "crowd.toml", 1, func(w *workload.Workload) { w.Duration = 15 * time.Second }, gapUpTo(10*time.Second))
 }
 
 func TestOpenStallOfAFailureUnderOverload(t *testing.T) {
-	runWithinLimits(t, "KNOWN-A10", "overload-failover.toml", 0.16, func(w *workload.Workload) { w.Cluster.DiskMBPerS = 40 })
+	runOpenStall(t, "KNOWN-A10", "overload-failover.toml", 0.16, func(w *workload.Workload) { w.Cluster.DiskMBPerS = 40 }, gapUpTo(9*time.Second))
 }
 
 // These two stage what was going on when LOAD-3's longest waits were seen.
@@ -171,15 +160,15 @@ func TestOpenStallOfDisksThatAreAllSaturated(t *testing.T) {
 		cluster.Fault{At: 5 * time.Second, For: time.Second, Do: cluster.Wipe, Target: cluster.Leader},
 	)
 	s.Workload.Cluster.DiskMBPerS = 4
-	playWithinLimits(t, "LOAD-3", s)
+	playOpenStall(t, "LOAD-3", s, gapUpTo(7*time.Second))
 }
 
 func TestOpenStallOfANodeWhoseNarrowLinkHasHealed(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectSometimes(t, "LOAD-3", missedLimit) {
+	if knownbug.ExpectSometimes(t, "LOAD-3", asKnown) {
 		return
 	}
-	soundInTime(t, 3, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+	soundInTime(t, 3, 25*time.Second, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		narrow, err := c.Begin(ctx, cluster.Fault{Do: cluster.Throttle, Target: "3", Kbit: 1000})
 		if err != nil {
 			return 0, nil, err
@@ -190,5 +179,5 @@ func TestOpenStallOfANodeWhoseNarrowLinkHasHealed(t *testing.T) {
 }
 
 func TestOpenStallOfScoresOnFullDisks(t *testing.T) {
-	playWithinLimits(t, "STORE-6", NewSchedule(1880200014), "resumes")
+	playOpenStall(t, "STORE-6", NewSchedule(1880200014), fewReceiptsOnFullDisks)
 }

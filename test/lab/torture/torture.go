@@ -41,6 +41,11 @@ type Outcome struct {
 	VersionsChecked     int          `json:"versions_checked"`
 	CalibrationsChecked int          `json:"calibrations_checked"`
 	LongestGapS         bench.Figure `json:"longest_gap_s"`
+	// LongestGapSite waited for LongestGapS, from LongestGapAtS into the load.
+	LongestGapSite string       `json:"longest_gap_site,omitempty"`
+	LongestGapAtS  bench.Figure `json:"longest_gap_at_s"`
+	// LongestHangS is the longest wait at a node that was cut off, among those that broke the limit.
+	LongestHangS bench.Figure `json:"longest_hang_s"`
 	// Challenges counts the claims of status that were put to the test, and those of them made beside other faults.
 	Challenges           int `json:"challenges"`
 	ChallengesAmidFaults int `json:"challenges_amid_faults"`
@@ -58,6 +63,32 @@ type Outcome struct {
 
 func (o *Outcome) violate(promise, rule, format string, args ...any) {
 	o.Violations = append(o.Violations, check.Violation{Promise: promise, Rule: rule, Evidence: fmt.Sprintf(format, args...)})
+}
+
+// takeVerdict adds the figures of a run, and what its record shows.
+func (o *Outcome) takeVerdict(r *bench.Result) {
+	o.Counted = r.Counted
+	o.VersionsChecked = r.VersionsChecked
+	o.CalibrationsChecked = r.CalibrationsChecked
+	o.LongestGapS, o.LongestGapSite, o.LongestGapAtS = r.LongestGapS, r.LongestGapSite, r.LongestGapAtS
+	o.LongestHangS = bench.Figure(r.LongestHang.Seconds())
+	o.Violations = append(o.Violations, r.Violations...)
+}
+
+// requirePayloads waits until a node of the healed cluster is sound, with no payload missing or lost.
+func (o *Outcome) requirePayloads(ctx context.Context, c *cluster.Cluster, node int) {
+	ctx, cancel := context.WithTimeout(ctx, drainTime/2)
+	defer cancel()
+	if err := c.WaitNode(ctx, node, whole); err != nil {
+		o.violate("P1", "payloads-kept", "node %d does not get all its payloads: %v", node, err)
+	}
+}
+
+// limitGap applies Options.MaxGap.
+func (o *Outcome) limitGap(limit time.Duration) {
+	if limit > 0 && float64(o.LongestGapS) > limit.Seconds() {
+		o.violate("P4", "gap", "from %.2fs into the load, %s waited %.2fs for a receipt while a majority should have been sound", o.LongestGapAtS, o.LongestGapSite, o.LongestGapS)
+	}
 }
 
 // Play plays one schedule. An error means that ctx ended, or that a failure could not be kept.
@@ -82,6 +113,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 			if p.Disaster != "" && result != nil && len(p.outcome.Violations) == 0 {
 				p.judgeDisaster(c)
 			}
+			p.outcome.limitGap(p.MaxGap) // last, so that a late receipt keeps no other check from being made
 			if ctx.Err() == nil && (result == nil || len(p.outcome.Violations) > 0) {
 				keepErr = p.keep(c, result)
 			}
@@ -166,10 +198,8 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 // judge adds what only a torture run requires to the verdict on the record.
 func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Result) {
 	o := &p.outcome
-	// The first span is the SyncDelay.
-	o.Faults, o.Counted, o.VersionsChecked, o.LongestGapS = len(p.stage.spans)-1, result.Counted, result.VersionsChecked, result.LongestGapS
-	o.CalibrationsChecked = result.CalibrationsChecked
-	o.Violations = result.Violations
+	o.takeVerdict(result)
+	o.Faults = len(p.stage.spans) - 1 // the first span is the SyncDelay
 	o.Challenges = p.stage.challenges
 	o.ChallengesAmidFaults = p.stage.challengesAmidFaults
 	for _, evidence := range p.stage.disproved {
@@ -179,17 +209,13 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	if strings.Contains(p.Name, bySnapshot) && o.Snapshots == 0 || strings.Contains(p.Name, byLog) && o.Snapshots > 0 {
 		o.violate("record", "incomplete", "with %d snapshots, the scenario did not test what it is for", o.Snapshots)
 	}
-	p.stage.ctx = ctx
+	// Whatever else has gone wrong, no payload may be missing or lost in the end.
 	for _, node := range p.stage.members {
-		if len(o.Violations)+len(p.stage.broken) > 0 {
-			break
-		}
-		p.stage.expect(fmt.Sprintf("node %d gets all its payloads", node), func(ctx context.Context) error { return c.WaitNode(ctx, node, whole) })
+		o.requirePayloads(ctx, c, node)
 	}
 	// A challenge can make a schedule outlast its load, so the healed cluster is asked for receipts in any case.
-	if len(o.Violations)+len(p.stage.broken) == 0 {
-		p.stage.expect("the healed cluster goes on", func(ctx context.Context) error { return p.stage.canary.goesOn(ctx, c.Admin()) })
-	}
+	p.stage.ctx = ctx
+	p.stage.expect("the healed cluster goes on", func(ctx context.Context) error { return p.stage.canary.goesOn(ctx, c.Admin()) })
 	for _, what := range p.stage.broken {
 		o.violate("P4", "resumes", "%s", what)
 	}
@@ -199,9 +225,6 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	// A scenario waits for what it needs, so on a slow machine it can outlast the load.
 	if p.healed.Before(p.stage.start.Add(p.Workload.Duration-healedTime/2)) && !issuedAfter(result.Record, p.healed.Sub(result.Record.Start)) {
 		o.violate("P4", "resumes", "no receipt was issued after the last fault was lifted")
-	}
-	if p.MaxGap > 0 && float64(result.LongestGapS) > p.MaxGap.Seconds() {
-		o.violate("P4", "gap", "from %.2fs into the load, %s waited %.2fs for a receipt while a majority should have been sound", result.LongestGapAtS, result.LongestGapSite, result.LongestGapS)
 	}
 }
 

@@ -20,12 +20,19 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// slots keeps a small machine from playing several schedules at once.
-var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+// slots keeps a small machine from playing several schedules at once. Under the race detector, each keeps five cores busy.
+var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/5))
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a schedule in real time")
+	}
+}
 
 // playHere sets no limit on gaps, which would time the machine.
 func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcome {
 	t.Helper()
+	skipIfShort(t)
 	slots <- struct{}{}
 	defer func() { <-slots }()
 	for i := range s.Workload.Sites { // a node is ten times slower under the race detector
