@@ -100,7 +100,16 @@ func TestARepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing
 	nodes[0].fenced.Store(true)
 	nodes[0].hold(items)
 
-	// The disks' own count of reads is the clock, so that a busy machine changes nothing. So many take 8 s.
+	// That is an eighth of what the two disks can give in the time.
+	const enough, limit = 375, 12 * time.Second
+	began := time.Now()
+	eventually(t, "the repair is under way", func() bool { return len(items)-nodes[0].store.Stats().Missing >= enough })
+	t.Logf("%d payloads were fetched in %v", enough, time.Since(began))
+	if time.Since(began) > limit {
+		t.Errorf("that is more than %v", limit)
+	}
+
+	// Nor may the disks' work be wasted. So many reads take 8 s.
 	const reads = 2000
 	eventually(t, "the peers have read for a while", func() bool { return disks[1].reads.Load()+disks[2].reads.Load() >= reads })
 	if fetched := len(items) - nodes[0].store.Stats().Missing; fetched < reads/8 {

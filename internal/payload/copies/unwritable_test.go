@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -45,7 +46,11 @@ func TestStatusDoesNotCountOnANodeThatCannotCreateFilesOfPayloads(t *testing.T) 
 	l.awaitHealthy()
 	dir := filepath.Join(l.Dir(), "node3", server.PayloadDir)
 	allow := forbidNewFiles(t, dir)
+	began := time.Now()
 	l.awaitWords("node3 is stalled", dir)
+	if took, limit := time.Since(began), 5*time.Second; took > limit {
+		t.Errorf("status named the folder after %v, which is more than %v", took, limit)
+	}
 	l.uploadSome(1, 3)
 	status, err := l.admin.StatusAt(l.ctx, 0)
 	if err != nil || status.Tolerates.Stops != 0 {
