@@ -1,4 +1,7 @@
-"""Draws docs/one-machine.png from the results beside it: .venv/bin/python comparisons/plot_one_machine.py, after make demo."""
+"""Draws docs/one-machine.png from the results beside it.
+
+Run .venv/bin/python comparisons/plot_one_machine.py, after make demo.
+"""
 
 import csv
 from pathlib import Path
@@ -18,7 +21,9 @@ runs = list(csv.DictReader((HERE / "results/one-machine.csv").read_text().splitl
 figure, panels = plt.subplots(1, len(PANELS), figsize=(11, 3.2), layout="constrained")
 for axes, (scale, column, title, aim) in zip(panels, PANELS, strict=True):
     for place, colour in enumerate(("#999999", "#0b7a83")):
-        values = [float(run[column]) for run in runs if run["scale"] == scale and (run["commit"] != FIRST_VERSION) == place]
+        values = [
+            float(run[column]) for run in runs if run["scale"] == scale and (run["commit"] != FIRST_VERSION) == place
+        ]
         axes.scatter([place] * len(values), values, color=colour, alpha=0.8)
     if aim:
         axes.axhline(aim, color="#b3541e", linestyle="--", linewidth=1, label="the aim")

@@ -27,7 +27,7 @@ def gather(grid: Grid, context: Context) -> None:
         waiting = list(asked.values())
         nodes = [node for node in grid.get_node_ids() for _ in range(2 - waiting.count(node))]
         tasks = [Message(RecordDict({"task": ConfigRecord({"n": time.time_ns()})}), node, "train") for node in nodes]
-        asked |= {task: node for task, node in zip(grid.push_messages(tasks), nodes) if task}
+        asked |= {task: node for task, node in zip(grid.push_messages(tasks), nodes, strict=False) if task}
         replies = list(grid.pull_messages(list(asked)))
         for reply in replies:
             asked.pop(reply.metadata.reply_to_message_id, None)

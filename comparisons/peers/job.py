@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -11,13 +12,13 @@ SHARDS, VALUES = 4000, 7000
 
 def note(name: str, *fields: object) -> None:
     """Tells run.py what happened."""
-    with open(os.path.join(os.environ["JOB_DIR"], name), "a") as file:
+    with Path(os.environ["JOB_DIR"], name).open("a") as file:
         print(time.time(), *fields, file=file)
 
 
 def predictions() -> np.ndarray:
     """One byte a value, as logitx sends them. run.py has made them beforehand."""
-    return np.load(os.path.join(os.environ["JOB_DIR"], "batch.npy"))
+    return np.load(Path(os.environ["JOB_DIR"], "batch.npy"))
 
 
 def work(site: str) -> None:
@@ -33,10 +34,12 @@ class Sums:
         self.expected = predictions()
         self.first = 0
         self.lock = threading.Lock()
-        self.journal = open(os.path.join(os.environ["JOB_DIR"], "journal"), "ab") if os.environ["JOB_SYNC"] else None
+        journal = Path(os.environ["JOB_DIR"], "journal")
+        self.journal = journal.open("ab") if os.environ["JOB_SYNC"] else None
 
     def add(self, site: str, batch: np.ndarray) -> None:
-        assert batch.shape == self.expected.shape and np.array_equal(batch[-1], self.expected[-1])
+        assert batch.shape == self.expected.shape
+        assert np.array_equal(batch[-1], self.expected[-1])
         if self.journal:
             self.journal.write(batch.data)
             self.journal.flush()

@@ -104,7 +104,7 @@ class Lab:
 
     def start(self, name: str, *command: object) -> None:
         env = self.env | {"JOB_PROCESS": f"{self.dir}/{name}"}
-        with open(self.dir / f"{name}.log", "ab") as log:
+        with (self.dir / f"{name}.log").open("ab") as log:
             subprocess.Popen(
                 list(map(str, command)), cwd=self.dir, env=env, stdout=log, stderr=log, start_new_session=True
             )

@@ -9,11 +9,14 @@ from pathlib import Path
 
 CHECKOUT = Path(os.environ.get("CHECKOUT", Path(__file__).parents[3]))
 sys.path.insert(0, str(CHECKOUT / "test/crosscheck/drills"))
-from rig import Rig, await_true  # noqa: F401 - the cases take these from here
-from torrent import frame, enrol_many, T, SHARDS, ITEMS, CLASSES
+from rig import Rig, await_true  # noqa: E402, F401 - the cases take these from here
+from torrent import CLASSES, ITEMS, SHARDS, T, enrol_many, frame  # noqa: E402
 
 BIN = CHECKOUT / "bin/logitx"
-sh = lambda *a, **k: subprocess.run(list(map(str, a)), check=True, capture_output=True, text=True, **k)
+
+
+def sh(*a, **k):
+    return subprocess.run(list(map(str, a)), check=True, capture_output=True, text=True, **k)
 
 
 def setup(rig):
@@ -32,6 +35,7 @@ def upload(rig, node, revision, limit_s=10):
         if status == 200 and "receipt" in answer:
             return answer["receipt"]
         time.sleep(0.1)
+    return None
 
 
 def newest(rig, node):
@@ -60,4 +64,4 @@ def cut(rig, pairs):
 
 
 def logged(rig, node, *words):
-    return [l.strip()[:260] for l in (rig.folder / f"node{node + 1}.log").open() if any(w in l for w in words)]
+    return [line.strip()[:260] for line in (rig.folder / f"node{node + 1}.log").open() if any(w in line for w in words)]

@@ -1,6 +1,9 @@
-"""The log trusts a record that a failed sync left only in the page cache.  logsync.py DIR [bug|no-error|remounted|evicted] [NODES_HIT]
-Run under `unshare -m`. The disks are ext4 on thin images; the pool under them is full for a moment, so writes really fail.
-Controls: no-error never fills the pool; remounted empties the page cache before the restart; evicted only drops the log's cached pages before the restart."""
+"""The log trusts a record that a failed sync left only in the page cache.
+logsync.py DIR [bug|no-error|remounted|evicted] [NODES_HIT]
+Run under `unshare -m`. The disks are ext4 on thin images; the pool under them is full for a moment,
+so writes really fail.
+Controls: no-error never fills the pool; remounted empties the page cache before the restart;
+evicted only drops the log's cached pages before the restart."""
 
 import os
 import signal
@@ -13,8 +16,13 @@ from thin import Thin, hit, mode
 with Thin(BIN, sys.argv[1], "1G") as rig:
     setup(rig)
     upload(rig, 0, 1)
-    top = lambda n: rig.data(n).parent
-    pool = lambda n: top(n).with_suffix(".pool")
+
+    def top(n):
+        return rig.data(n).parent
+
+    def pool(n):
+        return top(n).with_suffix(".pool")
+
     for n in hit:
         sh("sync", "-f", top(n))
     if mode != "no-error":

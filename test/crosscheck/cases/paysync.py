@@ -1,4 +1,5 @@
-"""After a failed sync of payloads, can the nodes start again?  paysync.py DIR [bug|no-error|remounted]   Run under `unshare -m`."""
+"""After a failed sync of payloads, can the nodes start again?  paysync.py DIR [bug|no-error|remounted]
+Run under `unshare -m`."""
 
 import os
 import sys
@@ -10,8 +11,13 @@ from thin import Thin, hit, mode
 with Thin(BIN, sys.argv[1], "1G") as rig:
     setup(rig)
     upload(rig, 0, 1)
-    top = lambda n: rig.data(n).parent
-    pool = lambda n: top(n).with_suffix(".pool")
+
+    def top(n):
+        return rig.data(n).parent
+
+    def pool(n):
+        return top(n).with_suffix(".pool")
+
     time.sleep(1)
     for n in hit:
         sh("sync", "-f", top(n))

@@ -1,6 +1,7 @@
 """Does a state that was loaded from rows behave like one that never was?  reload.py DIR SEED SECONDS [--zones]
 Every kind of request is sent at random, with few distinct contents. The logs have been trimmed, so each node that is
-wiped loads a snapshot. Then all nodes must give the same answers, no number may have two meanings, and no replica may differ."""
+wiped loads a snapshot. Then all nodes must give the same answers, no number may have two meanings,
+and no replica may differ."""
 
 import base64
 import hashlib
@@ -18,7 +19,10 @@ from common import BIN, Rig, logged
 R = random.Random(int(sys.argv[2]))
 J = {"Content-Type": "application/json"}
 U = {"Content-Type": "application/vnd.logitx.uploads"}
-sha = lambda b: hashlib.sha256(b).hexdigest()
+
+
+def sha(b):
+    return hashlib.sha256(b).hexdigest()
 
 
 def mkframe(shard, rev, gen, body):
@@ -43,7 +47,9 @@ with Rig(BIN, sys.argv[1], zones="--zones" in sys.argv) as rig:
             time.sleep(0.05)
         raise SystemExit("BROKEN: no answer in 15 s: " + rig.summary())
 
-    b64 = lambda b: base64.b64encode(bytes(b)).decode()
+    def b64(b):
+        return base64.b64encode(bytes(b)).decode()
+
     call("POST", "/v1/exchanges", {"name": "pump", "classes": ["a"], "shards": 1, "items_per_shard": 1})
     big = b64([0, 1] * (1 << 19))
     for k in range(76):
@@ -132,7 +138,7 @@ with Rig(BIN, sys.argv[1], zones="--zones" in sys.argv) as rig:
                 revs[s],
                 gen,
                 bytes([R.choice([0, 11, 11]), 11])
-                + bytes((skill * l + R.randrange(-12, 12) - 8) % 256 for l in labels),
+                + bytes((skill * label + R.randrange(-12, 12) - 8) % 256 for label in labels),
             )
             return "score", call("PUT", f"{X}/revisions/{revs[s]}/validation?set={vset}", f, t, U)[0]
         if p < 0.66:
@@ -210,7 +216,7 @@ with Rig(BIN, sys.argv[1], zones="--zones" in sys.argv) as rig:
             + [(X + "/site", tokens[k]) for k in s]
             + [(f"{X}/shards/{k}?list=true", None) for k in range(4)]
         ):
-            for attempt in range(4):
+            for _ in range(4):
                 a, b, c = (rig.get(n, path, token) for n in (other, node, other))
                 if a != c or a == b or 503 in (a[0], b[0]):
                     break
