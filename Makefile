@@ -5,16 +5,16 @@ VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
-FLOODS := CanStopTheOthers|CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestANodeWithAnEmptyDiskRefusesEverySite|TestRevokingASiteEndsItsOpen|TestALargeImportOnModestLinks
-NARROW := TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs|TestAFollowerWhoseLargePacketsMissTheLeader
-HELD_UP := TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions
-OPEN_STALLS := TestOpenStall
-COMPUTING := ./internal/consensus/blend ./internal/exchange ./internal/node/quality ./test/lab/check ./test/simulation
-CLUSTERS_AT_ONCE := $(shell echo $$(( $$(nproc) / 6 + 2 )))
+CORES ?= $(shell nproc)
+# Each of the tests' many processes would otherwise spin a BLAS thread on every core, which triples their time.
+PYTEST := cd python && OPENBLAS_NUM_THREADS=1 $(VENV)/pytest
+# A site in these must make progress between kills, so they have cores of their own.
+PYTHON_KILLS := tests/test_agent_network.py tests/test_satellite.py
+PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases agent_stated formats names reader scores set_up site))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test set-up-tests lint-go test-go test-go-timed test-go-computing test-floods test-narrow test-open-stalls lint-python test-python test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -26,56 +26,48 @@ demo:
 study: bin/logitx .venv/installed-examples
 	PYTHONPATH=examples $(VENV)/python -m network.study
 
-# The two suites in Python mostly wait for clusters, so they run side by side.
+# Every check, in lanes that share out the cores (test/suite/lanes.go). LANES="floods python" runs only those.
 test: set-up-tests
-	@$(MAKE) --no-print-directory --jobs 1 lint-go lint-python test-go test-floods test-narrow test-open-stalls
-	@$(MAKE) --no-print-directory --jobs 2 test-python test-examples
+	go run ./test/suite $(LANES)
+
+quick: bin/logitx $(STATICCHECK) .venv/installed-test
+	@$(MAKE) --no-print-directory --keep-going --jobs --output-sync lint-go lint-python quick-go quick-python
 
 # An install writes gigabytes, and a node's syncs would wait behind them. So all of it is on the disk before any test starts.
 set-up-tests: bin/logitx $(STATICCHECK) .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus chromium
-	go test -race -run '^$$' -exec true ./... >/dev/null
+	go test -race -list . ./... >/dev/null
+	$(VENV)/python -m compileall -q python/src python/lab
 	sync
+
+lint: lint-go lint-python lint-examples
 
 lint-go: $(STATICCHECK)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./... | sort -u)); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
 	go vet ./...
 	$(STATICCHECK) ./...
 
-test-go:
-	@$(MAKE) --no-print-directory --jobs 2 test-go-timed test-go-computing
-
-# Most of these tests run several nodes each, and wait for them in real time. One test for each core would starve the nodes.
-test-go-timed:
-	go test -race -timeout 14m -parallel $(CLUSTERS_AT_ONCE) -skip '$(FLOODS)|$(NARROW)|$(HELD_UP)|$(OPEN_STALLS)' $(filter-out $(shell go list $(COMPUTING)),$(shell go list ./...))
-
-# These only compute, so they take whatever processor time the others leave.
-test-go-computing:
-	nice -n 19 go test -race -timeout 40m $(COMPUTING)
-
-# This test times a flooded node's answers, so no other test may compete with the node for processors.
-# The nodes are built without the race detector in any case, so it would only slow the floods down.
-test-floods:
-	go test -timeout 14m -run '$(FLOODS)' ./cmd/logitx
-
-# These time reads and receipts on bad links, so they too run alone. So does one that must be done within 3 s of holding up its node,
-# and one whose reads give way to uploads and must then be done within 15 s.
-test-narrow:
-	go test -timeout 14m -p 1 -run '$(NARROW)' ./internal/ledger/health ./test/lab/torture
-	go test -race -p 1 -run '$(HELD_UP)' ./internal/node ./test/lab/bench
-
-# These show the open breaches of time limits, and must still break no rule of safety. Some overload the machine on purpose.
-test-open-stalls:
-	go test -timeout 25m -parallel $(CLUSTERS_AT_ONCE) -run '$(OPEN_STALLS)' ./test/lab/torture
-
 lint-python: .venv/installed-test
-	cd python && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
+	$(VENV)/ruff format --check .
+	$(VENV)/ruff check .
+	cd python && $(VENV)/mypy
+
+lint-examples: .venv/installed-test .venv/installed-examples
+	cd examples && $(VENV)/mypy
+
+quick-go:
+	go test -short ./...
+
+quick-python: bin/logitx .venv/installed-test
+	$(PYTEST) --quiet --numprocesses 2 $(PYTHON_QUICK)
 
 test-python: bin/logitx .venv/installed-test chromium
-	cd python && $(VENV)/pytest --numprocesses 4 --dist worksteal
+	$(PYTEST) --durations 0 --numprocesses $$(( $(CORES) * 3 / 2 )) --dist worksteal $(addprefix --ignore=,$(PYTHON_KILLS))
+
+test-python-kills: bin/logitx .venv/installed-test
+	$(PYTEST) --durations 0 --numprocesses 2 --dist loadfile $(PYTHON_KILLS)
 
 test-examples: bin/logitx .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus
-	cd examples && $(VENV)/ruff format --check . && $(VENV)/ruff check . && $(VENV)/mypy
-	cd examples && TORCH_PYTHON=$(TORCH)/bin/python $(VENV)/pytest --numprocesses 2 --dist loadfile
+	cd examples && TORCH_PYTHON=$(TORCH)/bin/python $(VENV)/pytest --numprocesses 2 --dist loadfile --durations 0
 
 # Some minutes of random requests drawn from docs/openapi.yaml. It is apart from test because no two runs are alike.
 fuzz-api: .venv/installed

@@ -138,7 +138,7 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 			var peakMB atomic.Int64
 			atHeight := make(chan struct{})
 			background.Go(func() { rig.watchMemory(ctx, &peakMB) })
-			background.Go(func() { f.run(ctx, rig, atHeight) })
+			background.Go(func() { f.run(ctx, rig, atHeight, new(atomic.Int64)) })
 			<-atHeight
 			time.Sleep(floodHold)
 			stop()

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -152,7 +153,7 @@ var floods = []flood{
 }
 
 // run floods node1 until ctx ends. It closes atHeight once all of the flood's connections have been opened.
-func (fl flood) run(ctx context.Context, rig *floodRig, atHeight chan<- struct{}) {
+func (fl flood) run(ctx context.Context, rig *floodRig, atHeight chan<- struct{}, opened *atomic.Int64) {
 	const flooders = 8
 	var files syscall.Rlimit
 	ensure(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
@@ -161,7 +162,7 @@ func (fl flood) run(ctx context.Context, rig *floodRig, atHeight chan<- struct{}
 	for range flooders {
 		rising.Add(1)
 		running.Go(func() {
-			f := &flooder{floodRig: rig, ctx: ctx, keep: keepEach}
+			f := &flooder{floodRig: rig, ctx: ctx, keep: keepEach, openedByAll: opened}
 			for f.opened < fl.connections/flooders && ctx.Err() == nil {
 				fl.abuse(f)
 			}
@@ -187,12 +188,15 @@ type flooder struct {
 	open   []net.Conn // the oldest is first
 	keep   int
 	opened int
+	// openedByAll counts for all the flooders of a flood.
+	openedByAll *atomic.Int64
 }
 
 // dial returns a connection that buffers little of what it does not read. If it cannot connect, it returns a closed one.
 func (f *flooder) dial(address string) net.Conn {
 	const timeout = 2 * time.Second
 	f.opened++
+	f.openedByAll.Add(1)
 	dialer := net.Dialer{Timeout: timeout, Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4<<10) })
 	}}

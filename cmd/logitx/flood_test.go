@@ -209,7 +209,9 @@ func (r *floodRig) withstand(t *testing.T, f flood) {
 	})
 	callers := r.honestCallers(t)
 	atHeight := make(chan struct{})
-	background.Go(func() { f.run(ctx, r, atHeight) })
+	var opened atomic.Int64
+	start := time.Now()
+	background.Go(func() { f.run(ctx, r, atHeight, &opened) })
 
 	var slowest time.Duration
 	round := func() {
@@ -226,6 +228,7 @@ func (r *floodRig) withstand(t *testing.T, f flood) {
 	for !isClosed(atHeight) && ctx.Err() == nil {
 		round()
 	}
+	t.Logf("the flood rose at %.0f connections a second", float64(opened.Load())/time.Since(start).Seconds())
 	if f.restartsPeers && ctx.Err() == nil {
 		// Now node1 has a majority only if new connections get through its peer port.
 		r.restart(2, 0)

@@ -30,7 +30,7 @@ import (
 )
 
 // useTwoCores confines this process, and those that it starts, to two cores until the test ends.
-// A larger machine would absorb these floods, so a test that uses it must run alone: see FLOODS in the Makefile.
+// A larger machine would absorb these floods, so a test that uses it must have them to itself: see test/suite/lanes.go.
 func useTwoCores(t *testing.T) {
 	var all, two unix.CPUSet
 	ensure(unix.SchedGetaffinity(0, &all))

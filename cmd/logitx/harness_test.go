@@ -93,6 +93,9 @@ func newDesk(t *testing.T) desk {
 }
 
 func anotherDesk(t *testing.T) desk {
+	if testing.Short() {
+		t.Skip("it runs real processes")
+	}
 	d := desk{t, t.TempDir()}
 	t.Cleanup(func() {
 		for _, path := range must(filepath.Glob(d.file("*.json"))) {

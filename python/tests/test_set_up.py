@@ -29,7 +29,7 @@ def test_a_killed_process_has_let_go_of_its_lock(tmp_path: Path) -> None:
 def test_make_test_installs_everything_before_it_starts_a_test() -> None:
     command = ["make", "--dry-run", "--always-make", "test"]
     plan = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=True).stdout
-    before = plan[: plan.index("go test -race -timeout")]
+    before = plan[: plan.index("go run ./test/suite")]
     for step in ("torch>=", "opacus>=", "examples/requirements.txt", "python[dev]", "chromium"):
         assert step in before
     assert before.index("opacus>=") < before.index("\nsync\n")

@@ -1,22 +1,14 @@
 package cluster
 
-import "context"
-
-// TB is the part of testing.TB that StartTest uses. Naming it here keeps package testing out of the binary.
-type TB interface {
-	Cleanup(func())
-	Context() context.Context
-	Errorf(format string, args ...any)
-	Failed() bool
-	Fatal(args ...any)
-	Helper()
-	Logf(format string, args ...any)
-}
+import "testing"
 
 // StartTest starts a cluster that ends with the test. The test fails if a node crashes, and then shows the logs.
-// Its TestMain must call RunIfNode.
-func StartTest(t TB, options Options) *Cluster {
+// Its TestMain must call RunIfNode. Under -short it skips the test.
+func StartTest(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	c, err := Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// usableCores lists the cores of this process's affinity. A container's limit on processor time, which GOMAXPROCS
+// follows, shortens the list.
+func usableCores() ([]int, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, fmt.Errorf("asking for this process's cores: %w", err)
+	}
+	var cores []int
+	for core := 0; len(cores) < min(allowed.Count(), runtime.GOMAXPROCS(0)); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+// runOn runs a command, and all that it starts, on the given cores alone.
+func runOn(cores []int, cmd *exec.Cmd) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	done := make(chan error)
+	go func() {
+		// A process inherits the affinity of the thread that starts it. The thread stays locked, so it ends with this goroutine.
+		runtime.LockOSThread()
+		if err := unix.SchedSetaffinity(0, &set); err != nil {
+			done <- fmt.Errorf("taking the cores %v: %w", cores, err)
+			return
+		}
+		done <- cmd.Run()
+	}()
+	return <-done
+}
+
+// schedule calls run for every lane, with cores that no other lane has meanwhile. Whenever cores are free, it starts
+// the first lanes that fit. A lane that wants more cores than there are gets them all.
+func schedule(lanes []*lane, cores []int, run func(l *lane, cores []int)) {
+	free := slices.Clone(cores)
+	returned := make(chan []int)
+	for len(lanes) > 0 || len(free) < len(cores) {
+		var waiting []*lane
+		for _, l := range lanes {
+			wanted := min(l.cores, len(cores))
+			if wanted > len(free) {
+				waiting = append(waiting, l)
+				continue
+			}
+			taken := slices.Clone(free[:wanted])
+			free = free[wanted:]
+			go func() {
+				run(l, taken)
+				returned <- taken
+			}()
+		}
+		lanes = waiting
+		free = append(free, <-returned...)
+		slices.Sort(free)
+	}
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"math"
+	"regexp"
+)
+
+// A lane is some tests that run on cores of their own. Tests that are timed need quiet cores, but not a quiet machine.
+type lane struct {
+	name string
+	// cores is how many it wants. A smaller machine gives it all that there are.
+	cores int
+	// target is the Makefile's target that a lane runs in place of Go tests.
+	target string
+
+	// tests matches "DIRECTORY TestName". The lane without tests or a target takes every Go test that no other does.
+	tests *regexp.Regexp
+	// noRace leaves out the race detector. Each lane that does so says why.
+	noRace bool
+	// flags are any more for go test.
+	flags []string
+	// processes is how many test binaries run at once, and parallel how many tests in each. Both shrink with the cores.
+	processes, parallel int
+	// split divides each package's tests among so many processes, since most tests do not call t.Parallel.
+	split int
+}
+
+const wholeMachine = math.MaxInt
+
+// lanes start in this order, as far as cores are free, so the long ones come first.
+var lanes = []*lane{
+	// Eight flooders and a node of four cores have a core each, so a larger machine would not make a stronger flood.
+	// The nodes are built without the race detector in any case, so it would only slow the floods down.
+	{name: "floods", cores: 12, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
+
+	// These confine themselves to two cores, which a flood shares with its node.
+	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
+
+	// Most of these run several nodes each, and wait for them in real time.
+	{name: "commands", cores: 9, parallel: 7, tests: regexp.MustCompile(`^cmd/`)},
+
+	{name: "packages", cores: 9, processes: 3, parallel: 4},
+
+	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+
+	// These show the open breaches of time limits, which the race detector would cause by itself.
+	{name: "open-stalls", cores: 12, parallel: 5, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
+
+	{name: "python", cores: 8, target: "test-python"},
+
+	{name: "python-kills", cores: 3, target: "test-python-kills"},
+
+	// These only compute, but do so on several goroutines.
+	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
+		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) `)},
+
+	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
+	{name: "narrow-links", cores: 8, noRace: true, tests: regexp.MustCompile(
+		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
+
+	// Each of these has a time limit that it would miss beside other tests.
+	{name: "held-up", cores: 8, tests: regexp.MustCompile(
+		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions|` +
+			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
+
+	{name: "examples", cores: 8, target: "test-examples"},
+
+	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
+	// Its check of unsafe pointers is kept.
+	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
+		`^(internal/exchange|test/simulation) `)},
+
+	{name: "lint", cores: 2, target: "lint"},
+
+	// These overload the machine on purpose.
+	{name: "overloads", cores: wholeMachine, noRace: true, tests: regexp.MustCompile(
+		`^test/lab/torture (TestOpenStallOfCrowdedShards|TestOpenStallOfAFailureUnderOverload)$`)},
+}
+
+// laneOf gives a test to the lane that matches the most of its name, so one test can be taken out of a package's lane.
+func laneOf(dir, test string) (best *lane) {
+	furthest := -1
+	for _, l := range lanes {
+		if l.tests == nil && l.target == "" && furthest < 0 {
+			best = l
+		} else if l.tests != nil {
+			if match := l.tests.FindStringIndex(dir + " " + test); match != nil && match[1] > furthest {
+				best, furthest = l, match[1]
+			}
+		}
+	}
+	return best
+}
+
+// share picks the lane's tests, as one goPackage for each process.
+func (l *lane) share(all []goPackage) (share []goPackage) {
+	for _, p := range all {
+		parts := make([][]string, max(l.split, 1))
+		taken := 0
+		for _, test := range p.tests {
+			if laneOf(p.dir, test) == l {
+				parts[taken%len(parts)] = append(parts[taken%len(parts)], test)
+				taken++
+			}
+		}
+		for _, tests := range parts[:min(taken, len(parts))] {
+			share = append(share, goPackage{p.dir, tests})
+		}
+	}
+	return share
+}
+
+// scale shrinks a number of things at once to the cores that the lane has been given.
+func (l *lane) scale(atOnce, cores int) int { return max(1, (atOnce*cores+l.cores/2)/l.cores) }
