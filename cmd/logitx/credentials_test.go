@@ -125,8 +125,7 @@ func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
 	d.fails("node override node3 --confirm", "nothing to override")
 	if pki.Succession(must(must(config.Load(d.file("node3.json"))).PublicCertificate()).Leaf) == 0 {
 		t.Error("the survivor has no certificate that clients accept")
-	}
-	if must(config.LastHistory(d.file("authority.json"))) == 0 {
+	} else if must(config.LastHistory(d.file("authority.json"))) == 0 {
 		t.Error("the history has not been noted")
 	}
 }

@@ -65,7 +65,7 @@ var lanes = []*lane{
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions|` +
 			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
-	{name: "examples", cores: 8, target: "test-examples"},
+	{name: "examples", cores: 4, target: "test-examples"},
 
 	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
 	// Its check of unsafe pointers is kept.
