@@ -10,7 +10,7 @@ CORES ?= $(shell nproc)
 PYTEST := cd python && OPENBLAS_NUM_THREADS=1 $(VENV)/pytest
 # A site in these must make progress between kills, so they have cores of their own.
 PYTHON_KILLS := tests/test_agent_network.py tests/test_satellite.py
-PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases agent_stated formats names reader scores set_up site))
+PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases agent_stated formats reader scores set_up site))
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 

@@ -60,6 +60,9 @@ const daySeconds = 24 * 60 * 60
 
 // The archive is at its largest after 8.75 days, just before its oldest era is forgotten.
 func TestABusyHospitalNeverMeetsTheDefaultQuota(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := newLoneSite(t, 4000)
 	var most uint64
@@ -78,6 +81,9 @@ func TestABusyHospitalNeverMeetsTheDefaultQuota(t *testing.T) {
 }
 
 func TestALoopingSiteIsBoundedAndNeverStuck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const shards = 50
 	s := newLoneSite(t, shards)

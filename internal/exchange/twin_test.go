@@ -82,6 +82,9 @@ func (w *twin) submit(c twinClock, u exchange.Upload, withdrawn bool) (answer st
 }
 
 func TestAgainstNaiveTwin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	seen := map[string]int{}
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runTwin(t, rand.New(rand.NewPCG(seed, 0)), seen) })

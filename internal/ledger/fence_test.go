@@ -14,6 +14,9 @@ import (
 // The simulation has many more cases. These show that the host and its files agree with it.
 
 func TestForgetfulNodeAndLaggardWaitForTheThird(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, name := range []string{"empty", "old", "empty after a reboot", "old after a reboot"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, 4<<10)

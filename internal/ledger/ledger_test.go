@@ -51,6 +51,9 @@ func TestCreateRefusesANodeThatHasRun(t *testing.T) {
 }
 
 func TestLaggardCatchesUpBySnapshot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCluster(t, 3, 4<<10)
 	leader, followers := c.leader()
 	laggard := followers[0]
@@ -135,6 +138,9 @@ func TestFailedSyncStopsTheNode(t *testing.T) {
 }
 
 func TestFullDiskIsWaitedOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCluster(t, 1, 0)
 	n := c.nodes[0]
 	n.trouble.Store(new(func(op errorfs.Op) error {

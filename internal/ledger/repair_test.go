@@ -18,6 +18,9 @@ func ofAnotherLog(m ledger.Mark) ledger.Mark {
 }
 
 func TestADamagedStateIsReplacedOnlyByOneThatFollowsFromTheNodesOwnLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCluster(t, 3, 0)
 	_, followers := c.leader()
 	damaged := followers[0]

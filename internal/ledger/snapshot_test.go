@@ -20,6 +20,9 @@ func (fs hookedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 
 // A snapshot fills its sender's link, so the sender is judged slow and hands over the lead. The same then befalls the next leader.
 func TestALaggardCatchesUpThoughTheLeadMovesDuringEachSnapshot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCluster(t, 3, 4<<10)
 	leader, followers := c.leader()
 	laggard, other := followers[0], followers[1]

@@ -51,6 +51,9 @@ func (c *cluster) overrideAndStop() (survivor *node) {
 }
 
 func TestTheSurvivorOfAnOverrideIsNotSparedByTheNodesThatItLeftBehind(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCluster(t, 3, 0)
 	survivor := c.overrideAndStop()
 	spared := func(dir string) bool {

@@ -19,6 +19,9 @@ import (
 // A node whose state hash differs stops for good, so nothing that the rules use may be lost by saving and loading.
 // One machine here only applies. The other also saves, reloads and takes snapshots, through the real store.
 func TestSavingAndLoadingChangeNoOutcomeAndNoHash(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const seeds, commandsPerSeed = 12, 1500
 	met := map[string]bool{}
 	for seed := range uint64(seeds) {

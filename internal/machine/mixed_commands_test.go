@@ -18,6 +18,9 @@ import (
 // Staged commands, erasures and entries in doubt are mixed at random. A machine that is reloaded and restored from
 // snapshots must agree with one that is not, and both with one that is given each command whole.
 func TestStagingErasuresAndOverridesSurviveReloadsTogether(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,9 @@ import (
 
 // One exchange with a long window once made a restart keep the dead payloads of all for that long.
 func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	m := newRig(t, alone(), wire.Settings{Shards: 1, Window: wire.Duration(time.Hour)})
 	payloads := m.payloads
 	var revision uint64
@@ -74,6 +77,9 @@ func TestAResetMachineFreesNothingUntilItHasCaughtUpWithALeader(t *testing.T) {
 
 // Up to its last entry, this replay is the same as the one below. So a machine cannot tell by itself that the copy is dead.
 func TestAReplayKeepsAnErasedPayloadThatALaterEntryUsesAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	m, erased := replayPastAnErasure(t)
 	m.payloads.Hold(erased, 0, 1000)
 	if !m.payloads.Has(erased) {
@@ -83,6 +89,9 @@ func TestAReplayKeepsAnErasedPayloadThatALaterEntryUsesAgain(t *testing.T) {
 
 // Such a node may have no room for the entries that it must apply first.
 func TestAMachineThatCannotCatchUpFreesAnErasedPayload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if knownbug.Expect(t, "STORE-9", "the erased payload is still there") {
 		return
 	}

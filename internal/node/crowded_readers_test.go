@@ -20,6 +20,9 @@ import (
 
 // Reads by number have turns of their own so that they cannot hold up those of the newest version.
 func TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const sites, span = 2048, 6 * time.Second
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], sites, 1, wire.Shape{Classes: 14, Items: 500})

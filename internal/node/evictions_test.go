@@ -13,6 +13,9 @@ import (
 
 // Readers of every kind go through more shards than have room for their sums, while the shards change.
 func TestOneNumberHasOneAnswerWhileSumsAreEvicted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const sites, shards = 160, 7
 	n := startNodes(t, 1, node.ListThresholds{SentAsChanges: 8, Followed: 16, FollowedBytes: 200 << 10})[0]
 	c := newCrowd(n, sites, shards, wire.Shape{Classes: 2, Items: 70})

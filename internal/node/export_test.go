@@ -15,6 +15,9 @@ import (
 // An export notes every shard's number at one instant, and then pins their payloads shard by shard. Here it is held up
 // after the first shard, until the upload of the second has been withdrawn and its time is long over.
 func TestAnExportKeepsWhatIsFreedBeforeItIsPinned(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	n := startCluster(t, 1)[0]
 	site := n.principal(siteName)
 	answers := make(answerChannel, 1)

@@ -56,6 +56,9 @@ func (c *crowd) exportHas(version []byte) (has bool) {
 }
 
 func TestABitThatFlipsInCachedLabelsIsFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	spoilt, sound := twoViews(t)
 	want := sound.answers()
 	spoilt.answers()
@@ -72,6 +75,9 @@ func TestABitThatFlipsInCachedLabelsIsFound(t *testing.T) {
 
 // What is saved from one version to the next is the sums and the list, from which the next are made.
 func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	spoilt, sound := twoViews(t)
 	spoilt.answers()
 	for i, path := range spoilt.FlipKept("") {

@@ -219,6 +219,9 @@ func (c *crowd) blendedAgain(q node.Query) (again int) {
 // The labels of all these shards take 5 MB, and their sums more than there is room for. A student goes through them in turn,
 // and nothing changes meanwhile.
 func TestLabelsThatHaveNotChangedAreNotBlendedAgainHoweverManySitesAShardHas(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const shards = 250
 	c := newCrowd(startCluster(t, 1)[0], longList, shards, wire.Shape{Classes: 14, Items: 500})
 	for _, sites := range [][]exchange.Principal{c.sites[:longList-1], c.sites[longList-1:]} {

@@ -10,6 +10,9 @@ import (
 
 // The payload arrives during the round, and its sync takes so long that the node cannot give its second answer.
 func TestNothingIsDeclaredLostWithoutEverySecondAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
 	c.upload(c.sites, 1, 7)
 	content := c.contentOf(90)

@@ -10,6 +10,9 @@ import (
 )
 
 func TestWhatNeedsAReplacedUploadThatIsLostIsRefusedForGood(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
 	c.upload(c.sites, 1, 7)
 	c.recordWithoutPayload(c.sites, 2, 90)

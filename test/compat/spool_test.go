@@ -24,6 +24,9 @@ var python = sync.OnceValues(func() (string, error) {
 })
 
 func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	dir := unpack(t, level0)
 	n, _ := serveDisk(t, filepath.Join(dir, "disk"))

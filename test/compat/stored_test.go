@@ -14,6 +14,9 @@ import (
 )
 
 func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, disk := range []string{"disk", "restored"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()

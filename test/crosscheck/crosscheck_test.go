@@ -101,6 +101,9 @@ var plants = []struct {
 }
 
 func TestJudgeFindsPlantedFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	real := recordOneNode(t)
 	restored := real.Sequels[0]
 	// Time limits mean nothing on a machine that is busy with other tests.

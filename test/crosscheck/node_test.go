@@ -76,6 +76,9 @@ func recordOneNode(t *testing.T) *record.Record {
 }
 
 func TestANodeFollowsTheRuleAtItsEdges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	admin := newNode(t).found("init")

@@ -57,6 +57,9 @@ func (w *world) wantServing(nodes ...*node) {
 }
 
 func TestANodeFromAnotherForkIsOutvotedBeforeItAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, c := range map[string]struct {
 		// apart is how long the forgotten fork lasted, and later how long the other has when the node returns.
 		apart, later time.Duration
@@ -118,6 +121,9 @@ func (w *world) awaitOutvoted(n *node) {
 }
 
 func TestAStateThatDiffersIsOutvoted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{3, 5} {
 		for _, ofLeader := range []bool{false, true} {
 			eachSeed(t, size, ms, func(w *world, leader *node, others []*node) {
@@ -384,6 +390,9 @@ func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(
 }
 
 func TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, elections := range []int{200, 300} {
 		t.Run(fmt.Sprint(elections, " elections"), func(t *testing.T) {
 			if err := newWorld(*first, 3, "").play(func(w *world) {
@@ -407,6 +416,9 @@ func TestAForkIsFoundHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
 }
 
 func TestASoundNodeRejoinsHoweverOftenTheLeaderHasChangedSince(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if err := newWorld(*first, 3, "").play(func(w *world) {
 		w.keepBytes = 2 << 10
 		w.load(500)

@@ -10,6 +10,9 @@ import (
 )
 
 func TestFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	one := func(n *node) []*node { return []*node{n} }
 	// Each fault returns the nodes that it leaves in a working majority, whoever comes to lead.
 	for _, fault := range []struct {
@@ -72,6 +75,9 @@ func TestFollowerCutFromTheLeaderAloneRefusesAndDisturbsNobody(t *testing.T) {
 }
 
 func TestNoElectionWithoutAFault(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	eachSeed(t, 3, 100*ms, func(w *world, _ *node, _ []*node) {
 		terms := len(w.leaders)
 		for w.jitter = 100 * ms; w.now < 20*time.Second; {

@@ -27,6 +27,9 @@ func (p *process) judge(kept time.Duration) {
 
 // The judge of health sees nothing here, so it is the lack of commits alone that must end the lead.
 func TestALeaderWhoseEntriesAreLostGivesUpTheLeadForGood(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{3, 5} {
 		eachSeed(t, size, 20*ms, func(w *world, leader *node, others []*node) {
 			for _, other := range others {

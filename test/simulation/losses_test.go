@@ -127,6 +127,9 @@ func TestOnlyWhatIsOnNoDiskIsDeclaredLost(t *testing.T) {
 }
 
 func TestSabotageOfThePayloadAccountingIsFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for s, test := range map[sabotage]struct {
 		play func(uint64, sabotage) (*world, error)
 		want string

@@ -135,6 +135,9 @@ func TestSabotageOfTheAnchorIsFound(t *testing.T) {
 }
 
 func TestSabotageIsFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for s, want := range map[sabotage][]string{
 		noFence:      {"lost entry"},
 		trustReboots: {"lost entry"},

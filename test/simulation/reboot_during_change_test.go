@@ -93,6 +93,9 @@ func TestACleanRebootAroundAPromotionBesideDeadNodes(t *testing.T) {
 // One node of five is dead. A living one is removed or replaced while another shuts down cleanly. The old voters can commit
 // that without the node that is shutting down, but the new ones have no majority without it.
 func TestACleanRebootWhileALivingVoterIsTakenOutBesideADeadNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, verb := range []roster.Verb{roster.Remove, roster.Replace} {
 		for _, lead := range []time.Duration{0, 20 * ms, 50 * ms, 100 * ms, 200 * ms, 400 * ms} {
 			t.Run(fmt.Sprint(verb, lead), func(t *testing.T) {
@@ -123,6 +126,9 @@ func TestACleanRebootWhileALivingVoterIsTakenOutBesideADeadNode(t *testing.T) {
 
 // The leader has committed a promotion with the help of a distant node, which shuts down before it has heard of that.
 func TestACleanRebootJustAfterAPromotionBesideDeadNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{3, 5} {
 		for early := time.Duration(0); early <= 160*ms; early += 40 * ms {
 			var promotedAfter time.Duration
@@ -162,6 +168,9 @@ func TestACleanRebootJustAfterAPromotionBesideDeadNodes(t *testing.T) {
 
 // The node's disk, or the leader's, is so slow that a change of voters is still under way when the node has to go.
 func TestACleanRebootDuringASlowChangeOfVotersBesideDeadNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{3, 5} {
 		for _, syncTime := range []time.Duration{1700 * ms, 5 * time.Second} {
 			for _, late := range []time.Duration{0, 400 * ms} {

@@ -12,6 +12,9 @@ func TestAnswersResumeInTimeAfterARebootWithAQuickReplay(t *testing.T) {
 }
 
 func TestAnswersResumeInTimeAfterARebootWithASlowReplay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if knownbug.Expect(t, "STALL-18", "no answers") {
 		return
 	}

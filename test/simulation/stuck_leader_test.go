@@ -216,6 +216,9 @@ func TestTheLeadSettlesIfNoSnapshotCanBeTaken(t *testing.T) {
 }
 
 func TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{3, 5} {
 		eachSeed(t, size, ms, func(w *world, leader *node, others []*node) {
 			others[0].powerCut()
@@ -231,6 +234,9 @@ func TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode(t *testing.T) {
 }
 
 func TestANodeWithoutAVoteThatRebootsOutOfTheLeadersReachIsReadmitted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if knownbug.Expect(t, "STALL-17", "was not readmitted") {
 		return
 	}

@@ -123,6 +123,9 @@ func TestTheHeirOfAZonesVoterIsSoundOnlyOnceItVotes(t *testing.T) {
 
 // A zone is lost at each change of the membership in turn, and must hold up neither the others nor its own return.
 func TestTheOtherZonesGoOnIfAZoneIsLostWhileItsVoteMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	losses := map[string]func(*node){
 		"power": (*node).powerCut,
 		"disks": func(n *node) { n.replaceDisk(blankDisk()) },

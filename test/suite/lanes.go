@@ -46,7 +46,7 @@ var lanes = []*lane{
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 12, parallel: 5, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
+	{name: "open-stalls", cores: 12, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
 
 	{name: "python", cores: 8, target: "test-python"},
 

@@ -26,6 +26,9 @@ func slowNode0(slow *atomic.Bool, takes time.Duration) *fakeCluster {
 }
 
 func TestASiteLeavesASlowNodeAndReturnsOnlyOnceItIsWell(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var slow atomic.Bool
 	var lookedHome atomic.Int32
@@ -149,6 +152,9 @@ func TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne(t *testing.T) {
 
 // Such a leader may still answer a lookup just before it finds that it is slow.
 func TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const impatience = 4
 	var askedAt atomic.Pointer[time.Time]

@@ -10,6 +10,9 @@ import (
 
 // Every node answers late, but before it would be taken for silent. Moving can then only add to their work.
 func TestASiteStaysWhereItIsWhenEveryNodeIsSlowAndLate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, saySo := range []bool{false, true} {
 		t.Run(fmt.Sprint("they say so: ", saySo), func(t *testing.T) {

@@ -56,6 +56,9 @@ func fillArchive(s *Store, n *network, passes int, varied bool) archiveUse {
 }
 
 func TestTheArchiveIsMeasuredChargedAndGivenBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	s, n := must(Open(vfs.Default, t.TempDir(), slog.New(slog.DiscardHandler))), newNetwork()
 	defer s.Close()
 	use := fillArchive(s, n, 3, true)

@@ -81,6 +81,9 @@ func forEachCrowd(t *testing.T, scenario func(*testing.T, *crowd)) {
 }
 
 func TestAFloodFromManyAddressesGivesWayOnceItHasFailedItsTrials(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	forEachCrowd(t, func(t *testing.T, w *crowd) {
 		w.run(2*trialLength + time.Second)
 		// This goes on until most of the flood's addresses have been forgiven, and tried again.

@@ -70,6 +70,9 @@ func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
 
 // A node with a full disk still takes scores, and what they write takes the space that expiry frees for uploads.
 func TestAScoreSavesOnlyOneSampleOfEarlierPredictions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	n := newNetwork(t, usualTask())
 	store := openStore(t)
 	n.publishHonest(3, 1)
@@ -130,6 +133,9 @@ func TestALateOrRepeatedReportUndoesNothing(t *testing.T) {
 }
 
 func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	n := newNetwork(t, usualTask())
 	n.publishHonest(1, 0)
 	const generations = 20_000 // over a year, at 30 minutes each

@@ -70,6 +70,9 @@ func TestViewGoesRoundASilentPeer(t *testing.T) {
 }
 
 func TestRepairMakesAnEmptyNodeWhole(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	nodes := startNodes(t, 3, "")
 	items := newItems(3000, 500)

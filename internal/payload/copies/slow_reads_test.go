@@ -92,6 +92,9 @@ func startOnSeekingDisks(t *testing.T, count int) ([]*node, []*seekingDisk) {
 // A node with an empty disk fetches from two peers whose disks are slow to seek, and that have nothing in their page caches.
 // The payloads have the size of a packed upload of 500 x 14.
 func TestARepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	nodes, disks := startOnSeekingDisks(t, 3)
 	items := newItems(12_000, 4700)
@@ -123,6 +126,9 @@ func TestARepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing
 }
 
 func TestPeersThatAskAgainAndAgainLeaveFewThreadsAtADiskThatHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	nodes, disks := startOnSeekingDisks(t, 2)
 	items := newItems(1, 100)

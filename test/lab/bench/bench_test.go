@@ -52,6 +52,9 @@ func runClean(t *testing.T, name string) *Result {
 }
 
 func TestEveryKindOfClient(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	r := runClean(t, "mixed.toml")
 	if g := r.Groups["hospitals"]; g.Offered != 2*20*4 || g.Counted == 0 {
 		t.Errorf("hospitals: %+v", g)
@@ -65,6 +68,9 @@ func TestEveryKindOfClient(t *testing.T) {
 }
 
 func TestEveryKindOfClientWithScoredModelsAndRealisticValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := loadFile(t, "mixed.toml")
 	w.Exchange.Values = workload.Realistic
 	w.Exchange.ValidationItems = 200
@@ -78,18 +84,27 @@ func TestEveryKindOfClientWithScoredModelsAndRealisticValues(t *testing.T) {
 }
 
 func TestSitesAtTheirQuotaWaitAndMissNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if g := runClean(t, "quota.toml").Groups["eager"]; g.Retried[wire.OverQuota] == 0 || g.Counted == 0 {
 		t.Errorf("eager: %+v", g)
 	}
 }
 
 func TestCrowdedShardsKeepTheirMeaningThroughFailures(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if r := runClean(t, "crowded.toml"); r.Counted == 0 {
 		t.Error("nothing was counted")
 	}
 }
 
 func TestOneNodeAndTheSmallestShape(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if r := runClean(t, "tiny.toml"); r.Counted == 0 {
 		t.Error("nothing was counted")
 	}
@@ -142,6 +157,9 @@ func TestAGapIsExcusedOnlyWithoutAMajority(t *testing.T) {
 
 // Every sync takes so long that no receipt can come in time. A busy machine can only lengthen that wait.
 func TestSitesWithLinksShowAGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const syncTime = 2 * time.Second
 	w := loadFile(t, "steady.toml")
 	w.Sites[0].Link = workload.Link{Kbit: 10_000, RTT: 40 * time.Millisecond, Loss: 0.001}
@@ -156,6 +174,9 @@ func TestSitesWithLinksShowAGap(t *testing.T) {
 }
 
 func TestWithNoUploadsTheGapIsNotMeasured(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := loadFile(t, "tiny.toml")
 	w.Sites[0].Rate = 0
 	r, err := Run(t.Context(), w, Options{})

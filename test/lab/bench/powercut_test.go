@@ -16,6 +16,9 @@ import (
 
 // A power cut that every build survived would prove nothing.
 func TestAPowerCutExposesASkippedSync(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, skipIn := range map[string]string{"none": "", "payloads": server.PayloadDir, "ledger": server.LedgerDir} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -17,6 +17,9 @@ import (
 )
 
 func TestACorrectClusterRaisesNoAlarm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	seen := map[history.Outcome]bool{}
 	for seed := range uint64(firstScored + 16) {
