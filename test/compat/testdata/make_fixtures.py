@@ -62,7 +62,7 @@ class Cluster:
 
     def start(self, *nodes: int) -> None:
         for i in nodes:
-            with open(self.dir / f"node{i}.log", "ab") as log:
+            with (self.dir / f"node{i}.log").open("ab") as log:
                 self.nodes[i] = subprocess.Popen([BINARY, "serve", "--config", self.file(i)], stderr=log)
         self.run("status", "--wait", "--timeout", "90s")
 

@@ -1,4 +1,7 @@
-"""Opens a spool that an earlier release wrote, and sends what waits in it. Usage: send_spool.py CREDENTIALS CA_BUNDLE"""
+"""Opens a spool that an earlier release wrote, and sends what waits in it.
+
+Usage: send_spool.py CREDENTIALS CA_BUNDLE
+"""
 
 import json
 import sys
@@ -8,14 +11,17 @@ import logitx
 
 credentials = Path(sys.argv[1])
 held = json.loads(credentials.with_name("spool.json").read_text())
-assert held["receipts"] and held["pending"], held
+assert held["receipts"], held
+assert held["pending"], held
 
 with logitx.Site(credentials, ca_bundle=sys.argv[2]) as site:
     kept = {receipt.id for receipt in site.receipts()}
     assert kept >= set(held["receipts"]), (kept, held)
     answers = site.flush(timeout_s=90)
-    assert len(answers) == held["pending"] and not site.pending, answers
+    assert len(answers) == held["pending"], answers
+    assert not site.pending, answers
     with logitx.Reader(credentials, ca_bundle=sys.argv[2]) as reader:
         for answer in answers:
-            assert isinstance(answer, logitx.Receipt) and answer.id not in held["receipts"], answer
+            assert isinstance(answer, logitx.Receipt), answer
+            assert answer.id not in held["receipts"], answer
             assert answer.id in {listed.id for listed in reader.version(answer.shard).receipts}, answer

@@ -1,4 +1,7 @@
-"""A site that uses every kind of answer. Usage: client.py FOLDER, where FOLDER must have the package unless it is empty."""
+"""A site that uses every kind of answer.
+
+Usage: client.py FOLDER, where FOLDER must have the package unless it is empty.
+"""
 
 import sys
 
