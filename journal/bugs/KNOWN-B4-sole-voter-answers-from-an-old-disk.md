@@ -1,6 +1,6 @@
 # KNOWN-B4. A sole voter answered from a disk that was older than the cluster's growth
 
-State: fixed as far as is possible.
+State: fixed, except for an image of the whole file system.
 
 **How it showed.** The survivor of an override was imaged, the others rejoined, all three stopped, and the image was put back and started first. It served alone, and gave one receipt id to two uploads. The founder of a cluster that grew from one node could do the same, if its file had never been replaced by one that names the others.
 
@@ -8,7 +8,9 @@ State: fixed as far as is possible.
 
 **Fix.** The roll call asks written-off members too. A member can answer with an empty disk, or with its ledger from before the override. The plan of an override and `status` tell the operator to remove the dead nodes. A sole voter gives no second vote until its own file names the newcomer, and it reads that file again while it waits. It also refuses to add a name that has been removed, since an old disk would not ask that name.
 
-One case cannot be fixed on the node. If the founder gets back both its disk and its file from before it grew, has no marker, and hears nobody, then all that it can see is the same as after a power cut in a cluster of one, where it must serve. A marker on a second device exposes that disk.
+A sole voter whose files are copies, and that has nobody to ask, waits for an operator. [The anchor](../restored-disks.md) tells it so.
+
+One case cannot be fixed on the node. If the founder gets back an image of its disk, and its file, from before it grew, has no marker, and hears nobody, then all that it can see is the same as after a power cut in a cluster of one, where it must serve. A marker on a second device exposes that disk.
 
 A later reading looked for a fix in the clients, and left it. The founder's new certificate could end its old one, so that sites which had seen it would refuse the old file.
 But that would protect only those sites. And a founder that got its old file back beside running peers would then rejoin and count as sound while sites refused it, so `status` would promise a failure that the cluster could not survive.
@@ -21,6 +23,6 @@ The lab's `AddNode` now names the new node in the others' files, as `logitx node
 
 **Independent check.** It found that with zones the dead nodes cannot be removed at once. The plan and the guide now say to start a node of another zone.
 
-**What remains** is shown by `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, which is expected to fail.
+**What remains** is shown by `TestAFounderDoesNotServeFromAnImageOfItsMachineFromBeforeItGrew`, which is expected to fail. `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, which copies files, passes.
 
 The ledger's test harnesses now tell every running node's file of a new node. That is a little kinder than the product, in which only a sole voter reads its file again.

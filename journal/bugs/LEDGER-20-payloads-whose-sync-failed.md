@@ -1,6 +1,6 @@
 # LEDGER-20. After a failed sync of payloads, a node could not start until its disk was mounted again
 
-State: partly fixed. It stays open if the kernel drops those pages before the node is restarted.
+State: fixed, unless the process is killed before it sees the error.
 
 **How it showed.** Found by an independent tester of the ledger, on ext4 over thin images whose pool was full for 2 s. Two nodes of three stopped, as they should, and then failed to start every 30 s, although their disks were well again. Nothing was lost.
 
@@ -10,8 +10,14 @@ State: partly fixed. It stays open if the kernel drops those pages before the no
 
 A first fix dropped the cache before it wrote anything. An independent tester restarted nodes while their pools were still full, and another file's failure then ended the process in between, in 5 rounds of 17. With the present fix, one run of that script recovered in 8 rounds of 8.
 
-**What stays open.** If the pages have left the cache before the restart, or the file system has no direct reads, the same error meets the payloads or [the log](LEDGER-17-record-whose-sync-failed.md). The node cannot tell that from a bad sector under something that it has confirmed, so it waits, or is spared by a majority.
-Mounting the file system again cures it with no loss, and the node's advice now says so first.
+**Once the pages have left the cache,** the same error meets the payloads or [the log](LEDGER-17-record-whose-sync-failed.md), and looks like a bad sector under something that was confirmed. So a start must know where the confirmed bytes end.
+
+- A process that stops for a failed write or sync, of the log or of payloads, first leaves the synced length of each open file of payloads in the name of an empty file. A start writes zeros over what it cannot read beyond that length.
+- The rollback marker has the stamp of the last record of the log that was confirmed. If that record reads, a start does without whatever follows it, writes the whole log anew, and sets the file aside.
+
+Keeping the lengths of payloads in the marker too would cover a killed process. It was left out, because it adds to every commit, and a length that is out of date would pass confirmed bytes as lost.
+
+**What stays open.** A process that is killed while its writes are failing leaves no note. If the pages then leave the cache, the node waits, or is spared by a majority. Mounting the file system again cures it with no loss.
 
 **The other files.** By reading, the rollback marker is written again and synced at each start, before the log moves on. An index of payloads only repeats its segment, and Pebble never names a table whose sync has failed.
 Pebble's manifest is safe because each start writes a new one. That was tried on a model of the cache and not on ext4, and `TestTheStateThatIsFoundAfterAFailedSyncSurvivesAReboot` now holds later versions of Pebble to it.
@@ -19,6 +25,6 @@ Pebble's manifest is safe because each start writes a new one. That was tried on
 **Cost.** After a crash, the files that were open are read from the disk twice.
 
 **Test.** `TestAStoreOpensAfterAFailedSyncAndKeepsWhatItThenHas`, `TestAStartThatCannotWriteLeavesTheBytesOfAFailedSyncInTheCache` and `TestARebootCuresTheBytesOfAFailedSyncThatHaveLeftTheCache`. The tester's run on ext4 now gives a receipt 0.4 s after the restart.
-`TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` is expected to fail.
+`TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache`, `TestAStoreOpensAfterAWriteHasFailedThatItWasAbandonedIn` and `TestALogOpensWithoutATailThatWasNeverAcknowledged` cover the evicted pages, on a model of the cache and not on ext4.
 
 **Tried on the real system.** An independent tester saw the first case give a receipt after 0.5 s. A node that restarted while the error lasted still could not start, which led to the second fix. With that, 22 of 23 rounds of restarts during the error recovered, and 3 of 4 with rapid kills. The other two looked like ext4's own failure, and a new mount cured both. None of 5,418 sampled receipts was missing.

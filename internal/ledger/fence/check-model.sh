@@ -88,4 +88,4 @@ may_deposit=2
 may_hold=7
 check 1 3 2 2 0 2 7 15 EXCUSE_HOLDER
 check 0 3 2 2 7 2 7 15 # a follower deposits its marker, is vouched for, and may be put back to the image from its shutdown
-check 0 3 2 3 7 2 7 15
+check 0 3 2 3 2 2 7 15 # that follower may lose power once more
