@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -54,6 +56,9 @@ It is looked for beside your credentials, where "logitx init" wrote it. The file
 			return fmt.Errorf("--confirm needs the file of %s: %w\nNext: name it with --config. Its host has it as /etc/logitx/node.json", name, noFile)
 		}
 		plan, err := vouchAt(ctx, c, node, request)
+		if wire.IsRefusal(err, wire.NotFound) {
+			return fmt.Errorf("%s runs an earlier release, which takes no vouch\nNext: start it with this release, and repeat the command", name)
+		}
 		if err != nil {
 			return err
 		}
@@ -74,7 +79,7 @@ It is looked for beside your credentials, where "logitx init" wrote it. The file
 	})
 }
 
-// vouchAt waits for a node that has only just started, or has yet to hear the others. It never repeats a request that had
+// vouchAt waits for a node that has only just started, or has yet to hear the others. It never repeats a request that was sent and had
 // no answer, since the next might reach a later start of that node than the operator has spoken for.
 func vouchAt(ctx context.Context, c *client.Client, node int, request wire.Vouch) (plan wire.VouchPlan, err error) {
 	const pause = 200 * time.Millisecond
@@ -83,7 +88,9 @@ func vouchAt(ctx context.Context, c *client.Client, node int, request wire.Vouch
 		if next == nil || err == nil || ctx.Err() == nil { // a call that the deadline has cut short would only hide the reason
 			err = next
 		}
-		if !wire.IsRefusal(err, wire.Unavailable) || !pace.Sleep(ctx, pause) {
+		failure, _ := errors.AsType[*net.OpError](err)
+		didNothing := wire.AsRefusal(err) != nil || failure != nil && failure.Op == "dial"
+		if !didNothing || wire.IsFinal(err) || !pace.Sleep(ctx, pause) {
 			return plan, err
 		}
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/disk/dirs"
+	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
@@ -48,6 +48,9 @@ type anchor struct {
 	wasCopy bool
 	// vouches is guarded by the ledger's lock.
 	vouches []string
+	// trust belongs to the goroutine that writes the log, which asks for a renewal through due.
+	trust fence.Trust
+	due   chan struct{}
 }
 
 // readAnchor returns what the anchor holds, with its finding as of now.
@@ -140,5 +143,27 @@ func (l *Ledger) renewAnchor() error {
 
 // keepAnchor ignores errors. On a full or failing disk the last anchor stays, and the watch on the disk tells the operator.
 func (l *Ledger) keepAnchor() {
-	pace.Every(l.ctx, anchorInterval, func() { _ = l.renewAnchor() })
+	ticker := time.NewTicker(anchorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.anchor.due:
+		case <-l.ctx.Done():
+			return
+		}
+		_ = l.renewAnchor()
+	}
+}
+
+// noteTrust takes the trust of each durable write. The notes change with it, and a stale one could cost the next start a wait.
+func (a *anchor) noteTrust(trust fence.Trust) {
+	if trust == a.trust {
+		return
+	}
+	a.trust = trust
+	select {
+	case a.due <- struct{}{}:
+	default:
+	}
 }

@@ -25,7 +25,7 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		return node.Caller{}, nil
 	}
 	p, err := a.authenticate(r, wire.HashToken(token))
-	if err != nil && rt.pattern == overrideRoute && !wire.IsFinal(err) && a.node.FileNamesToken(wire.HashToken(token)) {
+	if err != nil && (rt.pattern == overrideRoute || rt.pattern == vouchRoute) && !wire.IsFinal(err) && a.node.FileNamesToken(wire.HashToken(token)) {
 		return node.Caller{}, nil // the node may have missed a rotation, or its file may have; the handler demands the proof
 	}
 	if err != nil {

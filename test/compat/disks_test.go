@@ -1,0 +1,55 @@
+package compat
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func (c *cluster) cutPower(numbers ...int) {
+	for _, number := range numbers {
+		c.stop(number, crash)
+		require(c.t, os.RemoveAll(c.config(number).WitnessDir))
+	}
+}
+
+func TestAMixedClusterTakesAVouchAndItsNodesCanGoBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, needReleases(t), 4)
+	c.found(3, c.old, []string{"init"}, c.old)
+	c.install(1, c.new, restart)
+	c.install(3, c.new, reboot)
+	c.expectRefusal("upgrade finalize", c.new, "node", "add", "node4", c.hosts[3], "--dir", ".", "--trust-disk")
+
+	c.cutPower(1, 2, 3)
+	for number, program := range []string{c.new, c.old, c.new} {
+		c.start(number+1, program)
+	}
+	c.awaitHealth()
+
+	c.cutPower(3, 1)
+	c.start(1, c.new)
+	c.expectRefusal("earlier release", c.new, "node", "vouch", "node2", "--confirm")
+	c.run(c.new, "node", "vouch", "node1", "--confirm")
+	eventually(t, func() error {
+		log, err := c.try(nil, c.old, "audit-log")
+		if err == nil && !strings.Contains(log, "that the disk of node1 was not restored") {
+			err = os.ErrNotExist
+		}
+		return err
+	})
+	c.start(3, c.old)
+	c.install(1, c.old, crash)
+	c.expectAgreement()
+}
+
+func TestASoleNodeNeedsNoOperatorForGoingBackAndForth(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, needReleases(t), 1)
+	c.found(1, c.old, []string{"init"}, c.old)
+	for _, program := range []string{c.new, c.old, c.new} {
+		c.cutPower(1)
+		c.start(1, program)
+		c.awaitHealth()
+	}
+}
