@@ -445,6 +445,19 @@ An independent reading compared every changed test with that of 9715da8, and fou
 - Two new simulations had their limits raised while they were written, before they were first committed. STALL-14's scene with five nodes went from 4 to 8 s after a split vote on one seed of 30, and STALL-15's from 15 to 20 s when the leader's wait was lengthened.
   Each bug has other tests, which are expected to fail, for the promised 3 s.
 
+## The changes that came with the anchor and the recollections
+
+No limit, workload or seed changed. These tests relied on a restore that is now caught, so their set-ups hide it again. An independent check of them is still to be made.
+
+| test | change | why |
+| --- | --- | --- |
+| Those that make a fork, by `restoreBWithItsMarker` or `loseDiskOfB`, and KNOWN-B5's | The image keeps the very same anchor, and the third node's recollections are deleted. | Otherwise the restored node waits, and there is no fork to find. Two new tests play the old set-ups, and demand that wait. |
+| `TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoined` | The image keeps its anchor. | The anchor would hide a roll call that leaves out written-off members. |
+| `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, `TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` | They are no longer expected to fail, and the second demands more. | Each has a new sibling, for what stays open. |
+| `TestACleanRebootDoesNotVouchForAnOlderImage` | It knows that the node has started by other words of `status`. | The node now gives a better reason. The evidence would hide a marker that is not compared, so a sibling tests that alone. |
+| The simulation's tests of sabotage | Reports carry no recollections. | They hid the loss of the safeguard that is taken out: a returned marker that was not compared did no harm. |
+| The log's tests of a rescue | They call `OpenWith`. | It replaces `Rescue`. |
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
@@ -68,6 +69,22 @@ func TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {
 	if names, _ := fs.List(testDir); slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "synced") }) {
 		t.Errorf("a note is left among %v", names)
 	}
+}
+
+// A process that is killed before it sees the error leaves no note of what it had synced.
+func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {
+	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
+		return
+	}
+	fs, synced, _ := afterFailedSync(t)
+	names, _ := fs.List(testDir)
+	for _, name := range names {
+		if strings.Contains(name, "synced") {
+			must(t, fs.Remove(fs.PathJoin(testDir, name)))
+		}
+	}
+	fs.Evict()
+	requireHas(t, openStill(t, fs), true, synced)
 }
 
 // The note excuses only what follows the last sync.
