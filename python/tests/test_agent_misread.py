@@ -1,5 +1,6 @@
 """A file is read rightly, or gets a message that names it and the cause."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -10,11 +11,12 @@ import wfdb
 from PIL import Image
 from test_agent import make_clinic
 from test_agent_items import RAMP, STORED, shown, table
+from test_agent_triage import teach, triage
 
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import cases, items, records
+from logitx._agent import cases, export, items, records
 from logitx._agent.problems import ProblemError, UnreadableError
 from logitx._agent.settings import Preprocess
 
@@ -70,8 +72,9 @@ def test_a_table_that_overstates_its_depth_is_read_by_its_entries(tmp_path: Path
     assert shown(tmp_path, **{which: table(0, 16, np.arange(4096))}) == pytest.approx(STORED / 4095, abs=1e-6)
 
 
+@pytest.mark.parametrize("had_a_model", [False, True])
 def test_a_clinic_with_12_bit_cases_is_told_and_then_gets_a_model_that_states_them(
-    cluster: Cluster, tmp_path: Path
+    cluster: Cluster, tmp_path: Path, had_a_model: bool
 ) -> None:
     clinic, rng = make_clinic(cluster, tmp_path, side=8), np.random.default_rng(0)
     paths, labels = [tmp_path / f"{n}.png" for n in range(40)], np.arange(40)[:, None] % 2
@@ -80,8 +83,28 @@ def test_a_clinic_with_12_bit_cases_is_told_and_then_gets_a_model_that_states_th
     files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels)
     files.write_backbone(tmp_path / "backbone.onnx", "dense")
     clinic.init()
-    for words in (["check"], ["run", "--once"]):
-        assert "bits = 12" in agents.command(tmp_path, *words, ok=False)
+    if had_a_model:  # standardising stands in for an earlier release, which read such files without a word
+        clinic.edit("site.toml", "[preprocess]", "[preprocess]\nstandardise = true")
+        clinic.once()
+        clinic.edit("site.toml", "standardise = true", "")
+        earlier = onnx.load(tmp_path / "triage.onnx")
+        [stated] = (entry for entry in earlier.metadata_props if entry.key == "preprocess")
+        stated.value = stated.value.replace('"standardise": true', '"standardise": false')
+        onnx.save(earlier, tmp_path / "triage.onnx")
+        record = agents.record(clinic.credentials)
+        with logitx.Reader(clinic.credentials) as reader:
+            record["lesson"]["export_content"] = export.content_of(tmp_path / "triage.onnx", reader.exchange)
+        (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
+    teach(cluster, clinic.exchange, tmp_path / "others/hospital.json", -4.0)
+    assert "bits = 12" in agents.command(tmp_path, "check", ok=False)
+    printed = clinic.once(ok=False)
+    assert "bits = 12" in printed
+    if not had_a_model:
+        assert "from the consensus alone" in printed
+        assert triage(tmp_path / "triage.onnx", [tmp_path / "reference/000.png"])[0, 1] == pytest.approx(
+            0.018, abs=0.01
+        )
+        assert len(clinic.version(0).receipts) == 1
     clinic.edit("site.toml", "[preprocess]", "[preprocess]\nbits = 12")
     clinic.once()
     assert '"bits": 12' in {e.key: e.value for e in onnx.load(tmp_path / "triage.onnx").metadata_props}["preprocess"]

@@ -15,6 +15,10 @@ _FEWEST_GREYS = 4
 """An image of 8 bits may well be dark, or a mask. One that is this dark and yet varied was cut from a deeper one."""
 
 
+class SliverError(ValueError):
+    """An image fills too little of its depth."""
+
+
 def is_sliver(values: Any, bits: int) -> bool:
     highest = max(float(values.max()), -float(values.min()))
     if bits > 8:
@@ -32,7 +36,7 @@ def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
     # Standardising takes any gain away.
     if preprocess.standardise or not is_sliver(values, declared):
         return declared
-    raise ValueError(
+    raise SliverError(
         f"its values reach only {values.max():.0f} of {2**declared - 1}, so it would be read as almost blank. If the "
         "scanner stores fewer bits than that, say how many under [preprocess], as in bits = 12"
     )

@@ -31,6 +31,7 @@ from .._values import Doubles
 from . import export
 from .cases import Case
 from .context import Context
+from .depth import SliverError
 from .head import Head, mean_loss
 from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
@@ -75,7 +76,8 @@ def choose(
         raise
     except ProblemError as error:
         has_failed = True
-        if not heads and _is_as_it_was_left(context, settings.export):
+        misreads = isinstance(error.__cause__, SliverError)  # it is from before `bits` was set, and is of no use
+        if not heads and not misreads and _is_as_it_was_left(context, settings.export):
             raise export.TrialError(
                 f"The triage model {settings.export} cannot be compared with the new one just now, so it is left as "
                 f"it was. If this goes on, free some memory, or delete that file to take the new one unjudged: {error}"
@@ -144,8 +146,8 @@ def choose(
             f"A site that taught {relearnt} was withdrawn, so {settings.export} now has that from weaker labels."
         )
     if is_kept or taken.any() or has_failed:
-        packed = {"heads": base64.b64encode(pack_heads(key, heads)).decode()}
-        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, notes | packed)
+        whole = notes | {"heads": packed(heads, key)}
+        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
     if is_kept:
         record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
     return heads, {
@@ -184,6 +186,10 @@ def _lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mappi
 
 def _without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str]:
     return [name for name, positives in zip(classes, facts.get("positives", ()), strict=False) if not positives]
+
+
+def packed(heads: Mapping[str, Head], key: str) -> str:
+    return base64.b64encode(pack_heads(key, heads)).decode()
 
 
 def unpacked(text: str, key: str) -> dict[str, Head]:

@@ -155,6 +155,13 @@ def learn(
     return Lesson(*heads, best[1], positives, has_cases, judged, borrowed, known, trial, from_consensus), judge
 
 
+def from_consensus_alone(features: Floats, consensus: Consensus, exchange: Exchange) -> Head:
+    """`features` are those of some reference items, and serve only to scale the rest."""
+    labels = np.zeros((len(features), len(exchange.classes)))
+    fitter = Fitter(features, labels, consensus, single_label=exchange.single_label)
+    return fitter.fit(1.0, np.full(len(exchange.classes), _WORTHS[0]), np.zeros(len(features), bool))
+
+
 def pack_heads(key: str, heads: Mapping[str, Head]) -> bytes:
     """`key` names the backbone and the classes that they fit."""
     content = io.BytesIO()

@@ -109,7 +109,7 @@ class Teaching:
         is_calibrated: bool,
     ) -> None:
         """`labels` is shards x items x classes. `support` is None if the cluster has not given it."""
-        self._dataset = dataset
+        self.dataset = dataset
         self._earlier_labels = earlier_labels
         self._shards_held = len(labels)
         self._is_measured = support is not None
@@ -131,11 +131,11 @@ class Teaching:
         return self._strengths[name].shortfall(before, self._shards_held)
 
     def are_weaker(self, taught: Taught) -> NDArray[np.bool_]:
-        return np.array([bool(self.shortfall(taught, name)) for name in self._dataset.classes])
+        return np.array([bool(self.shortfall(taught, name)) for name in self.dataset.classes])
 
     def shortfalls(self, taught: Taught, asked: NDArray[np.bool_]) -> dict[str, str]:
         """Those of the classes that have labels. One with none has nothing to hold back."""
-        names = compress(self._dataset.classes, asked & ~np.isnan(self._dataset.labels).all(axis=0))
+        names = compress(self.dataset.classes, asked & ~np.isnan(self.dataset.labels).all(axis=0))
         return {name: self.shortfall(taught, name) for name in names}
 
     def outlasts_withdrawal(self, taught: Taught, asked: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -146,28 +146,28 @@ class Teaching:
         return np.array([bool(is_asked) and self._is_borne_out(taught, c) for c, is_asked in enumerate(asked)])
 
     def _is_borne_out(self, taught: Taught, c: int) -> bool:
-        name = self._dataset.classes[c]
+        name = self.dataset.classes[c]
         before = _strength_of(taught, name)
         if before is None or before.voices < _VOICES_FOR_A_VOTE:
             return False
         earlier = self._earlier_labels(taught[name]["labels"])
         if earlier is None or name not in earlier.classes:
             return False
-        _, theirs, ours = np.intersect1d(earlier.rows, self._dataset.rows, return_indices=True)
-        p = np.array([earlier.labels[theirs, earlier.classes.index(name)], self._dataset.labels[ours, c]], np.float64)
+        _, theirs, ours = np.intersect1d(earlier.rows, self.dataset.rows, return_indices=True)
+        p = np.array([earlier.labels[theirs, earlier.classes.index(name)], self.dataset.labels[ours, c]], np.float64)
         p = p[:, ~np.isnan(p).any(axis=0)].clip(1e-4, 1 - 1e-4)
         logits = np.log(p / (1 - p))
         return bool(logits.size and np.ptp(logits, axis=1).all() and np.corrcoef(logits)[0, 1] >= _AGREEING)
 
     def notes(self, before: Mapping[str, Any], taken: NDArray[np.bool_], used: NDArray[np.bool_]) -> dict[str, Any]:
         """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not."""
-        taught, digest = dict(before.get("taught", {})), self._dataset.digest
-        for name, is_taken, is_used in zip(self._dataset.classes, taken, used, strict=True):
+        taught, digest = dict(before.get("taught", {})), self.dataset.digest
+        for name, is_taken, is_used in zip(self.dataset.classes, taken, used, strict=True):
             if is_taken and is_used:
                 taught[name] = {"labels": digest, "strength": self._strength_after(taught, name)}
             elif is_taken:
                 taught.pop(name, None)
-        versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self._dataset.versions.items()}}
+        versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.dataset.versions.items()}}
         return {"taught": taught, "versions": {of["labels"]: versions.get(of["labels"]) for of in taught.values()}}
 
     def _strength_after(self, taught: Taught, name: str) -> dict[str, Any] | None:
