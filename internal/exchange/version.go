@@ -18,6 +18,8 @@ type Version struct {
 	Digests []wire.Digest
 	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
 	Calibrations []*wire.Calibration
+	// Untrimmed says that the version was published before there was trimming. FindCalibrations sets it too.
+	Untrimmed bool
 	// PastWindow means that the content of some receipt may have been collected.
 	PastWindow bool
 	// Ended has those of the receipts that have ended since. Only a version that was rebuilt from the past has any.

@@ -50,15 +50,17 @@ func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
 
 var newestVersion = regexp.MustCompile(`/shards/\d+$`)
 
-// A backup has the content of the live uploads only, so earlier versions have no labels.
+// inABackup leaves out earlier versions, since a backup has the content of the live uploads only.
+func inABackup(path string, a answer) bool {
+	isReceipt := strings.Contains(path, "/receipts/") && !strings.HasSuffix(path, "/content") && a.Status == http.StatusOK
+	return isReceipt || newestVersion.MatchString(path) || slices.Contains([]string{"sites", "readers", "manifest", "lost"}, filepath.Base(path))
+}
+
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t, level0)
 	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
-	n.expect(t, old, func(path string, a answer) bool {
-		isReceipt := strings.Contains(path, "/receipts/") && !strings.HasSuffix(path, "/content") && a.Status == http.StatusOK
-		return isReceipt || newestVersion.MatchString(path) || slices.Contains([]string{"sites", "readers", "manifest", "lost"}, filepath.Base(path))
-	}, "history", "used_bytes")
+	n.expect(t, old, inABackup, "history", "used_bytes")
 	n.expectActs(t, old)
 	n.expectVerified(t)
 

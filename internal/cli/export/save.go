@@ -31,8 +31,11 @@ const (
 	UploadsFile       = "uploads.npy"
 )
 
-// The labels of formats 1 and 2 followed other rules, so this release could not verify them.
-const format = 3
+const (
+	format = 3
+	// formatBeforeLevels differs only in that no class was trimmed. The labels of format 1 followed another rule.
+	formatBeforeLevels = 2
+)
 
 // Manifest says what an export holds.
 type Manifest struct {

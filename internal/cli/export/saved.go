@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -23,10 +24,13 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	if err == nil {
 		err = json.Unmarshal(text, &m)
 	}
+	if m.Format == formatBeforeLevels {
+		m.UntrimmedBelow = math.MaxUint64
+	}
 	switch {
 	case err != nil:
 		return m, fmt.Errorf("%s is not an export: %w", dir, err)
-	case m.Format != format:
+	case m.Format != format && m.Format != formatBeforeLevels:
 		return m, fmt.Errorf("the export in %s has format %d, and this release reads format %d", dir, m.Format, format)
 	case len(m.Versions) != int(m.Exchange.Shards):
 		return m, fmt.Errorf("the manifest in %s does not have a version for each shard", dir)
@@ -94,7 +98,7 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			problem = errors.New("the cluster has other calibrations for this list")
 		}
 		if problem == nil {
-			problem = agrees(m.Exchange, sh, saved)
+			problem = agrees(m.Cut, sh, saved)
 		}
 		r.note(s.Exchange, sh.Version, problem)
 	}
@@ -130,9 +134,9 @@ func sameCalibrations(saved, published shard) bool {
 	return true
 }
 
-func agrees(x wire.Exchange, sh shard, saved []byte) error {
-	labels, err := recompute(x, sh)
-	if err == nil && !bytes.Equal(saved, probabilities(shapeOf(x), labels.Present, labels.Exact)) {
+func agrees(cut wire.Cut, sh shard, saved []byte) error {
+	labels, err := recompute(cut, sh)
+	if err == nil && !bytes.Equal(saved, probabilities(shapeOf(cut.Exchange), labels.Present, labels.Exact)) {
 		return errLabels
 	}
 	return err

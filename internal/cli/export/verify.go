@@ -52,7 +52,7 @@ func (s Source) verifyAfter(ctx context.Context, what Selection, earlier Report)
 	err = s.fetch(ctx, what, func(in *stream) error {
 		r = earlier
 		return in.each(func(sh shard) error {
-			labels, err := recompute(in.Exchange, sh)
+			labels, err := recompute(in.Cut, sh)
 			if err == nil && (!bytes.Equal(labels.Present, sh.Present) || !bytes.Equal(labels.Exact, sh.Labels)) {
 				err = errLabels
 			}
@@ -66,7 +66,8 @@ func (s Source) verifyAfter(ctx context.Context, what Selection, earlier Report)
 var errLabels = errors.New("its labels do not follow from the uploads that it lists")
 
 // recompute checks a version's list against its uploads, and blends those from nothing.
-func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
+func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
+	x := cut.Exchange
 	if x.HalfLife == nil {
 		return nil, errors.New("the exchange has no half-life")
 	}
@@ -98,6 +99,7 @@ func recompute(x wire.Exchange, sh shard) (*blend.Labels, error) {
 		voices[i] = blend.Upload{
 			Version: l.Version, Digest: content.Digest(), Generation: l.Generation,
 			Pool: l.Pool, Group: l.Group, Calibration: calibration, Positives: l.Positives, Quality: l.Quality,
+			Untrimmed: sh.Number < cut.UntrimmedBelow,
 		}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}

@@ -83,6 +83,9 @@ func (b *blending) formVoices() {
 		}
 		enter(b.ballots, s, r.positives(), r.quality())
 	}
+	if b.list.len() > 0 && b.list.at(0)[untrimmedAt] != 0 {
+		b.keepUntrimmed()
+	}
 	b.divideClasses()
 }
 

@@ -84,3 +84,10 @@ func (t *trimming) correct(halfLife uint32) {
 		}
 	}
 }
+
+// keepUntrimmed is for a list whose uploads are Untrimmed. Only the count of skilled clinics can make a class trimmed.
+func (b *blending) keepUntrimmed() {
+	for c := range b.ballots {
+		b.ballots[c].skilledClinics = 0
+	}
+}

@@ -161,7 +161,7 @@ func (s *Store) checkRoomToReplace() error {
 
 // CheckSnapshotFormat refuses a snapshot, given its first byte, that Restore would refuse for its format.
 func CheckSnapshotFormat(first byte) error {
-	if first != format {
+	if first != format && first != formatBeforeLevels {
 		return fmt.Errorf("it has format %d, and this release reads format %d: run the release that wrote it", first, format)
 	}
 	return nil
@@ -183,6 +183,7 @@ func readRows(db *pebble.DB, from io.Reader) error {
 	if err := CheckSnapshotFormat(buf[0]); err != nil {
 		return err
 	}
+	converts := buf[0] == formatBeforeLevels
 	b := db.NewBatch()
 	defer b.Close()
 	for {
@@ -199,10 +200,17 @@ func readRows(db *pebble.DB, from io.Reader) error {
 		if err := read(keyBytes + valueBytes); err != nil {
 			return err
 		}
-		if rows.testIfArchived(buf[:keyBytes], buf[keyBytes:], nil) != nil {
+		k, v := buf[:keyBytes], buf[keyBytes:]
+		if converts {
+			var err error
+			if v, err = rows.convertRow(k, v); err != nil {
+				return err
+			}
+		}
+		if rows.testIfArchived(k, v, nil) != nil {
 			return errors.New("the checksum of a row of its archive does not match")
 		}
-		if err := b.Set(buf[:keyBytes], buf[keyBytes:], nil); err != nil {
+		if err := b.Set(k, v, nil); err != nil {
 			return err
 		}
 		if b.Len() > 1<<20 {
@@ -218,5 +226,8 @@ func readRows(db *pebble.DB, from io.Reader) error {
 	} else if be.Uint32(buf) != want {
 		return errors.New("its checksum does not match")
 	}
-	return b.Commit(pebble.NoSync)
+	if err := b.Commit(pebble.NoSync); err != nil || !converts {
+		return err
+	}
+	return finishConversion(db)
 }

@@ -24,6 +24,8 @@ const (
 	service     = "labels/5"
 	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
+	// untrimmedBit goes with the pool. No cluster at level 0 has such an upload.
+	untrimmedBit = 0x80
 )
 
 var le = binary.LittleEndian
@@ -65,7 +67,7 @@ func (j *Job) append(b []byte) []byte {
 		b = le.AppendUint32(b, u.Site)
 		b = le.AppendUint64(b, u.Version)
 		b = le.AppendUint32(b, u.Generation)
-		b = append(b, u.Pool, u.Group)
+		b = append(b, u.Pool|byte(seal.Flag(u.Untrimmed))*untrimmedBit, u.Group)
 		b = append(b, u.Digest[:]...)
 		b = append(b, u.Positives...)
 		b = append(b, u.Quality...)
@@ -121,7 +123,8 @@ func (r *reader) read(from io.Reader) (*Job, error) {
 			Site:        le.Uint32(b),
 			Version:     le.Uint64(b[4:]),
 			Generation:  le.Uint32(b[12:]),
-			Pool:        b[16],
+			Pool:        b[16] &^ untrimmedBit,
+			Untrimmed:   b[16]&untrimmedBit != 0,
 			Group:       b[17],
 			Digest:      wire.Digest(b[18:uploadBytes]),
 			Positives:   byClass[:classes],

@@ -313,6 +313,10 @@ def before_levels(c: Cluster) -> None:
     c.run("exchange", "create", "xray", *SHAPE, *pace, "--validation-labels", "single.npy")
     enrol(c, "xray")
     upload("xray", HOSPITALS + CLINICS, "single")
+    # Later releases trim the clinics in so thin a network, and this one does not.
+    c.run("exchange", "create", "thin", *SHAPE, "--window", "100h")
+    enrol(c, "thin")
+    upload("thin", ["clinic-0", "clinic-1", "clinic-3", "clinic-4"])
     c.run("site", "withdraw", "clinic-3", "--exchange", "xray")
     c.run("site", "revoke", "clinic-4", "--exchange", "xray")
     c.run("site", "cap", "clinic-1", "--exchange", "xray", "--positives", 2)
@@ -320,7 +324,8 @@ def before_levels(c: Cluster) -> None:
         upload("xray", HOSPITALS + CLINICS[:3], "single" if turn % 2 else None)
         time.sleep(2)
     c.describe("disk", c.settled_answers())
-    c.run("export", out / "export-xray", "--exchange", "xray", "--uploads")
+    for exchange in ("xray", "thin"):
+        c.run("export", out / f"export-{exchange}", "--exchange", exchange, "--uploads")
     c.run("backup", out / "backup")
     c.stop(1)
     keep_spool("hospital-0", "single")

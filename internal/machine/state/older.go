@@ -1,0 +1,53 @@
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/base/strictjson"
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// This file has all that reads the rows of a release from before level 0. They arrive only in backups, and are
+// converted as they are restored. Rows of level 0 need no conversion: later levels only add to them.
+
+// formatBeforeLevels is that of commit 33f31e5. Its archived rows have no seals, and its head has no checksum.
+// Its other rows lack only fields that may be empty.
+const formatBeforeLevels = 4
+
+// convertRow gives the value of such a row in the present format.
+func (p *rowReader) convertRow(k, v []byte) ([]byte, error) {
+	switch k[0] {
+	case kindArchived:
+		if len(k) <= siteKeyBytes {
+			return nil, errMalformed
+		}
+		r, err := p.read(be.Uint32(k[1:]), be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:]), v)
+		return appendArchived(nil, new(exchange.NewArchived(eraOf(k), r))), err
+	case kindHead:
+		var h head
+		if err := strictjson.Unmarshal(v, &h); err != nil {
+			return nil, fmt.Errorf("the head of the saved state: %w", err)
+		}
+		h.Format = format
+		h.Meta.KeepVersionsUntrimmed()
+		return json.Marshal(h)
+	}
+	return v, nil
+}
+
+// finishConversion gives the converted rows their checksum. The snapshot's own has covered them so far.
+func finishConversion(db *pebble.DB) error {
+	h, c, err := readChecked(db)
+	if c == nil { // otherwise only the comparison has failed
+		return err
+	}
+	h.Checksum = h.withOwn(c.Checksum)
+	encoded, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return db.Set(keyOf(nil, h), encoded, pebble.NoSync)
+}
