@@ -36,7 +36,7 @@ func newCluster(t *testing.T, r releases, hosts int) *cluster {
 			<-p.Done
 			require(t, os.RemoveAll(c.config(number).WitnessDir))
 			if t.Failed() {
-				t.Logf("the log of node%d ends with:\n%s", number, local.Tail(c.logFile(number), 25))
+				t.Logf("the log of node%d ends with:\n%s", number, local.Tail(c.logFile(number), 12))
 			}
 		}
 	})
@@ -62,6 +62,14 @@ func (c *cluster) config(number int) *config.Node { return must(config.Load(c.fi
 
 func (c *cluster) admin() wire.Credentials {
 	return must(config.LoadCredentials(filepath.Join(c.dir, "admin.json")))
+}
+
+// adminAt gives a file of credentials that reach only one of the founders.
+func (c *cluster) adminAt(number int) string {
+	alone, file := c.admin(), filepath.Join(c.dir, "alone.json")
+	alone.Addresses = alone.Addresses[number-1 : number]
+	require(c.t, config.WriteJSON(file, alone))
+	return file
 }
 
 // try gives the standard output, or with an error, the standard error.
@@ -152,11 +160,8 @@ func (c *cluster) expectRefusal(words string, program string, args ...string) {
 // expectAgreement has each node recompute every version, and wants none to have seen another hash than its own.
 func (c *cluster) expectAgreement() {
 	c.t.Helper()
-	for _, address := range c.admin().Addresses {
-		alone := c.admin()
-		alone.Addresses = []string{address}
-		require(c.t, config.WriteJSON(filepath.Join(c.dir, "alone.json"), alone))
-		c.run(c.new, "verify", "--credentials", "alone.json")
+	for i := range c.admin().Addresses {
+		c.run(c.new, "verify", "--credentials", c.adminAt(i+1))
 	}
 	c.awaitHealth()
 	for number := range c.nodes {

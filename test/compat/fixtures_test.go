@@ -120,9 +120,7 @@ func serveDisk(t *testing.T, dir string) (*node, recorded) {
 		n.Nodes = []config.Address{{Name: "node1", Public: "https://127.0.0.1:17901", Peer: "127.0.0.1:17911"}}
 	})
 	admin.Token = old.Token
-	n := &node{cfg: cfg, admin: must(client.New(admin, client.Options{}))}
-	n.start(t)
-	return n, old
+	return serve(t, cfg, admin), old
 }
 
 // serveBackup restores a backup, and runs the node.
@@ -137,6 +135,10 @@ func serveBackup(t *testing.T, path string) *node {
 	restore.History, _ = wire.HistoryAt(restore.Time, summary.History)
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
 	require(t, server.Restore(cfg, env, bytes.NewReader(must(os.ReadFile(path)))))
+	return serve(t, cfg, admin)
+}
+
+func serve(t *testing.T, cfg *config.Node, admin wire.Credentials) *node {
 	n := &node{cfg: cfg, admin: must(client.New(admin, client.Options{}))}
 	n.start(t)
 	return n

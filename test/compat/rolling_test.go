@@ -2,6 +2,7 @@ package compat
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -270,4 +271,45 @@ func (c *cluster) expectReceipts(packageIn string) {
 	if after := receipts(); after != [2]uint64{before[0] + 2, before[1] + 2} {
 		c.t.Fatalf("the sites' receipts have gone from %v to %v", before, after)
 	}
+}
+
+// With zones a node has others make its labels, and an override puts commands in the log that nothing else does.
+func TestTheOldReleaseFollowsWhatThisOneDoesToTheMembers(t *testing.T) {
+	r := needReleases(t)
+	t.Parallel()
+	c := newCluster(t, r, 6)
+	c.found(6, c.old, []string{"init", "--zones", "3"}, c.old)
+	c.enrolPythonSites()
+	for _, number := range []int{1, 5, 3} {
+		c.install(number, c.new, restart)
+	}
+	c.expectReceipts(c.oldPython)
+	c.expectAgreement()
+	c.run(c.new, "admin", "rotate")
+	c.run(c.new, "renew", "--dir", ".", c.file(1))
+
+	// Two zones are lost. node4 is away meanwhile, so that it has no entry which node1 lacks.
+	c.stop(4, restart)
+	c.run(c.new, "audit-log", "--credentials", c.adminAt(1))
+	for _, number := range []int{2, 3, 5, 6} {
+		c.stop(number, crash)
+		require(t, os.RemoveAll(c.config(number).DataDir))
+	}
+	c.start(4, c.old)
+	eventually(t, func() error {
+		var status wire.Status
+		require(t, json.Unmarshal([]byte(c.run(c.new, "status", "--json", "--credentials", c.adminAt(1))), &status))
+		if node4 := status.Nodes[3]; node4.State == wire.NodeUnreachable {
+			return errors.New(node4.Why) // its uploads would be given up
+		}
+		_, err := c.try(nil, c.new, "node", "override", "node1", "--confirm")
+		return err
+	})
+	c.stop(1, restart)
+	for _, number := range []int{1, 2, 3, 5, 6} {
+		c.start(number, c.old)
+	}
+	c.awaitHealth()
+	c.expectReceipts("")
+	c.run(c.new, "verify")
 }

@@ -195,3 +195,31 @@ func TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar(t *testing.T) {
 		}
 	}
 }
+
+func TestAListFromBeforeTrimmingKeepsItsLabels(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
+	running := NewRunning(w.shape, w.halfLife)
+	var uploads []Upload
+	for site, value := range []int8{-128, -128, 127} {
+		u := w.uploadOf(1, signed(value))
+		u.Site, u.Pool, u.Positives[0], u.Quality[0] = uint32(site), 1, 4, 32
+		uploads = append(uploads, u)
+	}
+	lowest, highest := naiveSigmoid(-128), naiveSigmoid(127)
+	for _, untrimmed := range []bool{true, false, true} {
+		want := lowest
+		if untrimmed {
+			want = (2*lowest + highest + 1) / 3
+		}
+		for i := range uploads {
+			uploads[i].Untrimmed = untrimmed
+		}
+		followed, err := running.Become(uploads, w.fetch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := w.blend(t, uploads)[0]; int(got) != want || binary.LittleEndian.Uint16(followed.Exact) != got {
+			t.Errorf("untrimmed %v: got %d and %v, want %d", untrimmed, got, followed.Exact, want)
+		}
+	}
+}
