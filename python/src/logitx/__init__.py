@@ -18,6 +18,7 @@ from ._errors import (
 from ._exchange import Exchange, Shard
 from ._reader import Reader
 from ._reference import Item, Reference
+from ._release import __version__
 from ._site import Model, Site
 from ._values import COARSE, FINE
 from ._version import Calibration, Listed, Version
@@ -54,4 +55,5 @@ __all__ = [
     "UnreachableError",
     "Version",
     "Weight",
+    "__version__",
 ]
