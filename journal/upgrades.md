@@ -1,0 +1,52 @@
+# Upgrades: a level in the ledger, and fixtures that the old release wrote
+
+## The problem
+
+Every change of format had stranded every cluster and backup: the state's format rose seven times in three days. Worse, two commits with equal
+format numbers could not run side by side. In an earlier experiment, three nodes of 1063c5e5 gave an exchange its first validation set, and one was then
+upgraded to 14aac4f5. It diverged within seconds, and stayed so with the old build back. Commit 0a1235c0 had made an existing command set a hashed field.
+The pinned hashes did not notice, since they pin the encoding and not what commands do. Nodes replay their logs at every start, so an act from before the upgrade was enough.
+
+## What was chosen
+
+The ledger holds a level, and every changed rule depends on it. [docs/agreement.md](../docs/agreement.md#levels) has the protocol.
+
+| question | options | choice, and why |
+| --- | --- | --- |
+| How does a node learn the others' releases? | In the reports that replicas send ten times a second, or by the poll that `status` uses. | The poll. A report can be from a process that has since been replaced, so it would need rules about age. A poll is answered after the request began, and 14aac4f5 ignores the new fields. The ledger's messages did not change at all. |
+| Where does the founding level come from? | The build that runs `create`, or the node's file. | The file. The first version took the build's, so founders that were created by two releases would have had different first entries. The log hash leaves out the data of term 1, so only the state's hash would have shown that. |
+| What does a void finalization do? | Nothing, as other void commands. | It is remembered. 14aac4f5 stops when it decodes the command, before it could find it void, so going back is over either way. All checks therefore come before the proposal, and `upgrade status` tells the truth afterwards. |
+| Should nodes first promise on their disks not to go back? | That closes the milliseconds between a node's answer and the commit. | Not built. A finalization that failed halfway would leave some nodes unable to go back at level 0. A node that is taken back in that moment only stops, and the command names it. |
+
+14aac4f5 stops at the command with a panic that says to run the later release. If it has an empty disk and is sent a snapshot, it refuses that for as long as it runs, and `status` says why.
+
+## The fixtures
+
+Hand-written expectations would repeat the mistake, so the old release makes them. Each kind catches something that the others miss.
+
+| fixture | why |
+| --- | --- |
+| A disk of three nodes' history: lost uploads, a late validation set, scores, expiry, erasure, a staged import, an override | The new build replays it to the entry of a backup that the old one took, and must have the very same rows. |
+| The disk of a restored cluster | A node flushes its rows only when it trims its log, so a small disk has none otherwise. It also has `BeginHistory`. |
+| About 2,000 answers of the old node for each disk | Labels are not part of the state, so no hash covers them. |
+| Six random logs of 1,000 commands, with the hash after each | A real cluster would need full disks to record `RecordTurnedAway`, and luck to have entries in doubt. |
+
+Undoing the change of 0a1235c0 fails the first, and changing the decay by a sixteenth fails the third. Both are planted bugs.
+The archives have no private keys: the tests issue certificates for the old cluster's id, so nothing expires.
+
+The rolling test restarts nodes eleven times, by SIGTERM, SIGKILL and a clean reboot. On three cores that took 16 to 18 s, with about 1,900 receipts and no violation.
+
+## Backups of 33f31e5
+
+Their rows needed little: a seal for each archived row, and the sum in the head. The labels were the difficulty. That release did not trim
+the clinics, so where few voices are skilled the same list gave other labels, and a number must keep its meaning.
+
+| option | why not |
+| --- | --- |
+| Give each shard a new version at the restore. | Every version adds or ends a receipt. Loading, rebuilding earlier versions and the checker all rely on that. |
+| Refuse the labels that would differ. | A shard's newest version could not be read until its next upload, and exports would fail. |
+| Refuse such a backup. | It is the only way forward for that cluster. |
+
+So the state remembers the number below which versions are not trimmed. That is a saved field, so such a cluster starts at level 1. The same switch verifies that release's exports.
+The first fixture had four good hospitals, was never trimmed, and would have passed with no switch at all. It now has an exchange of four clinics in two regions,
+and a test shows that the two rules differ on it.
