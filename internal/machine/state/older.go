@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/exchange"
 )
@@ -36,18 +34,4 @@ func (p *rowReader) convertRow(k, v []byte) ([]byte, error) {
 		return json.Marshal(h)
 	}
 	return v, nil
-}
-
-// finishConversion gives the converted rows their checksum. The snapshot's own has covered them so far.
-func finishConversion(db *pebble.DB) error {
-	h, c, err := readChecked(db)
-	if c == nil { // otherwise only the comparison has failed
-		return err
-	}
-	h.Checksum = h.withOwn(c.Checksum)
-	encoded, err := json.Marshal(h)
-	if err != nil {
-		return err
-	}
-	return db.Set(keyOf(nil, h), encoded, pebble.NoSync)
 }

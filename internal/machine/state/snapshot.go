@@ -130,7 +130,7 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 		return nil, Position{}, err
 	}
 	err = s.replace(func(db *database) error {
-		err := readRows(db.DB, from)
+		err := readRows(db, from)
 		if err == nil {
 			st, at, err = db.load()
 		}
@@ -167,7 +167,7 @@ func CheckSnapshotFormat(first byte) error {
 	return nil
 }
 
-func readRows(db *pebble.DB, from io.Reader) error {
+func readRows(db *database, from io.Reader) error {
 	in, sum := bufio.NewReaderSize(from, 256<<10), crc32.NewIEEE()
 	var buf []byte
 	var rows rowReader
@@ -229,5 +229,5 @@ func readRows(db *pebble.DB, from io.Reader) error {
 	if err := b.Commit(pebble.NoSync); err != nil || !converts {
 		return err
 	}
-	return finishConversion(db)
+	return db.sumRowsMadeByHand() // the snapshot's own checksum has covered them so far
 }
