@@ -80,6 +80,11 @@ type Progress struct {
 	QualityRecords uint64 `json:",omitempty"`
 	// LastCalibration is the highest id that a calibration has been given.
 	LastCalibration wire.CalibrationID `json:",omitempty"`
+	// Key proves generations, from level 1, and never leaves the nodes and their backups. Resumed bounds claims: see recall.go.
+	Key     wire.Digest `json:",omitzero"`
+	Resumed Resumed     `json:",omitzero"`
+	// Identity is 0 if the exchange was created at level 0.
+	Identity wire.Mark `json:",omitempty"`
 	// WithdrawalMarks has one for each class: see markWithdrawal. It is replaced, never modified.
 	WithdrawalMarks *[]uint64 `json:",omitempty"`
 }
@@ -98,7 +103,7 @@ func (e *Exchange) Describe() wire.Exchange {
 		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
 		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
-		WithdrawalMarks: e.withdrawalMarks(),
+		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity,
 	}
 }
 

@@ -56,6 +56,11 @@ func (s *State) setLevel(c *SetLevel) {
 
 // raiseLevel is the one place at which a state of a lower level is converted.
 func (s *State) raiseLevel(to wire.Level) {
+	if s.Level < wire.Level1 && to >= wire.Level1 {
+		for _, e := range s.Exchanges {
+			e.drawKey()
+		}
+	}
 	s.Level = max(s.Level, to)
 }
 

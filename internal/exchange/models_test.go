@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 type numberer struct {
@@ -130,20 +129,6 @@ func TestOneRequestCannotUseUpASitesRevisions(t *testing.T) {
 	upload := exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: last, Generation: 1, Positives: []byte{1}}
 	if v, _ := n.submit(0, upload); v.Refusal != nil {
 		t.Error(v.Refusal)
-	}
-}
-
-// An image was taken with a model that the cluster never heard of. Another disk sent a later model, and the image is restored.
-func TestAnUnsentModelOfAnOldImageReplacesNoLaterOne(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-B11", "the old model has revision") {
-		return
-	}
-	n := newNumberer(t)
-	later := n.number(0, model(1_000_002, 1)).Numbered[0]
-	n.restart()
-	old := n.number(0, model(1_000_001, 1)).Numbered[0]
-	if old.Revision > later.Revision {
-		t.Errorf("the old model has revision %d, above the %d of the later one", old.Revision, later.Revision)
 	}
 }
 

@@ -62,6 +62,8 @@ type Profile struct {
 	ErasedWindowsBeforeMs uint64 `json:",omitempty"`
 	// LostReceipts counts its receipts that have ever been declared lost.
 	LostReceipts uint64 `json:",omitempty"`
+	// ClaimedGeneration is the latest that it has claimed, with no proof, to have seen before a restore or an override.
+	ClaimedGeneration uint32 `json:",omitempty"`
 	// DroppedClasses are those that it has taught, and of which its slots may have no trace.
 	DroppedClasses []uint16 `json:",omitempty"`
 

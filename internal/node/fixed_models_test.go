@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // resender is a site with one model, of revision 1, that sends a lost upload again under the next revision.
@@ -20,6 +19,7 @@ type resender struct {
 
 func newResender(n *testNode, fixed bool) *resender {
 	r := &resender{testNode: n, site: node.Caller{Principal: n.principal(siteName), Of: exchangeName}, revision: 1}
+	r.site.For.Fixed = fixed
 	_, err := n.NumberModels(r.site, wire.Models{Models: []wire.Model{{ID: 1, Revision: 1, Generation: 1, Fixed: fixed}}})
 	require(n.t, err)
 	return r
@@ -33,6 +33,7 @@ func (r *resender) sendTo(n *testNode) (reason wire.Reason) {
 		answers := make(answerChannel, 1)
 		u := new(node.Upload)
 		u.Init(r.site.Principal, 1, wire.Frame{Revision: r.revision, Content: r.content()}, answers)
+		u.SetMadeFor(r.site.For)
 		n.Submit(u)
 		a := <-answers
 		if a.refusal == nil {
@@ -95,6 +96,7 @@ func TestALearningModelsUploadThatWasLostTwiceComesBackWhileFixedModelsAreForbid
 			if afterAFixedOne {
 				r.sendAndLose()
 				r.value++
+				r.site.For.Fixed = false
 			}
 			r.sendAndLose()
 			r.sendAndLose()
@@ -112,16 +114,10 @@ func TestANodeThatHasMissedTheSecondLossAndTheBanRefusesAFixedModelsUpload(t *te
 
 // It takes two losses and a ban within exchange.GraceMs, since the record of a node that lags further is void.
 func TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload(t *testing.T) {
-	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
-		return
-	}
 	sendToALaggingNode(t, 0)
 }
 
 func TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused(t *testing.T) {
-	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
-		return
-	}
 	r := newResender(startCluster(t, 1)[0], true)
 	r.sendAndLose()
 	r.sendAndLose()

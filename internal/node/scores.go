@@ -71,6 +71,7 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 		e, refusal := c.enter(s)
 		if refusal == nil {
 			standing = e.StandingOf(c.ID, f.Revision)
+			request.For = s.Heeds(c.For)
 			wanted, refusal = s.WouldScore(&request)
 		}
 		return asError(refusal)

@@ -17,6 +17,7 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	if refusal := models.Check(); refusal != nil {
 		return wire.Numbering{}, refusal
 	}
+	n.Machine.View(func(s *exchange.State) { models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1 })
 	o, err := n.decideFor(c, exchange.Command{Made: &exchange.Made{By: c.Principal, Models: models}})
 	if err != nil {
 		return wire.Numbering{}, err

@@ -82,7 +82,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
 	}
 	s.FoundOnBackup(exchange.Genesis{
-		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true,
+		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
 		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {

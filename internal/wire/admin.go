@@ -51,6 +51,8 @@ type NewExchange struct {
 type Exchange struct {
 	Settings
 	Generation
+	// Identity is for ForHeader. It is absent if the exchange was created at level 0.
+	Identity        Mark   `json:"identity,omitempty"`
 	ValidationItems uint32 `json:"validation_items"`
 	// ValidationSet is the name of the validation set, if there is one.
 	ValidationSet string `json:"validation_set,omitempty"`

@@ -44,6 +44,7 @@ const (
 	Unavailable      Reason = "unavailable"
 
 	WrongValidationSet Reason = "wrong_validation_set"
+	WrongExchange      Reason = "wrong_exchange"
 	FixedModel         Reason = "fixed_model"
 	Leap               Reason = "leap"
 	Overtaken          Reason = "overtaken"
@@ -89,6 +90,7 @@ var reasons = map[Reason]struct {
 	Unavailable:      {503, 200 * time.Millisecond, tryElsewhere},
 
 	WrongValidationSet: {409, 0, "drop these predictions and send the model's uploads; ask the operator for the current validation items"},
+	WrongExchange:      {409, 0, "with current credentials, predict on this exchange's reference set, and submit the shards with a new model"},
 	FixedModel:         {403, asideWait, "use a model that learns from the consensus, or ask the operator to allow fixed models"},
 	Leap:               {409, asideWait, "use a revision that is not above the limit"},
 	Overtaken:          {409, time.Millisecond, "if the command is still wanted, send it again as coming after the point that this refusal names"},

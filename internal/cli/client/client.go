@@ -42,6 +42,7 @@ type Client struct {
 	patience    time.Duration
 	tls         *tls.Config
 	ended       *Ended
+	seen        atomic.Pointer[wire.Seen]
 	tickets     []ticket // by node
 	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
 	layout      atomic.Pointer[layout]
@@ -153,6 +154,7 @@ func (c *Client) NewRequest(ctx context.Context, node int, method, path string, 
 		return nil, err
 	}
 	r.Header.Set("Authorization", "Bearer "+c.credentials.Token)
+	c.sayOrigin(r)
 	return r, nil
 }
 

@@ -112,7 +112,9 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 
 // GenerationAt reads an exchange's clock at one node, once.
 func (c *Client) GenerationAt(ctx context.Context, node int, exchange string) (wire.Generation, error) {
-	return getAt[wire.Generation](ctx, c, node, ExchangePath(exchange)+"/generation")
+	g, err := getAt[wire.Generation](ctx, c, node, ExchangePath(exchange)+"/generation")
+	c.saw(g.Generation, g.Proof)
+	return g, err
 }
 
 // FateAt asks one node, once, what became of a receipt.

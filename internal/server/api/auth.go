@@ -50,6 +50,7 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		if _, err := a.node.Charter(c); err != nil {
 			return node.Caller{}, err
 		}
+		return a.withOrigin(c, r.Header)
 	}
 	return c, nil
 }

@@ -22,6 +22,7 @@ func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err := readJSON(w, r, maxSiteBody, &models); err != nil {
 		return err
 	}
+	models.AboveIsParent = r.URL.Query().Get("parent") == "above"
 	numbering, err := a.node.NumberModels(c, models)
 	return reply(w, numbering, err)
 }

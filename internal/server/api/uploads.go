@@ -76,6 +76,18 @@ func (s *uploadStream) wakeWriter() {
 	}
 }
 
+// withOrigin takes in what a site or reader says of its models and of the generation, before any rule is asked.
+func (a *API) withOrigin(c node.Caller, h http.Header) (_ node.Caller, err error) {
+	if c.For, err = wire.ParseMadeFor(h.Get(wire.ForHeader)); err != nil || h.Get(wire.SeenHeader) == "" {
+		return c, err
+	}
+	seen, err := wire.ParseSeen(h.Get(wire.SeenHeader))
+	if err != nil || seen.Proof == 0 {
+		return c, err
+	}
+	return c, a.node.Recall(c, seen)
+}
+
 func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	if err := a.node.Ready(); err != nil {
 		return err
@@ -185,6 +197,7 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		arriving.Release()
 		body.restart()
 		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
+		p.upload.SetMadeFor(s.caller.For)
 		s.api.node.Submit(&p.upload)
 	}
 	return refusal

@@ -39,6 +39,8 @@ type Client struct {
 	CA        string
 	Token     string
 	http      *http.Client
+	// For is sent as Logitx-For, unless it is empty.
+	For string
 }
 
 // Open reads a credentials file.
@@ -58,14 +60,16 @@ func Open(path string) (*Client, error) {
 func (c *Client) As(token string) *Client {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.CA))
-	return &Client{c.Addresses, c.CA, token, &http.Client{Timeout: Patience, Transport: &http.Transport{
+	return &Client{Addresses: c.Addresses, CA: c.CA, Token: token, http: &http.Client{Timeout: Patience, Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		MaxIdleConnsPerHost: 128, IdleConnTimeout: 10 * time.Second,
 	}}}
 }
 
 // Sharing gives a client with another token and the same connections.
-func (c *Client) Sharing(token string) *Client { return &Client{c.Addresses, c.CA, token, c.http} }
+func (c *Client) Sharing(token string) *Client {
+	return &Client{Addresses: c.Addresses, CA: c.CA, Token: token, http: c.http}
+}
 
 // Patient gives a client for long answers, with connections of its own.
 func (c *Client) Patient() *Client {
@@ -81,6 +85,9 @@ func (c *Client) Do(node int, method, path string, body io.Reader, headers ...st
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
+	if c.For != "" {
+		request.Header.Set("Logitx-For", c.For)
+	}
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}

@@ -63,6 +63,11 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 		if err := admin.Insist(ctx, 0, func(node int) error { return l.create(node, x) }); err != nil {
 			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
 		}
+		// Sites that name their exchange and show no proofs leave a new history at the generation of its backup.
+		var described struct{ Identity string }
+		if err := admin.Insist(ctx, 0, func(node int) error { return admin.JSON(node, "GET", api.Path(x.Name, ""), nil, &described) }); err != nil {
+			return nil, fmt.Errorf("asking about %s: %w", x.Name, err)
+		}
 		l.clocks[i].Store(1)
 		l.listed[i] = newListed(x.Shards)
 		l.readers[i] = admin.As(admin.TokenOf(x.Name, "reader"))
@@ -72,6 +77,9 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 				l.sites[i] = append(l.sites[i], l.readers[i].Sharing(token))
 			} else {
 				l.sites[i] = append(l.sites[i], admin.As(token))
+			}
+			if described.Identity != "" {
+				l.sites[i][site].For = "id=" + described.Identity
 			}
 		}
 	}

@@ -68,3 +68,20 @@ func advice(t *trial) {
 	t.want("different assignments", len(slices.Compact(shards)), 1)
 	t.want("different placements", len(slices.Compact(holders)), 1)
 }
+
+func madeFor(t *trial) {
+	t.create(nil)
+	var described struct{ Identity string }
+	t.want("the description", t.ask(t.a, "GET", "", nil, &described), "yes")
+	t.want("a pin", t.ask(t.admin, "PUT", "/manifest", api.Object{"digest": strings.Repeat("ab", 32)}, nil), "yes")
+	t.want("a ban", t.ask(t.admin, "PATCH", "", api.Object{"forbid_fixed_models": true}, nil), "yes")
+	for header, want := range map[string]string{
+		"id=0123456789ab": "wrong_exchange", "ref=0123456789ab": "wrong_exchange", "fixed": "fixed_model",
+	} {
+		t.a.For = header
+		t.want("an upload for "+header, t.send(t.a, frame(0, 1, 1)), want)
+		t.want("a lookup for "+header, t.lookUp(t.a, frame(0, 1, 1)), want)
+	}
+	t.a.For = "id=" + described.Identity + ",ref=abababababab"
+	t.want("an upload for this exchange", t.send(t.a, frame(0, 2, 1)), "0:1:a")
+}

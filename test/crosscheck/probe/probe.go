@@ -34,6 +34,7 @@ var probes = map[string]func(*trial){
 	"labels are right with quality weights, caps, and JSON": weights,
 	"each role may do only its own part":                    roles,
 	"models are numbered by the written rules":              numbering,
+	"what was made for something else is refused":           madeFor,
 	"two exports may be slow, and stay whole":               slowExports,
 	"every node names the same shards and holders":          advice,
 	"a revoked token ends a request that is open":           revokedWhileOpen,

@@ -1,0 +1,92 @@
+package exchange
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// giveIdentity is for an exchange that has just been created. One from level 0 never gets an identity: its sites'
+// credentials have none, and a backup from before the upgrade would come to another.
+func (e *Exchange) giveIdentity() {
+	if e.state.Level < wire.Level1 {
+		return
+	}
+	e.drawKey()
+	e.Identity = max(wire.MarkOf(sha256.Sum256(e.Key[:])), 1)
+	e.saveProgress()
+}
+
+// Heeds gives as much of what a site has said as a command may carry at this level.
+func (s *State) Heeds(f wire.MadeFor) wire.MadeFor {
+	if s.Level < wire.Level1 {
+		return wire.MadeFor{}
+	}
+	return f
+}
+
+// checkOrigin refuses predictions that were made for another exchange of this name, or for other items.
+// Even for the same items, another exchange's generation says nothing of a model's age in this one.
+func (e *Exchange) checkOrigin(f wire.MadeFor) *wire.Refusal {
+	pinned := wire.MarkOf(e.Manifest)
+	switch {
+	case f.Identity != 0 && f.Identity != e.Identity:
+		return wire.Refuse(wire.WrongExchange, "the model was made for another exchange named %s, such as that of an earlier cluster", e.Name)
+	case f.Reference == 0 || f.Reference == pinned:
+		return nil
+	case pinned != 0:
+		return wire.Refuse(wire.WrongExchange, "the model predicted the items of manifest %s, and exchange %s is pinned to %s", f.Reference, e.Name, pinned)
+	case f.Identity != e.Identity:
+		// If they are equal, a restore has undone the pin.
+		return wire.Refuse(wire.WrongExchange, "the model was made for an exchange that was pinned to manifest %s, which %s is not", f.Reference, e.Name)
+	}
+	return nil
+}
+
+// noteFixed marks a site whose newest model is fixed. A restore may have undone the declaration.
+func (e *Exchange) noteFixed(u *Upload) {
+	if site := e.Sites[u.Site]; !site.Models.NewestIsFixed && u.Revision >= e.highestRevision(u.Site) {
+		site.Models.NewestIsFixed = true
+		e.saveSite(u.Site)
+	}
+}
+
+// In a record of formatRecordFor, each upload ends with a byte of these flags. Nearly all uploads of a record are
+// for the same exchange, so the marks follow only where they differ from those of the upload before.
+const (
+	flagFixed = 1 << iota
+	flagMarksFollow
+)
+
+const marksBytes = 2 * 8
+
+func appendMadeFor(b []byte, f, before wire.MadeFor) []byte {
+	var flags byte
+	if f.Fixed {
+		flags = flagFixed
+	}
+	if f.Identity == before.Identity && f.Reference == before.Reference {
+		return append(b, flags)
+	}
+	b = binary.LittleEndian.AppendUint64(append(b, flags|flagMarksFollow), uint64(f.Identity))
+	return binary.LittleEndian.AppendUint64(b, uint64(f.Reference))
+}
+
+func cutMadeFor(b []byte, before wire.MadeFor) (f wire.MadeFor, rest []byte, ok bool) {
+	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow {
+		return f, nil, false
+	}
+	flags, rest := b[0], b[1:]
+	f = before
+	f.Fixed = flags&flagFixed != 0
+	if flags&flagMarksFollow == 0 {
+		return f, rest, true
+	}
+	if len(rest) < marksBytes {
+		return f, nil, false
+	}
+	f.Identity = wire.Mark(binary.LittleEndian.Uint64(rest))
+	f.Reference = wire.Mark(binary.LittleEndian.Uint64(rest[8:]))
+	return f, rest[marksBytes:], true
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Recall takes the caller's exchange back to a generation that a restore or an override has undone, if the rules believe
+// the caller. Once it returns, no answer has an earlier generation than one that was proved.
+// Nearly always it costs one comparison.
+func (n *Node) Recall(c Caller, seen wire.Seen) error {
+	command := &exchange.RecallGeneration{By: c.Principal, Seen: seen}
+	var wanted bool
+	n.Machine.View(func(s *exchange.State) { wanted = s.WouldRecall(command) })
+	if !wanted {
+		return nil
+	}
+	if err := n.Ready(); err != nil {
+		return err
+	}
+	// Most likely this node only lags.
+	err := n.current(func(s *exchange.State) error {
+		wanted = s.WouldRecall(command)
+		return nil
+	})
+	if err != nil || !wanted {
+		return err
+	}
+	if seen.Proof == 0 { // a site can raise its claim again and again, whereas a proof is spent once it is applied
+		_, err = n.decideFor(c, exchange.Command{RecallGeneration: command})
+	} else {
+		_, err = n.decide(exchange.Command{RecallGeneration: command})
+	}
+	return err
+}
+
+// onlyClaims is true of a site that may keep no proofs of generations, so that its lookups have to speak for it.
+func (c Caller) onlyClaims() bool { return c.For.Identity == 0 }
+
+// claimGenerations passes on the highest generation among a site's lookups that the lost history may have reached.
+func (n *Node) claimGenerations(c Caller, lookups []wire.Lookup) error {
+	if !c.onlyClaims() {
+		return nil
+	}
+	var claim wire.Seen
+	n.Machine.View(func(s *exchange.State) {
+		e, refusal := c.enter(s)
+		if refusal != nil {
+			return
+		}
+		for _, l := range lookups {
+			if l.Generation > claim.Generation && e.MayHaveReached(l.Generation) {
+				claim.Generation = l.Generation
+			}
+		}
+	})
+	return n.Recall(c, claim)
+}
+
+// awaitClaim replaces future_generation, at which a client's lookup gives an upload up, with a reason that sets it aside.
+func awaitClaim(c Caller, e *exchange.Exchange, l wire.Lookup, refusal *wire.Refusal) *wire.Refusal {
+	if refusal == nil || refusal.Reason != wire.FutureGeneration || !c.onlyClaims() || !e.MayHaveReached(l.Generation) {
+		return refusal
+	}
+	aside := wire.Refuse(wire.Leap, "the model is from generation %d, and a restore has put the exchange back to %d", l.Generation, e.Generation)
+	aside.Numbers = refusal.Numbers
+	aside.Next = "keep the upload: it counts once other sites have confirmed that generation, or the exchange has reached it again"
+	return aside
+}
