@@ -458,6 +458,15 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 | The simulation's tests of sabotage | Reports carry no recollections. | They hid the loss of the safeguard that is taken out: a returned marker that was not compared did no harm. |
 | The log's tests of a rescue | They call `OpenWith`. | It replaces `Rescue`. |
 
+## The changes that came with uploads that say what they were made for
+
+- Four tests expected a new cluster to count the old one's uploads: `test_credentials_for_another_cluster_are_like_a_restore`, `test_another_cluster_is_noticed_though_the_credentials_name_no_authority`,
+  and the cases with the same items of `test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items` and `test_predictions_when_a_pin_is_not_known`. That rule was [replaced on purpose](generations-after-a-restore.md).
+  They now expect `wrong_exchange`, and the old rule is tested for the spools of 14aac4f5.
+- The tests of earlier releases' spools, caches and records altered a present file. They now turn it into format 1 first, since only the migration reads that. Three have moved to `test_migration.py`.
+- API-9's tests say that the model is fixed, as the client does. SITE-94's no longer disables a second declaration that is gone, and also checks the operator's list.
+- KNOWN-B11's test gave both models one generation, and so ordered them only by their tags. It now gives the later model a later generation, and checks the uploads' answers.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -1,6 +1,6 @@
 # SITE-101. One flipped bit in the label cache gives wrong labels, and one bad page stops the agent
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** Found by an independent tester of the Python client and the agent. Of 80 single flips in a cached shard, 59 gave wrong labels even right after `refresh`.
 With a page of `labels.sqlite` zeroed, every turn of the agent failed. The tester also saw in the code that the rows of `outputs.sqlite` had no checksum, and a test confirmed it.
@@ -12,12 +12,11 @@ Labels that an earlier release cached have no checksum. They serve until the nex
 A saved output has a checksum of its item and values, and is computed again if it fails.
 Either file is deleted as soon as SQLite finds it malformed. If that happens when it is opened, or as a refresh begins, the call goes on. Otherwise that one call raises `SpoolError`, and the next starts with an empty file.
 
-The notes in `labels.sqlite`, which are the manifest's digest and the exchange's last description, have no checksum. The description is replaced at each contact.
-A flip that leaves the digest or a table's definition well-formed can still end in an error until the file is deleted.
+Every note has a checksum of its name and value, in the spool too. One that fails counts as missing, and is learnt again. A cache whose schema is not exactly the expected one is deleted.
 
 **Cost.** A refresh reads the cached bytes of the shards that it is asked for. After the update, a site fetches its labels once more, and the agent computes its outputs once more and uploads them as a new revision.
 It keeps its spool, its record, its heads and its exported model.
 
-**Test.** `python/tests/test_damaged_caches.py`. Its `test_a_cached_pin_with_a_flipped_bit_is_fetched_again` is expected to fail.
+**Test.** `python/tests/test_damaged_caches.py`.
 
 **Tried on the real system.** An independent tester saw 40 flipped bits and a zeroed page repaired, and the last release's cache give the same labels.

@@ -119,6 +119,7 @@ def test_an_earlier_releases_softmax_is_not_frozen_by_a_class_of_its_own(cluster
     record = json.loads((file := tmp_path / "clinic.json.agent/record.json").read_text())
     for key in ("borrowed_classes", "judged_classes", "untested_classes", "export_content"):
         record["lesson"].pop(key, None)
+    del record["format"]
     file.write_text(json.dumps(record))
     clinic.own = {path: (1, 0, 2)[kind] for path, kind in clinic.own.items()}
     clinic.label()

@@ -6,7 +6,10 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from steps import drain, outcomes
 from test_agent import ITEMS, SHARDS, Clinic, make_clinic
+from test_migration import as_format_1
+from test_restore import alter_spool
 
 import logitx
 from lab.cluster import Cluster, rewrite
@@ -29,7 +32,7 @@ def move(clinic: Clinic, cluster: Cluster, *flags: object, other_items: bool = F
 
 
 @pytest.mark.parametrize("other_items", [False, True])
-def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
+def test_a_new_cluster_gets_only_predictions_that_were_made_for_it(
     cluster: Cluster, tmp_path: Path, other_items: bool
 ) -> None:
     clinic = make_clinic(cluster, tmp_path)
@@ -38,7 +41,7 @@ def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
         move(clinic, another, other_items=other_items)
         with logitx.Site(clinic.credentials) as site:
             site.flush(timeout_s=120)
-            assert len(site.receipts()) == (0 if other_items else SHARDS)
+            assert not site.receipts()
         clinic.once()
         assert (clinic.version(0).number, clinic.logit(2)) == (1, 3.0 if other_items else -3.0)
 
@@ -57,32 +60,42 @@ def test_a_model_that_never_learns_ages_out_in_a_new_cluster_too(cluster: Cluste
         assert "is stale" in clinic.once(ok=False)
 
 
-UNKNOWN_PIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-91: one of the pins is not known")
-
-
-@pytest.mark.parametrize(
-    ("other_items", "unknown"),
-    [
-        (True, "in the spool"),
-        (False, "old"),
-        (False, "new"),
-        pytest.param(True, "old", marks=UNKNOWN_PIN),
-        pytest.param(True, "new", marks=UNKNOWN_PIN),
-    ],
-)
-def test_predictions_when_a_pin_is_not_known(cluster: Cluster, tmp_path: Path, other_items: bool, unknown: str) -> None:
+def test_the_agent_makes_a_new_pass_for_a_new_cluster_at_once(cluster: Cluster, tmp_path: Path) -> None:
     clinic = make_clinic(cluster, tmp_path)
     clinic.once()
-    if unknown != "new":
-        with logitx.Site(clinic.credentials) as site:
-            site._spool.remember("manifest", None)  # as in earlier releases
-    if unknown == "old":
-        (tmp_path / "clinic.json.spool/labels.sqlite").unlink()
     with closing(Cluster(tmp_path / "another", 1)) as another:
-        move(clinic, another, other_items=other_items)
+        move(clinic, another)
+        clinic.once()
+        assert (clinic.version(0).number, clinic.logit(2)) == (1, -3.0)
+
+
+@pytest.mark.parametrize("unknown", ["old", "new"])
+def test_predictions_for_other_items_when_a_pin_is_not_known(cluster: Cluster, tmp_path: Path, unknown: str) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    if unknown == "old":
+        alter_spool(clinic.credentials, "UPDATE models SET reference = 0")
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        move(clinic, another, other_items=True)
         if unknown == "new":  # as if it had been enrolled before the pin
             described = json.loads(clinic.credentials.read_text())["exchange"]
             rewrite(clinic.credentials, exchange={**described, "manifest": None})
         with logitx.Site(clinic.credentials) as site:
-            site.flush(timeout_s=120)
+            assert [reason for _, reason in outcomes(drain(site))] == ["wrong_exchange"] * SHARDS
+
+
+@pytest.mark.parametrize("pin_is_in", ["the spool", "the cache"])
+@pytest.mark.parametrize("other_items", [False, True])
+def test_the_predictions_of_an_earlier_release_go_only_to_the_same_items(
+    cluster: Cluster, tmp_path: Path, other_items: bool, pin_is_in: str
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.once()
+    as_format_1(clinic.credentials)
+    if pin_is_in == "the cache":
+        alter_spool(clinic.credentials, "DELETE FROM notes WHERE name = 'manifest'")
+    with closing(Cluster(tmp_path / "another", 1)) as another:
+        move(clinic, another, other_items=other_items)
+        with logitx.Site(clinic.credentials) as site:
+            drain(site)
             assert len(site.receipts()) == (0 if other_items else SHARDS)

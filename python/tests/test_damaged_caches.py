@@ -9,8 +9,9 @@ from typing import Any
 
 import numpy as np
 import pytest
-from steps import drain, submit
+from steps import drain, outcomes, submit
 from test_agent_room import CASES, open_outputs
+from test_migration import as_format_1
 
 import logitx
 from logitx._cache import Cache
@@ -61,7 +62,6 @@ def test_a_cache_that_cannot_be_read_is_fetched_again(file: Path, part: str) -> 
         np.testing.assert_array_equal(reader.labels(), right)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-101: the cache's notes have no checksum")
 def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(file: Path) -> None:
     database, _ = fill(file)
     with logitx.Reader(file) as reader:
@@ -71,6 +71,31 @@ def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(file: Path) -> None:
     flip(database, "SELECT CAST(value AS BLOB) FROM notes WHERE name = 'manifest'", 5)
     with closing(Cache(database.parent, credentials)) as cache:
         assert cache.manifest(lambda: pin) == pin
+
+
+@pytest.mark.parametrize(("table", "word"), [("labels", "number"), ("strides", "CASCADE"), ("notes", "checksum")])
+def test_a_cache_with_a_flipped_bit_in_its_schema_is_fetched_again(file: Path, table: str, word: str) -> None:
+    database, right = fill(file)
+    query = f"SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE name = '{table}'"
+    with closing(sqlite3.connect(database)) as db:
+        at = db.execute(query).fetchone()[0].index(word.encode())
+    flip(database, query, at)
+    with logitx.Reader(file) as reader:
+        np.testing.assert_array_equal(reader.labels(), right)
+
+
+def test_no_damaged_note_of_the_spool_stops_the_site_or_misleads_it(file: Path) -> None:
+    fill(file)
+    spool = f"{file}.spool/spool.sqlite"
+    with closing(sqlite3.connect(spool)) as db:
+        names = [name for (name,) in db.execute("SELECT name FROM notes")]
+    assert {"owner", "generation", "history", "highest_revision", "proof"} <= set(names)
+    for count, name in enumerate(names, start=2):
+        with closing(sqlite3.connect(spool)) as db, db:
+            db.execute("UPDATE notes SET value = '987654321' WHERE name = ?", (name,))
+        with logitx.Site(file) as site:
+            model = submit(site, count, [1], site.new_model(site.generation()))
+            assert (outcomes(drain(site)), model.revision // 1_000_000) == ([(1, count)], count), name
 
 
 def test_a_site_opens_while_another_process_is_stuck_in_writing_its_cache(file: Path) -> None:
@@ -84,6 +109,7 @@ def test_a_site_opens_while_another_process_is_stuck_in_writing_its_cache(file: 
 
 def test_labels_that_an_earlier_release_cached_serve_until_they_are_fetched_again(file: Path) -> None:
     database, right = fill(file)
+    as_format_1(file)
     with closing(sqlite3.connect(database)) as db:
         db.execute("DROP TABLE IF EXISTS checksums")
     with logitx.Reader(file) as reader:

@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 import logging
-import sqlite3
-import zlib
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
 from . import _notes as notes
 from ._database import DiscardedError, Disposable
 from ._exchange import Credentials
+from ._frames import labels_checksum
+from ._migration.databases import upgrade_cache
 from ._version import parse_version
 
 log = logging.getLogger("logitx")
@@ -21,32 +20,12 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT NULL, data BLOB NOT NULL);
 -- The step in which a shard's labels were fetched, in eighths of a logit: 0 if exact, and 1 with no row.
 CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
--- Labels that an earlier release cached have no row.
 CREATE TABLE IF NOT EXISTS checksums (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, checksum INTEGER);
 """
 _ROW = """
 SELECT CAST(number AS INTEGER) AS number, CAST(data AS BLOB) AS data, CAST(checksum AS INTEGER) AS checksum
 FROM labels LEFT JOIN checksums USING (shard) WHERE shard = ?
 """
-
-
-def _checksum(shard: int, number: int, data: bytes) -> int:
-    return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
-
-
-def cached_pin(directory: Path, cluster: str | None, exchange: str) -> str | None:
-    """The pin that the cache has noted for this cluster's exchange. Opening it as a `Cache` could empty it."""
-    path = directory / "labels.sqlite"
-    if cluster is None or not path.exists():
-        return None
-    with (
-        suppress(sqlite3.Error, ValueError, AttributeError),
-        closing(sqlite3.connect(path)) as db,  # a `Database` would wait for any writer
-    ):
-        if notes.get(db, "owner") == [cluster, exchange]:
-            pin: str | None = notes.get(db, "manifest") or (notes.get(db, "description") or {}).get("manifest")
-            return pin
-    return None
 
 
 class Cache:
@@ -67,8 +46,8 @@ class Cache:
 
     def _open(self) -> None:
         credentials = self._credentials
-        self._database = Disposable(self._path, notes.SCHEMA + _SCHEMA)
-        owner = [credentials.cluster, self._exchange.name]
+        self._database = Disposable(self._path, notes.SCHEMA + _SCHEMA, lambda db: upgrade_cache(db, credentials))
+        owner = [credentials.origin, self._exchange.name]
         with self._database.write() as db:
             if notes.get(db, "owner") != owner:
                 db.execute("DELETE FROM labels")
@@ -89,7 +68,7 @@ class Cache:
         return digest
 
     def survey(self, shards: Sequence[int], stride: int) -> tuple[dict[int, int], set[int]]:
-        """`numbers`, and the shards to fetch whatever their number: too coarse, damaged, or with no checksum."""
+        """`numbers`, and the shards to fetch whatever their number: too coarse, or damaged."""
         try:
             return self.numbers(), self._coarser_than(stride) | self._unproven(shards)
         except DiscardedError as error:
@@ -99,7 +78,7 @@ class Cache:
     def _unproven(self, shards: Sequence[int]) -> set[int]:
         with self._database.read() as db:
             rows = ((shard, db.execute(_ROW, (shard,)).fetchone()) for shard in shards)
-            return {s for s, row in rows if row and row["checksum"] != _checksum(s, row["number"], row["data"])}
+            return {s for s, row in rows if row and row["checksum"] != labels_checksum(s, row["number"], row["data"])}
 
     def numbers(self) -> dict[int, int]:
         with self._database.read() as db:
@@ -130,7 +109,9 @@ class Cache:
             rows = [row for row in rows if not db.execute(later, (*row[:2], before.get(row[0], 0))).fetchone()]
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
             db.executemany("INSERT OR REPLACE INTO strides VALUES (?, ?)", [(shard, stride) for shard, *_ in rows])
-            db.executemany("INSERT OR REPLACE INTO checksums VALUES (?, ?)", [(r[0], _checksum(*r)) for r in rows])
+            db.executemany(
+                "INSERT OR REPLACE INTO checksums VALUES (?, ?)", [(r[0], labels_checksum(*r)) for r in rows]
+            )
         return shards
 
     def drop(self, shard: int, number: int) -> None:
@@ -144,7 +125,7 @@ class Cache:
         with self._database.read() as db:
             for shard in shards:
                 row = db.execute(_ROW, (shard,)).fetchone()
-                if row and row["checksum"] in (None, _checksum(shard, row["number"], row["data"])):
+                if row and row["checksum"] == labels_checksum(shard, row["number"], row["data"]):
                     found[shard] = row["data"]
                 elif row:
                     log.warning("the cached labels of shard %d are damaged, so it has none until a refresh", shard)

@@ -1,22 +1,23 @@
 """A SQLite file that threads and processes share."""
 
-import json
 import os
 import sqlite3
 import threading
 import time
 import weakref
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 from ._disk import make_folder, sync_names
 from ._errors import SpoolError
+from ._migration.databases import seal_notes
 
 _BUSY_S = 60.0
 SMALL_LOG_BYTES = 600_000
 _SMALL_LOG_PAGES = 128
-_SIGNS_OF_DAMAGE = ("malformed", "not a database", "Could not decode")
+_SIGNS_OF_DAMAGE = ("malformed", "not a database", "Could not decode", "unsupported file format")
 _KNOCK_S = 2.5
 """Some file systems keep times only to two seconds."""
 
@@ -70,8 +71,12 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork_in_child)
 
 
+Upgrade = Callable[[sqlite3.Connection], object]
+"""Brings a file of an earlier format up to date, and does nothing to any other."""
+
+
 class Database(_Connection):
-    def __init__(self, path: Path, schema: str, *, durable: bool) -> None:
+    def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = seal_notes) -> None:
         super().__init__()
         self._path = path
         self._process = os.getpid()
@@ -85,7 +90,9 @@ class Database(_Connection):
                 PRAGMA fullfsync = ON;
                 PRAGMA foreign_keys = ON;
                 PRAGMA journal_size_limit = 8000000;
-                BEGIN IMMEDIATE; {schema} COMMIT;""")
+                BEGIN IMMEDIATE; {schema}""")
+            with self._db:
+                upgrade(self._db)
             if durable:
                 sync_names(path)
 
@@ -137,15 +144,22 @@ class Disposable(Database):
 
     is_discarded = False
 
-    def __init__(self, path: Path, schema: str) -> None:
-        super().__init__(path, schema, durable=False)
+    def __init__(self, path: Path, schema: str, upgrade: Upgrade = seal_notes) -> None:
+        def upgrade_and_check(db: sqlite3.Connection) -> None:
+            try:
+                upgrade(db)
+            finally:  # a table with other columns may be why that has failed
+                if _definitions(db) != _definitions_of(schema):
+                    raise sqlite3.DatabaseError("its schema is malformed")
+
+        super().__init__(path, schema, durable=False, upgrade=upgrade_and_check)
 
     @contextmanager
     def _failures(self) -> Iterator[None]:
         with super()._failures():
             try:
                 yield
-            except (sqlite3.DatabaseError, json.JSONDecodeError) as error:
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message can quote the damage
                 if isinstance(error, sqlite3.Error) and not any(sign in str(error) for sign in _SIGNS_OF_DAMAGE):
                     raise
                 self.is_discarded = True
@@ -153,6 +167,17 @@ class Disposable(Database):
                 for ending in ("-wal", "-shm", ""):
                     Path(f"{self._path}{ending}").unlink(missing_ok=True)
                 raise DiscardedError(f"{self._path} was damaged and will be made anew, so try again") from error
+
+
+def _definitions(db: sqlite3.Connection) -> set[tuple[bytes, ...]]:
+    return {tuple(row) for row in db.execute("SELECT CAST(name AS BLOB), CAST(sql AS BLOB) FROM sqlite_master")}
+
+
+@cache
+def _definitions_of(schema: str) -> set[tuple[bytes, ...]]:
+    with closing(sqlite3.connect(":memory:")) as db:
+        db.executescript(schema)
+        return _definitions(db)
 
 
 class Turn(_Connection):

@@ -16,6 +16,11 @@ INITIAL_VALIDATION_SET = "initial"
 """The name of the validation set that an exchange is created with."""
 
 
+def mark_of(digits: str | None) -> int:
+    """An exchange's identity or a manifest's digest as the number that uploads name it by. 0 says nothing."""
+    return int(digits[:12], 16) if digits else 0
+
+
 class Shard(int):
     """A shard's number, which also knows its rows of the reference set."""
 
@@ -60,7 +65,9 @@ class Credentials:
     token: str = field(repr=False)
     exchange: Exchange
     clock: dict[str, Any]
-    """The exchange's generation and history at enrolment."""
+    """The exchange's generation, with its proof, and its history at enrolment."""
+    identity: int
+    """Differs between exchanges of one name, and survives a restore. It is 0 for one that was created at level 0."""
     manifest: str | None
     """The reference set's digest, if the exchange was pinned by then."""
     description: dict[str, Any]
@@ -77,6 +84,11 @@ class Credentials:
         Credentials that leave trust to the system name no authority, so any new token may be another cluster's.
         """
         return self.authority if self.ca else hashlib.sha256(f"cluster of {self.token}".encode()).hexdigest()
+
+    @property
+    def origin(self) -> str:
+        """Tells this exchange from any other of its name, as well as these credentials can."""
+        return f"exchange {self.identity:012x}" if self.identity else self.cluster
 
     @classmethod
     def load(cls, path: Path) -> Credentials:
@@ -99,6 +111,7 @@ class Credentials:
                 x.get("validation_set", INITIAL_VALIDATION_SET),
             )
             clock = {key: x[key] for key in ("generation", "history")}
+            clock |= {"generation_proof": x["generation_proof"]} if "generation_proof" in x else {}
             return cls(
                 file["role"],
                 file["name"],
@@ -107,6 +120,7 @@ class Credentials:
                 file["token"],
                 exchange,
                 clock,
+                mark_of(x.get("identity")),
                 x.get("manifest"),
                 x,
             )

@@ -1,8 +1,11 @@
-"""The binary form of an upload, as in docs/api.md."""
+"""The binary form of an upload, as in docs/api.md, and the checksums of what a site keeps."""
 
 import hashlib
+import json
 import struct
 import zlib
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 
@@ -12,6 +15,7 @@ from ._values import Values
 MEDIA_UPLOADS = "application/vnd.logitx.uploads"
 
 _PACKED = 1
+_MARKS = 1 << 48
 _HEADER = struct.Struct("<BBHIQII")
 _U32 = struct.Struct("<I")
 
@@ -44,6 +48,24 @@ def is_intact(sealed: bytes) -> bool:
 def checksum(*fields: object) -> int:
     """For the fields of a spool's row that go into a frame's header, which is sealed only when it is sent."""
     return zlib.crc32(repr(fields).encode())
+
+
+def write_answer(answer: Mapping[str, Any], shard: int = 0, revision: int = 0) -> str:
+    """Only a receipt's checksum covers its shard and revision. A refusal may be about damage to those."""
+    body = json.dumps(answer)
+    covered = (body,) if "reason" in answer else (body, shard, revision)
+    return json.dumps({**answer, "checksum": checksum(*covered)})
+
+
+def labels_checksum(shard: int, number: int, data: bytes) -> int:
+    return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
+
+
+def made_for(identity: int, reference: int, is_fixed: bool) -> dict[str, str]:
+    """The header that says what the model behind a request's uploads, lookups or score was made for."""
+    marks = [f"{name}={mark % _MARKS:012x}" for name, mark in (("id", identity), ("ref", reference)) if mark]
+    parts = [*marks, "fixed"] if is_fixed else marks
+    return {"Logitx-For": ",".join(parts)} if parts else {}
 
 
 def frame(classes: int, shard: int, revision: int, generation: int, sealed: bytes) -> bytes:

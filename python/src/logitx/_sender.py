@@ -10,7 +10,6 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 
 from . import _revisions as revisions
@@ -20,7 +19,7 @@ from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
 from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
-from ._frames import frame
+from ._frames import frame, made_for
 from ._lanes import Lanes, ReplacedError, lookups
 from ._link import Link, SilenceError, is_verdict
 from ._pace import backoff_s
@@ -119,6 +118,7 @@ class Sender:
     def _step(self) -> bool:
         """Does the next thing that the backlog needs. False if there is nothing to do for now."""
         self._collect()
+        self._spool.read_seen()
         self._lanes.watch()
         if time.monotonic() - self._trimmed_at > _TRIM_S:
             self._backlog.trim()
@@ -133,7 +133,6 @@ class Sender:
         if refresh or not all(m["fixed"] for m in models):
             self._learn_standing(idle=not models)
             return True
-        self._declare_again()
         if losses := self._backlog.unhandled_losses():
             if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
                 return False
@@ -169,9 +168,6 @@ class Sender:
 
     def _learn_standing(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
-            if self._backlog.to_declare_again(revisions.AT_ONCE):  # after a restore, those must keep their places
-                self._spool.observe(self._link.ask("GET", "/site").json())
-                self._declare_again()
             standing = self._number(unfixed)
         else:
             standing = self._link.ask("GET", "/site").json()
@@ -187,22 +183,11 @@ class Sender:
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer is also a standing."""
-        models = [_declaration(m, m["revision"]) for m in unfixed]
-        answer = self._link.ask(
-            "POST", "/models", json={"above": self._backlog.highest_fixed(), "models": models}
-        ).json()
+        models = [_declaration(m) for m in unfixed]
+        asked = {"above": self._backlog.highest_fixed(), "models": models}
+        answer = self._link.ask("POST", "/models", params={"parent": "above"}, json=asked).json()
         self._backlog.fix(zip(unfixed, answer["models"], strict=True))
         return answer
-
-    def _declare_again(self) -> None:
-        """A restored cluster may have forgotten which models do not learn. Their revisions stay as they are."""
-        histories = self._spool.note("histories")
-        if histories == self._spool.note("declared_in"):
-            return
-        if models := [_declaration(m, m["asked"]) for m in self._backlog.to_declare_again(revisions.AT_ONCE)]:
-            with suppress(RefusedError):  # their uploads will be told why
-                self._link.ask("POST", "/models", json={"above": 0, "models": models})
-        self._spool.remember("declared_in", histories)
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
         s = self._standing
@@ -214,7 +199,7 @@ class Sender:
         uploads = self._backlog.to_look_up(model["id"], _LOOKUPS, hopeless=hopeless)
         if not uploads:
             return False
-        lines = self._link.ask("POST", "/lookups", json=lookups(uploads)).json()["answers"]
+        lines = self._link.ask("POST", "/lookups", **lookups(uploads)).json()["answers"]
         if self._settle(uploads, lines) and hopeless:
             self._standing_at = -math.inf  # it has changed
         return True
@@ -277,8 +262,12 @@ class Sender:
         if sealed is None:
             return
         content = frame(self._classes, 0, revision, model["generation"], sealed)
+        path, origin = (
+            f"/revisions/{revision}/validation",
+            made_for(model["identity"], model["reference"], model["is_fixed"]),
+        )
         try:
-            answer = self._link.put(f"/revisions/{revision}/validation", content, {"set": model["validation_set"]})
+            answer = self._link.put(path, content, {"set": model["validation_set"]}, origin)
         except RefusedError as error:
             if error.reason in SET_ASIDE:
                 self._barred.add(model["id"])
@@ -343,9 +332,9 @@ class Sender:
                 return
 
 
-def _declaration(model: sqlite3.Row, provisional: int) -> dict[str, Any]:
+def _declaration(model: sqlite3.Row) -> dict[str, Any]:
     return {
-        "id": revisions.model_id(model["run"], provisional),
+        "id": revisions.model_id(model["run"], model["revision"]),
         "revision": model["revision"],
         "generation": model["generation"],
         **({"fixed": True} if model["declared_fixed"] else {}),

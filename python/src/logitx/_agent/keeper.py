@@ -39,7 +39,7 @@ from .problems import ProblemError
 from .settings import LearnerSettings
 from .strength import Teaching
 
-_NAME_DIGITS = 12
+NAME_DIGITS = 12
 
 
 def choose(
@@ -87,7 +87,7 @@ def choose(
         old_logits = heads["triage"].logits(judge.features)
     is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
 
-    stated = {**record.lesson, **notes}  # the files of earlier releases have no notes
+    stated = {**record.lesson, **notes}  # a file that cannot be loaded gives no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
     if old_logits is not None:
         # A softmax gives a number for every class, also for those that it does not know.
@@ -149,7 +149,7 @@ def choose(
         whole = notes | {"heads": packed(heads, key)}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
     if is_kept:
-        record.kept_saw = [_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
+        record.kept_saw = [case_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
     return heads, {
         **notes,
         "is_kept": is_kept,
@@ -168,14 +168,13 @@ def choose(
 
 
 def _borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
-    """Earlier releases took from the consensus unjudged just the classes of which the site had no case."""
-    return np.isin(classes, facts.get("borrowed_classes", _without_cases(facts, classes)))
+    return np.isin(classes, facts.get("borrowed_classes", []))
 
 
 def has_orphaned_class(context: Context) -> bool:
     """Whether a site has been withdrawn, since the last round, that taught a class which the site cannot judge."""
     facts, classes = context.record.lesson, context.exchange.classes
-    unjudged = _borrowed(facts, classes) | np.isin(classes, _without_cases(facts, classes))
+    unjudged = _borrowed(facts, classes) | np.isin(classes, without_cases(facts, classes))
     return bool((unjudged & _lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
 
 
@@ -184,7 +183,7 @@ def _lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mappi
     return np.array([now.get(name, 0) != before.get(name, 0) for name in classes])
 
 
-def _without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str]:
+def without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str]:
     return [name for name, positives in zip(classes, facts.get("positives", ()), strict=False) if not positives]
 
 
@@ -210,14 +209,10 @@ def export_stamp(file: Path) -> list[int]:
 
 
 def _is_as_it_was_left(context: Context, file: Path) -> bool:
-    """Earlier releases noted only the stamp."""
-    lesson = context.record.lesson
-    if "export_content" not in lesson:
-        return lesson.get("export") == export_stamp(file)
     try:
-        return bool(lesson["export_content"] == export.content_of(file, context.exchange))
+        return bool(context.record.lesson.get("export_content") == export.content_of(file, context.exchange))
     except OSError:
-        return True  # that may pass, too
+        return "export_content" in context.record.lesson  # that may pass, too
 
 
 def _with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: NDArray[np.bool_]) -> dict[str, Head]:
@@ -229,12 +224,10 @@ def _names(classes: Sequence[str], chosen: NDArray[np.bool_]) -> list[str]:
     return list(compress(classes, chosen))
 
 
-def _name(path: Path, folder: Path) -> str:
+def case_name(path: Path, folder: Path) -> str:
     """The whole path counts, since the files of different patients may have one name."""
-    return fingerprint("path", os.path.relpath(path, folder))[:_NAME_DIGITS]
+    return fingerprint("path", os.path.relpath(path, folder))[:NAME_DIGITS]
 
 
 def _has_seen_any(saw: list[str], paths: Sequence[Path], folder: Path) -> bool:
-    """Earlier releases noted only the last part of each path."""
-    names = (name for path in paths for name in (_name(path, folder), fingerprint(path.name)[:_NAME_DIGITS]))
-    return not set(saw).isdisjoint(names)
+    return not set(saw).isdisjoint(case_name(path, folder) for path in paths)

@@ -56,7 +56,7 @@ def score(
     if not site._may_send():
         return
     try:
-        if site._link.put("/triage", frame, {"set": validation.name}).json()["scored"]:
+        if site._link.put("/triage", frame, {"set": validation.name}, made_for={}).json()["scored"]:
             site._spool.remember(_SCORED, _key(context, validation))
     except RefusedError as error:
         log.info("%s: the triage model was not scored: %s", x.name, error)

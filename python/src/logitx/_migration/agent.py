@@ -1,0 +1,41 @@
+"""The agent's record. One of format 1 lacks whatever the release that last learnt did not note."""
+
+from __future__ import annotations
+
+from contextlib import suppress
+
+from .._agent import cases, export, keeper
+from .._agent.models import fingerprint
+from .._agent.problems import ProblemError
+from .._agent.record import Record
+from .._agent.settings import LearnerSettings
+from .._exchange import Exchange
+from . import FORMAT
+
+
+def upgrade_record(record: Record, learner: LearnerSettings | None, exchange: Exchange) -> None:
+    if record.format >= FORMAT:
+        return
+    if record.lesson:
+        # Just the classes of which the site had no case were taken from the consensus unjudged.
+        record.lesson.setdefault("borrowed_classes", keeper.without_cases(record.lesson, exchange.classes))
+    if learner:
+        _note_content(record, learner, exchange)
+        _note_whole_paths(record, learner, exchange)
+    record.format = FORMAT
+
+
+def _note_content(record: Record, learner: LearnerSettings, exchange: Exchange) -> None:
+    """The exported file was known only by its stamp."""
+    with suppress(OSError):
+        if "export_content" not in record.lesson and record.lesson.get("export") == keeper.export_stamp(learner.export):
+            record.lesson["export_content"] = export.content_of(learner.export, exchange)
+
+
+def _note_whole_paths(record: Record, learner: LearnerSettings, exchange: Exchange) -> None:
+    """Cases were known only by the last part of their paths."""
+    saw = set(record.kept_saw)
+    with suppress(OSError, ProblemError):
+        for case in cases.read(learner.cases, exchange) if saw else ():
+            if fingerprint(case.path.name)[: keeper.NAME_DIGITS] in saw:
+                record.kept_saw.append(keeper.case_name(case.path, learner.cases.parent))

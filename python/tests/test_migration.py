@@ -1,0 +1,85 @@
+"""The spools and caches of earlier releases."""
+
+import json
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+from steps import assert_holds, drain, outcomes, submit
+from test_restore import without_authority
+
+import logitx
+from lab.cluster import Link, rewrite
+from logitx._exchange import Credentials
+
+BEFORE_14AAC4F5 = """
+UPDATE uploads SET answer = json_remove(answer, '$.checksum');
+ALTER TABLE uploads DROP COLUMN checksum;
+ALTER TABLE uploads DROP COLUMN aside;
+ALTER TABLE models DROP COLUMN checksum;
+ALTER TABLE models DROP COLUMN forgotten;
+DELETE FROM notes WHERE name IN ('credentials_clock', 'histories');
+"""
+
+
+def as_format_1(file: Path, *, is_of_33f31e5: bool = False) -> None:
+    """Takes out of a site's spool and cache what format 2 has added."""
+    credentials = Credentials.load(file)
+    cluster = credentials.authority if is_of_33f31e5 else credentials.cluster
+    for name in ("spool", "labels"):
+        with closing(sqlite3.connect(f"{file}.spool/{name}.sqlite")) as db, db:
+            db.execute("ALTER TABLE notes DROP COLUMN checksum")
+            db.execute(
+                "UPDATE notes SET value = json_set(value, '$[0]', ?) WHERE name = 'owner'",
+                (1 if name == "spool" else cluster,),
+            )
+            if name == "spool":
+                db.execute("UPDATE notes SET value = ? WHERE name = 'cluster'", (json.dumps(cluster),))
+                db.execute("DELETE FROM notes WHERE name = 'proof'")
+                db.execute("ALTER TABLE models DROP COLUMN identity")
+                db.execute("ALTER TABLE models DROP COLUMN reference")
+                db.executescript(BEFORE_14AAC4F5 if is_of_33f31e5 else "")
+
+
+@pytest.mark.parametrize("is_of_33f31e5", [False, True])
+def test_a_spool_of_an_earlier_release_opens_whole(file: Path, link: Link, is_of_33f31e5: bool) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        receipts = drain(site)
+        labels = site.labels()
+    link.do("down")
+    with logitx.Site(file) as site:
+        submit(site, 1, [1], site.last_model())
+        submit(site, 2, [2])
+    as_format_1(file, is_of_33f31e5=is_of_33f31e5)
+    with logitx.Site(file) as site:
+        assert (site.receipts(), site.pending) == (receipts, 2)
+        np.testing.assert_array_equal(site.labels(refresh=False), labels)
+        link.do("up")
+        assert outcomes(drain(site)) == [(1, 1), (2, 1)]
+        assert_holds(site, 2, seed=2, number=1)
+        assert submit(site, 3, [0]).revision // 1_000_000 == 3
+
+
+def test_an_updated_site_with_no_authority_keeps_its_generation_until_it_can_ask(file: Path, link: Link) -> None:
+    bundle = without_authority(file)
+    rewrite(file, exchange={**json.loads(file.read_text())["exchange"], "identity": None})
+    with logitx.Site(file, ca_bundle=bundle) as site:
+        submit(site, 1, [0])
+        receipts = drain(site)
+        site._describe(30)  # the agent's source of the generation
+    link.do("down")
+    as_format_1(file, is_of_33f31e5=True)
+    for name, change in (
+        ("spool", "9 WHERE name = 'generation'"),
+        ("labels", "json_set(value, '$.generation', 9) WHERE name = 'description'"),
+    ):
+        with closing(sqlite3.connect(f"{file}.spool/{name}.sqlite")) as db, db:
+            db.execute(f"UPDATE notes SET value = {change}")  # which may be that of another cluster
+    with logitx.Site(file, ca_bundle=bundle) as site:
+        assert (site.generation(timeout_s=0.1), site._describe(0.1)[0]["generation"]) == (9, 9)
+        assert site.receipts() == receipts
+        link.do("up")
+        assert site.generation(timeout_s=60) == 1
