@@ -72,7 +72,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), c, *timeout, args)
+		return explainOldNode(cmd.Context(), c, run(cmd.Context(), c, *timeout, args))
 	}
 	return cmd
 }

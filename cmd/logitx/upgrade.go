@@ -111,5 +111,20 @@ func printUpgrade(cmd *cobra.Command, u wire.Upgrade, asJSON bool) error {
 	})
 }
 
+// explainOldNode says what a node from before levels means when it does not know a route or a field. A later one says so itself.
+func explainOldNode(ctx context.Context, c *client.Client, err error) error {
+	refusal := wire.AsRefusal(err)
+	if refusal == nil || !strings.Contains(refusal.Detail, "there is no route") && !strings.Contains(refusal.Detail, "unknown field") {
+		return err
+	}
+	s, _ := look(ctx, c) // without a status the refusal stands as it is
+	for _, n := range s.Nodes {
+		if n.State != wire.NodeUnreachable && n.Release == "" {
+			return wire.Refuse(wire.NeedsUpgrade, "%s runs an earlier release, which does not know this request (%s)", n.Name, refusal.Detail)
+		}
+	}
+	return err
+}
+
 // releaseOf also names the releases from before levels, which do not name themselves.
 func releaseOf(b wire.Build) string { return cmp.Or(b.Release, "0.1") }

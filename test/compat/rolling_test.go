@@ -63,6 +63,8 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 	c.enrolPythonSites()
 	c.expectReceipts(c.oldPython)
 	c.expectUpgrade(0, false, true, 0, 0, 0)
+	needsLevel1 := strings.Fields("site set client --exchange xray --region north")
+	c.expectRefusal("needs_upgrade: node1 runs an earlier release", c.new, needsLevel1...)
 
 	c.whileSitesUpload(func() {
 		c.install(3, c.new, restart)
@@ -71,6 +73,7 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 		c.expectRefusal("node1 knows only level 0", c.new, "upgrade", "finalize")
 		c.install(1, c.new, reboot)
 		c.expectUpgrade(0, true, true, 1, 1, 1)
+		c.expectRefusal("needs level 1", c.new, needsLevel1...)
 		c.administer("first")
 
 		c.install(1, c.old, restart)
@@ -84,12 +87,24 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 		}
 		c.run(c.new, "upgrade", "finalize")
 		c.expectUpgrade(1, false, false, 1, 1, 1)
+		c.run(c.new, needsLevel1...)
 		c.expectReceipts(c.oldPython)
 		c.install(1, c.new, crash)
 		c.administer("second")
 	})
 	c.expectReceipts("") // the same sites, once they are upgraded too
 	c.expectAgreement()
+}
+
+func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
+	r := needReleases(t)
+	t.Parallel()
+	c := newCluster(t, r, 1)
+	c.found(1, c.new, []string{"init"}, c.new)
+	c.expectUpgrade(wire.NewestLevel, false, false, wire.NewestLevel)
+	c.enrolPythonSitesBy(c.new)
+	c.expectReceipts(c.oldPython)
+	c.expectReceipts(c.oldPython)
 }
 
 // The log of a restored cluster does not reach back to its start, so a node with an empty disk needs a snapshot.
@@ -235,8 +250,10 @@ func (c *cluster) whileSitesUpload(operate func()) {
 	}
 }
 
-// enrolPythonSites has the old release's command set up a site that uses the client, and one that runs the agent.
-func (c *cluster) enrolPythonSites() {
+func (c *cluster) enrolPythonSites() { c.enrolPythonSitesBy(c.old) }
+
+// enrolPythonSitesBy has a release's command set up a site that uses the client, and one that runs the agent.
+func (c *cluster) enrolPythonSitesBy(program string) {
 	require(c.t, os.CopyFS(c.dir, os.DirFS("testdata/sites")))
 	c.run(must(python()), "set_up.py")
 	for _, command := range []string{
@@ -247,7 +264,7 @@ func (c *cluster) enrolPythonSites() {
 		"site add client --exchange xray --out client.json --kind hospital",
 		"site add agent --exchange xray --out agent.json",
 	} {
-		c.run(c.old, strings.Fields(command)...)
+		c.run(program, strings.Fields(command)...)
 	}
 }
 
