@@ -478,3 +478,15 @@ These are not fault tests, but each change makes a figure look better or could, 
 - **Samples that are late** are followed for up to 15 s after a run, not 5 (c314e47). They count with their real wait.
 - **The search for the highest load** (e8981ee) reports the highest full-length run that held, and may now go up from where the short
   ones ended; it used only to step down. On a noisy machine that can favour a lucky run. Every run is listed in `probes`.
+
+## With mutes and rules 1 and 2
+
+No fault test's limits, timing, workload or seed changed. Both checkers were changed by the author of the rule, so they still need an independent reading.
+
+| test | change | why |
+| --- | --- | --- |
+| the lab's checker | A line may lose its positives in a class whose mute is in the record, and each such mute may explain one version of a shard. It follows each version's rule. Records have format 3. | The rule has changed. With no mute in the record it is as strict as before, and it now also compares the positives of two lists of one version. |
+| the cross-check's rule and probes | They follow the version's rule and outclassing, and expect an offset in a class with no case. | The same. Three probes are new: a mute, the audit's limit, and no trimming. |
+| the planted bug "a receipt that ends is not among the changes" | It quotes the new line. | The same mistake is planted. |
+| `class_uncalibrated` in two tests of the warnings | The models are fitted at level 0. | At level 1 the offset brings those hospitals together, so there is nothing to warn of. |
+| `class_behind` in the same tests | The better site is a clinic. | A better hospital now outclasses the others, so the class is no longer behind. |

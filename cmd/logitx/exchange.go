@@ -24,6 +24,7 @@ func exchangeCommand() *cobra.Command {
 		exchangeQualityCommand(),
 		exchangeSetCommand(),
 		exchangeReplaceValidationCommand(),
+		exchangeAuditCommand(),
 		exchangeLostCommand(),
 	)
 }

@@ -22,7 +22,8 @@ func exchangeQualityCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "quality NAME", Short: "Show how good the consensus is, and which sites need attention", Args: console.Arguments(1),
 		Long: `Show the consensus's AUROC on the validation set beside the best single site's, how it has moved over the generations,
-and each site's warnings. A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
+which classes the audit protects, and each site's mutes and warnings.
+A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
 The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/quality.md says what to do about each.`,
 		Example: "  logitx exchange quality xray\n  logitx exchange quality xray --json",
 	}
@@ -36,19 +37,21 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), q)
 		}
-		return printQuality(cmd.OutOrStdout(), &q, *everySite)
+		return printQuality(cmd.OutOrStdout(), args[0], &q, *everySite)
 	})
 }
 
-func printQuality(w io.Writer, q *wire.Quality, everySite bool) error {
+func printQuality(w io.Writer, exchange string, q *wire.Quality, everySite bool) error {
 	fmt.Fprintln(w, qualityHeadline(q))
 	if len(q.Trend) > 1 {
 		fmt.Fprintln(w, trendLine(q.Trend))
 	}
+	printProtection(w, exchange, q)
 	for _, warning := range q.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
 	printSiteWarnings(w, q.Sites)
+	printMutes(w, q.Sites)
 	if q.ValidationAUROC != nil {
 		fmt.Fprintln(w)
 		err := console.PrintTable(w, "CLASS,POSITIVE CASES,CONSENSUS,BEST SITE,WHICH,NOTE", q.Classes, func(c wire.ClassQuality) []any {
@@ -74,6 +77,9 @@ func classNote(c *wire.ClassQuality) string {
 	}
 	if c.YieldingHospitals > 0 {
 		notes = append(notes, fmt.Sprintf("%d of %d hospitals yield", c.YieldingHospitals, c.Hospitals))
+	}
+	if c.MutedSites > 0 {
+		notes = append(notes, fmt.Sprintf("%d muted", c.MutedSites))
 	}
 	return strings.Join(notes, "; ")
 }

@@ -22,6 +22,7 @@ func siteCommand() *cobra.Command {
 		siteRole.revokeCommand(),
 		siteRole.rotateCommand(),
 		siteCapCommand(),
+		siteMuteCommand(),
 		siteQuotaCommand(),
 		siteWithdrawCommand(),
 	)

@@ -15,6 +15,7 @@ type Changes struct {
 	Sites       []Keyed[Profile]
 	Readers     []Keyed[Account]
 	Validations []Keyed[ValidationSet]
+	Audits      []Keyed[AuditSet]
 	// Calibrations adds or replaces rows, and DroppedCalibrations then deletes some.
 	Calibrations        []CalibrationRow
 	DroppedCalibrations []DroppedCalibration
@@ -88,7 +89,7 @@ func (c *Changes) archive(era uint32, r Row) {
 	c.lastArchived[key] = int32(c.Archived.Len())
 }
 
-// endedSlot is a slot whose receipt has ended, and whose row is not yet among the changes.
+// endedSlot is a slot whose receipt has ended or been muted, and whose row is not yet among the changes.
 type endedSlot struct{ exchange, shard, site uint32 }
 
 // copyEnded adds the rows of at most n ended slots, as they stand now. A tick can end a hundred thousand,

@@ -35,6 +35,7 @@ type Exchange struct {
 	Validation *ValidationSet
 
 	state        *State
+	audit        *AuditSet
 	siteIDs      index[string, uint32]
 	readerIDs    index[string, uint32]
 	shards       []shard
@@ -47,8 +48,8 @@ type Exchange struct {
 	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.
 	hashes struct {
-		progress, validation, trend sum
-		readers                     []sum
+		progress, validation, trend, audit sum
+		readers                            []sum
 	}
 }
 
@@ -85,6 +86,8 @@ type Progress struct {
 	Resumed Resumed     `json:",omitzero"`
 	// Identity is 0 if the exchange was created at level 0.
 	Identity wire.Mark `json:",omitempty"`
+	// Protected says that the audit protects every class: see reviewProtection.
+	Protected bool `json:",omitempty"`
 	// WithdrawalMarks has one for each class: see markWithdrawal. It is replaced, never modified.
 	WithdrawalMarks *[]uint64 `json:",omitempty"`
 }
@@ -127,6 +130,7 @@ func (s *State) addExchange(c Charter) *Exchange {
 	e.sealProgress()
 	e.sealValidation()
 	e.holdTrend(Trend{})
+	e.holdAudit(new(AuditSet))
 	s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
 	s.Exchanges = append(s.Exchanges, e)
 	return e

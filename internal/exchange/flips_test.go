@@ -66,7 +66,7 @@ const flipAction = `{"Note":"staged"}`
 // newFlipScript has something in every part of the state. Shard 1 has only receipts that are past the bound.
 func newFlipScript() *flipScript {
 	s := &flipScript{State: New()}
-	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin")}})
+	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
 	s.act(Act{Request: 7, Create: &wire.NewExchange{ValidationLabels: []byte{0, 1, 1, 0}, Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: 2, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(4 * time.Second), Window: wire.Duration(2 * time.Second),
@@ -84,6 +84,8 @@ func newFlipScript() *flipScript {
 		}
 	}
 	s.report(3)
+	s.act(Act{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 1}}})
+	s.act(Act{Amend: &Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "b"}}}})
 	lost := []wire.Digest{flipUpload(2, 0, 2, 3).Digest}
 	s.Apply(Command{DeclareLost: &DeclareLost{Inquiry: s.Apply(Command{OpenInquiry: &OpenInquiry{By: "a", Payloads: lost}}).Inquiry, Payloads: lost}})
 	s.Apply(Command{OpenInquiry: &OpenInquiry{By: "a", Payloads: []wire.Digest{{1}}}})

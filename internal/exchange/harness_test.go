@@ -82,6 +82,7 @@ func (h *harness) save(c *exchange.Changes) {
 	s.Meta, s.Charters, s.Acts = c.Meta, append(s.Charters, c.Charters...), append(s.Acts, c.Acts...)
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
 	s.Validations = upsert(s.Validations, c.Validations)
+	s.Audits = upsert(s.Audits, c.Audits)
 	for _, row := range c.Calibrations {
 		i, found := h.findCalibration(row.Exchange, row.Calibration.ID)
 		if found {

@@ -90,6 +90,9 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 		if e.hasValidationSet() {
 			b = canonical.Append(b, e.Validation)
 		}
+		if len(e.audit.Items) > 0 {
+			b = canonical.Append(b, e.audit)
+		}
 		if len(e.Trend.Points) > 0 {
 			b = canonical.Append(b, &e.Trend)
 		}
@@ -167,9 +170,16 @@ func (r *Row) appendCanonical(b []byte) []byte {
 	}
 	b = append(b, r.Digest[:]...)
 	b = canonical.AppendBytes(b, r.Weights)
-	if r.Calibration != wire.Identity || r.Pool != 0 || r.Group != 0 {
+	ofLevel1 := r.Rule != wire.RuleOfLevel0 || len(r.Mutings) > 0
+	if ofLevel1 || r.Calibration != wire.Identity || r.Pool != 0 || r.Group != 0 {
 		b = binary.LittleEndian.AppendUint64(b, uint64(r.Calibration))
 		b = append(b, r.Pool, r.Group)
+	}
+	if ofLevel1 {
+		b = append(b, byte(r.Rule))
+	}
+	for _, m := range r.Mutings {
+		b = append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(b, m.Version), m.Class), m.Positives)
 	}
 	return b
 }

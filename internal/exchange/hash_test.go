@@ -150,6 +150,8 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
 	e.setValidation("set", []byte{0, 1}, false)
 	wantAllDifferent(t, e.Validation, hash)
+	e.audit = &AuditSet{Items: []uint64{1}}
+	wantAllDifferent(t, e.audit, hash)
 	calibration := e.findCalibration(e.internCalibration(1, []uint8{2, 3}, []int8{4, 5}))
 	wantAllDifferent(t, calibration.row.Calibration, hash)
 	wantAllDifferent(t, &calibration.row, hash)
@@ -176,7 +178,7 @@ func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 func TestEveryKindOfRowIsHashed(t *testing.T) {
 	hashed := []string{
 		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
-		"Validations", "Calibrations", "DroppedCalibrations",
+		"Validations", "Audits", "Calibrations", "DroppedCalibrations",
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
 	// Meta has the digest of what Pieces make up, and they are checked against it before they take any effect. Checksum is no row.

@@ -62,6 +62,9 @@ func (s *State) raiseLevel(to wire.Level) {
 		}
 	}
 	s.Level = max(s.Level, to)
+	for _, e := range s.Exchanges {
+		e.setBar() // so that no site keeps the quality weights of the lower level
+	}
 }
 
 // Require refuses what the cluster's level does not allow yet. A node must ask this before it proposes a command that

@@ -7,6 +7,10 @@ func (s *State) CheckLevel(a *Act) *wire.Refusal {
 	switch {
 	case a.Amend != nil && a.Amend.moves():
 		return s.Require(wire.Level1, "changing a site's kind or region")
+	case a.Amend != nil && a.Amend.Mute != nil:
+		return s.Require(wire.Level1, "muting a site")
+	case a.Audit != nil:
+		return s.Require(wire.Level1, "an audit")
 	}
 	return nil
 }

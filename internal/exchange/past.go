@@ -50,8 +50,9 @@ func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
 		if r == nil {
 			continue
 		}
-		// Every version adds or ends a receipt.
-		before = max(before, r.Version)
+		// Every version adds, ends or mutes a receipt.
+		made, _ := mutingsBy(r.Mutings, number-1)
+		before = max(before, changedIn(&r.Receipt, made))
 		if r.Fate != Live && r.End < number {
 			before = max(before, r.End)
 		}
@@ -66,26 +67,35 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Every version adds, ends or mutes a receipt. It has the rule of the last that was added, and the generation
+	// in which one was last added or ended.
+	var lastAdded, lastChanged uint64
 	for i, r := range rows {
 		if r == nil {
 			continue
 		}
-		// Every version adds or ends a receipt, which remembers the generation.
-		if r.Version == number {
-			v.Generation = r.AcceptedIn
-		} else if r.End == number {
-			v.Generation = r.EndedIn
+		made, later := mutingsBy(r.Mutings, number)
+		lastChanged = max(lastChanged, changedIn(&r.Receipt, made))
+		if r.Version > lastAdded {
+			lastAdded, v.Rule = r.Version, r.Rule
 		}
-		if r.Fate == Live || r.End > number {
-			v.add(p.trails[i].SiteName, &r.Receipt, r.Weights)
-			v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
-			v.Ended = AppendEnded(v.Ended, &r.Receipt)
+		v.Generation = max(v.Generation, r.AcceptedIn)
+		if r.Fate != Live && r.End <= number {
+			lastChanged = max(lastChanged, r.End)
+			v.Generation = max(v.Generation, r.EndedIn)
+			continue
 		}
+		v.add(p.trails[i].SiteName, &r.Receipt, r.Weights, made)
+		for _, m := range later {
+			v.List[len(v.List)-1].Positives[m.Class] = m.Positives
+		}
+		v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
+		v.Ended = AppendEnded(v.Ended, &r.Receipt)
 	}
 	if p.seal != trailsLayout.Of(0, &p.trails) {
 		return nil, ErrRowChanged
 	}
-	if v.Generation == 0 {
+	if lastChanged == 0 || lastChanged != number {
 		return nil, wire.Refuse(wire.NoVersion, "shard %d has no version %d", p.shard, number)
 	}
 	return v, nil

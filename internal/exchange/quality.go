@@ -7,7 +7,7 @@ import (
 )
 
 // The rules do not measure quality. The leader does, with package quality, and the rules keep what it reports, so that
-// every node gives the same answer and none of it is lost with a node. No report has any effect on a receipt or a label.
+// every node gives the same answer and none of it is lost with a node. Only a report's failures of the audit have any effect on a label.
 
 // Findings is what has been found about one site. It is part of the site's profile.
 type Findings struct {
@@ -89,6 +89,8 @@ type RecordQuality struct {
 	Figures   *Figures       `json:",omitempty"`
 	BestSites []uint32       `json:",omitempty"`
 	Sites     []SiteFindings `json:",omitempty"`
+	// Failing are to be muted. Only an exchange with audit labels has any, so level 0 never does.
+	Failing []SiteClass `json:",omitempty"`
 }
 
 // SiteFindings replaces the findings about one site.
@@ -108,6 +110,9 @@ func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
 	for _, f := range c.Sites {
 		e.setFindings(f.Site, f.Findings)
 	}
+	for _, at := range c.Failing {
+		e.failAudit(at)
+	}
 	if c.Figures != nil {
 		e.setTrend(Trend{Points: e.withPoint(*c.Figures), BestSites: c.BestSites})
 	}
@@ -120,6 +125,9 @@ func (e *Exchange) awaits(c *RecordQuality) bool {
 		if unknown(f.Site) || int(f.Fault.Class) >= len(e.Classes) || f.Fault.Shard >= e.Shards {
 			return false
 		}
+	}
+	if slices.ContainsFunc(c.Failing, func(at SiteClass) bool { return unknown(at.Site) || int(at.Class) >= len(e.Classes) }) {
+		return false
 	}
 	if f := c.Figures; f != nil {
 		classes := len(e.Classes)

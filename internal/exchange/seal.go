@@ -58,13 +58,21 @@ func (s *State) testRequests() { s.expect(s.requestsSeal, requestsLayout.Of(0, &
 
 // versionChecksum is 0 for a shard that has had no upload.
 func (sh *shard) versionChecksum() seal.Sum {
-	return seal.Sum(0).With(sh.version, uint64(sh.generation), seal.Flag(sh.mayHoldStale))
+	return seal.Sum(0).With(sh.version, uint64(sh.generation)<<8|uint64(sh.rule), seal.Flag(sh.mayHoldStale))
 }
 
 func (sh *shard) setVersion(number uint64, generation uint32) {
 	sh.version = number
 	sh.generation = generation
 	sh.seal = sh.versionChecksum()
+}
+
+// setRule is for a shard whose version has just been tested.
+func (sh *shard) setRule(rule wire.Rule) {
+	if rule != sh.rule {
+		sh.rule = rule
+		sh.seal = sh.versionChecksum()
+	}
 }
 
 func (e *Exchange) testVersion(sh *shard) { e.state.expect(sh.seal, sh.versionChecksum()) }
@@ -98,10 +106,14 @@ func (e *Exchange) findTested(sh *shard, site uint32) (int, bool) {
 	return i, found
 }
 
-// slotChecksum covers the receipt at a place in a page, and its weights.
+// slotChecksum covers the receipt at a place in a page, its weights and its mutings.
 func (e *Exchange) slotChecksum(p *page, at int) seal.Sum {
 	n := 2 * len(e.Classes)
-	return seal.Of(seal.Of(0, p.receipts[at:at+1]), p.weights[at*n:][:n])
+	sum := seal.Of(seal.Of(0, p.receipts[at:at+1]), p.weights[at*n:][:n])
+	for _, m := range p.mutingsAt(at) {
+		sum = sum.With(m.Version, uint64(m.Class), uint64(m.Positives))
+	}
+	return sum
 }
 
 // testSlot tests the slot at a place in a page.
@@ -126,6 +138,7 @@ var (
 	charterLayout     = seal.LayoutOf[Charter]()
 	progressLayout    = seal.LayoutOf[Progress]()
 	validationLayout  = seal.LayoutOf[ValidationSet]()
+	auditLayout       = seal.LayoutOf[AuditSet]()
 	profileLayout     = seal.LayoutOf[Profile]()
 	accountLayout     = seal.LayoutOf[Account]()
 	metaLayout        = seal.LayoutOf[Meta]()
@@ -138,7 +151,7 @@ var (
 
 // seals has those of an exchange's own rows.
 type seals struct {
-	charter, progress, trend seal.Sum
+	charter, progress, trend, audit seal.Sum
 	// The labels may be a megabyte, and few need them, so validationHead covers the rest of the set.
 	validation, validationHead seal.Sum
 	readers                    []seal.Sum

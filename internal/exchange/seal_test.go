@@ -109,6 +109,7 @@ func (s *State) TestEverySeal() *wire.Refusal {
 	for _, e := range s.Exchanges {
 		e.testSettings()
 		e.TestedValidation()
+		e.TestedAudit()
 		e.changeBar(func() {})
 		e.TestedTrend()
 		e.TestSitesBriefly()

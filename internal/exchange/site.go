@@ -66,6 +66,8 @@ type Profile struct {
 	ClaimedGeneration uint32 `json:",omitempty"`
 	// DroppedClasses are those that it has taught, and of which its slots may have no trace.
 	DroppedClasses []uint16 `json:",omitempty"`
+	// Mutes is by class.
+	Mutes []Mute `json:",omitempty"`
 
 	Findings Findings `json:",omitzero"`
 }
@@ -108,7 +110,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
-		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed,
+		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.describeMutes(s),
 	}
 	d.QuotaBytes = e.QuotaBytes(id)
 	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)

@@ -19,14 +19,14 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 // StandingOf is Standing for any of the site's models.
 //
 // Of all that follows from the validation labels, it gives only what the receipts show: the quality weights,
-// and which classes a hospital yields. A loss, the bar, a calibration or
+// which classes a hospital yields, and its mutes. A loss, the bar, a calibration or
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
 	if given := e.Sites[id].Models.newest(); given.Revision > st.HighestRevision {
 		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
 	}
-	st.Warnings = e.warningsForSite(id)
+	st.Warnings = append(e.warningsForSite(id), e.muteWarnings(e.Sites[id])...)
 	score := e.scoreOf(e.Sites[id], revision)
 	if score != nil {
 		st.ScoredRevision = score.Revision
@@ -38,11 +38,16 @@ func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 		if positives != nil {
 			w.Positives = min(wire.Positives(positives[class]), st.PositivesCap)
 		}
+		mute := e.Sites[id].muteOf(uint16(class))
 		switch {
+		case mute.holdsIn(e.Generation):
+			w.Positives, w.Why = 0, whyMuted(mute)
 		case st.Withdrawn:
 			w.Why = "an operator has withdrawn this site"
 		case st.PositivesCap == 0:
 			w.Why = "an operator has capped this site's positives at 0"
+		case positives != nil && w.Positives == 0 && mute.Begun > 0:
+			w.Why = "the model's uploads abstain from this class; if that is from the site's mute, which has ended, those of its next model will count"
 		case positives != nil && w.Positives == 0:
 			w.Why = "the model declared no positive cases of this class, so it abstains"
 		case slices.Contains(yielded, uint16(class)):

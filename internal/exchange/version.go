@@ -12,10 +12,13 @@ type Version struct {
 	Shard      uint32
 	Number     uint64
 	Generation uint32
+	Rule       wire.Rule
 	// List is ordered by when the sites were enrolled; Sites and Digests are in the same order.
 	List    []wire.Listed
 	Sites   []uint32
 	Digests []wire.Digest
+	// ChangedIn is in that order too. It has the receipt's own version, or the latest one that has muted it.
+	ChangedIn []uint64
 	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
 	Calibrations []*wire.Calibration
 	// Untrimmed says that the version was published before there was trimming. FindCalibrations sets it too.
@@ -28,7 +31,7 @@ type Version struct {
 	weights []byte
 }
 
-func (v *Version) add(site string, r *Receipt, weights []byte) {
+func (v *Version) add(site string, r *Receipt, weights []byte, mutings []Muting) {
 	v.weights = append(v.weights, weights...)
 	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
 	v.List = append(v.List, wire.Listed{
@@ -38,12 +41,19 @@ func (v *Version) add(site string, r *Receipt, weights []byte) {
 	})
 	v.Sites = append(v.Sites, r.Site)
 	v.Digests = append(v.Digests, r.Digest)
+	v.ChangedIn = append(v.ChangedIn, changedIn(r, mutings))
 }
 
 // NewestNumber is 0 for a shard that has had no upload.
 func (e *Exchange) NewestNumber(shard uint32) uint64 {
 	e.testVersion(&e.shards[shard])
 	return e.shards[shard].version
+}
+
+// NewestRule is that of a shard's newest version.
+func (e *Exchange) NewestRule(shard uint32) wire.Rule {
+	e.testVersion(&e.shards[shard])
+	return e.shards[shard].rule
 }
 
 // MostReceipts bounds the length of the list of a shard's newest version or, with past, of any of its versions.
@@ -67,14 +77,15 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	}
 	live, _ := sh.census(1)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation, Calibrations: v.Calibrations[:0],
-		List: slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
+		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: sh.rule, Calibrations: v.Calibrations[:0],
+		ChangedIn: slices.Grow(v.ChangedIn[:0], live),
+		List:      slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, s := range sh.seats {
 		e.testSeat(sh, i)
 		if s.liveGeneration != 0 && !e.state.isSpoilt() { // a wrong site may be out of bounds
-			v.add(e.testedName(s.site), sh.receipt(i), sh.weights(i, n))
+			v.add(e.testedName(s.site), sh.receipt(i), sh.weights(i, n), sh.mutings(i))
 		}
 	}
 	return nil
@@ -91,19 +102,19 @@ func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 	return 0
 }
 
-// ListedSince is Newest with only the receipts that were issued after version base, in no particular order.
+// ListedSince is Newest with only the receipts that were issued or muted after version base, in no particular order.
 func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	sh := &e.shards[shard]
 	e.testVersion(sh)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation,
+		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: sh.rule, ChangedIn: v.ChangedIn[:0],
 		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
 	}
 	weightBytes := 2 * len(e.Classes)
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; r.Fate == Live && r.Version > base {
-				v.add(e.testedName(r.Site), r, p.weights[i*weightBytes:][:weightBytes])
+			if r := &p.receipts[i]; r.Fate == Live && changedIn(r, p.mutingsAt(i)) > base {
+				v.add(e.testedName(r.Site), r, p.weights[i*weightBytes:][:weightBytes], p.mutingsAt(i))
 			}
 		}
 	}

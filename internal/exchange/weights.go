@@ -36,7 +36,7 @@ type bar struct {
 }
 
 // thresholds has the results of the methods of scoring.Judges with these names.
-type thresholds struct{ bar, yieldAbove uint32 }
+type thresholds struct{ bar, yieldAbove, outclassedAbove uint32 }
 
 // Bar gives the loss against which the models are weighed in a class. The exchange must have a validation set.
 func (e *Exchange) Bar(class int) uint32 { return e.bar.thresholds[class].bar }
@@ -102,7 +102,8 @@ func (e *Exchange) countJudge(site *Site, losses []uint32) {
 
 func (b *bar) setThresholds() {
 	for class := range b.judges {
-		now := thresholds{bar: b.judges[class].Bar(), yieldAbove: b.judges[class].YieldAbove()}
+		judges := &b.judges[class]
+		now := thresholds{bar: judges.Bar(), yieldAbove: judges.YieldAbove(), outclassedAbove: judges.OutclassedAbove()}
 		if now != b.thresholds[class] {
 			b.thresholds[class] = now
 			b.serial++
@@ -154,6 +155,13 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 	for _, class := range e.yieldedClasses(site, score) {
 		weights[first+int(class)] = 0
 	}
+	if score != nil && !score.frozen() && site.Kind == wire.Hospital && e.state.Level >= wire.Level1 {
+		for _, class := range score.Blind {
+			if score.Losses[class] > e.bar.thresholds[class].outclassedAbove {
+				weights[first+int(class)] = 0
+			}
+		}
+	}
 	return weights
 }
 
@@ -171,7 +179,7 @@ type weighed struct {
 
 func (w *weighed) forget() { w.weights = w.weights[:0] }
 
-// weigh fixes what the consensus needs of an upload besides its values: the receipt's calibration, pool and group, and
+// weigh fixes what the consensus needs of an upload besides its values: the receipt's calibration, pool, group and rule, and
 // the weights, which are laid out as in Row.
 func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	var scoredRevision uint64
@@ -182,6 +190,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	}
 	r.Pool = site.pool
 	r.Group = site.group
+	r.Rule = e.Rule()
 
 	limit := positivesCode(min(e.PositivesCap, site.PositivesCap))
 	for class, code := range u.Positives {
@@ -198,6 +207,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	}
 	e.state.expect(known.seal, known.checksum())
 	yield(weights, known.yielded)
+	e.abstainWhereMuted(weights, site)
 	copy(weights[len(u.Positives):], known.weights)
 }
 
@@ -212,6 +222,7 @@ func (e *Exchange) Weigh(id uint32, revision uint64) wire.Listed {
 		Quality:   e.appendQualityWeights(nil, site, score),
 	}
 	yield(listed.Positives, e.yieldedClasses(site, score))
+	e.abstainWhereMuted(listed.Positives, site)
 	if score != nil {
 		listed.Generation = score.Generation
 		listed.Calibration = score.Calibration

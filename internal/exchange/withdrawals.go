@@ -3,23 +3,33 @@ package exchange
 import "slices"
 
 // A site keeps what it has learnt of a class while the class's teachers are away, and must drop it if one of them is
-// withdrawn. It may itself be away for any length of time, so each class has a mark that changes at such a withdrawal.
+// withdrawn, or muted by an operator. It may itself be away for any length of time, so each class has a mark that changes at such a withdrawal.
 // The marks name no site.
 
 // noteDroppedClasses remembers the classes that a site taught in an upload, and does not in the one that replaces it.
 func (e *Exchange) noteDroppedClasses(site uint32, before, after []byte) {
-	profile := &e.Sites[site].Profile
 	for class := range uint16(len(e.Classes)) {
-		if before[class] != 0 && after[class] == 0 && !slices.Contains(profile.DroppedClasses, class) {
-			profile.DroppedClasses = append(slices.Clip(profile.DroppedClasses), class)
-			e.saveSite(site)
+		if before[class] != 0 && after[class] == 0 {
+			e.noteDroppedClass(site, class)
 		}
+	}
+}
+
+func (e *Exchange) noteDroppedClass(site uint32, class uint16) {
+	if profile := &e.Sites[site].Profile; !slices.Contains(profile.DroppedClasses, class) {
+		profile.DroppedClasses = append(slices.Clip(profile.DroppedClasses), class)
+		e.saveSite(site)
 	}
 }
 
 // markWithdrawal changes the mark of every class that a site has ever taught. A mark is the ledger's clock and not a
 // count, which after a restore could come to the same number again.
 func (e *Exchange) markWithdrawal(site uint32) {
+	e.markWithdrawalFrom(site, func(int) bool { return true })
+}
+
+// markWithdrawalFrom is markWithdrawal for some of the classes.
+func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool) {
 	// A later history may have undone uploads from which sites have learnt, and nothing says which classes those had.
 	taught := slices.Repeat([]bool{e.state.History != 0}, len(e.Classes))
 	for _, class := range e.Sites[site].DroppedClasses {
@@ -31,6 +41,9 @@ func (e *Exchange) markWithdrawal(site uint32) {
 				taught[class] = taught[class] || positives != 0
 			}
 		}
+	}
+	for class := range taught {
+		taught[class] = taught[class] && concerns(class)
 	}
 	if !slices.Contains(taught, true) {
 		return

@@ -121,9 +121,11 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var refusal *wire.Refusal
 	var keptItems int
 	var declined uint32
+	var level wire.Level
 	n.Machine.View(func(s *exchange.State) {
 		wanted, refusal = s.WouldScore(&request)
 		if wanted {
+			level = s.Level
 			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
 			declined = s.Exchanges[c.Exchange].Sites[c.ID].Declined
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
@@ -136,7 +138,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	if err := takeTurn(ctx, n.fitting.slots); err != nil {
 		return err
 	}
-	fit := scoring.Fit(set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+	fit := scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
 	predictions := quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
 	<-n.fitting.slots
 	n.fits.Add(1)

@@ -38,7 +38,7 @@ func countSupport(list iter.Seq[wire.Listed], classes int) []wire.ClassSupport {
 	skilled := make([]wire.ClassSupport, classes)
 	unskilled := make([]wire.ClassSupport, classes)
 	for r := range list {
-		headcount.Add(r.Pool, r.Group, r.Positives, r.Quality)
+		headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.Positives, r.Quality)
 		for class, positives := range r.Positives {
 			sites := &skilled[class]
 			if r.Quality[class] == 0 {

@@ -139,6 +139,8 @@ type Amendment struct {
 	// Kind and Region hold for the site's later uploads. They need level 1.
 	Kind   string  `json:"kind,omitempty"`
 	Region *string `json:"region,omitempty"`
+	// Mute needs level 1.
+	Mute *MuteChange `json:"mute,omitempty"`
 }
 
 // Site describes an enrolled site.
@@ -163,6 +165,8 @@ type Site struct {
 	LostReceipts uint64 `json:"lost_receipts,omitempty"`
 	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.
 	IdleS *float64 `json:"idle_s,omitempty"`
+	// Mutes are those in force, in the order of the classes.
+	Mutes []Mute `json:"mutes,omitempty"`
 }
 
 // Sites lists an exchange's sites.

@@ -151,8 +151,8 @@ func (l *SharedList) Lists(version uint64) bool {
 		if b.changedIn < version {
 			continue
 		}
-		for i, e := range b.entries {
-			if e.version == version && len(b.change(i).Line) != 0 {
+		for _, line := range b.Lines() {
+			if le.Uint64(line) == version { // a mute changes a line in a later version than its receipt's
 				return true
 			}
 		}
@@ -300,7 +300,7 @@ func (c *ListChanges) append(dst []byte) []byte {
 
 var errChanges = errors.New("a version's changes are out of order, or of an unknown kind")
 
-// parseChanges decodes all of b. The binary form does not say when a place was emptied, so those changes get the
+// parseChanges decodes all of b. The binary form does not say when a place was emptied or muted, so all changes get the
 // version's own number, which is the latest that it can have been.
 func parseChanges(b []byte, number uint64, classes int) (*ListChanges, error) {
 	if len(b) < changesHeaderBytes {
@@ -328,7 +328,6 @@ func parseChanges(b []byte, number uint64, classes int) (*ListChanges, error) {
 			if change.Line == nil {
 				return nil, errVersionLength
 			}
-			change.Version = le.Uint64(change.Line)
 		}
 		c.Changes[i] = change
 	}

@@ -6,6 +6,8 @@ package wire
 type Quality struct {
 	Generation
 	ValidationItems uint32 `json:"validation_items"`
+	// AuditItemsNeeded is how many labelled audit items protect a class.
+	AuditItemsNeeded uint32 `json:"audit_items_needed"`
 	// ValidationAUROC is that of the consensus rule applied to the sites' newest validation predictions, as a mean over
 	// the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
 	ValidationAUROC *float64 `json:"validation_auroc"`
@@ -38,6 +40,13 @@ type ClassQuality struct {
 	// Hospitals counts the scored hospitals that answer the class, and YieldingHospitals those of them that yield it.
 	Hospitals         uint32 `json:"hospitals"`
 	YieldingHospitals uint32 `json:"yielding_hospitals"`
+	// AuditItems counts the items that have an audit label in the class, and AuditPositives its cases among them.
+	AuditItems     uint32 `json:"audit_items"`
+	AuditPositives uint32 `json:"audit_positives"`
+	// Protected says that those are enough for the audit to stop one site from ruining the class.
+	Protected bool `json:"protected"`
+	// MutedSites counts the sites that are muted in the class.
+	MutedSites uint32 `json:"muted_sites"`
 	// WarningKinds has those of the exchange's warnings that name this class.
 	WarningKinds []WarningKind `json:"warning_kinds"`
 }
@@ -62,6 +71,8 @@ type SiteQuality struct {
 	WarningKinds []WarningKind `json:"warning_kinds"`
 	// Advice is about what does no harm but could be better, such as an offset that the coordinator corrects.
 	Advice []string `json:"advice"`
+	// Mutes are those in force.
+	Mutes []Mute `json:"mutes,omitempty"`
 	// ValidationAUROC is that of the site's newest scored model, as a mean over the classes that it answers.
 	ValidationAUROC *float64 `json:"validation_auroc"`
 	// Disagreement is how far the site's uploads are from the other sites', as a multiple of what is to be expected

@@ -35,6 +35,7 @@ type Version struct {
 	Shard      uint32
 	Number     uint64
 	Generation uint32
+	Rule       Rule
 	Shape      Shape
 	// Receipts is the length of the list, whether or not it is carried.
 	Receipts int
@@ -146,7 +147,7 @@ func ParseLine(line []byte) Listed {
 
 // AppendVersion appends the binary form of v.
 func AppendVersion(dst []byte, v *Version) []byte {
-	dst = append(dst, Format, byte(v.Form), 0, 0)
+	dst = append(dst, Format, byte(v.Form), 0, byte(v.Rule))
 	switch {
 	case v.Changes != nil:
 		dst[len(dst)-2] = changesFollow
@@ -180,11 +181,11 @@ func ParseVersion(b []byte) (*Version, error) {
 	if len(b) < versionHeaderBytes {
 		return nil, errVersionLength
 	}
-	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows && b[2] != changesFollow || b[3] != 0 {
+	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows && b[2] != changesFollow || b[3] > byte(NewestRule) {
 		return nil, fmt.Errorf("version format % x is unknown to this release", b[:4])
 	}
 	v := &Version{
-		Form: LabelForm(b[1]), HasList: b[2] != 0,
+		Form: LabelForm(b[1]), HasList: b[2] != 0, Rule: Rule(b[3]),
 		Shard: le.Uint32(b[4:]), Number: le.Uint64(b[8:]), Generation: le.Uint32(b[16:]),
 		Shape:    Shape{Items: int(le.Uint32(b[20:])), Classes: int(le.Uint32(b[24:]))},
 		Receipts: int(le.Uint32(b[28:])),
@@ -229,6 +230,7 @@ type VersionJSON struct {
 	Shard        uint32 `json:"shard"`
 	Number       uint64 `json:"number"`
 	Generation   uint32 `json:"generation"`
+	Rule         Rule   `json:"rule,omitempty"`
 	ReceiptCount int    `json:"receipt_count"`
 	// Labels is by class, then item; a missing class is null. Compact labels are values, -128 to 127.
 	Labels   [][]int32    `json:"labels,omitzero"`
@@ -251,7 +253,7 @@ type ListedJSON struct {
 
 // JSON converts a version of the named exchange.
 func (v *Version) JSON(exchange string) (VersionJSON, error) {
-	j := VersionJSON{Shard: v.Shard, Number: v.Number, Generation: v.Generation, ReceiptCount: v.Receipts}
+	j := VersionJSON{Shard: v.Shard, Number: v.Number, Generation: v.Generation, Rule: v.Rule, ReceiptCount: v.Receipts}
 	list := v.List
 	if v.Shared != nil {
 		list = slices.Collect(v.Shared.Receipts())

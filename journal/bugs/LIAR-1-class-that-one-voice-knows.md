@@ -18,3 +18,5 @@ A region is different, since its clinics can outvote one of their own. The trimm
 `test_the_operator_is_told_who_alone_knows_a_class` checks the names, and `test_one_clinic_cannot_ruin_a_class_that_one_region_knows` the trimming. `test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows` shows the harm, and is expected to fail.
 
 **An independent check** had one or two experts, inherited scores and a new validation set, and the warning stayed. It goes if a liar that was scored honestly joins two experts, since that makes three voices.
+
+**Since [the blind audit](../blind-audit.md).** With audit labels the liar is muted: `test_an_audit_saves_a_class_that_one_hospital_knows`. What remains is the case with no audit, whose test is still expected to fail.

@@ -1,6 +1,6 @@
 # LIAR-10. Trimming holds back the one clinic that knows a class
 
-State: open.
+State: partly fixed.
 
 **How it showed.** An independent check of [LIAR-5](LIAR-5-two-regions-cannot-outvote.md)'s fix made up one region with no validation set, in which one clinic knew a class and the others had declared a single case of it. Nobody lied. The class had an AUROC of 0.782 beside two such clinics and 0.896 beside five, where it had 0.956 and 0.958 before. With a validation set the loss was 0.013.
 
@@ -48,3 +48,5 @@ Each figure is the class's mean AUROC over 24 draws.
 It helps the specialist, but lets a liar loose, so it was not kept. We know of no fix left to try. No change of the warnings can mend the labels, and the operator is already warned of too few voices.
 
 **Test.** The case of `TestWhatOneClinicKnowsReachesTheLabels` with no validation set is expected to fail. Its case with one must pass.
+
+**Since [the blind audit](../blind-audit.md).** Once an audit protects every class nobody is trimmed: the case with an audit of `TestWhatOneClinicKnowsReachesTheLabels`. What remains is the case with no audit, whose test is still expected to fail.

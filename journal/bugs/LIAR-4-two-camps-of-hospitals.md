@@ -19,3 +19,5 @@ It also found that hospitals which shift only in a model that inherits its score
 `TestEachWarningHasACaseThatOnlyItCatches` has the warning, and `TestAnUncalibratedClassIsStillWarnedOfAfterTheValidationSetIsReplaced` the replacement. Three offsets in the vectors of `TestFitAgreesWithTheNumPyPrototype` were 0, and are now those that a NumPy copy of the new rule gives.
 
 **An independent check** shifted three, four and five hospitals of eight, and got the warning each time. Of the offset it only reran the test.
+
+**Since [the blind audit](../blind-audit.md).** From level 1 a class with no validation case gets an offset too, which mends it: the case with 60 validation items. What remains is the case with no validation set, whose test is still expected to fail.

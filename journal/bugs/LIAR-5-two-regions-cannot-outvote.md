@@ -41,3 +41,5 @@ Old versions would get other labels, so the state has format 6, the log format 4
 **Test.** `test_twelve_clinics_of_two_regions_outvote_one`, and those of internal/consensus/blend/trim_test.go. `TestADirectoryWithAnEarlierLogIsRefusedUntouched`, `TestAFileWhoseStateHasAnEarlierFormatIsNotUsable` and `TestOnlyAClustersNodesAreItsPeers` have the refusals.
 `TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar` is expected to fail.
 Three old tests of kept sums used skilled clinics of one pool, which are now trimmed. `TestRunningFetchesOnlyWhatChanged` and `TestBecomingAListFetchesOnlyWhatChanged` now give those clinics no quality weight, and expect the same counts. `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` still compares the labels of its two such networks, and requires kept sums of unskilled copies of them.
+
+**Since [the blind audit](../blind-audit.md).** With audit labels the liar is muted, also beside an unscored clinic: `test_an_audit_stops_a_clinic_beside_an_unscored_one`. What remains is the case with no audit, whose test is still expected to fail.

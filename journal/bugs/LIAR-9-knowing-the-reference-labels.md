@@ -1,6 +1,6 @@
 # LIAR-9. A hospital that knows the reference labels can spoil the consensus
 
-State: open.
+State: partly fixed.
 
 **How it showed.** With real models, a hospital that pushes every item against the truth takes the AUROC from 0.738 to about 0.57.
 
@@ -10,3 +10,5 @@ State: open.
 Secret labelled items in the shards could tell the two apart. Keep the reference labels from the sites.
 
 **Test.** `test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class`.
+
+**Since [the blind audit](../blind-audit.md).** With audit labels the liar is muted: `test_an_audit_stops_a_hospital_that_knows_the_reference_labels`. What remains is the case with no audit, whose test is still expected to fail.

@@ -27,6 +27,8 @@ COMMON, RAREST = 2, 13
 HOSPITALS = {f"hospital-{i}": "" for i in range(8)}
 MOST_LOSS = 0.05
 """Of AUROC in one class. docs/security.md gives 0.001 for a crude clinic and 0.006 for a crude hospital."""
+AUDITED_PER_SHARD = 100
+"""These networks have few shards, so each needs more than the usual four."""
 PATIENCE_S = 40
 """A warning is promised within 10 s, and every site is looked at within 30 s."""
 
@@ -91,6 +93,25 @@ class Network:
             for shard in shards:
                 site.submit(model, shard, logits=logits[FIRST_ROW + shard * ITEMS :][:ITEMS])
             assert [type(answer) for answer in site.flush(timeout_s=60)] == [logitx.Receipt] * len(shards)
+
+    def audit(self) -> None:
+        """Labels the first items of each shard, in place of a draw that would differ from run to run."""
+        items = [shard * ITEMS + row for shard in range(SHARDS) for row in range(AUDITED_PER_SHARD)]
+        table = np.c_[items, LABELS[FIRST_ROW:][items]]
+        headings = ",".join(["item", *(f"c{c}" for c in range(CLASSES))])
+        np.savetxt(self.folder / "audit.csv", table, "%d", ",", header=headings, comments="")
+        self.cluster.run("exchange", "audit", "load", self.name, self.folder / "audit.csv")
+
+    def muted(self, name: str) -> list[str]:
+        with logitx.Site(self.folder / f"{name}.json") as site:
+            return [mute.name for mute in site.standing().mutes]
+
+    def loss_once_audited(self, before: Array) -> tuple[float, str]:
+        """Gives the audit time to undo a lie."""
+        deadline = time.monotonic() + PATIENCE_S
+        while (found := worst_loss(before, self.aurocs()))[0] >= MOST_LOSS and time.monotonic() < deadline:
+            time.sleep(0.5)
+        return found
 
     def aurocs(self) -> Array:
         """Of the published labels, for each class."""
@@ -176,7 +197,7 @@ def test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be(
     assert loss < MOST_LOSS or shortage, f"{words}, and the operator is told that every class has enough voices"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-1: no vote can choose between an expert and a liar")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-1: without an audit, nothing shows who is the liar")
 def test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
     for i, name in enumerate(HOSPITALS):
@@ -188,7 +209,7 @@ def test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster
     assert loss < MOST_LOSS, words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-9: it looks like a far better hospital")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-9: without an audit, it looks like an expert")
 def test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
@@ -196,6 +217,71 @@ def test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class(cluster:
     before = network.aurocs()
 
     network.upload("hospital-0", with_fault("against-the-truth", MODELS[0]), scored_as=MODELS[0])
+    loss, words = worst_loss(before, network.aurocs())
+    assert loss < MOST_LOSS, words
+
+
+@pytest.mark.parametrize("liar", ["clinic-x", "hospital-x"])
+def test_an_audit_saves_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path, liar: str) -> None:
+    network = Network(cluster, tmp_path, {**HOSPITALS, liar: "north"})
+    network.audit()
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, blind_model(i) if i else MODELS[0])
+    before = network.aurocs()
+
+    network.upload(liar, in_class(COMMON, with_fault("crude", MODELS[3]), MODELS[3]), scored_as=MODELS[3])
+    wait_for("the mute", lambda: f"c{COMMON}" in network.muted(liar))
+    loss, words = worst_loss(before, network.aurocs())
+    assert loss < MOST_LOSS, words
+    with logitx.Site(tmp_path / f"{liar}.json") as site:
+        assert any(f"do not count for c{COMMON}" in warning for warning in site.standing().warnings)
+
+
+def test_an_audit_stops_a_hospital_that_knows_the_reference_labels(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, HOSPITALS)
+    network.audit()
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, MODELS[i])
+    before = network.aurocs()
+
+    network.upload("hospital-0", with_fault("against-the-truth", MODELS[0]), scored_as=MODELS[0])
+    loss, words = network.loss_once_audited(before)
+    assert loss < MOST_LOSS, words
+
+
+def test_an_audit_stops_a_clinic_beside_an_unscored_one(cluster: Cluster, tmp_path: Path) -> None:
+    clinics = {f"clinic-{i}": ("north", "south")[i % 2] for i in range(12)}
+    network = Network(cluster, tmp_path, {**clinics, "clinic-unscored": "south", "clinic-x": "north"})
+    network.audit()
+    for i, name in enumerate(clinics):
+        network.upload(name, clinic_model(i))
+    before = network.aurocs()
+
+    network.upload("clinic-unscored", MODELS[5] + 4, inherits=True)
+    network.upload("clinic-x", with_fault("crude", MODELS[3]), scored_as=MODELS[3])
+    loss, words = network.loss_once_audited(before)
+    assert loss < MOST_LOSS, words
+
+
+def test_blind_hospitals_do_not_flatten_the_one_that_knows_a_class(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, HOSPITALS)
+    network.upload("hospital-0", MODELS[0], shards=[0])
+    with logitx.Reader(tmp_path / "student.json") as reader:
+        alone = reader.version(0)
+        for i in range(1, 8):
+            network.upload(f"hospital-{i}", blind_model(i), shards=[0])
+        together = reader.version(0)
+    assert (together.rule, len(together.receipts)) == (1, 8)
+    np.testing.assert_array_equal(together.probabilities[:, COMMON], alone.probabilities[:, COMMON])
+
+
+def test_one_scored_clinic_does_not_silence_hospitals_that_have_no_score(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
+    for i, name in enumerate(HOSPITALS):
+        network.upload(name, MODELS[i], inherits=True)
+    before = network.aurocs()
+
+    network.upload("clinic-x", with_fault("crude", MODELS[3]), scored_as=MODELS[3])
     loss, words = worst_loss(before, network.aurocs())
     assert loss < MOST_LOSS, words
 
@@ -270,11 +356,12 @@ def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
 TWO_CAMPS = pytest.mark.xfail(strict=True, reason="LIAR-4: without a validation set, one clinic chooses the camp")
 
 
-@pytest.mark.parametrize("validation", [pytest.param(0, marks=TWO_CAMPS), 500])
+@pytest.mark.parametrize("validation", [pytest.param(0, marks=TWO_CAMPS), 60, 500])
 def test_one_clinic_cannot_ruin_a_class_in_which_half_of_the_hospitals_are_shifted(
     cluster: Cluster, tmp_path: Path, validation: int
 ) -> None:
     assert LABELS[:500, RAREST].sum() < 5, "the set-up needs a class that is not fitted"
+    assert LABELS[:60].sum(axis=0).min() == 0, "and one with no case"
     prevalence = LABELS.mean(axis=0)
     pos_weight = np.log((1 - prevalence) / prevalence)
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"}, validation=validation)

@@ -37,6 +37,10 @@ const (
 	formatBeforeLevels = 2
 )
 
+// formatWithRules is that of an export in which a version has a rule above 0. A release that does not know the rules
+// then refuses it, and does not report its labels as wrong.
+const formatWithRules = 4
+
 // Manifest says what an export holds.
 type Manifest struct {
 	Format int `json:"format"`
@@ -96,6 +100,9 @@ func save(in *stream, dir string) (m Manifest, err error) {
 	}
 	err = in.each(func(sh shard) error {
 		skipTo(sh.Shard)
+		if sh.Rule != wire.RuleOfLevel0 {
+			m.Format = formatWithRules
+		}
 		next, m.Versions[sh.Shard] = next+1, sh.Number
 		files[ProbabilitiesFile].write(probabilities(shape, sh.Present, sh.Labels))
 		for _, content := range sh.uploads {

@@ -30,8 +30,8 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	switch {
 	case err != nil:
 		return m, fmt.Errorf("%s is not an export: %w", dir, err)
-	case m.Format != format && m.Format != formatBeforeLevels:
-		return m, fmt.Errorf("the export in %s has format %d, and this release reads format %d", dir, m.Format, format)
+	case m.Format < formatBeforeLevels || m.Format > formatWithRules:
+		return m, fmt.Errorf("the export in %s has format %d, and this release reads formats %d to %d", dir, m.Format, formatBeforeLevels, formatWithRules)
 	case len(m.Versions) != int(m.Exchange.Shards):
 		return m, fmt.Errorf("the manifest in %s does not have a version for each shard", dir)
 	}
@@ -154,7 +154,7 @@ func (s Source) version(ctx context.Context, number uint32, version uint64) (fou
 
 // versionOf is the inverse of listOf.
 func versionOf(line wire.VersionJSON) *wire.Version {
-	v := &wire.Version{Shard: line.Shard, Number: line.Number, Generation: line.Generation}
+	v := &wire.Version{Shard: line.Shard, Number: line.Number, Generation: line.Generation, Rule: line.Rule}
 	for _, j := range line.Receipts {
 		l := wire.Listed{
 			Site: j.Site, Version: j.Version, Revision: j.Revision, Generation: j.Generation,

@@ -71,6 +71,9 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 	if x.HalfLife == nil {
 		return nil, errors.New("the exchange has no half-life")
 	}
+	if sh.Rule > wire.NewestRule {
+		return nil, fmt.Errorf("it follows rule %d, which this release does not know", sh.Rule)
+	}
 	voices, uploads, sites := make([]blend.Upload, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
 	for i, l := range sh.List {
 		content := sh.uploads[i]
@@ -103,7 +106,7 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 		}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}
-	return blend.Blend(shapeOf(x), *x.HalfLife, voices, func(digests []wire.Digest, use func(int, wire.Content)) error {
+	return blend.Blend(shapeOf(x), *x.HalfLife, sh.Rule, voices, func(digests []wire.Digest, use func(int, wire.Content)) error {
 		for i, d := range digests {
 			use(i, uploads[d])
 		}

@@ -44,8 +44,8 @@ func BenchmarkRead(b *testing.B) {
 				}
 			})
 		}
-		running := NewRunning(w.shape, w.halfLife)
-		read("from nothing", func(uploads []Upload) (*Labels, error) { return Blend(w.shape, w.halfLife, uploads, w.fetch) })
+		running := NewRunning(w.shape, w.halfLife, w.rule)
+		read("from nothing", func(uploads []Upload) (*Labels, error) { return Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch) })
 		read("by difference", func(uploads []Upload) (*Labels, error) { return running.Become(uploads, w.fetch) })
 	}
 }

@@ -67,8 +67,8 @@ func (l *Labels) Compact() []byte {
 }
 
 // Blend computes a version's labels from nothing.
-func Blend(shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
-	b, err := newBlending(shape, halfLife, uploads)
+func Blend(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, fetch Fetch) (*Labels, error) {
+	b, err := newBlending(shape, halfLife, rule, uploads)
 	if err != nil {
 		return nil, err
 	}
@@ -81,21 +81,21 @@ func Blend(shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*L
 }
 
 // Inputs identifies all that the labels of a list depend on. The order of the list counts.
-func Inputs(shape wire.Shape, halfLife uint32, uploads []Upload) (wire.Digest, error) {
-	b, err := newBlending(shape, halfLife, uploads)
+func Inputs(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload) (wire.Digest, error) {
+	b, err := newBlending(shape, halfLife, rule, uploads)
 	if err != nil {
 		return wire.Digest{}, err
 	}
 	defer b.release()
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%d classes, %d items, half-life %d\n", shape.Classes, shape.Items, halfLife)
+	fmt.Fprintf(hash, "%d classes, %d items, half-life %d, rule %d\n", shape.Classes, shape.Items, halfLife, rule)
 	hash.Write(b.list.data)
 	return wire.Digest(hash.Sum(nil)), nil
 }
 
 // CountVoices returns, for each class, the number of voices that take part in it. With fewer than VoicesForAVote,
-// nobody can be outvoted. It needs only each upload's Pool, Group, Positives and Quality.
-func CountVoices(classes int, uploads []Upload) []int {
+// nobody can be outvoted. It needs only each upload's Pool, Group, Calibration, Positives and Quality.
+func CountVoices(classes int, rule wire.Rule, uploads []Upload) []int {
 	hospitals := 0
 	for i := range uploads {
 		if uploads[i].Pool == wire.HospitalPool {
@@ -106,11 +106,11 @@ func CountVoices(classes int, uploads []Upload) []int {
 	headcount.Begin(classes, hospitals)
 	for i := range uploads {
 		u := &uploads[i]
-		headcount.Add(u.Pool, u.Group, u.Positives, u.Quality)
+		headcount.Add(u.Pool, u.Group, u.Calibration != nil && !u.Calibration.ChangesNothing(), u.Positives, u.Quality)
 	}
 	counts := make([]int, classes)
 	for c := range counts {
-		counts[c] = headcount.Voices(c)
+		counts[c] = headcount.Voices(c, rule)
 	}
 	return counts
 }
@@ -138,11 +138,11 @@ type Explanation struct {
 
 // Explain applies the rule to values that are in memory, such as predictions for the validation set.
 // values[i] holds the class-major values of uploads[i], whose Version and Digest play no part.
-func Explain(shape wire.Shape, halfLife uint32, uploads []Upload, values [][]byte) (*Explanation, error) {
+func Explain(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, values [][]byte) (*Explanation, error) {
 	if len(values) != len(uploads) {
 		return nil, fmt.Errorf("explaining %d uploads with the values of %d", len(uploads), len(values))
 	}
-	b, err := newBlending(shape, halfLife, uploads)
+	b, err := newBlending(shape, halfLife, rule, uploads)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func Explain(shape wire.Shape, halfLife uint32, uploads []Upload, values [][]byt
 		Voices: make([]int, shape.Classes),
 	}
 	for c := range shape.Classes {
-		e.Voices[c] = b.ballots[c].voters().count()
+		e.Voices[c] = b.ballots[c].voters(b.rule).count()
 		if e.Voices[c] == 0 {
 			continue
 		}

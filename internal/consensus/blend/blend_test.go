@@ -16,6 +16,7 @@ import (
 type world struct {
 	shape    wire.Shape
 	halfLife uint32
+	rule     wire.Rule
 	rand     *rand.Rand
 	truth    []byte
 	versions uint64
@@ -26,7 +27,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, shape wire.Shape, halfLife uint32) *world {
-	w := &world{shape: shape, halfLife: halfLife, rand: rand.New(rand.NewPCG(seed, 0)), payloads: map[wire.Digest]wire.Content{}}
+	w := &world{shape: shape, halfLife: halfLife, rule: wire.RuleUnaudited, rand: rand.New(rand.NewPCG(seed, 0)), payloads: map[wire.Digest]wire.Content{}}
 	w.truth = w.bytes(shape.Values(), 256)
 	return w
 }
@@ -95,7 +96,7 @@ func (w *world) fetch(ds []wire.Digest, use func(int, wire.Content)) error {
 
 func (w *world) blend(t testing.TB, uploads []Upload) []uint16 {
 	t.Helper()
-	labels, err := Blend(w.shape, w.halfLife, uploads, w.fetch)
+	labels, err := Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,18 +146,19 @@ func (w *world) randomList() []Upload {
 }
 
 func TestBlendAgreesWithNaiveTwin(t *testing.T) {
-	for seed := range uint64(330) {
-		w := newWorld(seed, wire.Shape{Classes: 1 + int(seed%3), Items: 1 + int(seed)}, uint32(seed%7))
+	for seed := range uint64(3 * 330) {
+		w := newWorld(seed, wire.Shape{Classes: 1 + int(seed%3), Items: 1 + int(seed%330)}, uint32(seed%7))
+		w.rule = wire.Rule(seed / 330)
 		uploads := w.randomList()
 		want := w.naive(uploads)
-		got, err := Blend(w.shape, w.halfLife, uploads, w.fetch)
+		got, err := Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch)
 		requireLabels(t, got, err, want.Labels)
 
 		var values [][]byte
 		for _, u := range uploads {
 			values = append(values, w.valuesOf(u))
 		}
-		explained, err := Explain(w.shape, w.halfLife, uploads, values)
+		explained, err := Explain(w.shape, w.halfLife, w.rule, uploads, values)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -164,7 +166,7 @@ func TestBlendAgreesWithNaiveTwin(t *testing.T) {
 		if !bytes.Equal(explained.Lower, want.Lower) || !bytes.Equal(explained.Upper, want.Upper) {
 			t.Fatalf("seed %d: the medians differ", seed)
 		}
-		counted := CountVoices(w.shape.Classes, uploads)
+		counted := CountVoices(w.shape.Classes, w.rule, uploads)
 		if !slices.Equal(explained.Voices, want.Voices) || !slices.Equal(counted, want.Voices) {
 			t.Fatalf("seed %d: explained %v voices and counted %v, want %v", seed, explained.Voices, counted, want.Voices)
 		}
@@ -276,7 +278,7 @@ func TestClinicsAreSplitOnlyInClassesThatFewerThanTwoHospitalsKnow(t *testing.T)
 		return Upload{Pool: pool, Positives: []byte{4, 4, 4}, Quality: []byte{8, 8, 8}}
 	}
 	uploads := []Upload{hospital(2, 7, 0), hospital(2, 1, 0), clinic(1), clinic(1), clinic(2), clinic(16)}
-	if got, want := CountVoices(3, uploads), []int{2 + 1, 2 + 3, 3}; !slices.Equal(got, want) {
+	if got, want := CountVoices(3, wire.RuleUnaudited, uploads), []int{2 + 1, 2 + 3, 3}; !slices.Equal(got, want) {
 		t.Errorf("got %v voices, want %v", got, want)
 	}
 }
@@ -336,12 +338,12 @@ func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 	} {
 		uploads := []Upload{w.upload(2, 0, 0), w.upload(2, 0, 1)}
 		spoil(&uploads[1])
-		if _, err := Blend(w.shape, w.halfLife, uploads, w.fetch); err == nil {
+		if _, err := Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch); err == nil {
 			t.Errorf("%s: no error", name)
 		}
 	}
 	skip := func([]wire.Digest, func(int, wire.Content)) error { return nil }
-	if _, err := Blend(w.shape, 2, []Upload{w.upload(1, 0, 0)}, skip); err == nil {
+	if _, err := Blend(w.shape, 2, w.rule, []Upload{w.upload(1, 0, 0)}, skip); err == nil {
 		t.Error("a fetch that skips a payload: no error")
 	}
 }

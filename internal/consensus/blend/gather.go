@@ -12,6 +12,7 @@ import (
 type blending struct {
 	shape    wire.Shape
 	halfLife uint32
+	rule     wire.Rule
 	base     uint32 // the power of two that is divided out of every weight
 	list     records
 
@@ -27,7 +28,7 @@ type blending struct {
 
 var spareBlendings = sync.Pool{New: func() any { return new(blending) }}
 
-func newBlending(shape wire.Shape, halfLife uint32, uploads []Upload) (*blending, error) {
+func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload) (*blending, error) {
 	base, err := fewestDoublings(halfLife, uploads)
 	if err != nil {
 		return nil, err
@@ -39,6 +40,7 @@ func newBlending(shape wire.Shape, halfLife uint32, uploads []Upload) (*blending
 	}
 	b.shape = shape
 	b.halfLife = halfLife
+	b.rule = rule
 	b.base = base
 	b.scratch.fit(shape.Items)
 	return b, nil
@@ -81,7 +83,7 @@ func (b *blending) formVoices() {
 		if !s.isHospital() {
 			b.members[allClinics] = append(b.members[allClinics], i)
 		}
-		enter(b.ballots, s, r.positives(), r.quality())
+		enter(b.ballots, s, r.scored(), r.positives(), r.quality())
 	}
 	if b.list.len() > 0 && b.list.at(0)[untrimmedAt] != 0 {
 		b.keepUntrimmed()
@@ -97,7 +99,7 @@ func (b *blending) divideClasses() {
 			b.dropVoice(seat(s))
 		}
 	}
-	if b.trimming = newTrimming(b.ballots, b.shape.Items); b.trimming != nil {
+	if b.trimming = newTrimming(b.rule, b.ballots, b.shape.Items); b.trimming != nil {
 		b.dropClinics() // trimming has to see every clinic's upload
 	}
 }

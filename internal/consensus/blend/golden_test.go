@@ -30,6 +30,7 @@ func TestVoteAgreesWithTheNumPyPrototype(t *testing.T) {
 	}
 	for i, c := range cases {
 		w := newWorld(1, wire.Shape{Classes: 1, Items: len(c.Labels)}, 0)
+		w.rule = wire.RuleOfLevel0
 		var uploads []Upload
 		for _, r := range c.Receipts {
 			u := w.uploadOf(1, r.Values)

@@ -14,20 +14,22 @@ func (h *Headcount) Begin(classes, hospitals int) {
 	h.ballots = append(h.ballots[:0], make([]ballot, classes)...)
 }
 
-// Add counts one receipt of the list.
-func (h *Headcount) Add(pool, group uint8, positives, quality []byte) {
-	enter(h.ballots, h.seating.next(pool, group), positives, quality)
+// Add counts one receipt of the list. It is scored unless its calibration is the identity.
+func (h *Headcount) Add(pool, group uint8, scored bool, positives, quality []byte) {
+	enter(h.ballots, h.seating.next(pool, group), scored, positives, quality)
 }
 
 // Voices counts the voices that take part in a class.
-func (h *Headcount) Voices(class int) int { return h.ballots[class].voters().count() }
+func (h *Headcount) Voices(class int, rule wire.Rule) int {
+	return h.ballots[class].voters(rule).count()
+}
 
-// SkilledVoices counts the voices that have a quality weight in a class. The others may vote too, but they outvote nobody.
+// SkilledVoices counts the voices that have a quality weight in a class.
 func (h *Headcount) SkilledVoices(class int) int { return h.ballots[class].skilledVoices() }
 
 // Hospitals counts the hospitals' voices that take part in a class, and those that answer it but sit out.
-func (h *Headcount) Hospitals(class int) (voting, sittingOut int) {
+func (h *Headcount) Hospitals(class int, rule wire.Rule) (voting, sittingOut int) {
 	b := h.ballots[class]
-	voting = (b.voters() & hospitalSeats).count()
+	voting = (b.voters(rule) & hospitalSeats).count()
 	return voting, (b.answering & hospitalSeats).count() - voting
 }

@@ -1,6 +1,7 @@
 package blend
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -46,6 +47,12 @@ func (r record) offsets() []byte     { return r.byClass(3) }
 func (r record) byClass(field int) []byte {
 	classes := (len(r) - classesAt) / 4
 	return r[classesAt+field*classes:][:classes]
+}
+
+// scored is false for the identity, which is what a model with no score has.
+func (r record) scored() bool {
+	classes := len(r.scales())
+	return bytes.Count(r.scales(), []byte{wire.IdentityScale}) != classes || bytes.Count(r.offsets(), []byte{0}) != classes
 }
 
 // fill makes r the record of u, whose slices have an element for each class.

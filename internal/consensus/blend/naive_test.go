@@ -48,9 +48,9 @@ func naiveCalibrate(z, scale, offset int) int {
 
 // A weighted is a receipt or a voice, for one class.
 type weighted struct {
-	weight  *big.Int
-	values  []int
-	skilled bool
+	weight          *big.Int
+	values          []int
+	skilled, scored bool
 }
 
 func naiveMean(of []weighted, item int) int {
@@ -65,7 +65,7 @@ func naiveMean(of []weighted, item int) int {
 }
 
 func (w *world) naiveReceipt(u Upload, class int) weighted {
-	r := weighted{skilled: u.Quality[class] > 0}
+	r := weighted{skilled: u.Quality[class] > 0, scored: u.Calibration != nil && !u.Calibration.ChangesNothing()}
 	r.weight = big.NewInt(int64(wire.Positives(u.Positives[class])) * int64(max(u.Quality[class], 1)))
 	if w.halfLife != 0 {
 		step := 16 * uint64(u.Generation) / uint64(w.halfLife)
@@ -108,7 +108,6 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 			name = fmt.Sprint("pool ", u.Pool)
 		}
 		byVoice[name] = append(byVoice[name], r)
-		receipts = append(receipts, r)
 		if r.skilled {
 			skilledVoices[name] = true
 		}
@@ -116,27 +115,31 @@ func (w *world) naiveVoices(uploads []Upload, class int) (receipts, voices []wei
 			clinics = append(clinics, r)
 		}
 	}
-	if len(skilledVoices) < 3 {
+	if len(skilledVoices) < 3 && w.rule != wire.RuleAudited {
 		naiveTrim(clinics)
 	}
 
-	var skilled []weighted
+	skilled := len(skilledVoices)
 	for _, members := range byVoice {
 		v := weighted{weight: new(big.Int)}
 		for _, r := range members {
 			v.weight.Add(v.weight, r.weight)
 			v.skilled = v.skilled || r.skilled
+			v.scored = v.scored || r.scored
 		}
+		sitsOut := map[wire.Rule]bool{
+			wire.RuleOfLevel0:  skilled >= 3,
+			wire.RuleUnaudited: skilled >= 3 || skilled > 0 && v.scored && (skilled != 2 || len(byVoice) != 3),
+			wire.RuleAudited:   skilled > 0,
+		}
+		if !v.skilled && sitsOut[w.rule] {
+			continue
+		}
+		receipts = append(receipts, members...)
 		for i := range w.shape.Items {
 			v.values = append(v.values, naiveCompact(naiveMean(members, i)))
 		}
 		voices = append(voices, v)
-		if v.skilled {
-			skilled = append(skilled, v)
-		}
-	}
-	if len(skilled) >= 3 {
-		return receipts, skilled
 	}
 	return receipts, voices
 }

@@ -58,13 +58,13 @@ type tally struct {
 
 // A classTally counts what the fields of a ballot with these names ask for.
 type classTally struct {
-	answering, skilled, knowing int
+	answering, skilled, knowing, scored int
 }
 
 // NewRunning starts from a shard that has no uploads.
-func NewRunning(shape wire.Shape, halfLife uint32) *Running {
+func NewRunning(shape wire.Shape, halfLife uint32, rule wire.Rule) *Running {
 	r := &Running{
-		b:           blending{shape: shape, halfLife: halfLife, ballots: make([]ballot, shape.Classes)},
+		b:           blending{shape: shape, halfLife: halfLife, rule: rule, ballots: make([]ballot, shape.Classes)},
 		memberOf:    map[uint32]int{},
 		generations: map[uint32]int{},
 	}
@@ -89,8 +89,8 @@ func (r *Running) Bytes() int64 {
 }
 
 // IsFor says whether it was made for these settings.
-func (r *Running) IsFor(shape wire.Shape, halfLife uint32) bool {
-	return r.b.shape == shape && r.b.halfLife == halfLife
+func (r *Running) IsFor(shape wire.Shape, halfLife uint32, rule wire.Rule) bool {
+	return r.b.shape == shape && r.b.halfLife == halfLife && r.b.rule == rule
 }
 
 // Release lets other blends use its memory. It is of no further use.
@@ -279,13 +279,16 @@ func (r *Running) countInSeat(m member, by int) {
 		r.seats[s].uploads += by
 		r.seats[s].changes++
 	}
-	quality := m.record.quality()
+	quality, scored := m.record.quality(), m.record.scored()
 	for c, code := range m.record.positives() {
 		if code == 0 {
 			continue
 		}
 		t := &r.seats[m.seat].classes[c]
 		t.answering += by
+		if scored {
+			t.scored += by
+		}
 		if quality[c] != 0 {
 			t.skilled += by
 		}
@@ -377,6 +380,9 @@ func (r *Running) fillBallots() {
 			}
 			if !seat(s).isHospital() {
 				r.b.ballots[c].skilledClinics += t.skilled
+			}
+			if t.scored != 0 {
+				r.b.ballots[c].scored |= 1 << s
 			}
 			if t.knowing != 0 {
 				r.b.ballots[c].knowing |= 1 << s

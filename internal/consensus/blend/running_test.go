@@ -13,7 +13,8 @@ import (
 func TestRunningAgreesWithNaiveTwin(t *testing.T) {
 	for seed, network := range []struct{ hospitals, clinics, pools int }{{0, 20, 1}, {1, 20, 1}, {4, 20, 2}, {0, 45, 16}, {22, 20, 1}, {60, 3, 1}, {2, 30, 4}} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
-		running := NewTwins(w.shape, w.halfLife)
+		w.rule = wire.Rule(seed % 3)
+		running := NewTwins(w.shape, w.halfLife, w.rule)
 		bound := 7 * max(w.halfLife, 1)
 		generation := bound + 1
 		live := map[uint32]Upload{}
@@ -69,7 +70,7 @@ func (w *world) unskilled(generation uint32, pool uint8) Upload {
 
 func TestRunningFetchesOnlyWhatChanged(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	running := NewRunning(w.shape, w.halfLife)
+	running := NewRunning(w.shape, w.halfLife, w.rule)
 	expect := func(what string, left, sites []uint32, fetches int) {
 		t.Helper()
 		var uploads []Upload
@@ -133,7 +134,7 @@ func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 				}
 			}
 		}
-		running := NewRunning(w.shape, w.halfLife)
+		running := NewRunning(w.shape, w.halfLife, w.rule)
 		readsWithPools := 0
 		for newest := range history {
 			n := max(0, newest-w.rand.IntN(2)*w.rand.IntN(20))
@@ -151,7 +152,7 @@ func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 
 func TestBecomingAListFetchesOnlyWhatChanged(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 5}, 4)
-	running := NewRunning(w.shape, w.halfLife)
+	running := NewRunning(w.shape, w.halfLife, w.rule)
 	var uploads []Upload
 	expect := func(what string, fetches int) {
 		t.Helper()

@@ -42,7 +42,7 @@ func (r *Running) checksum() seal.Sum {
 	for generation, count := range r.generations {
 		generations += seal.Sum(0).With(uint64(generation), uint64(count))
 	}
-	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.base),
+	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.rule), uint64(r.b.base),
 		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), seal.Flag(r.grouped))
 	for i := range r.seats {
 		t := &r.seats[i]

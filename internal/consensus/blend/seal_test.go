@@ -22,7 +22,7 @@ func TestSumsInWhichABitHasFlippedGiveNoWrongLabels(t *testing.T) {
 		list[site].Site = site
 	}
 	kept := func() *Running {
-		r := NewRunning(w.shape, w.halfLife)
+		r := NewRunning(w.shape, w.halfLife, w.rule)
 		if _, err := r.Become(list, w.fetch); err != nil {
 			t.Fatal(err)
 		}
@@ -68,7 +68,7 @@ func TestSavedSumsHoldNoValuesOfAnUploadThatIsNotInThem(t *testing.T) {
 			Site: site, Version: uint64(site), Digest: content.Digest(), Generation: 1,
 			Pool: wire.HospitalPool, Positives: positives, Quality: []byte{128, 128},
 		}
-		sums := NewRunning(shape, 0)
+		sums := NewRunning(shape, 0, wire.NewestRule)
 		defer sums.Release()
 		_, err := sums.Become([]Upload{upload}, func(_ []wire.Digest, use func(int, wire.Content)) error {
 			use(0, content)

@@ -3,6 +3,8 @@ package blend
 import (
 	"math"
 	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // clinicsForTrimming is the fewest skilled clinics among which the highest and the lowest can be held to the others.
@@ -28,8 +30,8 @@ type extremes struct {
 }
 
 // newTrimming returns nil if no class is trimmed.
-func newTrimming(ballots []ballot, items int) *trimming {
-	if !slices.ContainsFunc(ballots, ballot.trimmed) {
+func newTrimming(rule wire.Rule, ballots []ballot, items int) *trimming {
+	if rule == wire.RuleAudited || !slices.ContainsFunc(ballots, ballot.trimmed) {
 		return nil
 	}
 	t := &trimming{extremes: make([][]extremes, len(ballots))}

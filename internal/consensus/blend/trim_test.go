@@ -48,10 +48,23 @@ func TestOneClinicCannotTakeOneOrTwoRegionsOutsideTheRangeOfTheOthers(t *testing
 	}
 }
 
+func TestUnderAnAuditAThinClassFetchesOnlyTheUploadThatChanged(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 5}, 0)
+	running := NewRunning(w.shape, w.halfLife, wire.RuleAudited)
+	for site := range uint32(3 * fewestKeptMembers) {
+		u := w.uploadOf(1, w.bytes(w.shape.Items, 20))
+		u.Site, u.Pool = site, uint8(1+site%2)
+		w.fetched = 0
+		if _, err := running.Advance(nil, []Upload{u}, w.fetch); err != nil || site >= 2*fewestKeptMembers && w.fetched != 1 {
+			t.Fatalf("clinic %d cost %d fetches: %v", site, w.fetched, err)
+		}
+	}
+}
+
 // Totals that have been trimmed must not be kept for a version that is not, nor the other way round.
 func TestSumsFollowAClassIntoTrimmingAndOutOfIt(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 40}, 4)
-	running := NewRunning(w.shape, w.halfLife)
+	running := NewRunning(w.shape, w.halfLife, w.rule)
 	var uploads []Upload
 	for site := range uint32(3 * fewestKeptMembers) {
 		u := w.unskilled(20+site%3, uint8(1+site%2))
@@ -93,12 +106,14 @@ func TestWhatOneClinicKnowsReachesTheLabels(t *testing.T) {
 		name                     string
 		weakSignal               float64
 		weakCode, weakQ, expertQ byte
+		rule                     wire.Rule
 	}{
-		{"no validation set and the others declare one case", 0.2, wire.OnePositiveCode, 128, 128},
-		{"a validation set and the others have quality 1", 1.2, wire.OnePositiveCode + 1, 1, 128},
+		{"no validation set and the others declare one case", 0.2, wire.OnePositiveCode, 128, 128, wire.RuleUnaudited},
+		{"a validation set and the others have quality 1", 1.2, wire.OnePositiveCode + 1, 1, 128, wire.RuleUnaudited},
+		{"an audit and the others declare one case", 0.2, wire.OnePositiveCode, 128, 128, wire.RuleAudited},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			if c.weakQ == c.expertQ && knownbug.Expect(t, "LIAR-10", "the specialist is held back") {
+			if c.weakQ == c.expertQ && c.rule != wire.RuleAudited && knownbug.Expect(t, "LIAR-10", "the specialist is held back") {
 				return
 			}
 			var got []float64
@@ -125,7 +140,7 @@ func TestWhatOneClinicKnowsReachesTheLabels(t *testing.T) {
 				for range others {
 					add(c.weakSignal, c.weakCode, c.weakQ)
 				}
-				e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, uploads, values)
+				e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, c.rule, uploads, values)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -177,7 +192,7 @@ func TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar(t *testing.T) {
 		if unscored != nil {
 			add(2, 0, unscored)
 		}
-		e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, uploads, values)
+		e, err := Explain(wire.Shape{Classes: 1, Items: items}, 4, wire.RuleUnaudited, uploads, values)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -198,7 +213,7 @@ func TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar(t *testing.T) {
 
 func TestAListFromBeforeTrimmingKeepsItsLabels(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
-	running := NewRunning(w.shape, w.halfLife)
+	running := NewRunning(w.shape, w.halfLife, w.rule)
 	var uploads []Upload
 	for site, value := range []int8{-128, -128, 127} {
 		u := w.uploadOf(1, signed(value))

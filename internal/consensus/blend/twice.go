@@ -11,24 +11,24 @@ import (
 // out all labels twice, in separate memory, and uses them only if both agree. Each payload is still fetched only once.
 
 // Twice is Blend, but fails with ErrChanged if a second blend differs.
-func Twice(shape wire.Shape, halfLife uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
-	return inStep(fetch, func(_ int, fetch Fetch) (*Labels, error) { return Blend(shape, halfLife, uploads, fetch) })
+func Twice(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return inStep(fetch, func(_ int, fetch Fetch) (*Labels, error) { return Blend(shape, halfLife, rule, uploads, fetch) })
 }
 
 // Twins have the methods of a Running, and fail with ErrChanged if two of those differ.
 type Twins struct{ both [2]*Running }
 
 // NewTwins is NewRunning.
-func NewTwins(shape wire.Shape, halfLife uint32) *Twins {
-	return &Twins{[2]*Running{NewRunning(shape, halfLife), NewRunning(shape, halfLife)}}
+func NewTwins(shape wire.Shape, halfLife uint32, rule wire.Rule) *Twins {
+	return &Twins{[2]*Running{NewRunning(shape, halfLife, rule), NewRunning(shape, halfLife, rule)}}
 }
 
 // Bytes is about how much memory they hold.
 func (t *Twins) Bytes() int64 { return t.both[0].Bytes() + t.both[1].Bytes() }
 
 // IsFor says whether they were made for these settings.
-func (t *Twins) IsFor(shape wire.Shape, halfLife uint32) bool {
-	return t.both[0].IsFor(shape, halfLife)
+func (t *Twins) IsFor(shape wire.Shape, halfLife uint32, rule wire.Rule) bool {
+	return t.both[0].IsFor(shape, halfLife, rule)
 }
 
 // Release lets other blends use their memory.

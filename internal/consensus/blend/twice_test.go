@@ -31,7 +31,7 @@ func TestABitThatFlipsInTheMiddleOfABlendGivesNoWrongLabels(t *testing.T) {
 	next[12].Site = 12
 	want := w.naive(next).Labels
 	kept := func() *Twins {
-		twins := NewTwins(w.shape, w.halfLife)
+		twins := NewTwins(w.shape, w.halfLife, w.rule)
 		labels, err := twins.Become(list, w.fetch)
 		requireLabels(t, labels, err, w.naive(list).Labels)
 		return twins
@@ -69,7 +69,7 @@ func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
 	list := listOfThirteen(w)
 	fetched := 0
-	labels, err := Twice(w.shape, w.halfLife, list, func(digests []wire.Digest, use func(int, wire.Content)) error {
+	labels, err := Twice(w.shape, w.halfLife, w.rule, list, func(digests []wire.Digest, use func(int, wire.Content)) error {
 		fetched += len(digests)
 		return w.fetch(digests, use)
 	})
@@ -78,7 +78,7 @@ func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
 		t.Errorf("%d payloads were fetched for %d uploads", fetched, len(list))
 	}
 	gone := errors.New("gone")
-	if _, err := Twice(w.shape, w.halfLife, list, func([]wire.Digest, func(int, wire.Content)) error { return gone }); !errors.Is(err, gone) {
+	if _, err := Twice(w.shape, w.halfLife, w.rule, list, func([]wire.Digest, func(int, wire.Content)) error { return gone }); !errors.Is(err, gone) {
 		t.Errorf("a failed fetch gave %v", err)
 	}
 }

@@ -78,18 +78,22 @@ type ballot struct {
 	answering seatSet // those with an upload that does not abstain
 	skilled   seatSet // those with such an upload whose quality weight is not 0
 	knowing   seatSet // those with an upload of more than one positive case
+	scored    seatSet // those with an upload that does not abstain, and whose calibration is not the identity
 
 	skilledClinics int // the clinics' uploads that make their seats skilled
 }
 
 // enter notes one upload in the ballot of each class.
-func enter(ballots []ballot, s seat, positives, quality []byte) {
+func enter(ballots []ballot, s seat, scored bool, positives, quality []byte) {
 	bit := seatSet(1) << s
 	for c := range ballots {
 		if positives[c] == 0 {
 			continue
 		}
 		ballots[c].answering |= bit
+		if scored {
+			ballots[c].scored |= bit
+		}
 		if quality[c] != 0 {
 			ballots[c].skilled |= bit
 			if !s.isHospital() {
@@ -106,16 +110,23 @@ func enter(ballots []ballot, s seat, positives, quality []byte) {
 func (b ballot) split() bool { return (b.knowing & hospitalSeats).count() < hospitalsForOnePool }
 
 // voters returns the voices that take part. Calibration makes broken models flat, and flat models agree with each other,
-// so the unskilled sit out whenever there can be a vote without them.
-func (b ballot) voters() seatSet {
+// so the unskilled would outvote or flatten those that know the class.
+func (b ballot) voters(rule wire.Rule) seatSet {
 	if !b.split() {
 		b.answering = b.answering.withPoolsMerged()
 		b.skilled = b.skilled.withPoolsMerged()
+		b.scored = b.scored.withPoolsMerged()
 	}
-	if b.skilled.count() >= VoicesForAVote {
+	switch skilled := b.skilled.count(); {
+	case skilled >= VoicesForAVote || skilled > 0 && rule == wire.RuleAudited:
 		return b.skilled
+	case skilled == 0 || rule == wire.RuleOfLevel0:
+		return b.answering
+	case skilled == VoicesForAVote-1 && b.answering.count() == VoicesForAVote:
+		return b.answering // without an audit, only the third voice can decide between the other two
 	}
-	return b.answering
+	// Voices that were never scored may well know the class, and nothing else would stop a lone liar that was.
+	return b.skilled | b.answering&^b.scored
 }
 
 // skilledVoices counts the voices that have a quality weight.

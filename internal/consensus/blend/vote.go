@@ -41,7 +41,7 @@ func (b *blending) labels() *Labels {
 	}
 	present, exact := make([]byte, b.shape.Classes), make([]byte, 2*b.shape.Values())
 	for c, ballot := range b.ballots {
-		voters := ballot.voters().count()
+		voters := ballot.voters(b.rule).count()
 		if voters == 0 {
 			continue
 		}
@@ -61,7 +61,7 @@ func (b *blending) mean(out []byte, class int) {
 	totals := b.scratch.totals
 	clear(totals)
 	var weight uint64
-	for s := range b.ballots[class].voters().all() {
+	for s := range b.ballots[class].voters(b.rule).all() {
 		v := b.voices[s]
 		weight += v.weights[class]
 		if !v.pooled() {
@@ -79,7 +79,7 @@ func (b *blending) mean(out []byte, class int) {
 func (b *blending) votersOf(class int) (rows [][]byte, weights []uint64) {
 	rows = b.scratch.rows[:0]
 	weights = b.scratch.weights[:0]
-	for s := range b.ballots[class].voters().all() {
+	for s := range b.ballots[class].voters(b.rule).all() {
 		v := b.voices[s]
 		v.settle(b.scratch.labels)
 		rows = append(rows, b.row(v.values, class))

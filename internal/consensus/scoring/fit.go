@@ -43,7 +43,7 @@ type classFit struct {
 
 var unfitted = classFit{scale: wire.IdentityScale}
 
-func fitClass(labels, values []byte) classFit {
+func fitClass(level wire.Level, labels, values []byte) classFit {
 	var negatives, positives histogram
 	var cases uint64
 	for i, value := range values {
@@ -56,7 +56,7 @@ func fitClass(labels, values []byte) classFit {
 	}
 	others := uint64(len(values)) - cases
 	switch rarer := min(cases, others); {
-	case rarer == 0:
+	case rarer == 0 && level == wire.Level0:
 		return unfitted
 	case rarer < FewestCases:
 		return classFit{scale: wire.IdentityScale, offset: bestOffset(&negatives, &positives)}

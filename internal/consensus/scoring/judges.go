@@ -12,6 +12,8 @@ const (
 	fewestClinicsToYieldTo = 5
 	// yieldMargin is how much worse than the clinics' median a blind hospital's loss must be for it to yield.
 	yieldMargin = 20
+	// outclassMargin is how much worse than the best hospital's it must be for it to count as unskilled.
+	outclassMargin = 20
 )
 
 // Judges counts the newest losses of the sites in one class. The zero value has none.
@@ -70,6 +72,15 @@ func (j *Judges) YieldAbove() uint32 {
 		return NoLoss
 	}
 	return j.clinics.sorted(j.clinics.total/2) + yieldMargin
+}
+
+// OutclassedAbove returns the loss above which a hospital that is blind in the class is unskilled there, however many
+// others share its blindness and so set the bar. With no hospital among the judges it is NoLoss.
+func (j *Judges) OutclassedAbove() uint32 {
+	if j.hospitals.total == 0 {
+		return NoLoss
+	}
+	return j.hospitals.sorted(0) + outclassMargin
 }
 
 // A tally is a collection of losses.

@@ -15,7 +15,7 @@ const (
 	NoLoss = math.MaxUint32
 
 	// FewestCases is how many positive cases, and how many negative ones, a class needs in order to be fitted.
-	// With fewer, but at least one of each, it gets an offset alone.
+	// With fewer it gets an offset alone, or at level 0 nothing if it has none of one kind.
 	FewestCases = 5
 	// priorCases is the number of positive cases at which a class's own loss counts as much as the model's overall loss.
 	priorCases = 20
@@ -36,7 +36,7 @@ type Score struct {
 
 // Fit scores a model. Labels (0 or 1) and values (signed bytes) are class-major and of the same length.
 // Positives has a code for each class, of which only 0 matters here: the model abstains from that class.
-func Fit(labels, values, positives []byte) Score {
+func Fit(level wire.Level, labels, values, positives []byte) Score {
 	classes := len(positives)
 	items := len(labels) / classes
 	score := Score{
@@ -49,7 +49,7 @@ func Fit(labels, values, positives []byte) Score {
 	for c := range classes {
 		fits[c] = unfitted
 		if positives[c] != 0 {
-			fits[c] = fitClass(labels[c*items:][:items], values[c*items:][:items])
+			fits[c] = fitClass(level, labels[c*items:][:items], values[c*items:][:items])
 		}
 		score.Calibration.Scale[c] = fits[c].scale
 		score.Calibration.Offset[c] = fits[c].offset

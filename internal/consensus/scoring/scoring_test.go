@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func naiveL(z int) int64 { return int64(math.Floor(65536*math.Log1p(math.Exp(float64(z)/8)) + 0.5)) }
@@ -67,7 +69,7 @@ func TestFitEqualsTheExhaustiveSearch(t *testing.T) {
 		for _, positive := range centres {
 			for _, noise := range []float64{0, 2, 12, 60, 400} {
 				labels, values := model(random, 10+random.IntN(150), random.Float64(), negative, positive, noise)
-				got := fitClass(labels, values)
+				got := fitClass(wire.Level0, labels, values)
 				scale, offset, cost := exhaustiveFit(labels, values)
 				if got.scale != scale || got.offset != offset || got.cost != cost {
 					t.Fatalf("centres %v and %v, noise %v: got %+v, want %d, %d and %d", negative, positive, noise, got, scale, offset, cost)
@@ -85,7 +87,7 @@ func FuzzFitEqualsTheExhaustiveSearch(f *testing.F) {
 		}
 		labels := append(make([]byte, len(negatives)), bytes.Repeat([]byte{1}, len(positives))...)
 		values := slices.Concat(negatives, positives)
-		got := fitClass(labels, values)
+		got := fitClass(wire.Level0, labels, values)
 		if scale, offset, cost := exhaustiveFit(labels, values); got.scale != scale || got.offset != offset || got.cost != cost {
 			t.Fatalf("got %+v, want %d, %d and %d", got, scale, offset, cost)
 		}
@@ -108,7 +110,7 @@ func TestFitAgreesWithTheNumPyPrototype(t *testing.T) {
 		t.Fatalf("%d cases, %v", len(cases), err)
 	}
 	for i, c := range cases {
-		got := Fit(c.Labels, c.Values, c.Positives)
+		got := Fit(wire.Level0, c.Labels, c.Values, c.Positives)
 		sameCalibration := slices.Equal(got.Calibration.Scale, c.Scales) && slices.Equal(got.Calibration.Offset, c.Offsets)
 		if !sameCalibration || !slices.Equal(got.Losses, c.Losses) {
 			t.Errorf("case %d: got %+v, want %v, %v and %v", i, got, c.Scales, c.Offsets, c.Losses)
@@ -118,16 +120,16 @@ func TestFitAgreesWithTheNumPyPrototype(t *testing.T) {
 
 func TestAbstainingFromOneClassCostsNothingInAnother(t *testing.T) {
 	labels, values := model(rand.New(rand.NewPCG(1, 0)), 1000, 0.05, -30, -15, 10)
-	alone := Fit(labels, values, []byte{1})
+	alone := Fit(wire.Level0, labels, values, []byte{1})
 	nonsense := bytes.Repeat([]byte{127}, len(values))
-	beside := Fit(slices.Concat(labels, labels), slices.Concat(values, nonsense), []byte{1, 0})
+	beside := Fit(wire.Level0, slices.Concat(labels, labels), slices.Concat(values, nonsense), []byte{1, 0})
 	if want := []uint32{alone.Losses[0], NoLoss}; !slices.Equal(beside.Losses, want) {
 		t.Errorf("got %v, want %v", beside.Losses, want)
 	}
 }
 
 func TestLabelsThatNeverVaryRankNobody(t *testing.T) {
-	score := Fit(make([]byte, 100), bytes.Repeat([]byte{127}, 100), []byte{1})
+	score := Fit(wire.Level0, make([]byte, 100), bytes.Repeat([]byte{127}, 100), []byte{1})
 	if !score.Calibration.ChangesNothing() || score.Losses[0] != GuessLoss {
 		t.Errorf("got %+v", score)
 	}
@@ -213,7 +215,7 @@ func TestSkillInOtherClassesDoesNotHideBlindness(t *testing.T) {
 	seenLabels, seen := model(random, 1000, 0.3, -30, 10, 10)
 	unseenLabels, unseen := model(random, 1000, 0.01, -30, -30, 10)
 	noCases := make([]byte, 1000)
-	score := Fit(slices.Concat(seenLabels, unseenLabels, noCases, unseenLabels), slices.Concat(seen, unseen, unseen, unseen), []byte{1, 1, 1, 0})
+	score := Fit(wire.Level0, slices.Concat(seenLabels, unseenLabels, noCases, unseenLabels), slices.Concat(seen, unseen, unseen, unseen), []byte{1, 1, 1, 0})
 	if !slices.Equal(score.Blind, []uint16{1}) || score.Losses[1] > blindLoss {
 		t.Errorf("got %+v, want blindness only in the class that is fitted and answered, whose loss does not show it", score)
 	}
@@ -250,7 +252,7 @@ func BenchmarkFit(b *testing.B) {
 		positives := bytes.Repeat([]byte{1}, classes)
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				Fit(labels, values, positives)
+				Fit(wire.Level0, labels, values, positives)
 			}
 		})
 	}

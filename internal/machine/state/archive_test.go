@@ -38,8 +38,12 @@ func TestRowsReadBack(t *testing.T) {
 				r.Weights = append(r.Weights, byte(base+random.IntN(spread)))
 			}
 		}
+		r.Rule, r.Mutings = wire.Rule(random.IntN(int(wire.NewestRule)+1)), nil
+		for range random.IntN(3) {
+			r.Mutings = append(r.Mutings, exchange.Muting{Version: number(), Class: uint16(random.IntN(classes)), Positives: uint8(random.IntN(12))})
+		}
 		b := appendRow(nil, &r)
-		if got := must(rows.read(1, 2, 3, b)); got.Receipt != r.Receipt || !bytes.Equal(got.Weights, r.Weights) {
+		if got := must(rows.read(1, 2, 3, b)); got.Receipt != r.Receipt || !bytes.Equal(got.Weights, r.Weights) || !slices.Equal(got.Mutings, r.Mutings) {
 			t.Fatal(cmp.Diff(r, got))
 		}
 		if _, err := rows.read(1, 2, 3, b[:random.IntN(len(b))]); err == nil {

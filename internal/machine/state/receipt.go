@@ -11,10 +11,21 @@ import (
 // poolValues lets a receipt's pool and group share a number, which for a clinic is a single byte.
 const poolValues = wire.MaxPools + 1
 
+// A row's status shares its byte with its rule, and with a flag for mutings. At level 0 both are 0.
+const (
+	ruleShift = 4
+	fateMask  = 1<<ruleShift - 1
+	mutedFlag = 1 << 7
+)
+
 // appendRow leaves out what the key says. Every node writes a row several times for each upload
 // in the cluster, so numbers are given as their distance from a neighbour, which is small.
 func appendRow(b []byte, r *exchange.Row) []byte {
-	b = append(append(b, r.Digest[:]...), byte(r.Fate))
+	flags := byte(r.Fate) | byte(r.Rule)<<ruleShift
+	if len(r.Mutings) > 0 {
+		flags |= mutedFlag
+	}
+	b = append(append(b, r.Digest[:]...), flags)
 	b = appendNumbers(b, r.Revision, r.Revision-r.FirstRevision, r.Version, r.Version-r.FirstVersion,
 		uint64(r.Ordinal), uint64(r.AcceptedIn), uint64(r.AcceptedIn-r.Generation), uint64(r.AcceptedAtS))
 	if r.Fate != exchange.Live {
@@ -22,7 +33,14 @@ func appendRow(b []byte, r *exchange.Row) []byte {
 	}
 	classes := len(r.Weights) / 2
 	b = appendWeights(appendWeights(b, r.Weights[:classes]), r.Weights[classes:])
-	return appendNumbers(b, uint64(r.Group)*poolValues+uint64(r.Pool), calibrationCode(r))
+	b = appendNumbers(b, uint64(r.Group)*poolValues+uint64(r.Pool), calibrationCode(r))
+	if len(r.Mutings) > 0 {
+		b = appendNumbers(b, uint64(len(r.Mutings)))
+	}
+	for _, m := range r.Mutings {
+		b = appendNumbers(b, m.Version-r.Version, uint64(m.Class), uint64(m.Positives))
+	}
+	return b
 }
 
 // calibrationCode is 0 for the identity. Otherwise it is one more than the id's distance from the receipt's version, in
@@ -87,10 +105,15 @@ type rowReader struct {
 
 func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error) {
 	r := exchange.Row{Exchange: ex, Shard: shard}
-	if len(b) <= len(r.Digest) || b[len(r.Digest)] > byte(exchange.Lost) {
+	if len(b) <= len(r.Digest) {
 		return r, errMalformed
 	}
-	r.Site, r.Digest, r.Fate = site, wire.Digest(b), exchange.Fate(b[len(r.Digest)])
+	flags := b[len(r.Digest)]
+	r.Site, r.Digest = site, wire.Digest(b)
+	r.Fate, r.Rule = exchange.Fate(flags&fateMask), wire.Rule(flags&^mutedFlag>>ruleShift)
+	if r.Fate > exchange.Lost || r.Rule > wire.NewestRule {
+		return r, errMalformed
+	}
 	*p = rowReader{rest: b[len(r.Digest)+1:], weights: p.weights[:0]}
 	r.Revision = p.number()
 	r.FirstRevision = r.Revision - p.number()
@@ -111,10 +134,22 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	r.Pool = uint8(placing % poolValues)
 	r.Group = uint8(placing / poolValues)
 	r.Calibration = calibrationOf(p.number(), r.Version)
+	if flags&mutedFlag != 0 {
+		r.Mutings = p.readMutings(r.Version)
+	}
 	if r.Weights = p.weights; p.damaged || len(p.rest) > 0 {
 		return r, errMalformed
 	}
 	return r, nil
+}
+
+func (p *rowReader) readMutings(version uint64) (mutings []exchange.Muting) {
+	for left := p.number(); left > 0 && !p.damaged; left-- {
+		m := exchange.Muting{Version: version + p.number(), Class: uint16(p.number()), Positives: uint8(p.number())}
+		p.damaged = p.damaged || int(m.Class) >= len(p.weights)/2
+		mutings = append(mutings, m)
+	}
+	return mutings
 }
 
 func (p *rowReader) number() uint64 {

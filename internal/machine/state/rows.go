@@ -21,6 +21,7 @@ const format = 8
 // A key is a kind and then big-endian numbers.
 const (
 	kindAct         = 'a' // number
+	kindAudit       = 'b' // exchange
 	kindCharter     = 'c' // exchange
 	kindWindow      = 'e' // exchange, until, first
 	kindPiece       = 'g' // digest, offset
@@ -39,7 +40,7 @@ const (
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
-	kindCalibration, kindValidation, kindTrend, kindPredictions, kindPiece,
+	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece,
 	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
@@ -98,6 +99,8 @@ func keyOf(dst []byte, row any) []byte {
 		return key(dst, kindReader, r.Exchange, r.ID)
 	case exchange.Keyed[exchange.ValidationSet]:
 		return key(dst, kindValidation, r.Exchange)
+	case exchange.Keyed[exchange.AuditSet]:
+		return key(dst, kindAudit, r.Exchange)
 	case exchange.Keyed[exchange.Trend]:
 		return key(dst, kindTrend, r.Exchange)
 	case exchange.CalibrationRow:
@@ -149,6 +152,9 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		setJSON(r)
 	}
 	for _, r := range c.Validations {
+		setJSON(r)
+	}
+	for _, r := range c.Audits {
 		setJSON(r)
 	}
 	for _, r := range c.Calibrations {

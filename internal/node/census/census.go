@@ -96,13 +96,17 @@ func (c *Census) count(e *exchange.Exchange, shard uint32) {
 	c.headcount.Begin(classes, int(c.coverage.Hospitals[shard]))
 	c.sighted.Begin(classes, int(c.coverage.Hospitals[shard]))
 	for r, weights := range e.LiveRows(shard) {
-		c.headcount.Add(r.Pool, r.Group, weights[:classes], weights[classes:])
-		c.sighted.Add(r.Pool, r.Group, weights[:classes], c.unlessBlind(e, r, weights[classes:]))
+		c.headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, weights[:classes], weights[classes:])
+		c.sighted.Add(r.Pool, r.Group, r.Calibration != wire.Identity, weights[:classes], c.unlessBlind(e, r, weights[classes:]))
 	}
 	for class := range classes {
-		c.coverage.Voices[shard] = max(c.coverage.Voices[shard], uint32(c.headcount.Voices(class)))
+		c.coverage.Voices[shard] = max(c.coverage.Voices[shard], uint32(c.voices(class)))
 	}
 }
+
+// voices counts as rule 0 does, under which the unskilled sit out only if that leaves enough. So a shortage means that
+// sites are absent or abstain, and a class that too few know is reported as that.
+func (c *Census) voices(class int) int { return c.headcount.Voices(class, wire.RuleOfLevel0) }
 
 // unlessBlind gives a receipt's quality weights, with 0 where its model is blind. A model that is good in most classes
 // has some weight in all. The result is valid until the next call.
@@ -163,12 +167,13 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 	if fewHospitals {
 		shortage.FewHospitals++
 	}
+	rule := e.NewestRule(shard)
 	for class := range shortage.Classes {
 		// If no voice knows the class, they are all alike, and outvote one another as usual.
 		knowing := c.sighted.SkilledVoices(class)
 		switch {
 		case fewVoices:
-		case c.headcount.Voices(class) < blend.VoicesForAVote:
+		case c.voices(class) < blend.VoicesForAVote:
 			shortage.Classes[class].FewVoices++
 		case knowing > 0 && knowing < blend.VoicesForAVote:
 			if c.thin[class].shards == 0 {
@@ -177,7 +182,7 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 			c.thin[class].shards++
 		}
 		// A hospital that sits out is here already, and has nothing to add. It is a shortage only if another could take its place.
-		voting, sittingOut := c.headcount.Hospitals(class)
+		voting, sittingOut := c.headcount.Hospitals(class, rule)
 		if !fewHospitals && voting < min(c.hospitals-sittingOut, schedule.GoalHospitals) {
 			shortage.Classes[class].FewHospitals++
 		}

@@ -27,7 +27,7 @@ func warnings(s *wire.Shortage, thin []thinClass, shards uint32) []string {
 		add("Too many sites abstain from %s: fewer than three voices are left, so a site that is wrong cannot be outvoted there.", classes)
 	}
 	if classes := nameThinClasses(s, thin); classes != "" {
-		add("Fewer than three voices have shown that they know %s. The others outvote nobody, so one site can ruin those labels. "+
+		add("Fewer than three voices have shown that they know %s. They cannot be outvoted, so one site can ruin those labels unless an audit protects the class. "+
 			"The AUROC would not show that, since it comes from validation predictions and not from uploads.", classes)
 	}
 	if s.Empty > 0 {

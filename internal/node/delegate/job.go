@@ -38,12 +38,25 @@ type Job struct {
 
 // Head is the part of a Job that has a fixed size.
 type Head struct {
-	Exchange, Shard uint32
-	Number          uint64
-	// Cache is false for a look back at a short list, which is not worth keeping.
-	Cache                    bool
+	Exchange, Shard          uint32
+	Number                   uint64
+	Options                  Options
 	Classes, Items, HalfLife uint32
 }
+
+// Options has the rule above its lowest bit, so a job of level 0 has the same bytes in every release.
+type Options uint8
+
+// NewOptions takes a cache of false for a look back at a short list, which is not worth keeping.
+func NewOptions(rule wire.Rule, cache bool) Options {
+	return Options(rule)<<1 | Options(seal.Flag(cache))
+}
+
+// Rule is that of the version.
+func (h Head) Rule() wire.Rule { return wire.Rule(h.Options >> 1) }
+
+// Cache says whether the labels are worth keeping.
+func (h Head) Cache() bool { return h.Options&1 != 0 }
 
 // Shape is that of the payloads.
 func (h Head) Shape() wire.Shape { return wire.Shape{Classes: int(h.Classes), Items: int(h.Items)} }
@@ -98,8 +111,8 @@ func (r *reader) read(from io.Reader) (*Job, error) {
 	classes := int(fixed.Classes)
 	uploads := int(fixed.Uploads)
 	each := uploadBytes + 4*classes
-	if uploads > maxJobBytes/each {
-		return nil, errors.New("the job is too large")
+	if uploads > maxJobBytes/each || fixed.Rule() > wire.NewestRule {
+		return nil, errors.New("the job is too large, or has an unknown rule")
 	}
 	r.buffer = slices.Grow(r.buffer[:0], uploads*each)[:uploads*each]
 	if _, err := io.ReadFull(from, r.buffer); err != nil {

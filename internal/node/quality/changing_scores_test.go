@@ -150,7 +150,7 @@ func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testi
 		score := func(name string, m qualitytest.Model) {
 			by, e := n.site(name), n.exchange()
 			content := wire.NewContent(e.Generation, bytes.Repeat([]byte{code}, n.Classes), m(qualitytest.Validation))
-			fit := scoring.Fit(e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
+			fit := scoring.Fit(n.fitLevel, e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
 			n.apply(exchange.Command{RecordScore: &exchange.RecordScore{
 				ScoreRequest: exchange.ScoreRequest{
 					By: by, ValidationSerial: e.Validation.Serial, Revision: 1, Generation: e.Generation, Digest: content.Digest(),
@@ -199,6 +199,7 @@ func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.
 
 func TestAnUncalibratedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.T) {
 	n := newNetwork(t, usualTask())
+	n.fitLevel = wire.Level0 // which gives a class with no case no offset
 	labels := n.Labels()
 	clear(labels[:n.ValidationItems])
 	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "first", Labels: labels}})

@@ -46,6 +46,7 @@ type figuresWatch struct {
 	nextAt time.Time
 	// cards is what figures, bestSites and skills were measured from. skills has an entry for each card.
 	cards     []exchange.Scorecard
+	rule      wire.Rule
 	figures   exchange.Figures
 	bestSites []uint32
 	skills    []wire.WarningKind
@@ -62,12 +63,14 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	var set *exchange.ValidationSet
 	var trend exchange.Trend
 	var generation uint32
+	var rule wire.Rule
 	recorded := map[uint32]exchange.Findings{}
 	view(source, e, func(e *exchange.Exchange) {
 		cards = e.Scorecards()
 		set = e.TestedValidation()
 		trend = e.TestedTrend()
 		generation = e.Generation
+		rule = e.Rule()
 		for id, site := range e.Sites {
 			if site.Findings != (exchange.Findings{}) {
 				recorded[uint32(id)] = site.Findings
@@ -78,7 +81,8 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 		f.nextAt = now.Add(figuresInterval / 4) // the first score is worth showing soon
 		return
 	}
-	if f.bestSites == nil || !slices.EqualFunc(cards, f.cards, sameCard) {
+	if f.bestSites == nil || rule != f.rule || !slices.EqualFunc(cards, f.cards, sameCard) {
+		f.rule = rule
 		f.measure(&e.Charter, set.Labels, cards)
 	}
 	f.nextAt = now.Add(min(max(figuresInterval, figuresRest*time.Since(began)), longestFiguresInterval))
@@ -128,7 +132,7 @@ func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards [
 	f.cards = cards
 	f.skills = judgeSkill(cards, labels)
 	f.figures = exchange.Figures{
-		Consensus:   consensusAUROCs(charter, matrix{labels, classes}, cards),
+		Consensus:   consensusAUROCs(charter, f.rule, matrix{labels, classes}, cards),
 		Best:        slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, classes),
 		BestOverall: exchange.NoAUROC,
 	}
@@ -157,7 +161,7 @@ func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards [
 
 // consensusAUROCs applies the rule to the validation predictions, as if they were the uploads of one shard.
 // Sites whose predictions were thinned are left out.
-func consensusAUROCs(charter *exchange.Charter, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
+func consensusAUROCs(charter *exchange.Charter, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
 	aurocs := slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, truth.classes)
 	var newest uint32
 	for _, card := range cards {
@@ -178,7 +182,7 @@ func consensusAUROCs(charter *exchange.Charter, truth matrix, cards []exchange.S
 	if len(uploads) == 0 {
 		return aurocs
 	}
-	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *charter.HalfLife, uploads, values)
+	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *charter.HalfLife, rule, uploads, values)
 	if err != nil {
 		return aurocs // the operator sees that there is no figure, which is better than a wrong one
 	}

@@ -66,14 +66,16 @@ func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
 	})
 }
 
-// An Inspector measures quality on the leader. It remembers only when it last looked at what. All that it has found
-// is in the ledger, so a new leader's Inspector carries on from there.
+// An Inspector measures quality on the leader. It remembers when it last looked at what, and the audit's balances. All that it has
+// found is in the ledger, so a new leader's Inspector carries on from there.
 type Inspector struct {
 	// MustSpare, if set, says whether the node is short of processor time. It is asked before each look.
 	MustSpare func() bool
 
 	source  Source
 	watches map[*exchange.Exchange]*watch
+	// audits outlast the watches, which are dropped whenever a report is refused.
+	audits map[*exchange.Exchange]*audit
 }
 
 // NewInspector makes an Inspector that has looked at nothing yet.
@@ -135,17 +137,20 @@ type task struct {
 	verdict *verdict
 }
 
-// Round takes the looks that are due, measures the figures if they are due, and records what has changed.
+// Round takes the looks that are due, goes on with the audits, measures the figures if they are due, and records what has changed.
 func (in *Inspector) Round(ctx context.Context, now time.Time) {
 	var tasks []*task
 	in.source.View(func(s *exchange.State) {
-		watches := map[*exchange.Exchange]*watch{}
+		watches, audits := map[*exchange.Exchange]*watch{}, map[*exchange.Exchange]*audit{}
 		for _, e := range s.Exchanges {
 			w := cmp.Or(in.watches[e], new(watch))
 			watches[e] = w
 			tasks = w.begin(tasks, in.source, e, now)
+			if a := auditOf(e, in.audits[e]); a != nil {
+				audits[e] = a
+			}
 		}
-		in.watches = watches
+		in.watches, in.audits = watches, audits
 	})
 	slices.SortStableFunc(tasks, func(a, b *task) int { return a.dueAt.Compare(b.dueAt) })
 	in.carryOut(ctx, tasks)
@@ -154,12 +159,13 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 			t.watch.note(t, now)
 		}
 	}
+	in.audit(ctx)
 	for e, w := range in.watches {
 		w.measureFigures(in.source, e, now)
 		for _, site := range slices.Sorted(maps.Keys(w.changed)) {
 			w.report.Sites = append(w.report.Sites, exchange.SiteFindings{Site: site, Findings: w.changed[site]})
 		}
-		if w.report.Figures == nil && len(w.report.Sites) == 0 {
+		if w.report.Figures == nil && len(w.report.Sites) == 0 && len(w.report.Failing) == 0 {
 			continue
 		}
 		if err := in.source.Record(ctx, &w.report); err != nil {
@@ -230,6 +236,20 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 		})
 	}
 	working.Wait()
+}
+
+// audit gives the exchanges that have audit labels a second budget like that of the looks. They take from it
+// in the random order of their map, so none is always last.
+func (in *Inspector) audit(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	budget, atOnce := roundBudget, lookers
+	if len(in.audits) > 0 && in.MustSpare != nil && in.MustSpare() {
+		budget, atOnce = sparingBudget, 1
+	}
+	for e, a := range in.audits {
+		in.watches[e].report.Failing = a.round(ctx, in.source, e, &budget, atOnce)
+	}
 }
 
 // note remembers a look, and adds to the report whatever it has changed.

@@ -27,6 +27,8 @@ type network struct {
 	revisions map[string]uint64
 	// abstention is true while sites are to abstain from the first class.
 	abstention bool
+	// fitLevel is the level at which models are fitted.
+	fitLevel wire.Level
 
 	payloads map[wire.Digest]wire.Content
 	// unreachable makes every read of a payload fail.
@@ -37,11 +39,11 @@ type network struct {
 
 func newNetwork(t testing.TB, task *qualitytest.Task) *network {
 	n := &network{
-		TB: t, Task: task, state: exchange.New(), now: time.Unix(1e9, 0),
+		fitLevel: wire.NewestLevel, TB: t, Task: task, state: exchange.New(), now: time.Unix(1e9, 0),
 		revisions: map[string]uint64{}, payloads: map[wire.Digest]wire.Content{},
 	}
 	n.inspector = NewInspector(n)
-	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin")})
+	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.NewestLevel})
 	created := task.Exchange("x")
 	created.GenerationPeriod = wire.Duration(time.Second)
 	created.ParticipationPercent = new(uint32(0))
@@ -119,7 +121,7 @@ func (n *network) score(name string, m qualitytest.Model) {
 	n.Helper()
 	n.revisions[name]++
 	e, by, content := n.exchange(), n.site(name), n.content(n.exchange().Generation, m(qualitytest.Validation))
-	fit := scoring.Fit(e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
+	fit := scoring.Fit(n.fitLevel, e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
 	n.apply(exchange.Command{RecordScore: &exchange.RecordScore{
 		ScoreRequest: exchange.ScoreRequest{
 			By: by, ValidationSerial: e.Validation.Serial, Revision: n.revisions[name], Generation: e.Generation, Digest: content.Digest(),

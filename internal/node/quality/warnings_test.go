@@ -67,13 +67,14 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 		},
 		wire.WarnClassBehind: func(n *network) {
 			n.publishEach("h", 7, func(i uint64) qualitytest.Model { return n.InFirstClass(n.Honest(0, 3), n.Honest(i, 0.6)) })
-			n.publish("hospital", n.Honest(50, 0.6))
+			n.publish("clinic", n.Honest(50, 0.6)) // a hospital would outclass the others
 		},
 		wire.WarnClassYielded: func(n *network) {
 			n.publishEach("c", 8, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })
 			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })
 		},
 		wire.WarnClassUncalibrated: func(n *network) {
+			n.fitLevel = wire.Level0 // which gives a class with no case no offset
 			labels := n.Labels()
 			clear(labels[:n.ValidationItems])
 			n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "without-the-first-class", Labels: labels}})

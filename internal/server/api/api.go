@@ -98,6 +98,7 @@ func (a *API) routes() []route {
 		{"PATCH " + x, admin, a.changeExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
+		{"PATCH " + x + "/audit", admin, a.changeAudit},
 		{"GET " + x + "/coverage", admin, a.coverage},
 		{"GET " + x + "/quality", admin, a.quality},
 		{"GET " + x + "/sites", admin, a.sites},

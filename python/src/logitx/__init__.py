@@ -1,6 +1,6 @@
 """The client of a logitx exchange: `Site` hands in predictions, `Reader` fetches the consensus."""
 
-from ._answers import Answer, Fate, Progress, Receipt, Refusal, Standing, Weight
+from ._answers import Answer, Fate, Mute, Progress, Receipt, Refusal, Standing, Weight
 from ._dataset import Dataset
 from ._errors import (
     BadInputError,
@@ -38,6 +38,7 @@ __all__ = [
     "LogitxError",
     "ManifestError",
     "Model",
+    "Mute",
     "Progress",
     "ProxyError",
     "Reader",

@@ -67,6 +67,16 @@ class Weight:
 
 
 @dataclass(frozen=True)
+class Mute:
+    """A class in which the site's uploads do not count."""
+
+    name: str
+    by: Literal["operator", "audit"]
+    until_generation: int | None = None
+    """The first generation in which new uploads count again. An operator's mute has none."""
+
+
+@dataclass(frozen=True)
 class Standing:
     """What the cluster knows of the site. `weights` are those of its newest model, one for each class."""
 
@@ -93,6 +103,8 @@ class Standing:
     """The model whose score the newest model has: its own revision, an earlier one that it inherits from, or none."""
     scores_left: int = 0
     """How many more of the site's models can be scored in this generation."""
+    mutes: tuple[Mute, ...] = ()
+    """Each of them is also among the `warnings`."""
 
 
 @dataclass(frozen=True)
@@ -117,4 +129,5 @@ def parse_standing(body: Mapping[str, Any]) -> Standing:
         Weight(w["class"], w["positives"], w["quality_weight"], w.get("why", "")) for w in body["weights"] or ()
     )
     warnings = tuple(body.get("warnings") or ())
-    return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings})
+    mutes = tuple(Mute(m["class"], m["by"], m.get("until_generation")) for m in body.get("mutes") or ())
+    return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings, "mutes": mutes})

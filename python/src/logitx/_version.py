@@ -18,7 +18,7 @@ MEDIA_VERSION = "application/vnd.logitx.version"
 
 _NO_LABELS, _EXACT, _COMPACT = 0, 1, 2
 _NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
-_HEADER = struct.Struct("<BBBxIQIIIII")
+_HEADER = struct.Struct("<BBBBIQIIIII")
 _LISTED = struct.Struct("<QQIQBBB")
 _CHANGES = struct.Struct("<Q32sI")
 _CHANGE = struct.Struct("<I?")
@@ -70,6 +70,8 @@ class Version:
     probabilities: Floats = field(repr=False)
     """Items x classes; NaN for a class that no site has a voice in."""
     receipts: list[Listed] = field(repr=False)
+    rule: int = 0
+    """Which variant of the consensus rule made the labels: see docs/consensus.md."""
 
 
 @dataclass(frozen=True)
@@ -117,7 +119,7 @@ def split_versions(data: bytes) -> list[bytes]:
 
 
 def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, HeldList | None]:
-    format_, form, has_list, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
+    format_, form, has_list, rule, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
     if format_ != FORMAT or form not in (_NO_LABELS, _EXACT, _COMPACT):
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
@@ -149,7 +151,7 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
             receipts.append(receipt)
     if at != len(data) or (has_list and len(receipts) != count):
         raise ValueError("its length does not match its header")
-    return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts), rebuilt
+    return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts, rule), rebuilt
 
 
 def _parse_receipt(data: bytes, at: int, exchange: Exchange, shard: int) -> tuple[Listed, int]:

@@ -23,12 +23,12 @@ type Entry struct {
 
 // A Version is what a reader gets. Labels are by class and item; a missing class is nil.
 type Version struct {
-	Shard, Number, Generation, Count int
-	Labels                           [][]int
-	List                             []Entry
-	Calibrations                     map[int][]byte // in an export, all that it has had so far
-	ETag                             string
-	Digests                          []string // of the content of each receipt, in an export with uploads
+	Shard, Number, Generation, Rule, Count int
+	Labels                                 [][]int
+	List                                   []Entry
+	Calibrations                           map[int][]byte // in an export, all that it has had so far
+	ETag                                   string
+	Digests                                []string // of the content of each receipt, in an export with uploads
 }
 
 // Version fetches the binary form. Number 0 is the newest, and etag may be empty.
@@ -82,6 +82,7 @@ func decodeVersion(data []byte) (v Version, err error) {
 	r := reader(data[:len(data):len(data)])
 	head := r.take(4)
 	v.Shard, v.Number, v.Generation = r.number(4), r.number(8), r.number(4)
+	v.Rule = int(head[3])
 	items, classes := r.number(4), r.number(4)
 	v.Count = r.number(4)
 	length := r.number(4)

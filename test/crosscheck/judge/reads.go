@@ -68,6 +68,7 @@ func (h *history) checkVersion(op *record.Op) bool {
 	if op.Reason != "" || op.Version >= len(s.versions) {
 		return false
 	}
+	h.expect(op.Rule == 1, "P2 a new exchange with no audit labels follows rule 1", op, "")
 	v := s.versions[op.Version]
 	return h.expect((op.List == "" || op.List == v.sum) && op.Clock == v.generation, "P2 a version lists exactly its receipts", op, "want %s", v.sum)
 }
@@ -138,7 +139,7 @@ func (h *history) labelSum(op *record.Op) string {
 		list = append(list, rule.Receipt{Generation: r.Generation, Pool: r.entry.Pool, Group: r.entry.Group, Positives: r.line.Positives,
 			Quality: r.line.Quality, Calibration: h.calibrations.maps[r.line.Calibration], Values: h.x.Frame(r.Upload).Values})
 	}
-	labels := rule.Labels(list, h.x.Classes, h.x.Items, h.x.HalfLife)
+	labels := rule.Labels(op.Rule, list, h.x.Classes, h.x.Items, h.x.HalfLife)
 	if op.Form == "compact" {
 		labels = rule.Compact(labels)
 	}

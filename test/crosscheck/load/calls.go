@@ -139,6 +139,7 @@ func (l *Load) fetch(exchange, node, shard, number int, form string, held api.Ve
 func (l *Load) describe(op *record.Op, v api.Version) {
 	l.noteLines(op, v)
 	op.Shard, op.Version, op.Clock, op.List = v.Shard, v.Number, v.Generation, record.ListSum(v.List)
+	op.Rule = v.Rule
 	for _, entry := range v.List {
 		if op.Oldest == 0 || entry.Generation < op.Oldest {
 			op.Oldest = entry.Generation

@@ -10,13 +10,16 @@ import (
 	"github.com/lanternway/logitx/test/crosscheck/rule"
 )
 
-// ruleProbes try the edges of docs/consensus.md. None of them waits for anything.
+// ruleProbes try the edges of docs/consensus.md. None of them has a time limit.
 var ruleProbes = map[string]func(*trial){
-	"calibrations and weights are exactly as written":      exactScores,
-	"clinics are trimmed exactly where it is written":      everyCompany,
-	"a class with few positive cases gets an offset alone": rareCases(1, 4, 5),
-	"a class with few negative cases gets an offset alone": rareCases(rareItems-1, rareItems-4, rareItems-5),
-	"a class with no case of one kind gets the identity":   rareCases(0, rareItems, 2),
+	"calibrations and weights are exactly as written":       exactScores,
+	"clinics are trimmed exactly where it is written":       everyCompany(false),
+	"a class with few positive cases gets an offset alone":  rareCases(1, 4, 5),
+	"a class with few negative cases gets an offset alone":  rareCases(rareItems-1, rareItems-4, rareItems-5),
+	"a class with no case of one kind gets an offset alone": rareCases(0, rareItems, 2),
+	"no clinic is trimmed once every class is protected":    everyCompany(true),
+	"a mute changes one class, in later versions alone":     muteByHand,
+	"the audit mutes at exactly the written balance":        exactBalance,
 }
 
 // enrol gives the clients of some new sites, which it names by their places.
@@ -31,7 +34,11 @@ func (t *trial) enrol(sites []api.Object) (clients []*api.Client) {
 
 // everyCompany gives every subset of eight sites a shard, so that classes lie on both sides of each condition for trimming.
 // In the first class the hospitals have cases, in the second they have only one, and from the third some sites abstain.
-func everyCompany(t *trial) {
+func everyCompany(audited bool) func(*trial) {
+	return func(t *trial) { playCompanies(t, audited) }
+}
+
+func playCompanies(t *trial, audited bool) {
 	const hospitals, unscoredHospital, unscoredClinic, liar = 3, 2, 7, 4
 	var enrolments []api.Object
 	for site, region := range []string{"", "", "", "north", "north", "south", "east", "west"} {
@@ -39,7 +46,10 @@ func everyCompany(t *trial) {
 		enrolments = append(enrolments, api.Object{"kind": kind, "region": region})
 	}
 	shards := 1 << len(enrolments)
-	t.create(api.Object{"validation_labels": validationTruth(), "shards": shards, "half_life": 0})
+	t.create(api.Object{"validation_labels": validationTruth(), "shards": shards + spareShards, "half_life": 0})
+	if audited {
+		t.protect(shards)
+	}
 	random := rand.New(rand.NewPCG(0, 0))
 	frames := make([]map[string]api.Frame, shards)
 	for shard := range frames {
@@ -70,6 +80,7 @@ func everyCompany(t *trial) {
 	}
 	for shard := 1; shard < shards && len(t.failures) < 4; shard++ {
 		v := t.newest(shard)
+		t.want("the rule", v.Rule, map[bool]int{false: 1, true: 2}[audited])
 		t.want(fmt.Sprintf("the receipts of the sites %08b", shard), len(v.List), len(frames[shard]))
 		t.want(fmt.Sprintf("the labels of the sites %08b", shard), v.Labels, t.labelsOf(v, frames[shard], 0))
 	}

@@ -45,7 +45,7 @@ func (t *trial) labelsOf(v api.Version, frames map[string]api.Frame, halfLife in
 		list = append(list, rule.Receipt{Generation: e.Generation, Pool: e.Pool, Group: e.Group, Positives: e.Positives, Quality: e.Quality,
 			Calibration: t.calibration(e.Calibration), Values: frames[e.Site].Values})
 	}
-	return rule.Labels(list, classes, items, halfLife)
+	return rule.Labels(v.Rule, list, classes, items, halfLife)
 }
 
 // A panel is a trial's sites, and what the written rule makes of the newest model of each.
@@ -132,6 +132,9 @@ func (p *panel) numbers(site int, declared []byte) (positives, weights []byte) {
 		}
 		code := min(declared[c], p.caps[site])
 		weight := rule.Quality(p.losses[site][c], rule.Bar(hospitals, clinics))
+		if p.x.IsHospital(site) && p.blind[site][c] && rule.Outclassed(p.losses[site][c], hospitals) {
+			weight = 0
+		}
 		if p.x.IsHospital(site) && p.blind[site][c] && rule.Yields(p.losses[site][c], clinics) {
 			if code > rule.OneCase {
 				p.yielded++

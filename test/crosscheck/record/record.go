@@ -67,6 +67,7 @@ type Op struct {
 
 	Version     int    `json:",omitempty"` // of the receipt, or the one that was read
 	Clock       int    `json:",omitempty"` // the generation of the version, or of the instant
+	Rule        int    `json:",omitempty"` // of the version
 	ID, Digest  string `json:",omitempty"`
 	List        string `json:",omitempty"` // ListSum, unless no list was asked for
 	Oldest      int    `json:",omitempty"` // the oldest generation of an upload in that list

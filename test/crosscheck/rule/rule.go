@@ -41,13 +41,13 @@ var decays = [16]uint64{64, 67, 70, 73, 76, 79, 83, 87, 91, 95, 99, 103, 108, 11
 
 // An opinion is a weight and a value for each item of one class. It is a receipt's, or a whole voice's.
 type opinion struct {
-	weight  uint64
-	values  []int
-	skilled bool
+	weight          uint64
+	values          []int
+	skilled, scored bool
 }
 
-// Labels gives the exact labels by class and item. A missing class is nil.
-func Labels(list []Receipt, classes, items, halfLife int) [][]int {
+// Labels gives the exact labels by class and item. A missing class is nil. The number is that of the version's rule.
+func Labels(number int, list []Receipt, classes, items, halfLife int) [][]int {
 	labels := make([][]int, classes)
 	for c := range labels {
 		names := voiceNames(list, c)
@@ -61,13 +61,13 @@ func Labels(list []Receipt, classes, items, halfLife int) [][]int {
 			for i, z := range r.Values[c*items : (c+1)*items] {
 				values[i] = calibrate(int(int8(z)), int(r.Calibration[c]), int(int8(r.Calibration[classes+c])))
 			}
-			voices[names[place]] = append(voices[names[place]], opinion{weight, values, r.Quality[c] > 0})
+			voices[names[place]] = append(voices[names[place]], opinion{weight, values, r.Quality[c] > 0, !slices.Equal(r.Calibration, Identity(classes))})
 		}
-		if clinics := clinicsToTrim(voices); clinics != nil {
+		if clinics := clinicsToTrim(voices); clinics != nil && number != 2 {
 			trim(clinics)
 		}
 		if len(voices) > 0 {
-			labels[c] = decide(slices.Collect(maps.Values(voices)))
+			labels[c] = decide(takingPart(number, slices.Collect(maps.Values(voices))))
 		}
 	}
 	return labels
@@ -151,25 +151,41 @@ func trim(clinics []opinion) {
 	}
 }
 
+// takingPart leaves out the voices that sit out.
+func takingPart(number int, voices [][]opinion) [][]opinion {
+	var skilled, skilledOrUnscored [][]opinion
+	for _, receipts := range voices {
+		isSkilled := slices.ContainsFunc(receipts, func(r opinion) bool { return r.skilled })
+		if isSkilled {
+			skilled = append(skilled, receipts)
+		}
+		if isSkilled || !slices.ContainsFunc(receipts, func(r opinion) bool { return r.scored }) {
+			skilledOrUnscored = append(skilledOrUnscored, receipts)
+		}
+	}
+	switch {
+	case len(skilled) >= 3:
+		return skilled
+	case len(skilled) == 0, number == 0, number == 1 && len(skilled) == 2 && len(voices) == 3:
+		return voices
+	case number == 1:
+		return skilledOrUnscored
+	}
+	return skilled
+}
+
 // decide gives the labels of one class, from the receipts of each voice.
 func decide(voices [][]opinion) []int {
 	if len(voices) < 3 {
 		return mean(slices.Concat(voices...))
 	}
-	var all, skilled []opinion
+	var all []opinion
 	for _, receipts := range voices {
 		voice := opinion{values: Compact([][]int{mean(receipts)})[0]}
 		for _, r := range receipts {
 			voice.weight += r.weight
-			voice.skilled = voice.skilled || r.skilled
 		}
 		all = append(all, voice)
-		if voice.skilled {
-			skilled = append(skilled, voice)
-		}
-	}
-	if len(skilled) >= 3 {
-		all = skilled
 	}
 	return vote(all)
 }

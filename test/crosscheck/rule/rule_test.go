@@ -28,7 +28,7 @@ func TestTheWorkedExample(t *testing.T) {
 			receipt(1, 0, 4, 16, 16, 0, -8, 0),
 			receipt(2, 0, 3, 0, 16, 0, -24, 16),
 		}
-		if got := Labels(list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
+		if got := Labels(0, list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
 			t.Errorf("%s: the labels are %v; want %v", name, got, c.want)
 		}
 	}
@@ -50,7 +50,7 @@ func TestWhoIsDroppedAndSetAside(t *testing.T) {
 		for group, z := range c.z {
 			list = append(list, receipt(0, group, 7, 32, 16, 0, -z, z))
 		}
-		if got := Labels(list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
+		if got := Labels(0, list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
 			t.Errorf("%s: the labels are %v; want %v", name, got, c.want)
 		}
 	}
@@ -167,7 +167,7 @@ func TestTrimming(t *testing.T) {
 		for _, s := range c.sites {
 			list = append(list, receipt(int(s.pool), 0, s.positivesCode, s.quality, 16, s.offset, s.first, s.second))
 		}
-		if got := Labels(list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
+		if got := Labels(0, list, 1, 2, 0)[0]; !slices.Equal(got, c.want) {
 			t.Errorf("%s: the labels are %v; want %v", name, got, c.want)
 		}
 	}
@@ -187,8 +187,8 @@ func TestAnOffsetAlone(t *testing.T) {
 		"four positive cases":             {1, 4, 0, 0, -9},
 		"one negative case":               {1, 19, 0, 0, 18},
 		"four negative cases":             {1, 16, 0, 0, 9},
-		"no positive case":                {1, 0, 0, 0, 0},
-		"no negative case":                {1, 20, 0, 0, 0},
+		"no positive case":                {1, 0, 0, 0, -24},
+		"no negative case":                {1, 20, 0, 0, 24},
 		"the model abstains":              {0, 1, 0, 0, 0},
 		"the model expects the one case":  {1, 1, -24, -24, 0},
 		"the model expects too few":       {1, 4, -64, -64, 50},

@@ -36,7 +36,7 @@ func Score(positives, values, truth []byte) (Calibration, []int, []bool) {
 	for c := range classes {
 		tallies, positive := count(values[c*items:(c+1)*items], truth[c*items:(c+1)*items])
 		fewest := min(positive, items-positive)
-		if positives[c] == 0 || fewest == 0 {
+		if positives[c] == 0 {
 			continue
 		}
 		if fewest < 5 {
@@ -134,6 +134,40 @@ func Quality(loss, bar int) byte {
 	}
 	// Go rounds a negative quotient up, but the clamp makes 0 of it either way.
 	return 1 << clamp((min(bar, 930)-loss+55)/10, 0, 7)
+}
+
+// Outclassed says whether a hospital is unskilled in a class in which it is blind. It takes its loss there, and those of the
+// hospitals that can be judges.
+func Outclassed(loss int, hospitals []int) bool {
+	return slices.ContainsFunc(hospitals, func(other int) bool { return other != NoLoss && loss > other+20 })
+}
+
+// FailingBalance is that at which the audit mutes a site.
+const FailingBalance = -393216
+
+// Entry is what an upload adds to its site's balance in a class. It takes the validation labels of the class, the model's
+// loss, and the calibrated values and the truth of the shard's audit items.
+func Entry(validation []byte, loss int, values []int, truth []byte) int {
+	_, cases := count(validation, validation)
+	items := len(validation)
+	guess := -128
+	for g := range 256 {
+		total := func(g int) int { return cost([]tally{{g, items, clamp(cases, 1, items-1)}}, 16, 0) }
+		if total(g-128) < total(guess) {
+			guess = g - 128
+		}
+	}
+	claim := clamp(1000-loss, 0, 200)
+	if loss == NoLoss || min(cases, items-cases) < 5 {
+		claim = 0
+	}
+	var gain, guessCost int
+	for i, y := range values {
+		c := func(x int) int { return cost([]tally{{x, 1, int(truth[i])}}, 16, 0) }
+		gain += min(c(guess)-c(y), 98304)
+		guessCost += c(guess)
+	}
+	return gain - claim*guessCost/4000
 }
 
 // FewestClinics is how many clinics must be scored before a hospital yields to them.

@@ -54,7 +54,7 @@ const (
 func (k task) scores(sites []site) []scoring.Score {
 	var scores []scoring.Score
 	for _, s := range sites {
-		scores = append(scores, scoring.Fit(k.validation, s.validation, k.positives(s)))
+		scores = append(scores, scoring.Fit(wire.NewestLevel, k.validation, s.validation, k.positives(s)))
 	}
 	return scores
 }
@@ -96,7 +96,7 @@ func explain(shape wire.Shape, uploads []blend.Upload, sites []site) *blend.Expl
 	for _, s := range sites {
 		values = append(values, s.reference)
 	}
-	e, err := blend.Explain(shape, 0, uploads, values)
+	e, err := blend.Explain(shape, 0, wire.RuleUnaudited, uploads, values)
 	if err != nil {
 		panic(err)
 	}

@@ -89,6 +89,10 @@ type run struct {
 	scores          *scores
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
+	// mutes holds each site's mutes.
+	mutes map[uint32][]history.Mute
+	// hadLevel says, for levels 0 and 1, whether the rule of a version that was read shows it.
+	hadLevel [2]bool
 	// majorityLosses holds the times in which more than a minority of the disks was lost.
 	majorityLosses []span
 	// metQuota is true if any upload was refused as over_quota.
@@ -108,6 +112,17 @@ func newRun(r *history.Record) (*run, error) {
 	}
 	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
 		c.positivesCap--
+	}
+	c.mutes = map[uint32][]history.Mute{}
+	for _, m := range r.Mutes {
+		c.mutes[m.Site] = append(c.mutes[m.Site], m)
+	}
+	for i := range r.Shards {
+		for _, read := range r.Shards[i].Reads {
+			if read.Number != 0 {
+				c.hadLevel[min(read.Rule, 1)] = true
+			}
+		}
 	}
 	for _, w := range r.Withdrawals {
 		c.withdrawals[w.Site] = append(c.withdrawals[w.Site], w.Call)

@@ -42,6 +42,8 @@ type cases struct {
 type fitted struct {
 	// calibration has the scales and then the offsets.
 	calibration []byte
+	// atLevel0 is the same with no offset in a class that has no case of one kind.
+	atLevel0 []byte
 	// losses has that of a guess where the model abstains, which is how such a clinic counts in the clinics' median.
 	losses []int64
 	blind  []bool
@@ -52,11 +54,15 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 	codes := predictions.Positives(shape.Classes)
 	own, positiveCases := make([]int64, shape.Classes), make([]int64, shape.Classes)
 	var allFits, allGuesses int64
+	var oneSided []int
 	for c, code := range codes {
 		labels := truth[c*shape.Items:][:shape.Items]
 		positives := bytes.Count(labels, []byte{1})
-		if code == 0 || positives == 0 || positives == shape.Items {
+		if code == 0 {
 			continue
+		}
+		if positives == 0 || positives == shape.Items {
+			oneSided = append(oneSided, c)
 		}
 		counts := histogram(predictions.Values(shape.Classes)[c*shape.Items:], labels)
 		if positives < fewestCases || shape.Items-positives < fewestCases {
@@ -74,6 +80,10 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 		allFits += cost
 		allGuesses += guess
 	}
+	f.atLevel0 = bytes.Clone(f.calibration)
+	for _, c := range oneSided {
+		f.atLevel0[shape.Classes+c] = 0
+	}
 	overall := int64(guessLoss)
 	if allGuesses > 0 {
 		overall = guessLoss * allFits / allGuesses
@@ -87,6 +97,11 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 		f.blind = append(f.blind, own[c] > blindAbove)
 	}
 	return f
+}
+
+// gives says whether a score has a calibration, at a level that the run has had.
+func (c *run) gives(f fitted, calibration []byte) bool {
+	return c.hadLevel[0] && bytes.Equal(f.atLevel0, calibration) || (c.hadLevel[1] || !c.hadLevel[0]) && bytes.Equal(f.calibration, calibration)
 }
 
 // costOf is the log loss of some values, once they are calibrated.

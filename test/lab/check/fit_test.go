@@ -37,7 +37,7 @@ func TestAnOffsetAlone(t *testing.T) {
 		predictions := make(wire.Content, shape.ContentBytes())
 		predictions.Positives(1)[0] = c.positivesCode
 		copy(predictions.Values(1), values)
-		if got := fit(predictions, truth, shape); !slices.Equal(got.calibration, []byte{16, byte(c.want)}) || got.losses[0] != guessLoss || got.blind[0] {
+		if got := fit(predictions, truth, shape); !slices.Equal(got.atLevel0, []byte{16, byte(c.want)}) || got.losses[0] != guessLoss || got.blind[0] {
 			t.Errorf("%s: the score is %+v; want the offset %d", name, got, c.want)
 		}
 	}

@@ -54,6 +54,9 @@ type blender struct {
 	voices map[voiceKey]*voice
 	// grouped is true if the list has so many hospitals that they share voices.
 	grouped bool
+	// outdated is true if a mute has changed the line of a member since it was added.
+	outdated bool
+	rule     wire.Rule
 	// doublings is the power of two that has been divided out of every weight.
 	doublings uint64
 	trimmer   trimmer
@@ -71,6 +74,8 @@ type voice struct {
 	skilled []int
 	// experienced counts, for each class, the members that have more than one positive case of it.
 	experienced []int
+	// scored counts, for each class, the members that answer it and whose calibration is not the identity.
+	scored []int
 	// says has the compact form of each mean, plus 128, and then room for reading a whole word at its end.
 	// It is out of date while changed is set.
 	says    []byte
@@ -143,7 +148,7 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 		}
 	}
 	grouped := hospitals > hospitalGroups
-	afresh := len(b.members)-staying >= staying || grouped != b.grouped
+	afresh := len(b.members)-staying >= staying || grouped != b.grouped || b.outdated
 	for _, u := range b.members {
 		if afresh {
 			u.blendMark = nil
@@ -158,11 +163,14 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 			clear(voice.weights)
 			clear(voice.skilled)
 			clear(voice.experienced)
+			clear(voice.scored)
 		} else if least != b.doublings {
 			voice.rescale(b.doublings, least)
 		}
 	}
 	b.grouped = grouped
+	b.outdated = false
+	b.rule = v.rule
 	b.doublings = least
 	b.members = append(b.members[:0], listed...)
 	for _, u := range listed {
@@ -212,7 +220,7 @@ func (b *blender) voiceOf(key voiceKey, shape wire.Shape) *voice {
 func newVoice(shape wire.Shape) *voice {
 	return &voice{
 		sums: make([]uint64, shape.Values()), weights: make([]uint64, shape.Classes), skilled: make([]int, shape.Classes),
-		experienced: make([]int, shape.Classes), says: make([]byte, shape.Values()+wordBytes),
+		experienced: make([]int, shape.Classes), scored: make([]int, shape.Classes), says: make([]byte, shape.Values()+wordBytes),
 	}
 }
 
@@ -236,6 +244,7 @@ func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 	line := s.lineOf(u)
 	positives, quality := s.WeightsOf(u.entry-1, s.shape.Classes)
 	calibration := s.scores.mapOf(line.Calibration)
+	scored := !slices.Equal(calibration, s.scores.identity)
 	voice := b.voiceOf(key, s.shape)
 	voice.changed = true
 	values, items := wire.Content(s.content).Values(s.shape.Classes), s.shape.Items
@@ -245,6 +254,9 @@ func (s *shard) addToVoice(b *blender, key voiceKey, u *upload, sign int) {
 		}
 		if quality[c] > 0 {
 			voice.skilled[c] += sign
+		}
+		if scored {
+			voice.scored[c] += sign
 		}
 		if code > oneCase {
 			voice.experienced[c] += sign
@@ -296,7 +308,7 @@ func (s *shard) makeLabels(b *blender) {
 	for c := range shape.Classes {
 		var skilled int
 		voters, skilled = b.votersOf(c, voters[:0])
-		if skilled < fewestVoters && b.skilledClinics(c) >= fewestToTrim {
+		if b.rule < 2 && skilled < fewestVoters && b.skilledClinics(c) >= fewestToTrim {
 			s.trim(b, c, voters)
 		}
 		b.present = append(b.present, byte(min(len(voters), 1)))
@@ -338,10 +350,11 @@ func (b *blender) votersOf(class int, voters []*voice) (_ []*voice, skilled int)
 			skilled += min(voice.skilled[class], 1)
 		}
 	}
-	if skilled < fewestVoters {
-		return voters, skilled
-	}
-	return slices.DeleteFunc(voters, func(v *voice) bool { return v.skilled[class] == 0 }), skilled
+	allSitOut := skilled >= fewestVoters || b.rule == 2 && skilled > 0
+	scoredSitOut := b.rule == 1 && (skilled == 1 || skilled == 2 && len(voters) > 3)
+	return slices.DeleteFunc(voters, func(v *voice) bool {
+		return v.skilled[class] == 0 && (allSitOut || scoredSitOut && v.scored[class] > 0)
+	}), skilled
 }
 
 // weightedMean is step 4 of the rule. With no voices every label is 0.

@@ -55,7 +55,7 @@ func (x *roster) allows(line *history.Listed, hospital bool) bool {
 	return line.Group == 0 && 1 <= line.Pool && line.Pool <= regionPools && (!x.ordered || int(line.Pool) == 1+number%regionPools)
 }
 
-// lineOf gives how an upload was first listed. It must have been.
+// lineOf gives how an upload is listed. It must have been.
 func (s *shard) lineOf(u *upload) *history.Listed { return &s.Entries[u.entry-1] }
 
 // checkLines checks the numbers that each listed receipt was given when it was issued.
@@ -71,11 +71,13 @@ func (s *shard) checkLines() {
 			u.entry = uint32(i) + 1
 		}
 		firstPositives, firstQuality := s.WeightsOf(u.entry-1, s.shape.Classes)
-		if *line != *s.lineOf(u) || !bytes.Equal(positives, firstPositives) || !bytes.Equal(quality, firstQuality) {
+		samePositives := bytes.Equal(s.withoutMutable(u.Site, positives), s.withoutMutable(u.Site, firstPositives))
+		if *line != *s.lineOf(u) || !samePositives || !bytes.Equal(quality, firstQuality) {
 			s.violate(ruleOneMeaning, "%v is listed as %+v with positives codes %v and quality weights %v, and as %+v with %v and %v",
 				u, *s.lineOf(u), firstPositives, firstQuality, *line, positives, quality)
 		}
 		s.cappedPositives(want, u.Upload)
+		s.allowMutes(u.Site, want, positives)
 		if !bytes.Equal(positives, want) && !s.mayHaveYielded(u, line, want, positives, quality) {
 			s.violate(ruleWeights, "%v is listed with the positives codes %v, not %v", u, positives, want)
 		}

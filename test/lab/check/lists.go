@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
 // version is a version that was read.
 type version struct {
 	number, generation uint64
+	rule               wire.Rule
 	reads              []history.Read // the one that was done first comes first
 }
 
@@ -22,11 +24,14 @@ func (s *shard) gatherVersions() {
 		if first.Number == 0 { // those that got none
 			continue
 		}
-		v := version{number: first.Number, generation: uint64(first.Generation), reads: reads}
+		v := version{number: first.Number, generation: uint64(first.Generation), rule: first.Rule, reads: reads}
 		for _, r := range reads {
 			if r.Generation != first.Generation || r.Receipts != first.Receipts {
 				s.violate(ruleOneMeaning, "version %d had generation %d and %d receipts %v, and then %d and %d %v",
 					v.number, first.Generation, first.Receipts, when(first.Call), r.Generation, r.Receipts, when(r.Call))
+			}
+			if r.Rule != first.Rule {
+				s.violate(ruleOneMeaning, "version %d had rule %d %v, and then %d %v", v.number, first.Rule, when(first.Call), r.Rule, when(r.Call))
 			}
 			if r.Asked != 0 && r.Asked != r.Number {
 				s.violate(ruleEarlier, "version %d was asked for and %d given %v", r.Asked, r.Number, when(r.Call))
@@ -51,8 +56,9 @@ func (s *shard) checkLists() {
 		}
 		live = slices.DeleteFunc(live, func(u *upload) bool { return u.next != nil && u.next.version <= v.number })
 		known := false
-		if read := s.agreedList(v); read != nil {
-			listed, known = s.checkListed(v, read, listed[:0])
+		read := s.agreedList(v)
+		if read != nil {
+			listed, known = s.checkListed(v, read, &sums, listed[:0])
 			live = s.checkUnlisted(v, read, live, listed)
 		} else {
 			live = slices.DeleteFunc(live, func(u *upload) bool { return s.pastBound(u.Generation, v.generation) || s.lostBy(u, v.number) })
@@ -64,18 +70,23 @@ func (s *shard) checkLists() {
 		if known {
 			s.checkCurrent(v, listed)
 		}
-		s.checkLabels(v, &sums, listed, known)
+		s.checkLabels(v, &sums, listed, known && (read != nil || !slices.ContainsFunc(listed, s.mayBeMuted)))
 	}
 }
 
 // agreedList returns a read that has the version's list, or nil, having checked that all of them agree.
 func (s *shard) agreedList(v *version) (first *history.Read) {
 	// Two machines' records hold the same line as different entries.
-	lines := func(r *history.Read) (all []history.Listed) {
+	type line struct {
+		history.Listed
+		positives string
+	}
+	lines := func(r *history.Read) (all []line) {
 		for _, i := range r.List.Append(nil) {
-			all = append(all, s.Entries[i])
+			positives, _ := s.WeightsOf(i, s.shape.Classes)
+			all = append(all, line{s.Entries[i], string(positives)})
 		}
-		slices.SortFunc(all, func(a, b history.Listed) int { return cmp.Compare(a.Version, b.Version) })
+		slices.SortFunc(all, func(a, b line) int { return cmp.Compare(a.Version, b.Version) })
 		return all
 	}
 	for i := range v.reads {
@@ -104,7 +115,7 @@ func (s *shard) listFollows(v *version) bool {
 }
 
 // checkListed checks that every line of a list belongs there. It returns their uploads, and whether that is all of them.
-func (s *shard) checkListed(v *version, read *history.Read, listed []*upload) (_ []*upload, whole bool) {
+func (s *shard) checkListed(v *version, read *history.Read, sums *blender, listed []*upload) (_ []*upload, whole bool) {
 	s.indexes = read.List.Append(s.indexes[:0])
 	if len(s.indexes) != int(read.Receipts) {
 		s.violate(ruleExactList, "version %d says that it has %d receipts, and lists %d %v", v.number, read.Receipts, len(s.indexes), when(read.Call))
@@ -125,6 +136,9 @@ func (s *shard) checkListed(v *version, read *history.Read, listed []*upload) (_
 			s.violate(ruleOneVoice, "version %d lists %v %v, which %v had replaced", v.number, u, when(read.Call), u.next)
 		case s.pastBound(u.Generation, v.generation):
 			s.violate(ruleWithinBound, "version %d of generation %d lists %v %v", v.number, v.generation, u, when(read.Call))
+		}
+		if s.mayBeMuted(u) && s.followMutes(v, u, index) {
+			sums.outdated = true
 		}
 		u.mark, u.lastListed, listed = v, max(u.lastListed, v.number), append(listed, u)
 	}
@@ -179,10 +193,10 @@ func (s *shard) checkCurrent(v *version, listed []*upload) {
 	}
 }
 
-// checkNumbering checks that every version has a cause: an upload, a tick, a withdrawal or a loss.
+// checkNumbering checks that every version has a cause: an upload, a tick, a withdrawal, a mute or a loss.
 // An upload that counted twice shows here even if no reader saw it.
 func (s *shard) checkNumbering() {
-	spare := uint64(s.unresolved + len(s.withdrawals) + s.versionsOfLosses())
+	spare := uint64(s.unresolved + len(s.withdrawals) + len(s.Mutes) + s.versionsOfLosses())
 	previous, coming := version{number: uint64(s.History) << 22, generation: 1}, s.receipts
 	for _, v := range s.versions {
 		var receipts uint64

@@ -23,6 +23,7 @@ type model struct {
 	now, ticked time.Duration
 	generation  uint32
 	withdrawn   map[uint32]bool
+	muted       map[uint32]int // the class, by site
 	receipts    []*modelReceipt
 	versions    [][]modelVersion // by shard
 	scores      []*modelScore    // a calibration's id is its place here, from 1
@@ -35,6 +36,7 @@ type modelReceipt struct {
 	fate                string
 	ended               time.Duration
 	line                wire.Listed
+	mutedIn             uint64 // the version, or 0
 }
 
 type modelVersion struct {
@@ -113,6 +115,26 @@ func (m *model) withdraw(site uint32) {
 	}
 }
 
+func (m *model) mute(site uint32, class int) {
+	m.muted = map[uint32]int{site: class}
+	for shard, versions := range m.versions {
+		for _, r := range m.live(uint32(shard)) {
+			if r.Site == site && r.line.Positives[class] != 0 {
+				m.versions[shard] = append(versions, modelVersion{versions[len(versions)-1].generation, m.now, m.live(uint32(shard))})
+				r.mutedIn = uint64(len(versions) + 1)
+			}
+		}
+	}
+}
+
+// rule changes as the run goes on, unless the models are scored: those are fitted at level 1.
+func (m *model) rule(number uint64) wire.Rule {
+	if m.ValidationItems > 0 {
+		return wire.Rule(1 + number/20%2)
+	}
+	return wire.Rule(number / 20 % 3)
+}
+
 func refused(reason wire.Reason) *wire.Answer { return &wire.Answer{Refusal: wire.Refuse(reason, "")} }
 
 func (m *model) receipt(r *modelReceipt) *wire.Receipt {
@@ -177,6 +199,9 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 		return refused(wire.OverQuota)
 	}
 	r := &modelReceipt{Upload: u, fate: "live", line: m.issue(u)}
+	if class, muted := m.muted[u.Site]; muted && !m.buggy("counts a muted site's new upload") {
+		r.line.Positives[class] = 0
+	}
 	m.publish(u.Shard, r, func(old *modelReceipt) string {
 		if old.Site == u.Site && !m.buggy("keeps two voices") {
 			return "replaced"
@@ -245,7 +270,7 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 	}
 	v := &wire.Version{
 		Shard: shard, Number: number, Generation: versions[number-1].generation, Shape: m.Shape(),
-		Receipts: len(members), Form: form, HasList: list,
+		Rule: m.rule(number), Receipts: len(members), Form: form, HasList: list,
 	}
 	m.fill(v, members)
 	return v, nil
@@ -257,6 +282,10 @@ func (m *model) fill(v *wire.Version, members []*modelReceipt) {
 	for _, r := range members {
 		line := r.line
 		line.Version = r.version
+		if r.mutedIn != 0 && (r.mutedIn <= v.Number || m.buggy("mutes earlier versions")) && !m.buggy("forgets a mute") {
+			line.Positives = slices.Clone(line.Positives)
+			line.Positives[m.muted[r.Site]] = 0
+		}
 		list = append(list, m.inputs(line, r.Upload))
 		if m.buggy("lists a wrong weight") {
 			line.Positives = slices.Clone(line.Positives)
@@ -275,7 +304,7 @@ func (m *model) fill(v *wire.Version, members []*modelReceipt) {
 	if v.Form == wire.NoLabels {
 		return
 	}
-	for c, class := range plain.Labels(list, v.Shape.Classes, v.Shape.Items, int(*m.Exchange.HalfLife)) {
+	for c, class := range plain.Labels(int(v.Rule), list, v.Shape.Classes, v.Shape.Items, int(*m.Exchange.HalfLife)) {
 		v.Present = append(v.Present, byte(min(len(class), 1)))
 		if class == nil {
 			class = make([]int, v.Shape.Items)

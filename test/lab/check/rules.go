@@ -38,6 +38,7 @@ var (
 	ruleRevisionOrder   = rule{"P2", "revision-order"}
 	ruleWithinBound     = rule{"P2", "within-bound"}
 	ruleWeights         = rule{"P2", "weights"}
+	ruleMutes           = rule{"P2", "mutes"}
 	rulePools           = rule{"P2", "pools"}
 	ruleCalibration     = rule{"P2", "calibration"}
 	ruleOneCalibration  = rule{"P2", "one-id-one-calibration"}

@@ -241,7 +241,7 @@ func (s *shard) checkCalibration(u *upload, line *history.Listed, quality []byte
 				return false
 			}
 		}
-		return bytes.Equal(m.fit().calibration, given)
+		return s.gives(m.fit(), given)
 	}
 	if !slices.ContainsFunc(models, explains) {
 		s.violate(ruleCalibration, "%v has calibration %d (%x) and the quality weights %v, which none of the %d scores that it can have explains",

@@ -28,6 +28,7 @@ type upload struct {
 	// lastListed and absentFrom bound the version that ended it: above the first, and at most the second (0 if none is known).
 	lastListed, absentFrom uint64
 	// entry is 1 more than the index of its first line in the shard's Entries; 0 if no list that was read has it.
+	// While the versions are walked, it follows the line through its mutes.
 	entry uint32
 	// doubtful is set if it counted without a receipt, and the record cannot tell with which of two contents.
 	doubtful bool

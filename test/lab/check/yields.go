@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/lanternway/logitx/test/lab/history"
@@ -38,7 +37,7 @@ func (s *shard) mayHaveYielded(u *upload, line *history.Listed, capped, positive
 				return false
 			}
 		}
-		return given == nil || bytes.Equal(given, score.calibration)
+		return given == nil || s.gives(score, given)
 	})
 }
 

@@ -118,6 +118,8 @@ func (p *parser) line(kind string) {
 		r.Generations = append(r.Generations, GenerationRead{p.call(), p.u32(), p.u32()})
 	case "withdrawal":
 		r.Withdrawals = append(r.Withdrawals, Withdrawal{p.call(), p.index(len(r.Sites))})
+	case "mute":
+		r.Mutes = append(r.Mutes, Mute{p.call(), p.index(len(r.Sites)), p.index(len(r.Exchange.Classes))})
 	case "score":
 		s := Score{Call: p.call()}
 		s.Model = Model{Site: p.index(len(r.Sites)), Revision: p.u64(), Generation: p.u32()}
@@ -190,6 +192,7 @@ func (p *parser) entry() Entry {
 func (p *parser) read() {
 	read, shard := Read{Call: p.call()}, p.index(len(p.r.Shards))
 	read.Asked, read.Number, read.Generation, read.Receipts = p.u64(), p.u64(), p.u32(), p.u32()
+	read.Rule = wire.Rule(p.upTo(uint64(wire.NewestRule)))
 	var err error
 	if read.Form, err = wire.ParseLabelForm(p.word()); err != nil {
 		p.fail("%w", err)

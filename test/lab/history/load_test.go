@@ -35,6 +35,7 @@ func sample(t testing.TB) (*Record, string) {
 	rec.Fate(c, 1, 1, 6, &wire.Fate{Receipt: receipt, Site: "b", Shard: 1, Revision: 3, Generation: 4, Fate: "expired", EndVersion: 8}, nil)
 	rec.Generation(c, wire.Generation{Generation: 4, OldestAccepted: 1}, nil)
 	rec.Withdrawal(c, 1, nil)
+	rec.Mute(c, 1, 0, nil)
 	rec.Score(c, Model{Site: 1, Revision: 3, Generation: 4}, 2, nil)
 	rec.Calibrations(c, []wire.CalibrationID{69, 70}, []*wire.Calibration{{ID: 70, Scale: []uint8{2, 32}, Offset: []int8{-3, 4}}}, nil)
 	rec.Fault(Fault{Do: "cut", Node: 1, Note: "from all", From: 1, To: 2})

@@ -56,6 +56,7 @@ type Record struct {
 	Shards       []Shard
 	Generations  []GenerationRead
 	Withdrawals  []Withdrawal
+	Mutes        []Mute
 	Scores       []Score
 	Calibrations []CalibrationRead
 	Faults       []Fault
@@ -132,6 +133,7 @@ type Read struct {
 	List       List
 	Generation uint32
 	Receipts   uint32
+	Rule       wire.Rule
 	Form       wire.LabelForm
 	// HasList is set if the list came; in a refused read, if nothing but the list was asked for.
 	HasList bool
@@ -190,6 +192,12 @@ type GenerationRead struct {
 type Withdrawal struct {
 	Call
 	Site uint32
+}
+
+// Mute is an operator's request to mute a site in a class for good.
+type Mute struct {
+	Call
+	Site, Class uint32
 }
 
 // Fault is one fault on one node. It was certainly in force from From to To.

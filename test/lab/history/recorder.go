@@ -123,6 +123,7 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 	default:
 		read.Outcome, read.Number, read.Generation, read.Receipts = OK, v.Number, v.Generation, uint32(v.Receipts)
 		read.Form, read.HasList = v.Form, v.HasList
+		read.Rule = v.Rule
 		labels := v.Labels
 		if v.Form == wire.CompactLabels {
 			labels = make([]byte, shape.Values())
@@ -319,6 +320,17 @@ func (r *Recorder) Withdrawal(c Call, site uint32, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Withdrawals = append(r.record.Withdrawals, Withdrawal{c, site})
+}
+
+// Mute records an operator's request to mute a site in a class. It must not be undone.
+func (r *Recorder) Mute(c Call, site, class uint32, err error) {
+	c.Outcome = OK
+	if err != nil {
+		c.Outcome = r.failure(c, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Mutes = append(r.record.Mutes, Mute{c, site, class})
 }
 
 // Fault records a fault on a node, once it is over.

@@ -17,7 +17,7 @@ import (
 // magic is the first word of a file; format follows it.
 const (
 	magic  = "logitx-history"
-	format = 2
+	format = 3
 )
 
 // Save writes one load machine's record to a file, compressed if its name ends in ".zst".
@@ -57,6 +57,9 @@ func Write(to io.Writer, r *Record) error {
 	for _, x := range r.Withdrawals {
 		w.call("withdrawal", x.Call).number(uint64(x.Site)).end()
 	}
+	for _, m := range r.Mutes {
+		w.call("mute", m.Call).number(uint64(m.Site), uint64(m.Class)).end()
+	}
 	for _, s := range r.Scores {
 		w.call("score", s.Call).number(uint64(s.Site), s.Revision, uint64(s.Generation), s.ScoredRevision).end()
 	}
@@ -90,7 +93,7 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 	}
 	var list []uint32
 	for _, r := range s.Reads {
-		w.call("read", r.Call).number(shard, r.Asked, r.Number, uint64(r.Generation), uint64(r.Receipts)).
+		w.call("read", r.Call).number(shard, r.Asked, r.Number, uint64(r.Generation), uint64(r.Receipts), uint64(r.Rule)).
 			word(r.Form.String()).hash(r.Labels).flag(r.HasList)
 		list = r.List.Append(list[:0])
 		var last uint32

@@ -30,6 +30,8 @@ type Options struct {
 	ClockError time.Duration
 	// WithdrawAt, unless 0, is when an administrator withdraws this machine's first site, and erases its uploads.
 	WithdrawAt time.Duration
+	// MuteAt, unless 0, is when an administrator begins to mute some of this machine's sites, one after another.
+	MuteAt time.Duration
 	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
 	WholeLists bool
 }
@@ -119,6 +121,9 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	for _, r := range l.readers {
 		launch(r.read)
 	}
+	if l.MuteAt != 0 {
+		launch(l.mute)
+	}
 	if l.WithdrawAt != 0 {
 		launch(l.withdraw)
 	}
@@ -149,6 +154,17 @@ func (l *Load) withdraw(ctx context.Context) {
 		sent := l.recorder.Now()
 		err := l.admin.AmendSite(ctx, l.Exchange, s.client.Credentials().Name, wire.Amendment{Withdraw: new(true), Erase: true})
 		l.recorder.Withdrawal(history.Call{Sent: sent, Done: l.recorder.Now()}, s.index, err)
+	}
+}
+
+// mute takes each of the first sites in two classes, so that some receipts are changed twice.
+func (l *Load) mute(ctx context.Context) {
+	const mutes, apart = 12, 500 * time.Millisecond
+	for i := 0; i < mutes && l.sleepUntil(ctx, l.MuteAt+time.Duration(i)*apart); i++ {
+		s, class := l.sites[i/2%len(l.sites)], i%l.shape.Classes
+		sent := l.recorder.Now()
+		err := l.admin.AmendSite(ctx, l.Exchange, s.client.Credentials().Name, wire.Amendment{Mute: &wire.MuteChange{Class: className(class)}})
+		l.recorder.Mute(history.Call{Sent: sent, Done: l.recorder.Now()}, s.index, uint32(class), err)
 	}
 }
 

@@ -70,7 +70,7 @@ func (l *Load) settings() wire.Settings {
 		SiteQuotaBytes: uint64(cmp.Or(x.SiteQuotaBytes, ampleQuotaBytes)),
 	}
 	for c := range x.Classes {
-		s.Classes = append(s.Classes, fmt.Sprintf("class%d", c+1))
+		s.Classes = append(s.Classes, className(c))
 	}
 	return s
 }
@@ -249,3 +249,5 @@ func (l *Load) siteCount() int {
 	}
 	return count
 }
+
+func className(class int) string { return fmt.Sprint("class", class+1) }

@@ -50,6 +50,8 @@ type Schedule struct {
 	SyncDelay time.Duration
 	// WithdrawAt, unless 0, is when an operator withdraws a site.
 	WithdrawAt time.Duration
+	// MuteAt is as in load.Options. No seed draws it, so that each seed keeps its workload.
+	MuteAt time.Duration
 	// MarkerOnDevice gives every node a second device for its rollback marker.
 	MarkerOnDevice bool
 	// Lists is mostly so low that a schedule's few sites make long lists.

@@ -101,7 +101,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
-		Load: load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt}, Configure: p.configure, Faults: p.faults,
+		Load: load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt}, Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
 			if result != nil {
 				p.judge(ctx, c, result)

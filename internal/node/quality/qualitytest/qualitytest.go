@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -57,10 +58,30 @@ func (t *Task) trueLogits(shard int) []float64 {
 }
 
 // Labels are those of the validation set.
-func (t *Task) Labels() []byte {
-	random := t.random(streamLabels, Validation)
+func (t *Task) Labels() []byte { return t.Truth(Validation) }
+
+// Audit labels the first items of every shard.
+func (t *Task) Audit(perShard int) *wire.AuditChange {
+	change := new(wire.AuditChange)
+	byClass := make([][]byte, t.Classes)
+	for shard := range t.Shards {
+		for item := range perShard {
+			change.Items = append(change.Items, uint64(shard*t.Items+item))
+		}
+		truth := t.Truth(shard)
+		for class := range byClass {
+			byClass[class] = append(byClass[class], truth[class*t.Items:][:perShard]...)
+		}
+	}
+	change.Labels = slices.Concat(byClass...)
+	return change
+}
+
+// Truth gives the class-major labels of a shard.
+func (t *Task) Truth(shard int) []byte {
+	random := t.random(streamLabels, shard)
 	var labels []byte
-	for _, logit := range t.trueLogits(Validation) {
+	for _, logit := range t.trueLogits(shard) {
 		var label byte
 		if random.Float64() < 1/(1+math.Exp(-logit)) {
 			label = 1

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// labelDrawnItems fills in the first classes of a drawn table.
+func (x *modelledExchange) labelDrawnItems(file string, classes int) {
+	lines := strings.Fields(x.read(file))
+	for i, line := range lines[1:] {
+		item := must(strconv.Atoi(strings.Split(line, ",")[0]))
+		truth := x.task.Truth(item / x.task.Items)
+		lines[1+i] = fmt.Sprint(item)
+		for class := range classes {
+			lines[1+i] += fmt.Sprint(",", truth[class*x.task.Items+item%x.task.Items])
+		}
+	}
+	ensure(os.WriteFile(x.file("%s", file), []byte(strings.Join(lines, "\n")), 0o600))
+}
+
+func TestAnAuditMutesALiarAndAllOfItOutlastsARestart(t *testing.T) {
+	d := newDesk(t)
+	dev := d.dev("--nodes 3")
+	x := d.modelledExchange()
+	sound := x.task.Honest(1, 0.3)
+	x.publish("hospital1", sound)
+	x.publish("hospital2", x.task.Honest(2, 0.3))
+	x.publish("clinic1", qualitytest.OnShards(sound, x.task.InFirstClass(qualitytest.Inverted(sound), sound)))
+	d.run("exchange quality xray", "No class is protected", "audit draw xray")
+	d.run("export --exchange xray before")
+
+	d.run("exchange audit draw xray --out audit.csv", "402 items")
+	d.fails("exchange audit draw xray --out audit.csv", "exists")
+	d.fails("exchange audit load xray audit.csv", "no label")
+	x.labelDrawnItems("audit.csv", 1)
+	d.run("exchange audit load xray audit.csv", "The audit protects class0.", "class1 (0)")
+	await(t, "the mute", func() bool {
+		return strings.Contains(d.run("exchange quality xray"), "clinic1 (clinic): class0 (by the audit")
+	})
+	d.fails("site mute hospital2 --exchange xray --class none", "class0, class1")
+	d.run("site mute hospital2 --exchange xray --class class3", "is muted in class3")
+	d.run("export --exchange xray muted")
+	x.labelDrawnItems("audit.csv", 4)
+	d.run("exchange audit load xray audit.csv", "protects every class")
+	x.publish("clinic1", sound)
+	x.publish("hospital2", sound)
+
+	end(dev, syscall.SIGTERM)
+	d.dev("--nodes 3")
+	d.run("exchange quality xray", "protects every class", "hospital2 (hospital): class3 (by an operator)")
+	for _, export := range []string{"before", "muted"} {
+		d.run("verify " + export)
+	}
+	d.run("verify --exchange xray")
+	d.run("export --exchange xray after")
+	for export, want := range map[string]struct {
+		rule     wire.Rule
+		abstains bool
+	}{"before": {wire.RuleUnaudited, false}, "muted": {wire.RuleUnaudited, true}, "after": {wire.RuleAudited, true}} {
+		line, _, _ := strings.Cut(d.read(export+"/versions.jsonl"), "\n")
+		v := parse[wire.VersionJSON](line)
+		if v.Rule != want.rule || v.Receipts[2].Positives[0] == 0 != want.abstains || v.Receipts[1].Positives[3] == 0 != want.abstains {
+			t.Errorf("the export %s has %s", export, line)
+		}
+	}
+
+	d.fails("exchange audit clear xray", "--confirm")
+	d.run("exchange audit clear xray --confirm")
+	d.run("site mute hospital2 --exchange xray --class class3 --undo")
+	if shown := d.run("exchange quality xray", "No class is protected"); strings.Contains(shown, "Muted") {
+		t.Error(shown)
+	}
+}

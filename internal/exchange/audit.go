@@ -1,0 +1,226 @@
+package exchange
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/consensus/scoring"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The rules keep the audit's labels, and mute the sites that the leader reports as failing. They never look at an
+// upload's values: package quality works out the balances in the background.
+
+// A class is protected once it has this many labelled items for each shard, and this many in all. That is three
+// quarters of what an operator is asked for, so that some may be left blank.
+const (
+	protectingPerShard = 3
+	protectingItems    = 300
+)
+
+// AuditSet has the secret labels of some reference items. It is replaced as a whole and never modified.
+type AuditSet struct {
+	// Items and Labels are as in wire.AuditChange. Only the nodes ever see them.
+	Items  []uint64 `json:",omitempty"`
+	Labels []byte   `json:",omitempty"`
+}
+
+// Of gives the labels of a class, one for each item. It is empty for a class that came after the labels.
+func (a *AuditSet) Of(class int) []byte {
+	items := len(a.Items)
+	return a.Labels[min(class*items, len(a.Labels)):min((class+1)*items, len(a.Labels))]
+}
+
+// countLabels passes over those that are not known.
+func countLabels(labels []byte) (cases, items int) {
+	cases = bytes.Count(labels, []byte{1})
+	return cases, cases + bytes.Count(labels, []byte{0})
+}
+
+// TestedAudit gives the audit set, which is never nil, to one who will use its labels.
+func (e *Exchange) TestedAudit() *AuditSet {
+	e.state.expect(e.seals.audit, auditLayout.Of(0, e.audit))
+	return e.audit
+}
+
+// IsAuditedWith says cheaply whether a set is still the exchange's.
+func (e *Exchange) IsAuditedWith(set *AuditSet) bool { return e.audit == set }
+
+func (e *Exchange) holdAudit(set *AuditSet) {
+	e.audit = set
+	e.seals.audit = auditLayout.Of(0, set)
+}
+
+// Rule is the one that a shard follows from its next upload on.
+func (e *Exchange) Rule() wire.Rule {
+	switch {
+	case e.state.Level == wire.Level0:
+		return wire.RuleOfLevel0
+	case e.Protected:
+		return wire.RuleAudited
+	}
+	return wire.RuleUnaudited
+}
+
+func (e *Exchange) auditItemsNeeded() int {
+	return max(protectingItems, protectingPerShard*int(e.Shards))
+}
+
+// reviewProtection must follow any change of the audit set, the validation set, the classes or the number of shards.
+func (e *Exchange) reviewProtection() {
+	unprotected := func(s AuditScale) bool { return !s.Protects }
+	if protected := !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
+		e.Protected = protected
+		e.saveProgress()
+	}
+}
+
+// changeAudit carries out an administrator's change. It returns words for the audit log, which name no item.
+func (e *Exchange) changeAudit(c *wire.AuditChange) (string, *wire.Refusal) {
+	if refusal := e.checkAuditChange(c); refusal != nil {
+		return "", refusal
+	}
+	old, set, what := e.TestedAudit(), new(AuditSet), "removed the audit labels"
+	if !c.Clear {
+		set = old.with(c, len(e.Classes))
+		what = fmt.Sprintf("gave the audit labels for %d items, of which it now has %d", len(c.Items), len(set.Items))
+	}
+	if slices.Equal(set.Items, old.Items) && bytes.Equal(set.Labels, old.Labels) {
+		return "", nil
+	}
+	if refusal := e.checkAuditSet(set); refusal != nil {
+		return "", refusal
+	}
+	e.holdAudit(set)
+	row := Keyed[AuditSet]{Exchange: e.ID, Value: *set}
+	e.state.replaceRow(&e.hashes.audit, row.hash())
+	e.state.changes.Audits = append(e.state.changes.Audits, row)
+	e.reviewProtection()
+	e.voidQualityReports()
+	if c.Clear {
+		e.forgiveFailures()
+	}
+	return what, nil
+}
+
+func (e *Exchange) checkAuditChange(c *wire.AuditChange) *wire.Refusal {
+	if c.Clear && len(c.Items)+len(c.Labels) == 0 {
+		return nil
+	}
+	if !e.hasValidationSet() {
+		refusal := wire.Refuse(wire.Malformed, "exchange %s has no validation set, and without calibration sound models would fail an audit", e.Name)
+		refusal.Next = `give it one with "logitx exchange replace-validation"`
+		return refusal
+	}
+	impossible := func(label byte) bool { return label > 1 && label != wire.NotLabelled }
+	if c.Clear || len(c.Items) == 0 || len(c.Labels) != len(c.Items)*len(e.Classes) || slices.ContainsFunc(c.Labels, impossible) {
+		return wire.Refuse(wire.Malformed, "audit labels are a 0, a 1 or %d for each class and item, and cannot come with clear", wire.NotLabelled)
+	}
+	all := uint64(e.Shards) * uint64(e.ItemsPerShard)
+	for i, item := range c.Items {
+		if item >= all || i > 0 && item <= c.Items[i-1] {
+			return wire.Refuse(wire.Malformed, "the audit items are numbers below %d, in rising order", all)
+		}
+	}
+	return nil
+}
+
+// with gives the set that a change leads to.
+func (a *AuditSet) with(c *wire.AuditChange, classes int) *AuditSet {
+	items := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Items, c.Items))))
+	merged := &AuditSet{Items: items, Labels: bytes.Repeat([]byte{wire.NotLabelled}, classes*len(items))}
+	for _, from := range []*AuditSet{a, {Items: c.Items, Labels: c.Labels}} {
+		for i, item := range from.Items {
+			at, _ := slices.BinarySearch(items, item)
+			for class := range len(from.Labels) / len(from.Items) {
+				if label := from.Of(class)[i]; label != wire.NotLabelled {
+					merged.Of(class)[at] = label
+				}
+			}
+		}
+	}
+	return merged
+}
+
+func (e *Exchange) checkAuditSet(set *AuditSet) *wire.Refusal {
+	inShard := map[uint64]int{}
+	for _, item := range set.Items {
+		inShard[item/uint64(e.ItemsPerShard)]++
+	}
+	if len(set.Labels) > wire.MaxAuditLabels || len(inShard) > 0 && slices.Max(slices.Collect(maps.Values(inShard))) > wire.MaxAuditItemsPerShard {
+		return wire.Refuse(wire.TooLarge, "an audit has at most %d items in a shard, and %d labels (items times classes)", wire.MaxAuditItemsPerShard, wire.MaxAuditLabels)
+	}
+	for class, name := range e.Classes {
+		cases, items := countLabels(set.Of(class))
+		expected, among := e.validationCases(class)
+		if scoring.DifferInPrevalence(cases, items, expected, among) {
+			refusal := wire.Refuse(wire.Malformed, "%d of %d audit items would be positive for %s, and %d of %d validation items are, so sound models would fail the audit",
+				cases, items, name, expected, among)
+			refusal.Next = "write 0 where a finding is absent, since a blank means not known; label the drawn items without picking among them; and draw the validation set as the reference set is drawn"
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (e *Exchange) validationCases(class int) (cases, items int) {
+	size := e.ValidationShape().Items
+	return countLabels(e.Validation.Labels[class*size:][:size])
+}
+
+// An AuditScale is what the audit takes from the validation set for one class.
+type AuditScale struct {
+	Guess int8
+	// Fitted is false if the set has too few cases for a loss to claim anything.
+	Fitted bool
+	// Usable is false if the two sets disagree about the class's prevalence, as they can once the validation set has been replaced.
+	Usable bool
+	// Protects says that it is usable, and has enough items.
+	Protects bool
+}
+
+// AuditScales has one for each class.
+func (e *Exchange) AuditScales() []AuditScale {
+	set := e.TestedAudit()
+	e.TestedValidation()
+	scales := make([]AuditScale, len(e.Classes))
+	for class := range scales {
+		cases, items := e.validationCases(class)
+		found, among := countLabels(set.Of(class))
+		usable := !scoring.DifferInPrevalence(found, among, cases, items)
+		scales[class] = AuditScale{
+			Guess: scoring.Guess(cases, items), Fitted: min(cases, items-cases) >= scoring.FewestCases,
+			Usable: usable, Protects: usable && among >= e.auditItemsNeeded(),
+		}
+	}
+	return scales
+}
+
+// LossesBehind gives the losses of the score that weighed a receipt, or nil if none is kept. The result must not be modified.
+func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
+	for _, score := range slices.Backward(e.testedSite(site).Scores) {
+		if score.Revision <= l.Revision && score.Calibration == l.Calibration {
+			return score.Losses
+		}
+	}
+	return nil
+}
+
+func (e *Exchange) describeAudit(q *wire.Quality) {
+	q.AuditItemsNeeded = uint32(e.auditItemsNeeded())
+	for class, scale := range e.AuditScales() {
+		cases, items := countLabels(e.audit.Of(class))
+		c := &q.Classes[class]
+		c.AuditItems, c.AuditPositives = uint32(items), uint32(cases)
+		c.Protected = scale.Protects
+	}
+	for _, site := range e.Sites {
+		for _, m := range site.Mutes {
+			if site.Active() && m.holdsIn(e.Generation) {
+				q.Classes[m.Class].MutedSites++
+			}
+		}
+	}
+}

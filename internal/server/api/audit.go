@@ -1,0 +1,18 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// changeAudit has no counterpart that reads: no route gives the audit's items or labels.
+func (a *API) changeAudit(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var change wire.AuditChange
+	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
+		return err
+	}
+	return noContent(w, a.node.Administer(c, exchange.Act{Audit: &change}))
+}

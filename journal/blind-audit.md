@@ -1,0 +1,77 @@
+# A blind audit, and mutes
+
+## The problem
+
+Tuning the vote had not ended LIAR-1, 4, 5, 9 and 10. Where one or two voices know a class, an expert and a liar give the rule the same inputs, so the rule lacks the information.
+A trial with real X-rays also found that 13 blind hospitals held every label of a specialist's class between 0.023 and 0.053, where it alone reached 0.73.
+
+## The design, from an earlier experiment
+
+That experiment was a NumPy copy of the rule, on the predictions of eight networks for ChestX-ray14 (INQUIRELAB/casp-chestmnist, MIT licence). Its figures are means over 14 classes and ten splits.
+An *adaptive* liar tells the worst of 28 lies in each class, or of 56 if it knows the labels. [Audit weights](audit-weights.md) had failed because sites knew which items counted. These items are secret.
+
+| variant, under the adaptive liar | one expert hospital | two regions | the same, score inflated | specialist and 5 blind clinics | a hospital knows the labels | specialist, no liar |
+| --- | --- | --- | --- | --- | --- | --- |
+| rule 0 | .390 | .736 | .694 | .535 | .602 | .691 |
+| **the audit with 4 items a shard, and rule 2** | .717 | .735 | .700 | .706 | .708 | .732 |
+| 1 item a shard | .711 | .734 | .654 | .668 | .707 | .732 |
+| 16 items a shard | .723 | .735 | .725 | .715 | .708 | .731 |
+| trimming is kept | .717 | .737 | .719 | .657 | .708 | .691 |
+| three skilled voices are still needed | .646 | .735 | .700 | .706 | .708 | .732 |
+| no hospital is outclassed | .675 | .735 | .700 | .706 | .708 | .732 |
+| an item's gain has no cap | .716 | .735 | .700 | .706 | .685 | .732 |
+| the audit also sets the weights | .729 | .729 | .729 | .702 | .716 | .725 |
+| rule 2 with no audit | .611 | .621 | .443 | .469 | .600 | .732 |
+
+Weights from the audit resist some liars better, but cost a specialist 0.007, need old receipts to be weighed again, and let a site search for the items by watching its weight.
+Masking thin classes threw away what the expert knew, and letting an operator trust one site inverted the class when the trust was wrong.
+Honest hospitals were muted in 5.8% of their classes and clinics in 0.7%, or 15% and 2.1% with 500 validation items. A class in which every hospital is weak fell from 0.628 to 0.594.
+
+## The rule for exchanges with no audit
+
+The reference set is unlabelled, so such exchanges stay allowed, and the last row above shows that they must keep trimming. No case was to be over 0.01 worse than under rule 0.
+Each cell has the AUROC with no liar, and then with the worst plain and the adaptive one, in the same NumPy copy and ten splits. All three variants trim, outclass, and fit an offset with no case.
+
+| case | rule 0 | one skilled voice is enough | three are still needed | **rule 1** |
+| --- | --- | --- | --- | --- |
+| 8 hospitals, 12 weaker clinics | .737 | .737 | .737 | .737 |
+| one far better hospital | .792 | .800 | .794 | .800 |
+| 2 expert hospitals, 6 blind | .726 | .738 | .724 | .738 |
+| weak hospitals, 12 good regions | .724 | .724 | .724 | .724 |
+| 8 hospitals, all weak | .628 | .621 | .625 | .621 |
+| 7 hospitals; a hospital lies | .731 .723 .711 | .731 .723 .711 | .731 .723 .711 | .731 .723 .711 |
+| 2 hospitals; a hospital lies | .705 .664 .615 | .705 .623 .596 | .705 .664 .615 | .705 .663 .615 |
+| LIAR-1 one hospital; a clinic lies | .692 .503 .390 | .727 .611 .611 | .692 .477 .398 | .727 .611 .611 |
+| LIAR-1 that clinic inflates its score | .692 .475 .372 | .727 .532 .531 | .692 .448 .376 | .727 .532 .531 |
+| LIAR-1 one hospital; a hospital lies | .692 .470 .369 | .727 .467 .467 | .692 .451 .375 | .727 .467 .467 |
+| LIAR-1 one region; a clinic lies | .690 .665 .665 | .724 .700 .700 | .690 .666 .666 | .724 .700 .700 |
+| LIAR-1 one region; a hospital lies | .690 .428 .407 | .724 .448 .444 | .690 .427 .408 | .724 .448 .444 |
+| LIAR-4 no validation case; a clinic lies | .713 .537 .465 | .720 .718 .718 | .720 .718 .718 | .720 .718 .718 |
+| LIAR-5 two regions; a clinic lies | .738 .736 .736 | .738 .736 .736 | .738 .736 .736 | .738 .736 .736 |
+| LIAR-5 the same, one clinic is unscored | .738 .696 .696 | .738 .696 .696 | .738 .696 .696 | .738 .696 .696 |
+| LIAR-5 the liar inflates its score | .738 .700 .694 | .738 .700 .694 | .738 .700 .694 | .738 .700 .694 |
+| LIAR-5 specialist, 5 blind; a clinic lies | .703 .543 .535 | .703 .543 .535 | .703 .543 .535 | .703 .543 .535 |
+| LIAR-9 a hospital knows the labels | .731 .602 .602 | .731 .600 .600 | .731 .600 .600 | .731 .600 .600 |
+| LIAR-9 a clinic knows the labels | .737 .702 .702 | .737 .702 .702 | .737 .702 .702 | .737 .702 .702 |
+| LIAR-9 such a hospital beside one expert | .692 .437 .437 | .727 .498 .498 | .692 .429 .429 | .727 .498 .498 |
+| LIAR-10 specialist, 2 blind clinics | .684 | .684 | .684 | .684 |
+| LIAR-10 specialist, 2 weak clinics | .691 | .691 | .691 | .691 |
+
+Our first guess, that one skilled voice is enough, failed one row: among three hospitals the weakest is often unskilled, and was the only one that could outvote the liar. Keeping three failed three other rows, and mends no flattening.
+Rule 1 therefore lets a single unskilled voice decide between two skilled ones. Under the audit that exception does harm (0.680 in place of 0.717 beside one expert), so rule 2 lacks it.
+
+Rule 1 has a second exception, for a case that the table lacks: one scored clinic beside eight hospitals that send no validation predictions would have been the only voice.
+Voices with no score therefore take part as under rule 0. No row above has such a voice.
+
+One flattening remains. Hospitals that upload before the specialist has ever been scored keep their weights until they upload again, since a receipt's weights are fixed.
+
+## How it is built
+
+- **The balances are kept outside the ledger.** The experiment put the audited values in every record, and an entry for each class in every receipt. Applying records is the narrowest place, so the leader reads the uploads in the background and proposes only the mute.
+  The price is that a lie counts until it has been read, and that a new leader starts again. A balance that starts from nothing may dip by bad luck, so one that is still incomplete must be four times as low. That factor was chosen, not tuned.
+- **A mute is remembered in the receipt's row,** with its version and the code that it replaced. Issuing a new receipt would have changed the answer to a retry, and a list in the site's profile would have needed a version for each shard.
+- **A mute's version keeps the generation of the one before.** With the present generation it would have had to expire a stale shard's other receipts.
+- **A receipt records the rule, and a version has that of its shard's last upload.** Switching all shards at once would have needed a version that adds, ends and mutes nothing, which no row could remember.
+  The rule travels in a byte of the version's header that the earlier Python client skips.
+- **Trimming stops for all classes or none,** since a list has no room for a flag by class that earlier clients would pass over. An audit with trimming is better than rule 0 in every column above.
+- **Labels whose prevalence is far from the validation set's are refused.** A table in which a blank stands for "absent" has only ones, and would mute every sound site.
