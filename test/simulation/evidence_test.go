@@ -66,7 +66,9 @@ func TestARollCallThroughAnotherNodeFindsTheBestLog(t *testing.T) {
 		w.leaveBehind(middle)
 		restored.replaceDisk(image)
 		w.separate(restored, best)
-		w.rebootAll(w.nodes)
+		best.syncTime = 500 * ms // so that the other two could elect a leader first
+		middle.start()
+		w.rebootAll([]*node{restored, best})
 		w.awaitAnswers(15*time.Second, middle, best)
 	})
 }
@@ -193,6 +195,40 @@ func TestEvidenceKeepsARestoredNodeOut(t *testing.T) {
 	}
 }
 
+func TestARestoredNodeTakesNoPartInAnElectionBeforeItHasHeardWhatIsRecalled(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, _ *node, _ []*node) {
+		nodes := w.shuffled(w.members())
+		restored, laggard := nodes[0], nodes[1]
+		image, marker := restored.disk.clone(), restored.witness
+		w.run(2500 * ms)
+		w.leaveBehind(laggard)
+		restored.replaceDisk(image)
+		restored.witness = marker
+		w.way(laggard, restored).losesReports = true
+		restored.start()
+		laggard.start()
+		w.silent(restored, laggard)
+	})
+}
+
+// The log seems short only while the machine's files are away.
+func TestANodeWhoseMachineWasMissingForOneStartIsNotHeldToBeBehind(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, n *node, others []*node) {
+		n.process.replica.KeepBytes = 1 << 10
+		w.run(3 * time.Second)
+		others[0].kill()
+		n.kill()
+		machine := n.disk.machine
+		n.disk.machine = replica.Origin()
+		n.start()
+		w.silent(n)
+		n.kill()
+		n.disk.machine = machine
+		n.start()
+		w.awaitAnswers(5*time.Second, n, others[1])
+	})
+}
+
 // The peer that recalled more is gone by the next start, and the one that is there recalls nothing.
 func TestADiskThatWasFoundBehindStaysSo(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, _ *node, _ []*node) {
@@ -273,6 +309,17 @@ func TestAFalseWordAboutTheHolderCanCostAReceipt(t *testing.T) {
 	}
 }
 
+func TestAStaleDepositDoesNotVouchForCopiedFiles(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
+		holder, rest := w.depositAndPowerOff(n)
+		heal := w.isolate(holder)
+		n.start()
+		n.awaitAdvice(replica.Vouch{Stopped: []string{holder.Name}}, "--stopped "+holder.Name+" --confirm")
+		n.images[0].notes.Finding = replica.Copied
+		w.expectImageRefused(n, rest, heal)
+	})
+}
+
 func TestNodesThatTrustTheirDisksResumeUnaided(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for _, cleanly := range []bool{false, true} {
@@ -281,8 +328,8 @@ func TestNodesThatTrustTheirDisksResumeUnaided(t *testing.T) {
 				w.trustsDisks, w.repairsInTurn = true, true
 				w.rebootAll(w.nodes)
 				w.settle(20 * time.Second)
-				if cleanly {
-					w.stopCleanly(time.Second, w.nodes...)
+				if cleanly && len(without(w.stopCleanly(time.Second, w.nodes...), nil)) > 0 {
+					w.fail("deposit", "a node that may come back unknown to its holder has left its marker")
 				}
 				for _, n := range w.nodes {
 					n.powerCut()

@@ -98,6 +98,9 @@ func (p *process) carryOut(out replica.Output) {
 		if len(e.Raft.GetEntries()) > 0 && e.Bulk() && w.way(p.node, w.at(e.To)).losesEntries {
 			continue
 		}
+		if e.Report != nil && w.way(p.node, w.at(e.To)).losesReports {
+			continue
+		}
 		if e.Report != nil && w.sabotage != "" {
 			e.Report.Recalls = replica.Recollection{} // or this second safeguard would hide the loss of the first
 		}

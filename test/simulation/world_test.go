@@ -71,6 +71,8 @@ type way struct {
 	cuts int
 	// losesEntries drops the messages that carry entries, as a path does that loses large packets.
 	losesEntries bool
+	// losesReports drops those, and lets Raft's messages pass.
+	losesReports bool
 	// losesSnapshots makes every snapshot fail, unless snapshots are long.
 	losesSnapshots bool
 	// trickle, if set, is the least time between two ordered messages, as on a narrow link whose buffers never drop any.

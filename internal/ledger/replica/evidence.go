@@ -102,11 +102,11 @@ func (r *Replica) face(from string, recalled Recollection) {
 	if recalled.Replica != r.id || recalled.Saved <= r.log.lastIndex() || r.contradicted {
 		return
 	}
-	r.contradicted = true
-	r.notes.Finding = Behind
-	if r.fence.Trust() == fence.Lost {
+	if r.fence.Trust() == fence.Lost { // which needs no note, and may end when the machine's files are put back
 		return
 	}
+	r.contradicted = true
+	r.notes.Finding = Behind
 	if r.fence.Trust() >= fence.Voting { // the rollback marker has been defeated, and the operator must hear of that
 		r.noteMismatch(from, "the ledger")
 	}
