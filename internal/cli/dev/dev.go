@@ -139,7 +139,7 @@ func (c *cluster) supervise(ctx context.Context) error {
 			c.reportReady()
 		} else if time.Now().After(explainAt) {
 			explainAt = time.Now().Add(2 * patience)
-			fmt.Fprintln(c.Log, "not ready yet:", why)
+			fmt.Fprintf(c.Log, "not ready yet: %v\nUntil it is, give commands --credentials %s\n", why, quote(c.dir.madeFile()))
 		}
 	}
 	return nil

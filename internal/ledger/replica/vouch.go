@@ -86,7 +86,7 @@ func (r *Replica) howToVouch(needed Vouch) string {
 	conditions := "If its disk has not been restored from a backup or snapshot"
 	command := "logitx node vouch " + r.Self.Name
 	if needed.Moved {
-		conditions = "If they were only moved while it was stopped, and not restored from a backup or snapshot"
+		conditions = "If its files were only moved while it was stopped, and not restored from a backup or snapshot"
 		command += " --moved"
 	}
 	if len(needed.Stopped) > 0 {
