@@ -83,6 +83,9 @@ The audit log cannot take a line until the cluster serves. The line waits in the
 Each of eight safeguards was taken out by itself, and a script of the simulation then failed. Four of those scripts had to be written or sharpened first.
 With the anchor taken out, the 46th random run lost a receipt.
 
+Of 1,500 new seeds with an operator, who vouched 3,900 times, one failed (625011299). A node raised the alarm, and was right: one fault had put back its marker with copies of its files,
+and a second then put an image beside that marker. Nothing was lost, but that is outside the fault model, so the second restore is now a copy too.
+
 | Spin, with an operator who vouches | states | errors |
 | --- | --- | --- |
 | 3 nodes, 3 reboots; the leader forgets, or a follower | 4.8 and 4.7 million | 0 |

@@ -34,6 +34,8 @@ type node struct {
 	everLost bool
 	// markerRestored is set by a script that puts back an image with its marker, at which the node must raise an alarm.
 	markerRestored bool
+	// oldStamp is that of the last marker that was put back with copies of files.
+	oldStamp uint64
 	// holders are the processes that it has ever left its marker with.
 	holders []*process
 }
@@ -204,10 +206,12 @@ func (n *node) replaceDisk(d disk) {
 		}
 	}
 	n.disk, n.unrecovered, n.everLost = d.clone(), true, true
-	if n.w.trustsDisks || n.w.hasOperator && n.w.chance(50) {
+	// An image beside a marker that an earlier restore has put back would be one that is restored with its marker.
+	markerIsOld := n.oldStamp != 0 && n.witness.stamp == n.oldStamp
+	if n.w.trustsDisks || n.w.hasOperator && n.w.chance(50) || markerIsOld {
 		n.copyFiles()
 		if d.marker.trust >= fence.Voting && n.w.chance(50) {
-			n.witness = d.marker
+			n.witness, n.oldStamp = d.marker, d.marker.stamp
 		}
 	}
 	n.disk.marker = testimony{}
