@@ -41,8 +41,8 @@ func (r *Replica) PlanVouch() (needed Vouch, excused []string, err error) {
 		return needed, nil, ErrNeedsNoVouch
 	case r.now < patienceTicks:
 		return needed, nil, fmt.Errorf("%w: it has only just started", ErrTooEarly)
-	case r.inContact():
-		return needed, nil, ErrNeedsNoVouch
+	case r.inContact(): // that leader may have just lost its majority
+		return needed, nil, fmt.Errorf("%w: it has just heard from a leader, which may yet let it in", ErrTooEarly)
 	case !r.hearsMajority():
 		return needed, nil, fmt.Errorf("%w: it must be in touch with a majority of the voters that have their disks%s", ErrTooEarly, r.hindrances())
 	}
