@@ -63,7 +63,8 @@ Rule 1 therefore lets a single unskilled voice decide between two skilled ones. 
 Rule 1 has a second exception, for a case that the table lacks: one scored clinic beside eight hospitals that send no validation predictions would have been the only voice.
 Voices with no score therefore take part as under rule 0. No row above has such a voice.
 
-One flattening remains. Hospitals that upload before the specialist has ever been scored keep their weights until they upload again, since a receipt's weights are fixed.
+One flattening remains. Hospitals that upload before the specialist has ever been scored keep their weights until they upload again, since a receipt's weights are fixed. That gives 0.707, where rule 0 gives 0.693 and the other order 0.727.
+We tried giving no weight to any hospital that gains under 0.5 to 3 nats on a guess, in a class with at least 20 or 50 cases. Over three splits that reached 0.717 to 0.725, but took the class in which all are weak from 0.628 to between 0.610 and 0.617, so it was not kept.
 
 ## How it is built
 

@@ -1,6 +1,7 @@
 package quality
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	// A balance that still lacks some of its site's live uploads must be so many times as low to fail. Otherwise each new
 	// leader, which starts from nothing, would give every honest site a fresh chance of an unlucky start.
 	partialFailsAt = 4
+	// Applying a mute visits every shard, and receipts wait meanwhile. One report may make so many visits, or have one mute.
+	mutedShardsPerReport = 1 << 15
 )
 
 // An audit keeps the balance of each site and class in one exchange: see "The audit" in docs/consensus.md.
@@ -268,6 +271,7 @@ func (a *audit) count(shard, id uint32, version uint64, entries []int32) {
 	}
 }
 
+// failing gives the lowest balances first. Those for which the report has no room are in the next.
 func (a *audit) failing(e *exchange.Exchange) (failing []exchange.SiteClass) {
 	for id, site := range a.sites {
 		live, limit := e.Sites[id].Live, int64(scoring.FailingBalance)
@@ -280,5 +284,8 @@ func (a *audit) failing(e *exchange.Exchange) (failing []exchange.SiteClass) {
 			}
 		}
 	}
-	return failing
+	slices.SortFunc(failing, func(x, y exchange.SiteClass) int {
+		return cmp.Compare(a.sites[x.Site].balances[x.Class], a.sites[y.Site].balances[y.Class])
+	})
+	return failing[:min(len(failing), max(mutedShardsPerReport/len(a.shards), 1))]
 }

@@ -117,3 +117,15 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 		t.Errorf("a site with no live upload has %+v", site)
 	}
 }
+
+func TestManyMutesAreSpreadOverReports(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: mutedShardsPerReport / 2, Items: 4, ValidationItems: 2000, Spread: 2})
+	n.administer(exchange.Act{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 0, 0}}})
+	n.revisions["c0"]++
+	n.upload("c0", func(int) []byte { return slices.Concat([]byte{100, 0, 0, 0}, slices.Repeat([]byte{120}, 8)) }, 0, 1)
+	n.wait(RoundEvery)
+	if mutes := n.exchange().Standing(0).Mutes; len(mutes) != 2 || mutes[0].Class != "class1" {
+		t.Errorf("the first report has muted %v", mutes)
+	}
+	n.wantMuted("c0/class0", "c0/class1", "c0/class2")
+}
