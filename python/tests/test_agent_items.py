@@ -67,8 +67,8 @@ def test_a_window_that_reaches_beyond_the_stored_values_is_as_a_viewer_shows_it(
 
 def test_a_window_of_width_one_is_a_threshold_and_a_narrower_one_is_refused(tmp_path: Path) -> None:
     assert shown(tmp_path, WindowCenter=2048, WindowWidth=1) == pytest.approx(np.where(STORED > 2047.5, 1, 0))
-    with pytest.raises(UnreadableError, match="window of width 0"):
-        shown(tmp_path, WindowCenter=2048, WindowWidth=0)
+    with pytest.raises(UnreadableError, match=r"window of width 0\.5"):
+        shown(tmp_path, WindowCenter=2048, WindowWidth=0.5)
 
 
 def test_a_negative_slope_with_a_window_is_not_inverted(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Folders and small files that outlast a loss of power."""
 
+import errno
 import glob
 import os
 import tempfile
@@ -50,5 +51,8 @@ def _sync(folder: Path) -> None:
     fd = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(fd)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # some shared folders have no such thing
+            raise OSError(error.errno, error.strerror, str(folder)) from error
     finally:
         os.close(fd)

@@ -13,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import export, items, models, records, trainers
+from . import environment, export, items, models, records, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -69,6 +69,12 @@ class _Trial:
 
     def connection(self) -> str | None:
         context = self._context
+        folder = context.top.file.parent
+        if (folder / environment.NAME).exists() and (lacking := environment.lacking(folder)):
+            context.warn(
+                f"This terminal has {', '.join(lacking)}, and the service does not. If the connection needs that, add "
+                f'a line NAME="value" for each to {folder / environment.NAME}.'
+            )
         context.contact()
         if not context.online:
             context.warn(f"The coordinator cannot be reached now, and the agent would wait: {context.record.offline}")
@@ -179,7 +185,7 @@ class _Trial:
             if not failed.isdisjoint(group) or not all(map(Path.is_file, group)):
                 _refuse_too_many(network, name, group)
         if self._own:
-            items.check_scale(self._reference, self._own, network.preprocess)
+            items.check_scale(self._reference, self._own, network.preprocess_for)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]

@@ -13,17 +13,28 @@ from typing import Any
 import numpy as np
 
 from .._values import Doubles
-from . import depth
+from . import depth, jpeg
 from .problems import need
 from .settings import Preprocess
 
 _WORD = 2**16
+_SYNTAXES = {
+    (True, True): "1.2.840.10008.1.2",
+    (False, True): "1.2.840.10008.1.2.1",
+    (False, False): "1.2.840.10008.1.2.2",
+}
+"""By whether the types are implicit, and whether the bytes are little-endian."""
 
 
 def read(path: Path, preprocess: Preprocess) -> Doubles:
     """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
     pydicom = need("pydicom", "dicom", f"Reading {path}")
-    dataset = pydicom.dcmread(path)
+    jpeg.register(pydicom)
+    dataset = pydicom.dcmread(path, force=True)
+    if "PixelData" not in dataset:
+        raise ValueError("it is not a DICOM image")
+    if "TransferSyntaxUID" not in dataset.file_meta:  # it has no file header, as older archives' files do not
+        dataset.file_meta.TransferSyntaxUID = _SYNTAXES[dataset.original_encoding]
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
@@ -94,7 +105,7 @@ def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -
         entries, white = _looked_up(dataset, tags.VOILUTSequence[0], values, lowest, by_entries=True)
         return entries / white
     centre, width = _first(tags, "WindowCenter", np.nan), _first(tags, "WindowWidth", np.nan)
-    if np.isnan(centre + width):
+    if np.isnan(centre + width) or width == 0:  # some machines write 0 for no window
         return (values - lowest) / (highest - lowest)
     function = str(tags.get("VOILUTFunction") or "LINEAR").upper()
     if function == "LINEAR" and width == 1:
@@ -126,6 +137,8 @@ def _looked_up(
         words = np.ravel(table.LUTData)
     # Entries of 8 bits may each have a word, or be packed two to a word.
     entries = words.astype("<u2").view(np.uint8) if bits == 8 and len(words) < count else words
+    if len(entries) == count - 1:  # some machines leave the last one out
+        count -= 1
     if len(entries) < count or entries[:count].max() >= 2**bits:
         raise ValueError("its table of greys or colours does not match its description")
     if by_entries and 0 < entries[:count].max() < depth.SLIVER * 2**bits:

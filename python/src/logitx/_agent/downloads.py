@@ -7,8 +7,10 @@ much time and disk.
 from __future__ import annotations
 
 import math
+import os
 import re
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +23,7 @@ import httpx
 
 from .._disk import make_folder
 from .._errors import LogitxError, UnreachableError
+from .._routes import Routes
 from .archives import DamagedError
 from .problems import ProblemError, size
 from .room import NoRoomError, Room
@@ -121,7 +124,12 @@ class Downloader:
         self._piece_bytes = _PIECE_BYTES
         self._clock = _Clock()
         # This client has no token. Whatever it receives is checked against the manifest.
-        self._http = httpx.Client(timeout=_SILENCE_S, headers={"Accept-Encoding": "identity"})
+        self._http = httpx.Client(
+            transport=Routes(_trust(), httpx.Limits()),
+            trust_env=False,
+            timeout=_SILENCE_S,
+            headers={"Accept-Encoding": "identity"},
+        )
 
     def close(self) -> None:
         self._http.close()
@@ -159,6 +167,15 @@ class Downloader:
             raise
         except Exception as error:  # httpx lets errors of other kinds through, as for a redirect to a malformed name
             self._piece_bytes = _PIECE_BYTES
+            if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                raise ProblemError(
+                    f"The certificate of {self._url} is not trusted ({error}). If a proxy inspects TLS, name its "
+                    "authority's file in LOGITX_CA_BUNDLE. Otherwise check the clock here, and tell the operator."
+                ) from error
+            if isinstance(error, httpx.ProxyError) and str(error)[:3] in ("401", "403", "407"):
+                raise ProblemError(
+                    f"The proxy refuses to connect to {self._url} ({error}). Ask for that server to be allowed."
+                ) from error
             raise UnreachableError(f"cannot fetch {self.url_of(name)}: {error or type(error).__name__}") from error
 
     def _get(self, url: str, headers: dict[str, str]) -> httpx.Response:
@@ -226,6 +243,19 @@ class Downloader:
                 f"The archive {url} seems to have {size(total)} or more, which does not fit. If that is more than "
                 f"it should have, tell the operator. Otherwise: {error}"
             ) from error
+
+
+def _trust() -> ssl.SSLContext:
+    """The public authorities, and the one that the site names for a proxy which inspects TLS."""
+    bundle = os.environ.get("LOGITX_CA_BUNDLE")
+    try:
+        context = httpx.create_ssl_context()
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        if bundle:
+            context.load_verify_locations(cafile=bundle)
+    except OSError as error:
+        raise ProblemError(f"Cannot load the authorities in SSL_CERT_FILE or LOGITX_CA_BUNDLE: {error}") from error
+    return context
 
 
 def _is_same_server(asked: httpx.URL, other: httpx.URL) -> bool:

@@ -42,7 +42,7 @@ class Process:
                 Path(importlib.util.cache_from_source(str(source))).unlink()
         worker = Path(__file__).with_name("worker.py")
         self._process = subprocess.Popen(
-            [sys.executable, worker, settings.file, settings.function or "", json.dumps(settings.classes)],
+            [sys.executable, worker, settings.file, settings.function or "", json.dumps(settings.outputs)],
             cwd=settings.folder,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

@@ -52,7 +52,8 @@ def _load(file: Path, function: str) -> Any:
     own_folder = Path(__file__).resolve().parent
     sys.path[:] = [str(file.parent), *(folder for folder in sys.path if Path(folder).resolve() != own_folder)]
     sys.argv[:] = [str(file)]
-    module = types.ModuleType("logitx_model")
+    # A worker process that is not forked finds the module's functions by importing it under this name.
+    module = types.ModuleType("logitx_model" if file.stem in sys.modules else file.stem)
     module.__file__ = str(file)
     sys.modules[module.__name__] = module
     exec(compile(file.read_bytes(), file, "exec"), module.__dict__)
@@ -72,18 +73,26 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
         if hasattr(output, "iloc") and _is_reordered(output.index, paths):
             return {"unusable": "its index shows that its rows are not in the order of the paths"}
         if isinstance(output, list) and any(hasattr(row, "keys") for row in output):
-            if any(set(row.keys()) != set(classes) and not _is_unnamed(row.keys()) for row in output):
+            if any(not _are(row.keys(), classes) and not _is_unnamed(row.keys()) for row in output):
                 return {"unusable": f"its rows name other things than {classes}, which is classes under [model]"}
-            output = [row if _is_unnamed(row.keys()) else [row[name] for name in classes] for row in output]
+            output = [
+                row if _is_unnamed(row.keys()) else [row[name] if name else 0 for name in classes] for row in output
+            ]
         columns = list(getattr(output, "columns", ()))
-        if set(columns) == set(classes):
-            output = output[classes]
+        if _are(columns, classes):
+            output = output[[name or columns[0] for name in classes]]
         elif not _is_unnamed(columns):
             return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
         table = np.asarray(output, np.float32)
     except Exception as error:
         return {"unusable": str(error)}
     return {"shape": table.shape, "values": table.tobytes().hex()}
+
+
+def _are(labels: Iterable[Any], classes: list[str]) -> bool:
+    """A class with no name is an output that the agent leaves out, whatever the function calls it."""
+    given = set(labels)
+    return len(given) == len(classes) and given >= set(classes) - {""}
 
 
 def _is_unnamed(labels: Iterable[Any]) -> bool:
