@@ -2,7 +2,7 @@
 
     python torch_student.py CREDENTIALS DATA.npz OUT.pt
 
-DATA has the features of the `reference` items; OUT gets the trained weights.
+DATA has the features of the `reference` items; OUT gets the trained weights, and OUT.labels.npz what taught them.
 """
 
 import sys
@@ -34,3 +34,4 @@ for epoch in range(1, 31):
     print(f"epoch {epoch}: loss {loss.item():.4f}")
 
 torch.save(network.state_dict(), sys.argv[3])
+dataset.save(f"{sys.argv[3]}.labels.npz")  # the cluster soon lets go of these versions

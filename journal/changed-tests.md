@@ -467,6 +467,12 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 - API-9's tests say that the model is fixed, as the client does. SITE-94's no longer disables a second declaration that is gone, and also checks the operator's list.
 - KNOWN-B11's test gave both models one generation, and so ordered them only by their tags. It now gives the later model a later generation, and checks the uploads' answers.
 
+## The agent and unavailable shards
+
+`test_the_agent_learns_from_the_other_shards` demanded that the agent delete an unavailable shard's labels, which was the fault. Its successor demands that they stay and date the model,
+and that they go, as before, once they are half a bound old or a site has been withdrawn.
+A test that demanded the refusal of a DICOM window of width 0 now uses 0.5, since 0 is read as no window.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.

@@ -29,6 +29,7 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 	}
 	asJSON := jsonFlag(cmd)
 	everySite := cmd.Flags().Bool("sites", false, "also list the figures of every site")
+	everyTriage := cmd.Flags().Bool("triage", false, "also list how each site's triage model does on the validation set")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		q, err := c.Quality(ctx, args[0])
 		if err != nil {
@@ -37,7 +38,10 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), q)
 		}
-		return printQuality(cmd.OutOrStdout(), args[0], &q, *everySite)
+		if err := printQuality(cmd.OutOrStdout(), args[0], &q, *everySite); err != nil {
+			return err
+		}
+		return printTriage(cmd.OutOrStdout(), &q, *everyTriage)
 	})
 }
 

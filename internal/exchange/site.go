@@ -69,7 +69,8 @@ type Profile struct {
 	// Mutes is by class.
 	Mutes []Mute `json:",omitempty"`
 
-	Findings Findings `json:",omitzero"`
+	Findings Findings    `json:",omitzero"`
+	Triage   TriageScore `json:",omitzero"`
 }
 
 // Activity follows from a site's slots, so it is not saved apart.

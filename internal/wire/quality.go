@@ -26,6 +26,8 @@ type Quality struct {
 	Shortage Shortage `json:"shortage"`
 	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
 	Sites []SiteQuality `json:"sites"`
+	// Triage has the sites whose triage models have been scored on the present validation set.
+	Triage []TriageQuality `json:"triage,omitempty"`
 }
 
 // ClassQuality is the quality of one class.

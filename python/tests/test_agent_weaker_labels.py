@@ -237,3 +237,36 @@ def test_a_model_that_no_case_can_test_is_not_said_to_be_the_same(cluster: Clust
     printed = network.once()
     assert "It is not tested" in printed
     assert "0.000" not in printed
+
+
+@pytest.mark.parametrize("single_label", [False, True])
+def test_the_operator_sees_how_the_exported_model_does_on_the_validation_set(
+    cluster: Cluster, tmp_path: Path, single_label: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=True, single_label=single_label)
+
+    def quality(*flags: str) -> str:
+        return cluster.run("exchange", "quality", network.exchange, *flags)
+
+    def assert_is_of_the_file() -> None:
+        session = onnxruntime.InferenceSession(tmp_path / "triage.onnx")
+        [given] = session.run(["probabilities"], {"items": network.validation})
+        [seen] = json.loads(quality("--json"))["triage"]
+        wanted = roc_auc_score(np.load(tmp_path / "labels.npy"), given, average=None)
+        assert (seen["name"], seen["class_aurocs"]) == ("own", pytest.approx(wanted, abs=0.01))
+
+    network.teach(HOSPITALS, confusion=1.5)
+    network.once()
+    assert "No triage model has been scored" in quality("--triage")  # it only receives
+    network.set_up(upload=True)
+    network.teach(HOSPITALS)
+    network.once()
+    assert_is_of_the_file()
+    assert "clearly worse" not in quality()
+    network.command("rollback")
+    files.write_network(tmp_path / "backbone.onnx", (WIDTH,), ("Neg", [], {}))
+    network.once()
+    assert_is_of_the_file()
+    if not single_label:  # the first softmax found c2 well enough, as what is neither c0 nor c1
+        assert "1 of them are clearly worse" in quality()
+        assert "c2 had 0.9" in quality("--triage")

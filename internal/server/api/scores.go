@@ -16,32 +16,50 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if err != nil {
 		return err
 	}
+	p, err := a.readPredictions(w, r, c)
+	if err != nil {
+		return err
+	}
+	if p.frame.Revision != revision {
+		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
+	}
+	standing, err := a.node.Score(p.barrier, c, p.set, p.shape, p.frame)
+	return reply(w, standing, err)
+}
+
+// predictions are a model's for the present validation set, with the barrier that their request has passed.
+type predictions struct {
+	barrier node.Barrier
+	set     *exchange.ValidationSet
+	shape   wire.Shape
+	frame   wire.Frame
+}
+
+func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Caller) (p predictions, err error) {
 	// One barrier serves the whole request. A site's uploads wait for this answer, and each barrier is a round trip to a majority.
-	barrier, err := a.node.Barrier()
-	if err != nil {
-		return err
+	if p.barrier, err = a.node.Barrier(); err != nil {
+		return p, err
 	}
-	set, shape, err := a.node.ValidationSet(barrier, c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
+	p.set, p.shape, err = a.node.ValidationSet(p.barrier, c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
 	if err != nil {
-		return err
+		return p, err
 	}
-	frames := wire.NewFrameReader(patiently(w, r), shape)
+	frames := wire.NewFrameReader(patiently(w, r), p.shape)
 	if !frames.Next() {
-		return wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
+		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
 	_, frameBytes := frames.Announced()
 	if err := reserve(w, frameBytes); err != nil {
-		return err
+		return p, err
 	}
-	f, refusal := frames.Read(make([]byte, shape.ContentBytes()))
-	if refusal != nil {
-		return refusal
+	var refusal *wire.Refusal
+	if p.frame, refusal = frames.Read(make([]byte, p.shape.ContentBytes())); refusal != nil {
+		return p, refusal
 	}
-	if frames.Next() || f.Shard != 0 || f.Revision != revision {
-		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
+	if frames.Next() || p.frame.Shard != 0 {
+		return p, wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0")
 	}
-	standing, err := a.node.Score(barrier, c, set, shape, f)
-	return reply(w, standing, err)
+	return p, nil
 }
 
 func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c node.Caller) error {

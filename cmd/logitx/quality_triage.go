@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// notableFall is how far below its best AUROC a triage model's class must be to be named. Rounds differ by less.
+const notableFall = 0.03
+
+// printTriage sums up the triage models, and with everySite lists them.
+func printTriage(w io.Writer, q *wire.Quality, everySite bool) error {
+	var sum, lowest float64
+	var measured, fallen int
+	var lowestSite string
+	for _, t := range q.Triage {
+		if len(fallenClasses(q, &t)) > 0 {
+			fallen++
+		}
+		if t.ValidationAUROC == nil {
+			continue
+		}
+		if measured == 0 || *t.ValidationAUROC < lowest {
+			lowest, lowestSite = *t.ValidationAUROC, t.Name
+		}
+		sum += *t.ValidationAUROC
+		measured++
+	}
+	if measured == 0 {
+		if everySite {
+			fmt.Fprintln(w, "\nNo triage model has been scored on the present validation set. A site's agent has its own scored after each round of learning.")
+		}
+		return nil
+	}
+	fmt.Fprintf(w, "\nThe sites' triage models (%d scored) have a mean AUROC of %.3f. The lowest is that of %s, %.3f.\n", measured, sum/float64(measured), lowestSite, lowest)
+	if fallen > 0 {
+		fmt.Fprintf(w, "Warning: %d of them are clearly worse in a class than an earlier one of their site. --triage lists them.\n", fallen)
+	}
+	if !everySite {
+		return nil
+	}
+	fmt.Fprintln(w)
+	return console.PrintTable(w, "TRIAGE MODEL OF,GENERATION,AUROC,BY CLASS,WORSE THAN BEFORE", q.Triage, func(t wire.TriageQuality) []any {
+		var byClass []string
+		for _, auroc := range t.ClassAUROCs {
+			byClass = append(byClass, formatFigure("%.2f", auroc))
+		}
+		return []any{t.Name, t.Generation, formatFigure("%.3f", t.ValidationAUROC), strings.Join(byClass, " "), strings.Join(fallenClasses(q, &t), "; ")}
+	})
+}
+
+// fallenClasses describes the classes that a triage model has lost, or in which it is notably below its site's best.
+func fallenClasses(q *wire.Quality, t *wire.TriageQuality) (fallen []string) {
+	for class, best := range t.BestClassAUROCs {
+		if now := t.ClassAUROCs[class]; best != nil && (now == nil || *now < *best-notableFall) {
+			fallen = append(fallen, fmt.Sprintf("%s had %.3f", q.Classes[class].Class, *best))
+		}
+	}
+	return fallen
+}

@@ -1,0 +1,101 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// TriageScore is how a model that is used on patients did on the validation set. It is for the operator alone:
+// it gives no voice, weight or calibration, and nothing that a site is told follows from it.
+type TriageScore struct {
+	// Serial counts the site's triage scores.
+	Serial           uint32
+	ValidationSerial uint32
+	// Digest is that of the predictions, and tells a retry.
+	Digest wire.Digest
+	// Count is how many were recorded in the generation ScoredIn.
+	ScoredIn, Count uint32
+	// AUROCs has one for each class. Best has the highest of each that the site has had on this validation set.
+	AUROCs, Best []AUROC
+}
+
+// RecordTriage is the command that records a TriageScore. It needs level 1.
+type RecordTriage struct {
+	By Principal
+	// After is the Serial of the score that this one replaces. The command is void after any other, and so is a second copy.
+	After            uint32
+	ValidationSerial uint32
+	Digest           wire.Digest
+	AUROCs           []AUROC
+}
+
+// CheckTriage says whether a site's triage score is already that of these predictions and, if not, whether one may be
+// recorded now. A site has as many in a generation as it has scores for the models that it uploads.
+func (s *State) CheckTriage(c *RecordTriage) (recorded, wanted bool, refusal *wire.Refusal) {
+	if refusal := s.Require(wire.Level1, "scoring a triage model"); refusal != nil {
+		return false, false, refusal
+	}
+	if refusal := s.Recognise(c.By); refusal != nil {
+		return false, false, refusal
+	}
+	e := s.Exchanges[c.By.Exchange]
+	if c.ValidationSerial != e.TestedValidation().Serial {
+		return false, false, wire.Refuse(wire.WrongValidationSet, "the validation set of exchange %s has just been replaced by %q", e.Name, e.Validation.Name)
+	}
+	last := &e.Sites[c.By.ID].Triage
+	if last.ValidationSerial == c.ValidationSerial && last.Digest == c.Digest {
+		return true, false, nil
+	}
+	return false, last.ScoredIn != e.Generation || last.Count < ScoresPerGeneration, nil
+}
+
+func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
+	_, wanted, refusal := s.CheckTriage(c)
+	if !wanted {
+		return refusal
+	}
+	e := s.Exchanges[c.By.Exchange]
+	site := e.Sites[c.By.ID]
+	last := site.Triage
+	if c.After != last.Serial {
+		return nil
+	}
+	if len(c.AUROCs) != len(e.Classes) {
+		return wire.Refuse(wire.WrongShape, "a triage score needs an AUROC for each of the %d classes", len(e.Classes))
+	}
+	score := TriageScore{
+		Serial: last.Serial + 1, ValidationSerial: c.ValidationSerial, Digest: c.Digest,
+		ScoredIn: e.Generation, Count: 1, AUROCs: c.AUROCs, Best: slices.Clone(c.AUROCs),
+	}
+	if last.ScoredIn == e.Generation {
+		score.Count += last.Count
+	}
+	if last.ValidationSerial == c.ValidationSerial {
+		for class, best := range last.Best {
+			if best != NoAUROC && (score.Best[class] == NoAUROC || best > score.Best[class]) {
+				score.Best[class] = best
+			}
+		}
+	}
+	site.Triage = score
+	e.saveSite(c.By.ID)
+	return nil
+}
+
+// DescribeTriage gives the triage scores that are from the present validation set, in order of enrolment.
+// It has the sites that are withdrawn or revoked too, since patients may still meet their models.
+func (e *Exchange) DescribeTriage() []wire.TriageQuality {
+	described := []wire.TriageQuality{}
+	serial := e.TestedValidation().Serial
+	for id := range e.Sites {
+		site := e.testedSite(uint32(id))
+		if score := &site.Triage; score.Serial != 0 && score.ValidationSerial == serial {
+			described = append(described, wire.TriageQuality{
+				Name: site.Name, Generation: score.ScoredIn, ValidationAUROC: meanAUROC(score.AUROCs),
+				ClassAUROCs: fractions(score.AUROCs), BestClassAUROCs: fractions(score.Best),
+			})
+		}
+	}
+	return described
+}

@@ -1,0 +1,57 @@
+package exchange
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestTriageScores(t *testing.T) {
+	s := newFlipScript().State
+	e := s.Exchanges[0]
+	site := e.Sites[0]
+	command := func(digest byte, aurocs ...AUROC) Command {
+		by := Principal{Role: wire.RoleSite, Serial: site.Serial}
+		encoded := Command{RecordTriage: &RecordTriage{
+			By: by, After: site.Triage.Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{digest}, AUROCs: aurocs,
+		}}.Encode()
+		decoded, err := Decode(encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return decoded
+	}
+	expect := func(what string, aurocs, best []AUROC) {
+		t.Helper()
+		if !slices.Equal(site.Triage.AUROCs, aurocs) || !slices.Equal(site.Triage.Best, best) {
+			t.Fatalf("%s: the score is %+v, want %v and the best %v", what, site.Triage, aurocs, best)
+		}
+	}
+	if refusal := New().Apply(command(1, 9000, NoAUROC)).Refusal; refusal == nil || refusal.Reason != wire.NeedsUpgrade {
+		t.Fatalf("at level 0: %v", refusal)
+	}
+
+	scoresLeft := e.scoresLeft(0)
+	first := command(1, 9000, NoAUROC)
+	s.Apply(first)
+	s.Apply(command(1, 9000, NoAUROC)) // a retry uses no score
+	s.Apply(command(2, 7000, 8000))
+	s.Apply(first)
+	expect("after a late copy", []AUROC{7000, 8000}, []AUROC{9000, 8000})
+	if refusal := s.Apply(command(3, 7000)).Refusal; refusal == nil || refusal.Reason != wire.WrongShape {
+		t.Fatalf("with too few classes: %v", refusal)
+	}
+	s.Apply(command(3, NoAUROC, 8500))
+	s.Apply(command(4, 9900, 9900))
+	expect("past the limit", []AUROC{NoAUROC, 8500}, []AUROC{9000, 8500})
+	if e.scoresLeft(0) != scoresLeft {
+		t.Error("the triage scores were taken from the site's others")
+	}
+	if described := e.DescribeTriage(); len(described) != 1 || *described[0].ValidationAUROC != 0.85 {
+		t.Errorf("described %+v", described)
+	}
+	if refusal := s.CheckIntact(); refusal != nil {
+		t.Error(refusal)
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/quality"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// ScoreTriage measures a site's triage model by its predictions for a validation set, and records that for the operator.
+func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, content wire.Content) (wire.TriageAnswer, error) {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	// As for any other score, requests that arrive together must not all find that the site has one left.
+	siteTurns := n.fitting.turnsOf(c)
+	if err := takeTurn(ctx, siteTurns); err != nil {
+		return wire.TriageAnswer{}, n.refusal(err)
+	}
+	defer func() { <-siteTurns }()
+
+	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest()}
+	var answer wire.TriageAnswer
+	var wanted bool
+	var classes int
+	err := n.after(b, func(s *exchange.State) error {
+		var refusal *wire.Refusal
+		answer.Scored, wanted, refusal = s.CheckTriage(record)
+		if wanted {
+			e := s.Exchanges[c.Exchange]
+			classes = len(e.Classes)
+			record.After = e.Sites[c.ID].Triage.Serial
+			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
+		}
+		return asError(refusal)
+	})
+	if err != nil || !wanted {
+		return answer, err
+	}
+	if err := takeTurn(ctx, n.fitting.slots); err != nil {
+		return answer, n.refusal(err)
+	}
+	record.AUROCs = quality.ClassAUROCs(content, set.Labels, classes)
+	<-n.fitting.slots
+	if err := n.command(exchange.Command{RecordTriage: record}); err != nil {
+		return answer, n.refusal(err)
+	}
+	err = n.current(func(s *exchange.State) error { // a request to another node may have made the command void
+		var refusal *wire.Refusal
+		answer.Scored, _, refusal = s.CheckTriage(record)
+		return asError(refusal)
+	})
+	return answer, err
+}

@@ -1,0 +1,16 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternway/logitx/internal/node"
+)
+
+func (a *API) scoreTriage(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	p, err := a.readPredictions(w, r, c)
+	if err != nil {
+		return err
+	}
+	answer, err := a.node.ScoreTriage(p.barrier, c, p.set, p.frame.Content)
+	return reply(w, answer, err)
+}

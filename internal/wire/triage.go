@@ -1,0 +1,20 @@
+package wire
+
+// TriageQuality is how one site's triage model did on the validation set. Only administrators may see it.
+type TriageQuality struct {
+	Name string `json:"name"`
+	// Generation is the exchange's when the model was scored.
+	Generation uint32 `json:"generation"`
+	// ValidationAUROC is the mean over the classes that have one.
+	ValidationAUROC *float64 `json:"validation_auroc"`
+	// ClassAUROCs is in the order of the classes, with null for one that the model does not know.
+	ClassAUROCs []*float64 `json:"class_aurocs"`
+	// BestClassAUROCs has the highest that any of the site's triage models has had on this validation set.
+	BestClassAUROCs []*float64 `json:"best_class_aurocs"`
+}
+
+// TriageAnswer is all that a site is told of its triage model's score, so it can learn nothing of the validation labels.
+type TriageAnswer struct {
+	// Scored is false if the site has used this generation's scores, and may send the model again in the next.
+	Scored bool `json:"scored"`
+}
