@@ -455,7 +455,7 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 | `TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoined` | The image keeps its anchor. | The anchor would hide a roll call that leaves out written-off members. |
 | `TestAFounderDoesNotServeFromTheDiskAndFileThatItHadBeforeItGrew`, `TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` | They are no longer expected to fail, and the second demands more. | Each has a new sibling, for what stays open. |
 | `TestACleanRebootDoesNotVouchForAnOlderImage` | It knows that the node has started by other words of `status`. | The node now gives a better reason. The evidence would hide a marker that is not compared, so a sibling tests that alone. |
-| The simulation's tests of sabotage | Reports carry no recollections. | They hid the loss of the safeguard that is taken out: a returned marker that was not compared did no harm. |
+| The simulation's tests of sabotage and of stale deposits, and half of its random runs without an operator | Reports carry no recollections. | They hid the loss of another safeguard: one sabotage and two planted bugs of deposits did no harm. |
 | The log's tests of a rescue | They call `OpenWith`. | It replaces `Rescue`. |
 
 ## The changes that came with uploads that say what they were made for

@@ -84,7 +84,7 @@ Each of eight safeguards was taken out by itself, and a script of the simulation
 With the anchor taken out, the 46th random run lost a receipt.
 
 Of 1,500 new seeds with an operator, who vouched 3,900 times, one failed (625011299). A node raised the alarm, and was right: one fault had put back its marker with copies of its files,
-and a second then put an image beside that marker. Nothing was lost, but that is outside the fault model, so the second restore is now a copy too.
+and a second then put an image beside that marker. Nothing was lost, but that is outside the fault model, so the second restore is now a copy too. 500 more seeds with zones, and 1,681 vouches, all passed.
 
 | Spin, with an operator who vouches | states | errors |
 | --- | --- | --- |
@@ -92,6 +92,7 @@ and a second then put an image beside that marker. Nothing was lost, but that is
 | 3 nodes, 3 terms | 3.8 million | 0 |
 | 5 nodes, 2 reboots | 23.8 million | 0 |
 | 3 nodes with a deposit, 2 reboots | 4.2 million | 0 |
+| the same, with 3 reboots of the node that deposits | 1.6 million | 0 |
 | a false word; an excused holder | 497; 40,112 | 1 each |
 
 With a deposit and 3 reboots of any node, the search ran out of 6 GB at 33 million states, with no error until then.

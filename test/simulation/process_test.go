@@ -101,8 +101,8 @@ func (p *process) carryOut(out replica.Output) {
 		if e.Report != nil && w.way(p.node, w.at(e.To)).losesReports {
 			continue
 		}
-		if e.Report != nil && w.sabotage != "" {
-			e.Report.Recalls = replica.Recollection{} // or this second safeguard would hide the loss of the first
+		if e.Report != nil && w.recallsNothing {
+			e.Report.Recalls = replica.Recollection{}
 		}
 		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) {
 			w.lineages.noteMessage(to, e.Message)

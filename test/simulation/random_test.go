@@ -40,6 +40,7 @@ func playRandom(seed uint64, s sabotage) (*world, error) {
 		w.longSnapshots = rand.New(rand.NewPCG(seed, snapshotStream))
 	}
 	w.hasOperator = seed%firstLongSnapshots >= firstOperated
+	w.recallsNothing = w.recallsNothing || !w.hasOperator && seed/12%2 == 1
 	w.trustsDisks = w.hasOperator && seed/12%3 == 0
 	if *narrate {
 		w.trace = os.Stdout

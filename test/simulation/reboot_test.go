@@ -273,6 +273,7 @@ func TestADepositThatReachesARestartedHolderIsReturnedOnlyOnce(t *testing.T) {
 
 // depositAndPowerOff shuts a node down, and returns the holder of its marker and the other nodes.
 func (w *world) depositAndPowerOff(n *node) (holder *node, rest []*node) {
+	w.recallsNothing = true
 	holder = w.stopCleanly(0, n)[0]
 	if holder == nil {
 		w.stuck("no holder")
@@ -285,6 +286,7 @@ func (w *world) depositAndPowerOff(n *node) (holder *node, rest []*node) {
 // and puts n back to the image from its shutdown. With n the rest would be a majority, so they must stay silent.
 // heals end the cuts that are already in force.
 func (w *world) expectImageRefused(n *node, partners []*node, heals ...func()) {
+	w.recallsNothing = true
 	w.runUntil(3*time.Second, n.ready)
 	rest := without(w.members(), append([]*node{n}, partners...)...)
 	for _, other := range rest {

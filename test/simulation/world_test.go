@@ -52,6 +52,8 @@ type world struct {
 	hasOperator bool
 	// trustsDisks lets every node resume on the evidence alone, and makes every restore a copy of files.
 	trustsDisks bool
+	// recallsNothing takes the recollections out of reports, as the release before does. They could hide a flaw in the rest of the fence.
+	recallsNothing bool
 	// vouches counts those that were accepted.
 	vouches int
 	// longSnapshots, unless it is nil, draws how long each snapshot takes. It is a stream of its own.
@@ -87,7 +89,7 @@ func newWorld(seed uint64, size int, s sabotage) *world { return newZonedWorld(s
 
 func newZonedWorld(seed uint64, size, zones int, s sabotage) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), sabotage: s, trace: io.Discard,
+		rand: rand.New(rand.NewPCG(seed, 0)), sabotage: s, recallsNothing: s != "", trace: io.Discard,
 		keepBytes: 1 << 20, delay: ms / 4, jitter: ms, ways: map[[2]*node]*way{},
 	}
 	var founders []roster.Member
