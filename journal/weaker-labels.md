@@ -40,6 +40,8 @@ With made-up data, four hospitals and six agents on a real cluster, the triage m
 - **A class that the held-out cases can judge is held too,** unless the new head is better by more than the standard error. With three positive cases, some round would otherwise win by luck.
 - **A withdrawal ends a hold, unless a vote taught the class.** The marks of withdrawals name no site and count none, so any of 620 clinics would have taken the hospitals' teaching with it. If three skilled voices
   taught the class, and its kept labels correlate by 0.5 with the present ones, the hold stays. Several sites that lied together, and subtly, can thus stay in a model until strong labels return.
+- **The audit's mute ends a hold in a class that had no vote.** An expert and a liar are two teachers, and the expert alone is one, so the better labels would have been held back. The exchange therefore says how many sites the audit has muted.
+  In a class that had a vote the hold stays, or any site could end it by failing on purpose.
 - **Earlier models are thinned by day and week.** The last few alone would reach back only some hours, at a round every two.
 - **The model that is scored for the operator is the exported one,** and not its twin. The score gives no voice, so the held-out cases cannot come back through the consensus. The site is told no result at all.
 - **A dataset has exact labels,** at 16 bits a value in place of about 5.4, because a version's number must mean one set of labels. `labels()` and the agent still fetch rounded ones, and the agent keeps the very array that it learnt from.

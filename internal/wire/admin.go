@@ -66,6 +66,8 @@ type Exchange struct {
 	// WithdrawalMarks has a number for each class, which changes whenever a site that has ever taught the class is withdrawn.
 	// It is absent while they are all 0.
 	WithdrawalMarks []uint64 `json:"withdrawal_marks,omitempty"`
+	// AuditMutes counts, for each class, the sites that the audit has muted in it now.
+	AuditMutes []uint32 `json:"audit_mutes,omitempty"`
 }
 
 // InitialValidationSet is the name of the validation set that an exchange is created with.

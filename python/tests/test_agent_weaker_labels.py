@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import json
 import shutil
 from collections.abc import Sequence
@@ -31,7 +32,9 @@ class Network:
     def __init__(self, cluster: Cluster, folder: Path, *, validated: bool, single_label: bool = False) -> None:
         self.cluster, self.folder, self.rng = cluster, folder, np.random.default_rng(0)
         self.single_label = single_label
-        (self.reference, _), (self.validation, labels), self.test = (self.patients(n) for n in (ITEMS, 400, 2000))
+        (self.reference, self.truth), (self.validation, labels), self.test = (
+            self.patients(n) for n in (ITEMS, 400, 2000)
+        )
         self.validated = validated
         for name, items in (("items", self.reference), ("validation", self.validation)):
             (folder / "reference" / name).mkdir(parents=True)
@@ -270,3 +273,27 @@ def test_the_operator_sees_how_the_exported_model_does_on_the_validation_set(
     if not single_label:  # the first softmax found c2 well enough, as what is neither c0 nor c1
         assert "1 of them are clearly worse" in quality()
         assert "c2 had 0.9" in quality("--triage")
+
+
+def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS[:2])
+    with logitx.Site(tmp_path / "others/hospital1.json") as liar:  # its last score serves this model too
+        liar.submit(liar.new_model(liar.generation()), 0, logits=-3 * network.reference[:, :3] + 5)
+        liar.flush()
+    network.once()
+    assert network.aurocs()[2] < 0.9
+    cluster.run("exchange", "audit", "draw", network.exchange, "--out", tmp_path / "audit.csv")
+    with (tmp_path / "audit.csv").open(encoding="utf-8-sig") as file:
+        rows = list(csv.DictReader(file))
+    for row in rows:
+        row.update({f"c{c}": int(label) for c, label in enumerate(network.truth[int(row["item"])])})
+    with (tmp_path / "audit.csv").open("w") as file:
+        table = csv.DictWriter(file, list(rows[0]))
+        table.writeheader()
+        table.writerows(rows)
+    cluster.run("exchange", "audit", "load", network.exchange, tmp_path / "audit.csv")
+    with logitx.Reader(tmp_path / "own.json") as reader:
+        wait_for("the liar to be muted", lambda: reader.support()[0, 2] == 1)
+    printed = network.once()
+    assert network.aurocs()[2] > 0.95, printed

@@ -20,7 +20,11 @@ func describe[T any](a *API, w http.ResponseWriter, c node.Caller, f func(*excha
 }
 
 func (a *API) exchange(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return describe(a, w, c, (*exchange.Exchange).Describe)
+	return describe(a, w, c, func(e *exchange.Exchange) wire.Exchange {
+		described := e.Describe()
+		described.AuditMutes = e.AuditMutes()
+		return described
+	})
 }
 
 func (a *API) generation(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

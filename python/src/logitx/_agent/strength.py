@@ -7,7 +7,7 @@ journal/weaker-labels.md has the trials.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import asdict, dataclass
 from itertools import compress
 from typing import Any
@@ -52,12 +52,20 @@ class Strength:
     Calibration flattens a poor model, so this shows poor teachers who have taken the place of as many good ones.
     Their quality weights cannot, because those are relative to the best models that are still there.
     """
+    muted: int = 0
+    """How many sites the audit had muted in the class."""
+
+    def has_shed_a_liar(self, before: Strength) -> bool:
+        """With no vote to stop it, such a site may have ruined the earlier labels. Fewer teachers are then better."""
+        return self.muted > before.muted and before.voices < _VOICES_FOR_A_VOTE and self.voices > 0
 
     def has_far_more_teachers(self, other: Strength) -> bool:
         return _ABOUT_AS_MANY * self.teachers > other.teachers
 
     def shortfall(self, before: Strength, shards_held: int) -> str:
         """Says how it falls short of the earlier labels, and is empty if it is about as strong."""
+        if self.has_shed_a_liar(before):
+            return ""
         if self.teachers < _ABOUT_AS_MANY * before.teachers - 1e-9:
             return f"{self._sites()} now, and {before._sites()} before"
         if self.shards < _LEAST_SHARE_OF_SHARDS * min(before.shards, shards_held):
@@ -71,19 +79,19 @@ class Strength:
 
     def or_stronger(self, before: Strength, shards_held: int) -> Strength:
         """What the next labels are held against, once these have renewed a class that had the earlier ones."""
-        if self.has_far_more_teachers(before):
+        if self.has_far_more_teachers(before) or self.has_shed_a_liar(before):
             return self
         most = max(self, before, key=lambda strength: strength.teachers)
         spread = max((s for s in (self.spread, before.spread) if s is not None), default=None)
         shards = max(self.shards, min(before.shards, shards_held))
-        return Strength(shards, most.voices, most.hospitals, most.clinics, most.teachers, spread)
+        return Strength(shards, most.voices, most.hospitals, most.clinics, most.teachers, spread, self.muted)
 
     def _sites(self) -> str:
         sites = f"{count(round(self.hospitals), 'hospital')} and {count(round(self.clinics), 'clinic')}"
         return sites if self.voices else f"{sites} with no proven skill"
 
 
-def measure(labels: Floats, support: Counts, *, is_calibrated: bool) -> Strength:
+def measure(labels: Floats, support: Counts, muted: int, *, is_calibrated: bool) -> Strength:
     """`labels` is shards x items, and `support` is shards x voices, hospitals and clinics. Some shard has labels."""
     has_labels = ~np.isnan(labels[:, 0])
     voices, hospitals, clinics = support[has_labels].T
@@ -93,7 +101,7 @@ def measure(labels: Floats, support: Counts, *, is_calibrated: bool) -> Strength
     if is_calibrated and voices.any():  # only a model that has been scored is calibrated
         p = labels[has_labels][voices > 0].astype(np.float64)
         spread = float(p.var() / max(p.mean() * (1 - p.mean()), 1e-12))
-    return Strength(len(voices), voices.mean(), hospitals.mean(), clinics.mean(), teachers.mean(), spread)
+    return Strength(len(voices), voices.mean(), hospitals.mean(), clinics.mean(), teachers.mean(), spread, muted)
 
 
 class Teaching:
@@ -107,6 +115,7 @@ class Teaching:
         earlier_labels: Callable[[str], Dataset | None],
         *,
         is_calibrated: bool,
+        muted: Sequence[int] = (),
     ) -> None:
         """`labels` is shards x items x classes. `support` is None if the cluster has not given it."""
         self.dataset = dataset
@@ -114,7 +123,7 @@ class Teaching:
         self._shards_held = len(labels)
         self._is_measured = support is not None
         self._strengths = {
-            name: measure(labels[:, :, c], support[:, c], is_calibrated=is_calibrated)
+            name: measure(labels[:, :, c], support[:, c], muted[c] if muted else 0, is_calibrated=is_calibrated)
             for c, name in enumerate(dataset.classes)
             if support is not None and not np.isnan(labels[:, 0, c]).all()
         }

@@ -1,0 +1,22 @@
+package exchange
+
+// AuditMutes counts, for each class, the sites that the audit has muted in it now. It is nil if there is none.
+//
+// A class loses a teacher by such a mute, and its labels get better. An agent must tell that from a teacher who is away.
+func (e *Exchange) AuditMutes() (counts []uint32) {
+	for id, site := range e.Sites {
+		if len(site.Mutes) == 0 {
+			continue
+		}
+		for _, m := range e.testedSite(uint32(id)).Mutes {
+			if e.Generation >= m.Until || int(m.Class) >= len(e.Classes) {
+				continue
+			}
+			if counts == nil {
+				counts = make([]uint32, len(e.Classes))
+			}
+			counts[m.Class]++
+		}
+	}
+	return counts
+}
