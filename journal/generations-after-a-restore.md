@@ -59,3 +59,18 @@ A header is ignored there. It costs about 50 bytes a request and nothing a frame
 
 **The parent is `above` in `POST X/models`.** If the cluster knows a later model, the new one is from another life of the disk, and replaces no upload of a later generation.
 The request has to ask for that. At first it held for all, but the independent checker's sites, written from the guide, send 0 there and date their models at random.
+
+## Tried on real processes
+
+One run each, on three nodes. The backup was from generation 1, and a site had ten receipts and ten waiting uploads of generation 4.
+
+| spooled by | sent by | counted after the restore |
+| --- | --- | --- |
+| this client | this client | 20 of 20 |
+| that of 14aac4f5 | that of 14aac4f5 | 20 of 20 |
+| that of 14aac4f5 | this client | 20 of 20 |
+| that of 33f31e5 | this client | 20 of 20 |
+
+Over 256 kbit/s and 600 ms, 40 shards of 500 x 14 were 96.5% of the bytes that the site sent, against 96.8% with the client of 14aac4f5 (one run each). The time to apply a record was not measured.
+
+The independent checker's sites name their exchange and show no proofs, so its restores stay at the backup's generation. Its rules of pace do not yet allow for a recalled generation.
