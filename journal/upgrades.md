@@ -28,10 +28,15 @@ Hand-written expectations would repeat the mistake, so the old release makes the
 | --- | --- |
 | A disk of three nodes' history: lost uploads, a late validation set, scores, expiry, erasure, a staged import, an override | The new build replays it to the entry of a backup that the old one took, and must have the very same rows. |
 | The disk of a restored cluster | A node flushes its rows only when it trims its log, so a small disk has none otherwise. It also has `BeginHistory`. |
-| About 2,000 answers of the old node for each disk | Labels are not part of the state, so no hash covers them. |
+| A disk with few voices, and one exchange with 20 hospitals | Means, trimming and groups of hospitals occur in no version of the others. |
+| The old node's answers for each disk, with the labels of every version | Labels are not part of the state, so no hash covers them. |
 | Six random logs of 1,000 commands, with the hash after each | A real cluster would need full disks to record `RecordTurnedAway`, and luck to have entries in doubt. |
 
-Undoing the change of 0a1235c0 fails the first, and changing the decay by a sixteenth fails the third. Both are planted bugs.
+Three planted bugs are caught: undoing the change of 0a1235c0, changing the decay by a sixteenth, and giving old versions the vote of level 1.
+
+The first fixtures were weaker than they looked. A version that is asked for by its number comes without labels by default, so only the newest versions' labels
+were compared, and none after finalizing. The planted change of the decay was caught all the same. Coverage showed the gap: no test had reached the plain mean or trimming.
+
 The archives have no private keys: the tests issue certificates for the old cluster's id, so nothing expires.
 
 The rolling test restarts nodes eleven times, by SIGTERM, SIGKILL and a clean reboot. On three cores that took 16 to 18 s, with about 1,900 receipts and no violation.

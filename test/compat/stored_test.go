@@ -17,10 +17,11 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, disk := range []string{"disk", "restored"} {
-		t.Run(disk, func(t *testing.T) {
+	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk"} {
+		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
-			n, old := serveDisk(t, filepath.Join(unpack(t, level0), disk))
+			archive, disk, _ := strings.Cut(fixture, "/")
+			n, old := serveDisk(t, filepath.Join(unpack(t, archive), disk))
 			// The backup was taken after the answers, and is in the audit log.
 			n.expect(t, old, everything, "acts")
 			n.expectActs(t, old)
@@ -33,6 +34,21 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 			n.start(t)
 			n.expect(t, old, published)
 		})
+	}
+}
+
+// A version that is asked for by its number comes without labels by default.
+func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
+	for _, archive := range []string{level0, level0 + "-thin", beforeLevels} {
+		var withLabels int
+		for path, a := range readJSON[recorded](t, unpack(t, archive), "disk/answers.json").Answers {
+			if published(path, a) && strings.Contains(path, "labels=exact") && strings.Contains(string(a.JSON), `"labels"`) {
+				withLabels++
+			}
+		}
+		if withLabels < 30 { // an override has ended the window of most in the first
+			t.Errorf("%s has the labels of %d versions", archive, withLabels)
+		}
 	}
 }
 

@@ -1,6 +1,6 @@
 """Has an earlier release write the fixtures of test/compat, and records what it answered.
 
-Usage: CHECKOUT/.venv/bin/python make_fixtures.py CHECKOUT OUT.tar.gz, after `make build` in a checkout of that release.
+Usage: CHECKOUT/.venv/bin/python make_fixtures.py CHECKOUT OUT.tar.gz [thin], after `make build` in that checkout.
 It runs nodes on loopback ports 17901 to 17913. Never make a release's fixtures again to get a test to pass.
 
 The archive has no private key. The tests issue certificates of their own, so nothing that they rely on expires.
@@ -112,7 +112,10 @@ class Cluster:
                 get(x + part)
             for shard in range(SHARDS):
                 for number in sorted({r.version + i for r in receipts if r.shard == shard for i in (0, 1)}):
-                    get(f"{x}/shards/{shard}/versions/{number}")
+                    version = f"{x}/shards/{shard}/versions/{number}"
+                    if "receipts" in get(version):
+                        get(version + "?labels=exact&list=false")
+                        get(version + "?labels=compact&list=true")
                 get(f"{x}/shards/{shard}")
         for r in receipts:
             path = f"/v1/exchanges/{exchange_of[r.id]}/receipts/{r.id}"
@@ -158,7 +161,8 @@ def training(exchange: str, name: str, scored_on: str | None = None, **options: 
             options["validation_logits"] = predict(name, validation[scored_on])
         if scored_on and scored_on != "single":
             options["validation_set"] = scored_on
-        model = site.new_model(site.generation(), rng.integers(0, 40, CLASSES), **options)
+        options.setdefault("positives", rng.integers(0, 40, CLASSES))
+        model = site.new_model(site.generation(), **options)
         for shard in range(SHARDS):
             site.submit(model, shard, logits=predict(name, truth[shard]))
         yield site
@@ -300,6 +304,24 @@ def level_0(c: Cluster, restored: Cluster) -> None:
     restored.keep("restored", answers)
 
 
+def thin(c: Cluster) -> None:
+    """Versions with few voices, whose labels are means and are trimmed, or with grouped hospitals."""
+    found(c, HOSTS[:1])
+    for exchange, scored_on in (("unscored", None), ("scored", "single")):
+        labels = ["--validation-labels", "single.npy"] if scored_on else []
+        c.run("exchange", "create", exchange, *SHAPE, "--generation", "1s", "--window", "100h", *labels)
+        enrol(c, exchange)
+        two_regions = ["clinic-0", "clinic-1", "clinic-3", "clinic-4", "clinic-6", "clinic-7"]
+        for name in two_regions * 2 + HOSPITALS + two_regions + HOSPITALS + CLINICS:
+            upload(exchange, [name], scored_on, positives=[*rng.choice([0, 1, 30], CLASSES - 1), 8])
+    c.run("exchange", "create", "many", *SHAPE, "--window", "100h")
+    (work / "many").mkdir()
+    for i in range(20):
+        c.run("site", "add", f"h{i}", "--exchange", "many", "--kind", "hospital", "--out", f"many/h{i}.json")
+        upload("many", [f"h{i}"])
+    c.keep("disk", c.settled_answers())
+
+
 def write_random_logs() -> None:
     subprocess.run(["git", "clone", "--quiet", "--shared", CHECKOUT, work / "source"], check=True)
     shutil.copy(Path(__file__).with_name("random_logs_test.go"), work / "source/internal/machine")
@@ -336,7 +358,9 @@ def before_levels(c: Cluster) -> None:
 def main() -> None:
     first, restored = Cluster("first"), Cluster("restored")
     try:
-        if subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT).startswith(b"33f31e5"):
+        if sys.argv[3:] == ["thin"]:
+            thin(first)
+        elif subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT).startswith(b"33f31e5"):
             before_levels(first)
         else:
             level_0(first, restored)
