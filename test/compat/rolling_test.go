@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,34 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 	})
 	c.expectReceipts("") // the same sites, once they are upgraded too
 	c.expectAgreement()
+}
+
+func TestFoundersThatDifferentReleasesCreateAgree(t *testing.T) {
+	r := needReleases(t)
+	t.Parallel()
+	found := func(declare []string, create ...string) *cluster {
+		c := newCluster(t, r, 3)
+		c.run(c.old, slices.Concat(declare, []string{"--dir", ".", "--data-dir", c.dataDirs()}, c.hosts)...)
+		programs := []string{c.new, c.old, c.new}
+		for i, program := range programs {
+			c.run(program, append([]string{"create", "--config", c.file(i + 1)}, create...)...)
+		}
+		for i, program := range programs {
+			c.start(i+1, program)
+		}
+		c.awaitHealth()
+		return c
+	}
+	first := found([]string{"init"})
+	first.enrolPythonSites()
+	first.expectReceipts("")
+	first.expectAgreement()
+	backup := filepath.Join(first.dir, "backup")
+	first.run(r.new, "backup", backup)
+
+	restored := found([]string{"restore", "--backup", backup, "--new-authority"}, "--backup", backup)
+	time.Sleep(time.Second) // the states are compared four times a second
+	restored.expectAgreement()
 }
 
 func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
