@@ -496,3 +496,8 @@ No fault test's limits, timing, workload or seed changed. Both checkers were cha
 | the planted bug "a receipt that ends is not among the changes" | It quotes the new line. | The same mistake is planted. |
 | `class_uncalibrated` in two tests of the warnings | The models are fitted at level 0. | At level 1 the offset brings those hospitals together, so there is nothing to warn of. |
 | `class_behind` in the same tests | The better site is a clinic. | A better hospital now outclasses the others, so the class is no longer behind. |
+
+## The operator's tables
+
+- The rows of `site import` in `cmd/logitx/admin_test.go` now state their kind and region, since the command no longer guesses. `TestParseSites` went with its parser, and the tests of `cli/sitelist` have its cases.
+- `TestListCSV` reads a file instead of a string.

@@ -101,9 +101,7 @@ for a generation, and for four times as long each further time. docs/quality.md 
 		if err != nil {
 			return err
 		}
-		if len(ignored) > 0 {
-			cmd.PrintErrf("logitx: warning: the columns %q are no classes of %s, and were not read\n", ignored, args[0])
-		}
+		warnOfIgnoredColumns(cmd, ignored, args[0])
 		if err := c.ChangeAudit(ctx, args[0], labels); err != nil {
 			return err
 		}

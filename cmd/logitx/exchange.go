@@ -65,7 +65,7 @@ func exchangeCreateCommand() *cobra.Command {
 	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h, or the window if longer)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
 	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
-	labels := f.String("validation-labels", "", validationLabelsHelp)
+	validation := newValidationFlags(cmd)
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"classes", "shards", "items-per-shard"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -83,9 +83,9 @@ func exchangeCreateCommand() *cobra.Command {
 		for i, class := range x.Classes {
 			x.Classes[i] = strings.TrimSpace(class)
 		}
-		if *labels != "" {
+		if validation.file != "" {
 			var err error
-			x.ValidationLabels, err = readValidationLabels(*labels, x.Settings)
+			x.ValidationLabels, err = validation.read(cmd, wire.InitialValidationSet, x.Settings)
 			if err != nil {
 				return err
 			}

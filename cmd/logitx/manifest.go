@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -47,12 +46,7 @@ func (items *itemFlags) list(root string) ([]string, error) {
 	if items.table == "" {
 		return manifest.ListFolder(root, items.match)
 	}
-	file, err := os.Open(items.table)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return manifest.ListCSV(file, items.column)
+	return manifest.ListCSV(items.table, items.column)
 }
 
 func manifestBuildCommand() *cobra.Command {
@@ -70,7 +64,7 @@ The items are in the order of their paths, or of the rows of --csv. No cluster i
 	itemsPerShard := f.Uint32("items-per-shard", 0, "how many items each shard has")
 	shards := f.Uint32("shards", 0, "take only the items that fill this many shards")
 	chosen := newItemFlags(cmd)
-	subfolder := f.String("validation", "", "the items in this `SUBFOLDER` of FOLDER are the validation set, in the order of its labels, and in no shard")
+	subfolder := f.String("validation", "", "the items in this `SUBFOLDER` of FOLDER are the validation set, and in no shard")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("items-per-shard"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -1,24 +1,46 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/labels"
+	"github.com/lanternway/logitx/internal/cli/manifest"
 	"github.com/lanternway/logitx/internal/cli/npy"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// readValidationLabels reads the labels of an exchange with these settings from a .npy file.
-func readValidationLabels(path string, x wire.Settings) ([]byte, error) {
-	file, err := os.ReadFile(path)
+// validationFlags say where the labels of a validation set are.
+type validationFlags struct{ file, manifest string }
+
+func newValidationFlags(cmd *cobra.Command) *validationFlags {
+	var v validationFlags
+	cmd.Flags().StringVar(&v.file, "validation-labels", "", "the `FILE` of labels on which models are scored: a CSV table with a column \"file\" and one for each class, "+
+		"or a .npy array of 0s and 1s, items by classes, in the order in which sites predict them (for a single-label exchange, also a vector of class numbers)")
+	cmd.Flags().StringVar(&v.manifest, "manifest", "", "the `FOLDER` whose manifest lists the files that a table of --validation-labels names")
+	return &v
+}
+
+// read gives the labels of a set, for an exchange with these settings.
+func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
+	file, err := os.ReadFile(v.file)
 	if err != nil {
 		return nil, err
+	}
+	if !npy.Is(file) {
+		return v.readTable(cmd, set, x)
+	}
+	if v.manifest != "" {
+		return nil, fmt.Errorf("%s is an array, which has no names to join with the manifest\nNext: give a table, or leave out --manifest if the rows are in the manifest's order", v.file)
 	}
 	decode := npy.Labels
 	if x.SingleLabel && npy.IsVector(file) {
@@ -26,24 +48,51 @@ func readValidationLabels(path string, x wire.Settings) ([]byte, error) {
 	}
 	labels, err := decode(file, len(x.Classes))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", v.file, err)
 	}
 	return labels, nil
 }
 
-const validationLabelsHelp = "a .npy `FILE` of 0s and 1s, items by classes, on which models are scored; for a single-label exchange it may have each item's class number instead"
+func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
+	if v.manifest == "" {
+		return nil, fmt.Errorf("%s is not a .npy file, and a table is joined by the names of the files\nNext: add --manifest with the folder of the items", v.file)
+	}
+	files, err := manifest.ValidationItems(v.manifest, set)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no manifest of the validation set %s\nNext: write one with \"logitx manifest build --validation\" or \"logitx manifest add-validation\"", v.manifest, set)
+	} else if err != nil {
+		return nil, err
+	}
+	all, ignored, err := labels.Set{Classes: x.Classes, SingleLabel: x.SingleLabel, Files: files}.ReadAll(v.file)
+	if err != nil {
+		return nil, err
+	}
+	warnOfIgnoredColumns(cmd, ignored, x.Name)
+	blanks := bytes.Count(all, []byte{wire.NotLabelled})
+	if blanks > 0 && !bytes.Contains(all, []byte{0}) {
+		return nil, fmt.Errorf("%s has no 0, and a blank means that the label is not known\nNext: put 0 where a finding is absent", v.file)
+	}
+	if blanks > 0 {
+		cmd.PrintErrf("logitx: %d of the %d labels are blank or have no row, and no model is scored on those\n", blanks, len(all))
+	}
+	return all, nil
+}
+
+func warnOfIgnoredColumns(cmd *cobra.Command, headings []string, exchange string) {
+	if len(headings) > 0 {
+		cmd.PrintErrf("logitx: warning: the columns %q are no classes of %s, and were not read\n", headings, exchange)
+	}
+}
 
 // warnOfRareClasses tells the operator of the classes in which the set is too small to calibrate a model.
 func warnOfRareClasses(cmd *cobra.Command, classes []string, labels []byte) {
 	items := len(labels) / len(classes)
 	for class, name := range classes {
-		positives := 0
-		for _, label := range labels[class*items:][:items] {
-			positives += int(label)
-		}
-		if items > 0 && min(positives, items-positives) < scoring.FewestCases {
-			cmd.PrintErrf("logitx: warning: the validation set has %d positive and %d negative cases of %s; a model is only shifted in a class with fewer than %d of either, and not calibrated at all in one with none\n",
-				positives, items-positives, name, scoring.FewestCases)
+		row := labels[class*items:][:items]
+		positives, negatives := bytes.Count(row, []byte{1}), bytes.Count(row, []byte{0})
+		if items > 0 && min(positives, negatives) < scoring.FewestCases {
+			cmd.PrintErrf("logitx: warning: the validation set has %d positive and %d negative cases of %s; a model is only shifted in a class with fewer than %d of either\n",
+				positives, negatives, name, scoring.FewestCases)
 		}
 	}
 }
@@ -57,17 +106,18 @@ sites the new items and the set's name beforehand. Repeating the same command is
 
 Published versions do not change. Each site keeps its calibration and its present weights until it is scored on the
 new set, or for at most the staleness bound. Predictions of the old set are refused, and that site's uploads still count.`,
-		Example: "  logitx exchange replace-validation xray --set 2027-spring --validation-labels spring.npy",
+		Example: "  logitx exchange replace-validation xray --set 2027-spring --validation-labels spring.csv --manifest reference",
 	}
 	name := requiredFlag(cmd, "set", "a new `NAME`, by which the sites say that they have predicted this set's items")
-	path := requiredFlag(cmd, "validation-labels", validationLabelsHelp)
+	validation := newValidationFlags(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("validation-labels"))
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x, err := c.Exchange(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		labels, err := readValidationLabels(*path, x.Settings)
+		labels, err := validation.read(cmd, *name, x.Settings)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,10 @@
 package exchange
 
-import "github.com/lanternway/logitx/internal/wire"
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
 
 // CheckLevel refuses an act that a later level has brought. The node asks before it proposes the act, and the rules ask again.
 func (s *State) CheckLevel(a *Act) *wire.Refusal {
@@ -11,6 +15,9 @@ func (s *State) CheckLevel(a *Act) *wire.Refusal {
 		return s.Require(wire.Level1, "muting a site")
 	case a.Audit != nil:
 		return s.Require(wire.Level1, "an audit")
+	case a.Create != nil && slices.Contains(a.Create.ValidationLabels, wire.NotLabelled),
+		a.Validation != nil && slices.Contains(a.Validation.Labels, wire.NotLabelled):
+		return s.Require(wire.Level1, "a validation set with blanks")
 	}
 	return nil
 }

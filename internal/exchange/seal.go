@@ -244,7 +244,13 @@ func (w *weighed) checksum() seal.Sum {
 // testBar tests what quality weights are worked out from.
 func (e *Exchange) testBar() { e.state.expect(e.bar.seal, e.bar.checksum()) }
 
-func (b *bar) checksum() seal.Sum { return seal.Of(0, b.thresholds).With(b.serial) }
+func (b *bar) checksum() seal.Sum {
+	sum := seal.Of(0, b.thresholds).With(b.serial)
+	if b.labelsFitNobody {
+		return ^sum
+	}
+	return sum
+}
 
 // changeBar is the only way to change the bar.
 func (e *Exchange) changeBar(change func()) {

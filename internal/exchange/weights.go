@@ -29,9 +29,11 @@ type bar struct {
 	judges []scoring.Judges
 	// thresholds is what follows from the judges of each class.
 	thresholds []thresholds
+	// labelsFitNobody is what scoring.LabelsFitNobody says of the judges.
+	labelsFitNobody bool
 	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
-	// seal covers the thresholds and the serial.
+	// seal covers all but the judges.
 	seal, judgesSeal seal.Sum
 }
 
@@ -109,6 +111,26 @@ func (b *bar) setThresholds() {
 			b.serial++
 		}
 	}
+	b.labelsFitNobody = scoring.LabelsFitNobody(b.judges)
+}
+
+// LabelsFitNobody says whether the scores speak against the validation labels, and not against the models.
+func (e *Exchange) LabelsFitNobody() bool {
+	e.testBar()
+	return e.bar.labelsFitNobody
+}
+
+// distrustsLabels says whether calibrations are set aside. One that is fitted to the labels of other items turns any model into a constant.
+func (e *Exchange) distrustsLabels() bool {
+	return e.bar.labelsFitNobody && e.state.Level >= wire.Level1
+}
+
+// calibrationOf gives the calibration that a score lends to an upload now.
+func (e *Exchange) calibrationOf(score *Score) wire.CalibrationID {
+	if e.distrustsLabels() {
+		return wire.Identity
+	}
+	return score.Calibration
 }
 
 // yieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
@@ -186,7 +208,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	score := e.scoreOf(site, u.Revision)
 	if score != nil {
 		scoredRevision = score.Revision
-		r.Calibration = score.Calibration
+		r.Calibration = e.calibrationOf(score)
 	}
 	r.Pool = site.pool
 	r.Group = site.group
@@ -225,7 +247,7 @@ func (e *Exchange) Weigh(id uint32, revision uint64) wire.Listed {
 	e.abstainWhereMuted(listed.Positives, site)
 	if score != nil {
 		listed.Generation = score.Generation
-		listed.Calibration = score.Calibration
+		listed.Calibration = e.calibrationOf(score)
 	}
 	return listed
 }

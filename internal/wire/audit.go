@@ -7,7 +7,7 @@ const (
 	MaxAuditLabels = 1 << 22
 )
 
-// NotLabelled stands in an AuditChange for a label that is not known.
+// NotLabelled stands in an AuditChange or a validation set for a label that is not known.
 const NotLabelled = 255
 
 // AuditChange adds labels to an exchange's audit, or removes all of them. Repeating the same request is harmless.

@@ -115,6 +115,8 @@ const (
 	WarnClassYielded WarningKind = "class_yielded"
 	// WarnClassUncalibrated is for a class with too few cases to calibrate, in which the hospitals lie far apart.
 	WarnClassUncalibrated WarningKind = "class_uncalibrated"
+	// WarnLabelsFitNobody is for validation labels on which every model fails, as when they are in the wrong order.
+	WarnLabelsFitNobody WarningKind = "labels_fit_nobody"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"
 	// WarnGenerationHeld is for a generation that does not end, because one or two sites would age out the rest.
@@ -128,5 +130,5 @@ func SiteWarningKinds() []WarningKind {
 
 // ExchangeWarningKinds lists every kind of warning about an exchange.
 func ExchangeWarningKinds() []WarningKind {
-	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnGroupsDisagree, WarnGenerationHeld}
+	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnLabelsFitNobody, WarnGroupsDisagree, WarnGenerationHeld}
 }

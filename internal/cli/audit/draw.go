@@ -11,14 +11,9 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/lanternway/logitx/internal/cli/labels"
 	"github.com/lanternway/logitx/internal/cli/manifest"
 	"github.com/lanternway/logitx/internal/wire"
-)
-
-// The heading of the column that says which item a row is about: by its number, or by its path in the manifest.
-const (
-	itemColumn = "item"
-	fileColumn = "file"
 )
 
 // A clinic with 100 shards needs four items on each, so an exchange with fewer shards gets more on each.
@@ -81,9 +76,9 @@ func (r Reference) Draw(perShard int) ([]uint64, error) {
 // WriteTable writes a row for each item, with an empty cell for each class.
 func (r Reference) WriteTable(w io.Writer, items []uint64) error {
 	const byteOrderMark = "\uFEFF" // without which Excel misreads names that are not ASCII
-	row := []string{itemColumn}
+	row := []string{labels.ItemColumn}
 	if r.Files != nil {
-		row[0] = fileColumn
+		row[0] = labels.FileColumn
 	}
 	for _, class := range r.Classes {
 		row = append(row, asText(class, "'"))
@@ -105,6 +100,12 @@ func (r Reference) WriteTable(w io.Writer, items []uint64) error {
 	}
 	table.Flush()
 	return table.Error()
+}
+
+// ReadTable reads back a table that has been filled in. It also gives the headings that it has passed over.
+func (r Reference) ReadTable(file string) (_ wire.AuditChange, ignored []string, err error) {
+	numbered := uint64(r.Shards) * uint64(r.ItemsPerShard)
+	return labels.Set{Classes: r.Classes, SingleLabel: r.SingleLabel, Files: r.Files, Numbered: numbered}.Read(file)
 }
 
 // asText puts a harmless prefix before a name that a spreadsheet would take for a formula.

@@ -15,11 +15,26 @@ func Items(root string) (items []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, l := range part {
-			if !l.further {
-				items = append(items, l.path)
-			}
-		}
+		items = appendItems(items, part)
 	}
 	return items, nil
+}
+
+// ValidationItems gives the paths of a validation set's items, in the order in which sites predict them.
+func ValidationItems(root, set string) ([]string, error) {
+	file, err := hash(root, validationName(set))
+	if err != nil {
+		return nil, err
+	}
+	part, err := read(root, file)
+	return appendItems(nil, part), err
+}
+
+func appendItems(items []string, part []line) []string {
+	for _, l := range part {
+		if !l.further {
+			items = append(items, l.path)
+		}
+	}
+	return items
 }

@@ -1,15 +1,15 @@
 package manifest
 
 import (
-	"encoding/csv"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/logitx/internal/cli/sheet"
 )
 
 // ListFolder gives the files under root whose names match the pattern, in the byte order of their paths.
@@ -67,24 +67,17 @@ func furtherFiles(root, item string, extensions []string) (files []string, err e
 }
 
 // ListCSV gives the paths in one column of a table with headings, in the table's order.
-func ListCSV(table io.Reader, column string) (items []string, err error) {
-	r := csv.NewReader(table)
-	headings, err := r.Read()
+func ListCSV(file, heading string) (items []string, err error) {
+	t, err := sheet.Open(file, heading)
 	if err != nil {
-		return nil, fmt.Errorf("reading the headings: %w", err)
+		return nil, err
 	}
-	headings[0] = strings.TrimPrefix(headings[0], "\ufeff") // spreadsheets start a file with this mark
-	at := slices.Index(headings, column)
-	if at < 0 {
-		return nil, fmt.Errorf("no column is called %q; there are %q", column, headings)
-	}
-	for {
-		row, err := r.Read()
-		if err == io.EOF {
-			return items, nil
-		} else if err != nil {
-			return nil, err
+	column := t.Column(heading)
+	for _, row := range t.Rows {
+		if row.Cell(column) == "" {
+			t.Fault(row.Line, "it has no path under %q", heading)
 		}
-		items = append(items, path.Clean(row[at]))
+		items = append(items, path.Clean(strings.ReplaceAll(t.Text(row, column), `\`, "/")))
 	}
+	return items, t.Err()
 }

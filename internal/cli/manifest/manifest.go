@@ -86,7 +86,7 @@ type Validation struct {
 	Items  int         `json:"items"`
 }
 
-// BuildValidation hashes the items of a validation set, which are in the order of its labels, and writes their part.
+// BuildValidation hashes the items of a validation set, in the order in which sites will predict them, and writes their part.
 func BuildValidation(root, set string, items []string, with ...string) (Validation, error) {
 	if refusal := wire.CheckName("validation set", set); refusal != nil {
 		return Validation{}, refusal

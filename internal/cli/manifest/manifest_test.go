@@ -75,11 +75,14 @@ func TestBadListsLeaveNoManifest(t *testing.T) {
 }
 
 func TestListCSV(t *testing.T) {
-	const table = "\ufeffpath,age\n./z.png,3\n\"a,b.png\",4\n"
-	if items, err := ListCSV(strings.NewReader(table), "path"); err != nil || !slices.Equal(items, []string{"z.png", "a,b.png"}) {
+	table := filepath.Join(t.TempDir(), "entries.csv")
+	if err := os.WriteFile(table, []byte("\ufeffpath,age\n./z.png,3\n\"a,b.png\",4\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if items, err := ListCSV(table, "path"); err != nil || !slices.Equal(items, []string{"z.png", "a,b.png"}) {
 		t.Errorf("got %q, %v", items, err)
 	}
-	if _, err := ListCSV(strings.NewReader(table), "file"); err == nil {
+	if _, err := ListCSV(table, "file"); err == nil {
 		t.Error("an unknown column was accepted")
 	}
 }

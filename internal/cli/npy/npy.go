@@ -61,6 +61,11 @@ func Labels(file []byte, classes int) ([]byte, error) {
 	return labels, nil
 }
 
+const magic = "\x93NUMPY"
+
+// Is says whether a file begins as a .npy file does.
+func Is(file []byte) bool { return bytes.HasPrefix(file, []byte(magic)) }
+
 // IsVector says whether a file holds an array of one dimension.
 func IsVector(file []byte) bool {
 	header, _, err := split(file)
@@ -108,7 +113,7 @@ func bitsOf(element []byte, order string) uint64 {
 }
 
 func split(file []byte) (header string, data []byte, err error) {
-	rest, ok := bytes.CutPrefix(file, []byte("\x93NUMPY"))
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
 	if !ok || len(rest) < 6 {
 		return "", nil, errors.New("not a .npy file; write one with numpy.save")
 	}

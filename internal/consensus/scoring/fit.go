@@ -45,16 +45,17 @@ var unfitted = classFit{scale: wire.IdentityScale}
 
 func fitClass(level wire.Level, labels, values []byte) classFit {
 	var negatives, positives histogram
-	var cases uint64
+	var cases, others uint64
 	for i, value := range values {
-		if labels[i] == 0 {
+		switch labels[i] {
+		case 0:
 			negatives[value^0x80]++
-		} else {
+			others++
+		case 1:
 			positives[value^0x80]++
 			cases++
 		}
 	}
-	others := uint64(len(values)) - cases
 	switch rarer := min(cases, others); {
 	case rarer == 0 && level == wire.Level0:
 		return unfitted

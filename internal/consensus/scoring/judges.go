@@ -46,13 +46,35 @@ func (j *Judges) count(loss uint32, hospital bool, by int) {
 	}
 }
 
+// panel gives the losses that have a say in the bar.
+func (j *Judges) panel() *tally {
+	if j.hospitals.total < fewestHospitalJudges {
+		return &j.sites
+	}
+	return &j.hospitals
+}
+
+// LabelsFitNobody says whether the validation labels look like those of other items: no judge earns a weight in any class,
+// nor does the median clinic, and the bars are worse than a guess. Models that merely know little are as good as a guess.
+func LabelsFitNobody(classes []Judges) bool {
+	var excess int64
+	for i := range classes {
+		j := &classes[i]
+		judges := j.panel()
+		if judges.total > 0 && judges.sorted(0) <= mostLossWithWeight || j.YieldAbove() <= mostLossWithWeight+yieldMargin {
+			return false
+		}
+		if judges.total >= fewestHospitalJudges {
+			excess += int64(j.Bar()) - GuessLoss
+		}
+	}
+	return excess > 0
+}
+
 // Bar returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
 // so a site that has learned the validation labels cannot make everybody else look bad.
 func (j *Judges) Bar() uint32 {
-	judges := &j.hospitals
-	if judges.total < fewestHospitalJudges {
-		judges = &j.sites
-	}
+	judges := j.panel()
 	switch judges.total {
 	case 0:
 		return GuessLoss

@@ -34,7 +34,7 @@ type Score struct {
 	Blind []uint16
 }
 
-// Fit scores a model. Labels (0 or 1) and values (signed bytes) are class-major and of the same length.
+// Fit scores a model. Labels (0, 1 or wire.NotLabelled) and values (signed bytes) are class-major and of the same length.
 // Positives has a code for each class, of which only 0 matters here: the model abstains from that class.
 func Fit(level wire.Level, labels, values, positives []byte) Score {
 	classes := len(positives)

@@ -17,9 +17,10 @@ func aurocOf(labels []byte, ranks int, rank func(item int) int) float64 {
 	type cases struct{ negative, positive int32 }
 	histogram := make([]cases, ranks)
 	for item, label := range labels {
-		if label == 0 {
+		switch label {
+		case 0:
 			histogram[rank(item)].negative++
-		} else {
+		case 1:
 			histogram[rank(item)].positive++
 		}
 	}

@@ -64,6 +64,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	var trend exchange.Trend
 	var generation uint32
 	var rule wire.Rule
+	var blameLabels bool
 	recorded := map[uint32]exchange.Findings{}
 	view(source, e, func(e *exchange.Exchange) {
 		cards = e.Scorecards()
@@ -71,6 +72,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 		trend = e.TestedTrend()
 		generation = e.Generation
 		rule = e.Rule()
+		blameLabels = e.LabelsFitNobody()
 		for id, site := range e.Sites {
 			if site.Findings != (exchange.Findings{}) {
 				recorded[uint32(id)] = site.Findings
@@ -97,7 +99,9 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 		skills[site] = "" // unless it still has a card
 	}
 	for i, card := range f.cards {
-		skills[card.Site] = f.skills[i]
+		if !blameLabels {
+			skills[card.Site] = f.skills[i]
+		}
 	}
 	for site, skill := range skills {
 		findings, changed := w.changed[site]

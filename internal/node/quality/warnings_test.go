@@ -82,6 +82,9 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 				return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
 			})
 		},
+		wire.WarnLabelsFitNobody: func(n *network) {
+			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.unrelated(i, 0.6) })
+		},
 		wire.WarnGenerationHeld: func(n *network) {
 			n.publishHonest(5, 0)
 			n.nextGeneration()

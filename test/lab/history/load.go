@@ -65,10 +65,10 @@ func (r *Record) addFile(path string) error {
 func (r *Record) add(in io.Reader) error {
 	lines := bufio.NewScanner(in)
 	lines.Buffer(make([]byte, 1<<20), maxLineBytes)
-	if !lines.Scan() || lines.Text() != fmt.Sprint(magic, " ", format) {
+	p := parser{r: r, withoutRules: lines.Scan() && lines.Text() == fmt.Sprint(magic, " ", 2)}
+	if !p.withoutRules && lines.Text() != fmt.Sprint(magic, " ", format) {
 		return fmt.Errorf("it does not begin with \"%s %d\"", magic, format)
 	}
-	p := parser{r: r}
 	for n := 2; lines.Scan(); n++ {
 		p.fields = fields{rest: lines.Text()}
 		switch kind := p.word(); {
@@ -97,6 +97,8 @@ type parser struct {
 	shift      time.Duration // from this machine's clock to the record's
 	firstEntry []uint32      // by shard: where this machine's entries begin
 	list       []uint32
+	// withoutRules is for format 2, whose reads all had rule 0.
+	withoutRules bool
 }
 
 func (p *parser) line(kind string) {
@@ -192,7 +194,9 @@ func (p *parser) entry() Entry {
 func (p *parser) read() {
 	read, shard := Read{Call: p.call()}, p.index(len(p.r.Shards))
 	read.Asked, read.Number, read.Generation, read.Receipts = p.u64(), p.u64(), p.u32(), p.u32()
-	read.Rule = wire.Rule(p.upTo(uint64(wire.NewestRule)))
+	if !p.withoutRules {
+		read.Rule = wire.Rule(p.upTo(uint64(wire.NewestRule)))
+	}
 	var err error
 	if read.Form, err = wire.ParseLabelForm(p.word()); err != nil {
 		p.fail("%w", err)
