@@ -141,7 +141,7 @@ def test_volts_in_cyrillic_are_read(tmp_path: Path, unit: str, millivolts: float
     assert read / millivolts == pytest.approx(SIGNAL.T, abs=1e-3)
 
 
-@pytest.mark.parametrize("unit", ["\u5fae\u4f0f", "counts", "uVolt.", "10uV", "adu"])
+@pytest.mark.parametrize("unit", ["\u5fae\u4f0f", "counts", "mikroV", "10uV", "adu"])
 def test_a_lead_in_an_unknown_unit_is_refused(tmp_path: Path, unit: str) -> None:
     path = write_record(tmp_path / "a.hea", units=f"mV {unit}")
     with pytest.raises(UnreadableError, match=r"a\.hea .*(lead II is not known|not ASCII)"):
