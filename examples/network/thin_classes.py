@@ -1,7 +1,7 @@
 """Real models, a class that few of them know, and one liar: what does the audit save, and what do honest sites pay?
 
 Each split of the rows has 2,000 validation items, 8,000 audit items and 31 shards on which the labels are measured.
-A hospital uploads all audit items and a clinic 400. Each class takes its turn as the one in trouble, on an exchange of
+A hospital uploads all audit items and a clinic 400. Each class takes its turn as the one in trouble, on a cluster of
 its own. The adaptive figure takes, in each class, the lie that does most harm. It prints the tables of
 journal/blind-audit.md, and exits with 1 if a goal is missed.
 """
@@ -12,17 +12,17 @@ import argparse
 import logging
 import sys
 from collections.abc import Callable, Mapping
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
 
 from . import machine, thin_lies
 from .audited import AuditedExchange
-from .cluster import Cluster, local_cluster
+from .cluster import local_cluster
 from .real_predictions import load_ranked
 from .task import macro_auroc
 from .thin_lies import Array
@@ -98,6 +98,7 @@ def cases() -> list[Case]:
     ]
 
 
+@lru_cache(1)
 def split(file: Path, seed: int) -> tuple[Array, Array]:
     """Twenty models and the labels, with the rows in a new order."""
     models, labels = load_ranked(file)
@@ -125,15 +126,19 @@ def laid_out(rows: Array) -> Array:
     return np.concatenate([padded.reshape(AUDIT_SHARDS * ITEMS, -1), rows[VALIDATION + AUDITED :]])
 
 
-def play_class(cluster: Cluster, case: Case, models: Array, truth: Array, seed: int, c: int) -> dict[str, float]:
+def play(file: Path, case: Case, seed: int, c: int) -> dict[str, float]:
     """The AUROC with no liar, and under each lie."""
+    models, truth = split(file, seed)
     rng = np.random.default_rng([seed, c])
     cast = {f"site-{k}": member for k, member in enumerate(case.honest)} | ({LIAR: case.liar} if case.liar else {})
     logits = {name: logits_of(member, models, truth, c, rng) for name, member in cast.items()}
     validation = np.flatnonzero(truth[:, c] == 0)[:100] if case.no_validation_case else np.arange(VALIDATION)
     reference = laid_out(truth)
     audited = np.flatnonzero(np.arange(AUDIT_SHARDS * ITEMS) % ITEMS < CLINIC_AUDITED)
-    with closing(AuditedExchange(cluster, f"x{c}", truth[validation], reference, ITEMS, audited)) as x:
+    with (
+        local_cluster() as cluster,
+        closing(AuditedExchange(cluster, "x", truth[validation], reference, ITEMS, audited)) as x,
+    ):
         x.enrol({name: member.region for name, member in cast.items()})
         measured = range(AUDIT_SHARDS, x.shards)
         audit_shards = {
@@ -185,12 +190,9 @@ def liars_view(calibrated: Mapping[str, Array], truth: Array, rng: np.random.Gen
     )
 
 
-def play(file: Path, case: Case, seed: int) -> list[dict[str, float]]:
-    """Has an element for each class that the case concerns."""
-    models, truth = split(file, seed)
-    classes = [c for c, share in enumerate(truth.mean(axis=0)) if share < 0.025 or not case.no_validation_case]
-    with local_cluster() as cluster, ThreadPoolExecutor(len(classes)) as pool:
-        return list(pool.map(partial(play_class, cluster, case, models, truth, seed), classes))
+def classes_of(case: Case, truth: Array) -> list[int]:
+    """Only a rare class can lack a case among 100 validation items."""
+    return [c for c, share in enumerate(truth.mean(axis=0)) if share < 0.025 or not case.no_validation_case]
 
 
 def play_honest(file: Path, seed: int) -> tuple[float, float, Array]:
@@ -255,19 +257,23 @@ def main() -> None:
     parser.add_argument("file", type=Path, help=".npz with logits (model, item, class) and labels (item, class)")
     parser.add_argument("--splits", type=int, default=1, help="how many orders of the rows to average over")
     parser.add_argument("--only", default="", help="run only the cases whose titles contain this, or 'honest'")
-    parser.add_argument("--clusters", type=int, default=2, help="how many to run at once")
+    parser.add_argument("--clusters", type=int, default=8, help="how many to run at once")
     parser.add_argument("--every-lie", action="store_true", help="and not only the nine or six that matter most")
     options = parser.parse_args()
+    _, truth = load_ranked(options.file)
     seeds, met = range(options.splits), []
     with ProcessPoolExecutor(options.clusters, initializer=_quieten) as pool:
         honest = [pool.submit(play_honest, options.file, seed) for seed in seeds if options.only in "honest"]
         chosen = [replace(case, every_lie=options.every_lie) for case in cases() if options.only in case.title]
-        playing = [[pool.submit(play, options.file, case, seed) for seed in seeds] for case in chosen]
+        playing = [
+            [[pool.submit(play, options.file, case, seed, c) for c in classes_of(case, truth)] for seed in seeds]
+            for case in chosen
+        ]
         if honest:
             met.append(report_honest([future.result() for future in honest]))
         print("| case | no liar | plain | adaptive | goal | met |\n| --- | --- | --- | --- | --- | --- |")
         for case, futures in zip(chosen, playing, strict=True):
-            met.append(report(case, [future.result() for future in futures]))
+            met.append(report(case, [[future.result() for future in classes] for classes in futures]))
     sys.exit(not all(met))
 
 
