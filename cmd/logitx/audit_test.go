@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -26,7 +27,7 @@ func (x *modelledExchange) labelDrawnItems(file string, classes int) {
 	ensure(os.WriteFile(x.file("%s", file), []byte(strings.Join(lines, "\n")), 0o600))
 }
 
-func TestAnAuditMutesALiarAndAllOfItOutlastsARestart(t *testing.T) {
+func TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore(t *testing.T) {
 	d := newDesk(t)
 	dev := d.dev("--nodes 3")
 	x := d.modelledExchange()
@@ -52,6 +53,7 @@ func TestAnAuditMutesALiarAndAllOfItOutlastsARestart(t *testing.T) {
 	d.run("exchange audit load xray audit.csv", "protects every class")
 	x.publish("clinic1", sound)
 	x.publish("hospital2", sound)
+	d.run("site mute hospital1 --exchange xray --class class2")
 
 	end(dev, syscall.SIGTERM)
 	d.dev("--nodes 3")
@@ -72,9 +74,22 @@ func TestAnAuditMutesALiarAndAllOfItOutlastsARestart(t *testing.T) {
 		}
 	}
 
+	d.run("backup saved")
+	restored, address := anotherDesk(t), must(local.Addresses(1))[0]
+	restored.run(fmt.Sprintf("restore --dir . --data-dir {name} --authority %s %s,%s --backup %s", d.file("authority.json"), address.Public, address.Peer, d.file("saved")))
+	restored.run("create --config node1.json --backup " + d.file("saved"))
+	restored.serve(1)
+	restored.run("status --wait --timeout 2m")
+	restored.run("exchange quality xray", "protects every class", "clinic1 (clinic): class0 (by the audit")
+	restored.run("export --exchange xray after")
+	if restored.read("after/versions.jsonl") != d.read("after/versions.jsonl") || restored.read("after/probabilities.npy") != d.read("after/probabilities.npy") {
+		t.Error("a restore has changed the versions")
+	}
+
 	d.fails("exchange audit clear xray", "--confirm")
 	d.run("exchange audit clear xray --confirm")
 	d.run("site mute hospital2 --exchange xray --class class3 --undo")
+	d.run("site mute hospital1 --exchange xray --class class2 --undo")
 	if shown := d.run("exchange quality xray", "No class is protected"); strings.Contains(shown, "Muted") {
 		t.Error(shown)
 	}
