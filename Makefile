@@ -35,6 +35,7 @@ quick: bin/logitx $(STATICCHECK) .venv/installed-test
 
 # An install writes gigabytes, and a node's syncs would wait behind them. So all of it is on the disk before any test starts.
 set-up-tests: bin/logitx $(STATICCHECK) .venv/installed-test .venv/installed-examples $(TORCH)/installed-opacus chromium
+	go build ./...
 	go test -json -race -list . ./... >/dev/null
 	$(VENV)/python -m compileall -q python/src python/lab
 	sync

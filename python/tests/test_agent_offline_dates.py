@@ -10,6 +10,7 @@ from test_agent import SHARDS, Clinic, make_clinic
 
 from lab import agents
 from lab.cluster import Cluster, Link
+from lab.known_bug import known_bug
 from logitx._agent import agent, context, settings
 
 PERIOD_S = 3600
@@ -78,7 +79,7 @@ def test_a_clock_that_stood_still_while_the_box_was_off_does_not_make_the_model_
     assert clinic.listed()["receipts"] == SHARDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SITE-81: neither clock shows the time that has passed")
+@known_bug("SITE-81: neither clock shows the time that has passed", symptom=f"^assert {2 * SHARDS} == {SHARDS}$")
 def test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new(clinic: Clinic) -> None:
     """The clock was ten periods ahead when the model was seen, and the box was then off for just as long."""
     with closing(Link(clinic.credentials)) as link:

@@ -1,6 +1,7 @@
 """The tests' own tools, on which the other tests' timing depends."""
 
 import fcntl
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -33,3 +34,10 @@ def test_make_test_installs_everything_before_it_starts_a_test() -> None:
     for step in ("torch>=", "opacus>=", "examples/requirements.txt", "python[dev]", "chromium"):
         assert step in before
     assert before.index("opacus>=") < before.index("\nsync\n")
+
+
+def test_every_expected_failure_names_its_symptom() -> None:
+    root = Path(__file__).parents[2]
+    files = [*root.glob("python/tests/**/*.py"), *root.glob("examples/tests/**/*.py")]
+    bare = [file.name for file in files if re.search(r"(pytest|mark)\.xfail", file.read_text())]
+    assert not bare, "use lab.known_bug"
