@@ -115,7 +115,7 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 	token := wire.NewToken()
 	for _, f := range []flood{
 		{name: "unread answers", connections: 12_000, abuse: func(f *flooder) { f.leaveRefusalsUnread(token) }},
-		{name: "declared trailers", connections: 12_000, churns: true, abuse: func(f *flooder) { f.declareTrailersAfter(token) }},
+		{name: "declared trailers", connections: 12_000, churns: 4000, abuse: func(f *flooder) { f.declareTrailersAfter(token) }},
 		{name: "unfinished headers", connections: 2000, abuse: func(f *flooder) {
 			f.send(f.secure(), request("GET", longList, token, 0), "GET / HTTP/1.1\r\n", manyFields)
 		}},
@@ -135,12 +135,13 @@ func TestNoCallerCanStopTheOthersAtANodeWithAnEmptyDisk(t *testing.T) {
 		t.Run(f.name, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			var background sync.WaitGroup
-			var peakMB atomic.Int64
+			var peakMB, opened atomic.Int64
 			atHeight := make(chan struct{})
 			background.Go(func() { rig.watchMemory(ctx, &peakMB) })
-			background.Go(func() { f.run(ctx, rig, atHeight, new(atomic.Int64)) })
+			background.Go(func() { f.run(ctx, rig, atHeight, &opened) })
 			<-atHeight
 			time.Sleep(floodHold)
+			await(t, "the flood's full size", func() bool { return f.isFullSize(opened.Load()) })
 			stop()
 			background.Wait()
 			t.Logf("peak memory %d MB", peakMB.Load())

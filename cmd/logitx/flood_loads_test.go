@@ -26,8 +26,9 @@ type flood struct {
 	connections int
 	// abuse opens one connection with the flooder's methods, and misuses it. The connection then stays open.
 	abuse func(*flooder)
-	// churns goes on replacing the oldest connections once all are open.
-	churns bool
+	// churns, unless 0, has it go on replacing the oldest connections once all are open. It is kept up until it has replaced
+	// so many, which is about what it does in floodHold with cores to spare. So fewer cores make it longer, and not smaller.
+	churns int
 	// limit names the limit that the node must report as reached, if any must be.
 	limit string
 	// openFiles is the node's open-file limit; 0 leaves it as it is.
@@ -76,7 +77,7 @@ var (
 var floods = []flood{
 	{name: "unread answers, no token", connections: 6400, limit: "public_connections",
 		abuse: func(f *flooder) { f.leaveUnread("", dashboardFile) }},
-	{name: "unread answers, no token, ever new connections", connections: 6400, churns: true, limit: "public_connections",
+	{name: "unread answers, no token, ever new connections", connections: 6400, churns: 8000, limit: "public_connections",
 		abuse: func(f *flooder) { f.leaveUnread("", dashboardFile) }},
 	{name: "unread answers, unknown token", connections: 6400, limit: "public_connections",
 		abuse: func(f *flooder) { f.leaveRefusalsUnread(wire.NewToken()) }},
@@ -92,17 +93,17 @@ var floods = []flood{
 		abuse: func(f *flooder) { f.leaveUnread(f.largeReader.Token, "/v1/exchanges/large/export") }},
 	{name: "declared trailers", connections: 6400, limit: "public_connections",
 		abuse: func(f *flooder) { f.send(f.secure(), manyTrailers) }},
-	{name: "declared trailers, ever new connections", connections: 6400, churns: true, limit: "public_connections",
+	{name: "declared trailers, ever new connections", connections: 6400, churns: 4000, limit: "public_connections",
 		abuse: func(f *flooder) { f.declareTrailersAfter("") }},
-	{name: "declared trailers after a token", connections: 6400, churns: true, limit: "public_connections",
+	{name: "declared trailers after a token", connections: 6400, churns: 4000, limit: "public_connections",
 		abuse: func(f *flooder) { f.declareTrailersAfter(f.reader.Token) }},
-	{name: "declared trailers that a handler refuses", connections: 6400, churns: true, limit: "public_connections",
+	{name: "declared trailers that a handler refuses", connections: 6400, churns: 3000, limit: "public_connections",
 		abuse: func(f *flooder) { f.send(f.secure(), "POST /healthz HTTP/1.1\r\n"+trailerFields) }},
 	{name: "unread answers that net/http gives by itself", connections: 4000, limit: "public_connections",
 		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat("OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n", 2000)) }},
-	{name: "rapid resets", connections: 400, churns: true,
+	{name: "rapid resets", connections: 400, churns: 5000,
 		abuse: func(f *flooder) { f.askAndReset("", dashboardFile) }},
-	{name: "rapid resets, labels", connections: 100, churns: true,
+	{name: "rapid resets, labels", connections: 100, churns: 2000,
 		abuse: func(f *flooder) { f.askAndReset(f.reader.Token, allLabels) }},
 	{name: "unfinished lines of a megabyte", connections: 1000,
 		abuse: func(f *flooder) { f.send(f.secure(), "GET /", strings.Repeat("x", 1<<20)) }},
@@ -112,7 +113,7 @@ var floods = []flood{
 		abuse: func(f *flooder) { f.send(f.secure(), strings.Repeat(request("GET", allLabels, f.reader.Token, 0), 8)) }},
 	{name: "JSON bodies that stop short", connections: 1000, limit: "buffers",
 		abuse: func(f *flooder) { f.send(f.secure(), request("POST", lookups, f.site.Token, 1<<20), emptyLookups) }},
-	{name: "JSON bodies of empty elements", connections: 200, churns: true,
+	{name: "JSON bodies of empty elements", connections: 200, churns: 800,
 		abuse: func(f *flooder) {
 			f.send(f.secure(), request("POST", lookups, f.site.Token, len(emptyLookups)), emptyLookups)
 		}},
@@ -120,7 +121,7 @@ var floods = []flood{
 		abuse: func(f *flooder) {
 			f.send(f.secure(), strings.Repeat(request("POST", lookups, f.site.Token, len(mostLookups))+mostLookups, 4))
 		}},
-	{name: "packed frames that inflate", connections: 100, churns: true,
+	{name: "packed frames that inflate", connections: 100, churns: 500,
 		abuse: func(f *flooder) {
 			const neverEnds = 1 << 40
 			f.send(f.secure(), request("POST", "/v1/exchanges/large/uploads", f.largeSite.Token, neverEnds), inflatingFrames())
@@ -139,17 +140,22 @@ var floods = []flood{
 		abuse: func(f *flooder) { f.send(f.dial(f.public), unfinishedHello) }},
 	{name: "idle connections", connections: 12_000, limit: "public_connections",
 		abuse: func(f *flooder) { f.secure() }},
-	{name: "silent connections to every port, past the open-file limit", connections: 3000, churns: true,
+	{name: "silent connections to every port, past the open-file limit", connections: 3000, churns: 20_000,
 		openFiles: 1024, restartsPeers: true, limit: "public_connections",
 		abuse: func(f *flooder) { f.dial([]string{f.public, f.peer, f.monitor}[f.opened%3]) }},
-	{name: "peer port, unfinished hellos", connections: 8000, churns: true, restartsPeers: true, limit: "peer_connections",
+	{name: "peer port, unfinished hellos", connections: 8000, churns: 20_000, restartsPeers: true, limit: "peer_connections",
 		abuse: func(f *flooder) { f.send(f.dial(f.peer), unfinishedHello) }},
-	{name: "peer port, handshakes that stop before the certificate", connections: 8000, churns: true, restartsPeers: true, limit: "peer_connections",
+	{name: "peer port, handshakes that stop before the certificate", connections: 8000, churns: 20_000, restartsPeers: true, limit: "peer_connections",
 		abuse: func(f *flooder) { f.sayHello(f.peer) }},
 	{name: "monitoring port, unread metrics", connections: 1000, limit: "monitor_connections",
 		abuse: func(f *flooder) { f.send(f.dial(f.monitor), strings.Repeat(request("GET", "/metrics", "", 0), 200)) }},
 	{name: "monitoring port, unfinished headers", connections: 4000, limit: "monitor_connections",
 		abuse: func(f *flooder) { f.send(f.dial(f.monitor), "GET / HTTP/1.1\r\n", manyFields) }},
+}
+
+// isFullSize says whether a flood that is at its height has opened enough connections in all.
+func (fl flood) isFullSize(opened int64) bool {
+	return fl.churns == 0 || opened >= int64(fl.connections+fl.churns)
 }
 
 // run floods node1 until ctx ends. It closes atHeight once all of the flood's connections have been opened.
@@ -167,7 +173,7 @@ func (fl flood) run(ctx context.Context, rig *floodRig, atHeight chan<- struct{}
 				fl.abuse(f)
 			}
 			rising.Done()
-			for fl.churns && ctx.Err() == nil {
+			for fl.churns > 0 && ctx.Err() == nil {
 				fl.abuse(f)
 			}
 			<-ctx.Done()

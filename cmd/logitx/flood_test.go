@@ -236,10 +236,11 @@ func (r *floodRig) withstand(t *testing.T, f flood) {
 		r.run("status --wait --timeout 30s")
 	}
 	began := time.Now()
-	for rounds := 0; (rounds < honestRounds || time.Since(began) < floodHold) && ctx.Err() == nil; rounds++ {
+	for rounds := 0; (rounds < honestRounds || time.Since(began) < floodHold || !f.isFullSize(opened.Load())) && ctx.Err() == nil; rounds++ {
 		round()
 	}
 
+	t.Logf("it was held for %v, and opened %d connections in all", time.Since(began).Round(time.Millisecond), opened.Load())
 	t.Logf("peak memory %d MB; slowest honest answer %v", peakMB.Load(), slowest.Round(time.Millisecond))
 	if peakMB.Load() > floodLimitMB {
 		t.Errorf("the node took %d MB", peakMB.Load())
