@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 import logitx
 from lab.cluster import Cluster, wait_for
+from lab.known_bug import known_bug
 
 Array = NDArray[Any]
 
@@ -197,7 +198,7 @@ def test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be(
     assert loss < MOST_LOSS or shortage, f"{words}, and the operator is told that every class has enough voices"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-1: without an audit, nothing shows who is the liar")
+@known_bug("LIAR-1: without an audit, nothing shows who is the liar", symptom="^class 2 fell from")
 def test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
     for i, name in enumerate(HOSPITALS):
@@ -209,7 +210,7 @@ def test_one_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster
     assert loss < MOST_LOSS, words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIAR-9: without an audit, it looks like an expert")
+@known_bug("LIAR-9: without an audit, it looks like an expert", symptom="^class 1 fell from")
 def test_a_hospital_that_knows_the_reference_labels_cannot_ruin_a_class(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
@@ -353,7 +354,7 @@ def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
     assert network.comes_to_be("hospital-0", named=True), f"no warning in {PATIENCE_S} s: {words}"
 
 
-TWO_CAMPS = pytest.mark.xfail(strict=True, reason="LIAR-4: without a validation set, one clinic chooses the camp")
+TWO_CAMPS = known_bug("LIAR-4: without a validation set, one clinic chooses the camp", symptom="^class 13 fell from")
 
 
 @pytest.mark.parametrize("validation", [pytest.param(0, marks=TWO_CAMPS), 60, 500])

@@ -39,9 +39,12 @@ var lanes = []*lane{
 		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
 
 	// Most of these run several nodes each, and wait for them in real time.
-	{name: "commands", cores: 9, parallel: 7, tests: regexp.MustCompile(`^cmd/`)},
+	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
 
-	{name: "packages", cores: 9, processes: 3, parallel: 4},
+	{name: "clusters", cores: 9, processes: 3, parallel: 5, tests: regexp.MustCompile(
+		`^(internal/payload/copies|test/compat|test/crosscheck|test/lab/bench) `)},
+
+	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
@@ -54,7 +57,7 @@ var lanes = []*lane{
 
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
-		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) `)},
+		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) | TestLabelsThatHaveNotChanged`)},
 
 	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
 	{name: "narrow-links", cores: 8, noRace: true, tests: regexp.MustCompile(
