@@ -27,40 +27,39 @@ type lane struct {
 
 const wholeMachine = math.MaxInt
 
-// lanes start in this order, as far as cores are free, so the long ones come first.
+// lanes start as far as cores are free, in this order, which packs 32 cores best.
 var lanes = []*lane{
-	// Eight flooders and a node of four cores have a core each, so a larger machine would not make a stronger flood.
-	// The nodes are built without the race detector in any case, so it would only slow the floods down.
-	{name: "floods", cores: 12, noRace: true, tests: regexp.MustCompile(
-		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
-
-	// These confine themselves to two cores, which a flood shares with its node.
-	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
-		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
-
 	// Most of these run several nodes each, and wait for them in real time.
 	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
 
-	{name: "clusters", cores: 9, processes: 3, parallel: 5, tests: regexp.MustCompile(
-		`^(internal/payload/copies|test/compat|test/crosscheck|test/lab/bench) `)},
-
-	{name: "packages", cores: 6, processes: 5, parallel: 4},
-
-	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
-
-	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 12, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
-
-	{name: "python", cores: 8, target: "test-python"},
-
-	{name: "python-kills", cores: 3, target: "test-python-kills"},
+	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
+	// The nodes are built without the race detector in any case, so it would only slow the floods down.
+	{name: "floods", cores: 11, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
 		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) | TestLabelsThatHaveNotChanged`)},
 
+	{name: "python", cores: 8, target: "test-python"},
+
+	// These show the open breaches of time limits, which the race detector would cause by itself.
+	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
+
+	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
+		`^(internal/payload/copies|test/compat|test/crosscheck|test/lab/bench) `)},
+
+	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
+	// The detector's check of unsafe pointers is kept.
+	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
+		`^(internal/exchange|test/simulation) `)},
+
+	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+
+	{name: "packages", cores: 6, processes: 5, parallel: 4},
+
 	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
-	{name: "narrow-links", cores: 8, noRace: true, tests: regexp.MustCompile(
+	{name: "narrow-links", cores: 7, noRace: true, tests: regexp.MustCompile(
 		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
@@ -68,18 +67,21 @@ var lanes = []*lane{
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions|` +
 			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
-	{name: "examples", cores: 4, target: "test-examples"},
+	{name: "examples", cores: 3, target: "test-examples"},
 
-	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
-	// Its check of unsafe pointers is kept.
-	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
-		`^(internal/exchange|test/simulation) `)},
+	// These confine themselves to two cores, which a flood shares with its node.
+	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
+
+	{name: "python-kills", cores: 3, target: "test-python-kills"},
 
 	{name: "lint", cores: 2, target: "lint"},
 
-	// These overload the machine on purpose.
-	{name: "overloads", cores: wholeMachine, noRace: true, tests: regexp.MustCompile(
-		`^test/lab/torture (TestOpenStallOfCrowdedShards|TestOpenStallOfAFailureUnderOverload)$`)},
+	// This one overloads its nodes' disks, and is timed like the other open stalls.
+	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
+
+	// Its 9,000 sites take all the cores that there are.
+	{name: "crowd", cores: wholeMachine, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
 }
 
 // laneOf gives a test to the lane that matches the most of its name, so one test can be taken out of a package's lane.

@@ -24,7 +24,7 @@ func TestEveryTestHasOneLane(t *testing.T) {
 		"cmd/logitx TestNoCallerCanStopTheOthers":        "floods",
 		"test/lab/torture TestAnything":                  "torture",
 		"test/lab/torture TestOpenStallOfAnything":       "open-stalls",
-		"test/lab/torture TestOpenStallOfCrowdedShards":  "overloads",
+		"test/lab/torture TestOpenStallOfCrowdedShards":  "crowd",
 		"test/simulation TestAnything":                   "pure",
 		"test/simulation/below TestAnything":             "packages",
 		"internal/node TestOneReaderOfEarlierVersionsIs": "held-up",
