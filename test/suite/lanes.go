@@ -1,9 +1,6 @@
 package main
 
-import (
-	"math"
-	"regexp"
-)
+import "regexp"
 
 // A lane is some tests that run on cores of their own. Tests that are timed need quiet cores, but not a quiet machine.
 type lane struct {
@@ -25,42 +22,47 @@ type lane struct {
 	split int
 }
 
-const wholeMachine = math.MaxInt
-
 // lanes start as far as cores are free, in this order, which packs 32 cores best.
 var lanes = []*lane{
-	// Most of these run several nodes each, and wait for them in real time.
-	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
+	// These show the open breaches of time limits, which the race detector would cause by itself.
+	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
 	{name: "floods", cores: 11, noRace: true, tests: regexp.MustCompile(
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
+	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
 		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) | TestLabelsThatHaveNotChanged`)},
 
-	{name: "python", cores: 8, target: "test-python"},
+	{name: "lint", cores: 2, target: "lint"},
 
-	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
+	// These confine themselves to two cores, which a flood shares with its node.
+	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
+
+	// Most of these run several nodes each, and wait for them in real time.
+	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
+
+	// Its 9,000 sites share the cores with their nodes, and its ceiling is strict only with so many.
+	{name: "crowd", cores: 16, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
+
+	{name: "python", cores: 8, target: "test-python"},
 
 	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
 		`^(internal/payload/copies|test/compat|test/crosscheck|test/lab/bench) `)},
-
-	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
-	// The detector's check of unsafe pointers is kept.
-	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
-		`^(internal/exchange|test/simulation) `)},
-
-	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
 	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
 	{name: "narrow-links", cores: 7, noRace: true, tests: regexp.MustCompile(
 		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
+
+	// This one overloads its nodes' disks, and is timed like the other open stalls.
+	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(
@@ -69,19 +71,12 @@ var lanes = []*lane{
 
 	{name: "examples", cores: 3, target: "test-examples"},
 
-	// These confine themselves to two cores, which a flood shares with its node.
-	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
-		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
+	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
+	// The detector's check of unsafe pointers is kept.
+	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
+		`^(internal/exchange|test/simulation) `)},
 
 	{name: "python-kills", cores: 3, target: "test-python-kills"},
-
-	{name: "lint", cores: 2, target: "lint"},
-
-	// This one overloads its nodes' disks, and is timed like the other open stalls.
-	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
-
-	// Its 9,000 sites take all the cores that there are.
-	{name: "crowd", cores: wholeMachine, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
 }
 
 // laneOf gives a test to the lane that matches the most of its name, so one test can be taken out of a package's lane.

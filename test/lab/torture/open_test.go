@@ -150,7 +150,7 @@ func TestOpenStallOfASatelliteSiteThroughTwoFreezes(t *testing.T) {
 // and its drain, which are 35 s. The cluster must then still resume, with every payload.
 func TestOpenStallOfCrowdedShards(t *testing.T) {
 	ceiling := 10 * time.Second
-	if runtime.NumCPU() < 32 {
+	if runtime.NumCPU() < 16 {
 		ceiling = 45 * time.Second
 	}
 	runOpenStall(t, "LOAD-2", "crowd.toml", 1, func(w *workload.Workload) { w.Duration = 15 * time.Second }, gapUpTo(ceiling))

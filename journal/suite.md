@@ -1,0 +1,65 @@
+# The suite runs in lanes, and its expected failures are exact
+
+## The problem
+
+`make test` took 44 minutes on 32 cores. Six stages ran in turn, and most left most cores idle, because a timed test was
+given a quiet machine when it needs only quiet cores. A green run also proved less than it seemed to: 17 tests accepted
+a wait of any length, and `knownbug.Expect` passed beside any other failure.
+
+## Where the time went
+
+Each part was timed by itself on 11 cores or fewer, while other work ran on the machine's other cores and its disk.
+
+| part | cores | minutes | cores that were busy, on average |
+|---|---|---|---|
+| floods and sieges | 11 | 5.2 | 3.5, and 8 at the most |
+| floods on two cores | 2 | 2.3 | 1.4 |
+| `cmd/logitx`, with the race detector | 9 | 5.2 | 5.7 |
+| the other packages that start clusters, and the small ones | 9 | 6.6 | 5.4 |
+| torture, with the race detector, one schedule at a time | 11 | 4.9 | 5.1 |
+| 15 open stalls, five at a time | 11 | 2.6 | 7.3 |
+| narrow links; tests that are held up by others | 8 | 2.3; 1.3 | 2.8; 4.6 |
+| `blend`, `quality`, `check` and `machine`, with the race detector | 8 | 2.4 | 6.6 |
+| Python, as it was | 8 | 8.9 | 5.6 |
+| Python with one BLAS thread, less the two tests that kill sites, and with 110 more tests | 7 | 6.1 | 6.4 |
+| those two tests; the examples | 3; 8 | 2.9; 2.4 | 1.2; 1.9 |
+
+## What was chosen
+
+- **A small runner, `test/suite`, and not more Make.** It asks the test binaries for their tests, gives each to one lane, and fails any that
+  gives no verdict. Patterns in the Makefile could show neither that a test had run nor how long it took.
+- **Lanes take free cores in a fixed order,** in place of three fixed lanes. The same rule runs them in turn on four cores. In a model
+  with the times above, 32 cores need about 12.5 minutes, and the order changes that by up to a minute. No whole run was timed for this entry.
+- **The race detector is off for `exchange` and the simulation only,** of the packages that had it. The simulation took 19 minutes with it, and
+  takes 6.3 minutes of processor time without. The plan was to drop it for `blend`, `quality` and `check` too, but they have pools, workers and shared
+  tables. Their tests are divided among eight processes instead.
+- **Python's tests get one BLAS thread.** We expected them to wait, and they compute: one test of the agent took 19 s, and 6.8 s with one thread.
+  Compiling the package beforehand made that 5.9 s where Python may not write its bytecode. `OMP_NUM_THREADS` is left alone, since a test checks that the agent sets it.
+- **A flood has a size, and not a rate.** Asserting the measured rates would time the machine. Most floods were a fixed number of connections already. Those that replace their
+  connections ran for 2 s, and now also until they have opened about as many as they did on 11 cores, of which they left three idle.
+
+Running the packages that only compute at the lowest priority on the floods' idle cores would save about a minute. It was left out:
+beside such work, a siege's first wave took 11.3 s of its 15.
+
+## Expected failures
+
+Go prints `t.Log` and `t.Error` alike, and a `*testing.T` cannot be wrapped without changing every helper. So `knownbug` takes each message of a failed
+test for a failure, unless the source line that it names is a call of `Log`. Every failure must contain the symptom. That at once found one test that failed in two ways (OPS-8).
+
+| bug | symptom | longest on record | ceiling |
+|---|---|---|---|
+| STALL-7 | a late receipt | 4.9 s, and 11.9 s in the collapse that was fixed | 6 s |
+| STALL-9 | a late receipt | 3.9 s | 6 s |
+| STALL-10 | a late receipt | 4.9 s and 6.2 s | 7 s and 9 s |
+| STALL-11 | a late receipt | 3.2 s and 5.6 s, since its fixes | 6 s and 8 s |
+| STALL-3 | late labels in a challenge whose receipts came | over 20 s | 30 s |
+| OUT-4 | a late receipt | 3.9 s | 5 s |
+| OUT-5 | a late refusal | 8.6 s | 9 s |
+| KNOWN-A9 | a late receipt at a satellite site | 6 s | 7 s |
+| KNOWN-A10 | a late receipt | 6 s | 9 s |
+| LOAD-2 | a late receipt | 1.0 s on 32 cores, 1.9 s on seven, 32 s on four | 10 s, or 45 s on under 16 cores |
+| LOAD-3 | a late receipt; a node that is sound late | 5.2 s; 23 s | 7 s; 25 s |
+| STORE-6 | fewer than 100 receipts on full disks | 91 | at least 50 |
+
+LOAD-2's first ceiling was 10 s on any machine, and failed on four cores. There the bug is that no receipt comes until the load ends, so the ceiling says little, and the test shows only that
+the cluster resumes with all its payloads. A run reports only its longest gap, so a satellite site's wait can still hide a shorter one of another site.
