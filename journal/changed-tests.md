@@ -473,6 +473,18 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 and that they go, as before, once they are half a bound old or a site has been withdrawn.
 A test that demanded the refusal of a DICOM window of width 0 now uses 0.5, since 0 is read as no window.
 
+## The changes that came with the suite's lanes
+
+[suite.md](suite.md) has the figures. No workload or seed was changed, and no limit was raised.
+
+- **Put back.** STORE-1's test again wants 375 payloads in 12 s, and STORE-2's wants `status` to name the folder in 5 s. Both had lost those limits when they were adopted. `TestStagingErasuresAndOverridesSurviveReloadsTogether` has the 25 seeds that 95e75d42 cut to 4.
+- **Stricter.** Each `TestOpenStall` test has one symptom and a ceiling. Torture checks the payloads, and that the healed cluster goes on, after any other violation too, and plays its disaster after a late receipt.
+  The three tests of narrow links that shared the open stalls' judge also check more. A flood that replaces its connections has a least size. Python's expected failures name their symptom.
+- **A challenge follows late labels for 10 s more.** It still fails at 20 s, but says whether they came.
+- **Other conditions.** Every test has a lane's cores in place of the whole machine's. Torture plays a schedule for each five cores, and not eight, but no longer beside other packages. `exchange` and the simulation run without the race detector.
+  The timeout of a test binary is 20 minutes, or 40 on a small machine, where it was 10 to 40.
+- `TestSearchAgreesWithAList` gives its archive the right sums, since a snapshot of rows that were made by hand is now verified too.
+
 ## Benchmarks
 
 These are not fault tests, but each change makes a figure look better or could, so read the figures with them in mind.
