@@ -80,6 +80,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 		}
 	}
 	probes.Wait()
+	noteExpiry(&s, refusals)
 	lost := map[string]bool{} // zones, or without zones, nodes
 	for i, n := range s.Nodes {
 		if refusals[i] != nil {
@@ -114,6 +115,7 @@ func unanswered(failed *client.NoAnswer) wire.Status {
 		s.Nodes = append(s.Nodes, wire.NodeStatus{Address: address, State: wire.NodeUnreachable, Why: why.Error()})
 		s.Summary = append(s.Summary, fmt.Sprintf("%s: %v.", address, why))
 	}
+	noteExpiry(&s, nil)
 	return s
 }
 
