@@ -513,3 +513,18 @@ No fault test's limits, timing, workload or seed changed. Both checkers were cha
 
 - The rows of `site import` in `cmd/logitx/admin_test.go` now state their kind and region, since the command no longer guesses. `TestParseSites` went with its parser, and the tests of `cli/sitelist` have its cases.
 - `TestListCSV` reads a file instead of a string.
+
+## With changes of nodes that need the authority
+
+No limit, workload or seed changed. The author of the change made these edits, so they still need an independent reading.
+
+| test | change | why |
+| --- | --- | --- |
+| Every test and torture that changes nodes through the API | Its client has the authority's signature. So has the thief in `TestAReplacedAdministratorsTokenCannotTakeTheClusterOver`. | The nodes demand it. Only the proof still stands in that thief's way. |
+| `TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` | It demands that the second override is refused, and that only the first side serves. Its mark is gone. | That override can no longer be made. |
+| `TestARemovedMachinesOwnOverrideAndRemovalsStopNobody`, `TestARunningSideGivesNoReceiptOnceItsRivalHasBeenCertified` | The second side's commands use a copy of the set-up directory, and its node does not get the new certificate. | They ran with no authority. The nodes end in the same state. |
+| `TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfterwards` | It no longer waits for the next second. | No clock numbers the removal. |
+| `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` | The removal has the authority's serial. Its mark is gone. | Every removal has. |
+| `TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority` | `TestNoChangeOfNodesIsMadeWithoutTheAuthority` replaces it. | No such removal is made. |
+| `TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote` | It writes the nodes' files as 14aac4f5 did without the authority. | The same. |
+| `TestARepeatedOverrideFinishesTheFiles` | The first command has a copy of the authority, and the repeat must succeed. A repeat after a later removal must change nothing. Its mark is gone. | The bug is fixed. |

@@ -106,15 +106,12 @@ func TestAnOverrideFindsANodeWhoseAddressHasLeftTheCredentials(t *testing.T) {
 
 // The first command ran elsewhere, which leaves the set-up directory as if it had been killed at the node's answer.
 func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
-	d, ok := openBugDesk(t, "OPS-8", "the survivor has no certificate")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	d.onlyARemovedNodeRuns()
 	survivor := must(config.Load(d.file("node3.json")))
 	direct := d.credentials("admin.json")
 	direct.Addresses = append(direct.Addresses, survivor.Self().Public)
-	ensure(os.Mkdir(d.file("elsewhere"), 0o700))
+	d.copySetUp("elsewhere")
 	ensure(config.WriteJSON(d.file("elsewhere/admin.json"), direct))
 	ensure(config.WriteJSON(d.file("admin.json"), direct))
 	await(t, "the override", func() bool {
@@ -122,11 +119,20 @@ func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
 		return err == nil
 	})
 	d.run("exchange list --timeout 2m --credentials elsewhere/admin.json")
-	d.fails("node override node3 --confirm", "nothing to override")
+	d.run("node override node3 --confirm", "only the files are written")
 	if pki.Succession(must(must(config.Load(d.file("node3.json"))).PublicCertificate()).Leaf) == 0 {
 		t.Error("the survivor has no certificate that clients accept")
 	} else if must(config.LastHistory(d.file("authority.json"))) == 0 {
 		t.Error("the history has not been noted")
+	}
+	d.run("exchange list --timeout 2m")
+
+	// Once it is finished, a repeat gives up no later removal.
+	d.run("node remove node1 --timeout 2m")
+	before := d.read("node3.json") + d.read("admin.json.ended")
+	d.fails("node override node3 --confirm", "nothing to override")
+	if d.read("node3.json")+d.read("admin.json.ended") != before {
+		t.Error("a repeat of a finished override has changed the files")
 	}
 }
 

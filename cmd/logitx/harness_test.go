@@ -242,6 +242,9 @@ func (d desk) kill(pids ...int) {
 
 func (d desk) client(file string) *client.Client {
 	c := must(client.New(must(config.LoadCredentials(d.file("%s", file))), client.Options{}))
+	if signer, err := config.LoadSigner(d.dir); err == nil {
+		c.SignWith(signer)
+	}
 	d.Cleanup(c.Close)
 	return c
 }

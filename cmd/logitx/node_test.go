@@ -192,6 +192,6 @@ func TestAReplacementFromAnOldCopyOfTheSetUpDirectoryEndsThePresentFile(t *testi
 func TestAReplacementWritesItsFileThoughTheNumbersAreYearsAhead(t *testing.T) {
 	d := newDesk(t)
 	end(d.foundThree()[2], syscall.SIGKILL)
-	must(d.client("admin.json").EndNode(t.Context(), "node9", 1<<50))
+	must(d.client("admin.json").EndNode(t.Context(), "node9", 1<<50, 0))
 	d.place("replace", 3)
 }

@@ -15,7 +15,7 @@ import (
 // overrideTwiceAndRemoveEachOther has node1 go on alone, and then node2 while node1 is down. It leaves both running,
 // and neither's file knows of the other's removals. The credentials in all.json lead to both.
 func (d desk) overrideTwiceAndRemoveEachOther(between func()) {
-	d.overrideTwice(between)
+	d.overrideTwice(".", between)
 	d.serve(1)
 }
 
@@ -29,7 +29,8 @@ func (d desk) goOnAlone(survivor, credentials string, others ...string) {
 }
 
 // overrideTwice is overrideTwiceAndRemoveEachOther up to the return of node1. It returns node2.
-func (d desk) overrideTwice(between func()) *local.Process {
+// The commands for node2 use the set-up directory secondDir.
+func (d desk) overrideTwice(secondDir string, between func()) *local.Process {
 	nodes := d.foundThree()
 	for _, name := range []string{"first.json", "second.json", "all.json"} {
 		d.write(name, d.read("admin.json"))
@@ -43,7 +44,7 @@ func (d desk) overrideTwice(between func()) *local.Process {
 	unchanged = d.read("node1.json")
 	between()
 	later := d.serve(2)
-	d.goOnAlone("node2", "second.json", "node1", "node3")
+	d.goOnAlone("node2", "second.json --dir "+secondDir, "node1", "node3")
 	d.write("node1.json", unchanged)
 	return later
 }
@@ -63,11 +64,37 @@ func TestOfTwoOverridesThatHaveRemovedEachOtherOnlyOneServes(t *testing.T) {
 	}
 }
 
-// Whoever has a removed machine, and even the token, can do all that the operator did at node2 but sign a certificate.
+func TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.write("all.json", d.read("admin.json"))
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	unchanged := d.read("node2.json")
+	d.goOnAlone("node1", "admin.json", "node2", "node3")
+	end(nodes[0], syscall.SIGKILL)
+	d.write("node2.json", unchanged)
+	ensure(os.Remove(d.file("authority.json")))
+	d.serve(2)
+	await(t, "only the authority to stand in the way", func() bool {
+		plan, _, err := d.try("node override node2 --credentials all.json")
+		return err == nil && strings.Contains(plan, "needs the cluster's authority")
+	})
+	d.fails("node override node2 --confirm --credentials all.json", "needs the cluster's authority")
+	d.serve(1)
+	await(t, "node1 to serve", func() bool { return d.passesBarrier("all.json", 1) })
+	if d.passesBarrier("all.json", 2) {
+		t.Error("both overrides serve")
+	}
+}
+
+// Whoever has a removed machine, and even the token, can change its program to do all that the operator did at node2 but sign a certificate.
+// Here node2 does all that, and never gets the certificate.
 func TestARemovedMachinesOwnOverrideAndRemovalsStopNobody(t *testing.T) {
 	t.Parallel()
 	d := anotherDesk(t)
-	d.overrideTwiceAndRemoveEachOther(func() { ensure(os.Remove(d.file("authority.json"))) })
+	d.overrideTwice("elsewhere", func() { d.copySetUp("elsewhere", "node2.json") })
+	d.serve(1)
 	await(t, "node1 to serve", func() bool { return d.passesBarrier("all.json", 1) })
 	if within(10*time.Second, func() bool { return strings.Contains(d.read("node1.log"), "has gone on without this node") }) {
 		t.Error("the removed machine has stopped node1")
@@ -186,7 +213,7 @@ func (d desk) stopsUnanswering() {
 // node1 starts the moment that node2's file has its new certificate, and before node2's notices can reach it.
 func TestTheEarlierOfTwoOverridesThatHaveRemovedEachOtherDoesNotServeAtItsStart(t *testing.T) {
 	d := newDesk(t)
-	d.overrideTwice(func() {})
+	d.overrideTwice(".", func() {})
 	d.serveUnheard(1)
 	d.stopsUnanswering()
 }
@@ -226,12 +253,10 @@ func TestOfTwoOverridesOnlyOneServesIfTheEarlierRemovesTheLaterOnesSurvivorAfter
 	first := d.read("node1.json")
 	later := d.serve(2)
 	d.goOnAlone("node2", "second.json", "node1", "node3")
-	removed := time.Now().Unix()
 	end(later, syscall.SIGKILL)
 	second := d.read("node2.json")
 	d.write("node1.json", first)
 	earlier := d.serve(1)
-	await(t, "the next second, by which removals are numbered", func() bool { return time.Now().Unix() > removed })
 	d.run("node remove node2 --timeout 2m --credentials first.json")
 	d.write("node2.json", second)
 	end(earlier, syscall.SIGKILL)

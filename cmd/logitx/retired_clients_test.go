@@ -288,9 +288,9 @@ func TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote(t *testing.T)
 		t.Error("a renewal has dropped the removal")
 	}
 
-	ensure(os.Remove(d.file("authority.json")))
-	d.run("node remove node8 --timeout 2m")
-	d.write("authority.json", inTheSafe)
+	// Without the authority, the earlier release noted a removal in the nodes' files alone.
+	answer := must(d.client("admin.json").EndNode(t.Context(), "node8", 0, 0))
+	must(config.EditNodes(d.dir, d.setAside().Cluster, func(n *config.Node) { n.Retired = answer.Retired }))
 	if _, stderr, err := d.try("renew --dir . node1.json"); err != nil || !strings.Contains(stderr, "node8") {
 		t.Errorf("a renewal says nothing of a removal that it does not sign: %v", err)
 	}
@@ -306,22 +306,6 @@ func TestAMachineThatLiesToItsRemovalGetsNoMemberACertificateThatCannotBeEnded(t
 	_, _, _ = d.try("node remove node3 --timeout 2m")
 	if got := must(config.Load(d.file("node2.json"))).Succession; got != 0 {
 		t.Errorf("node2 has been given the succession %d", got)
-	}
-}
-
-func TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "does not tell clients of the removal")
-	if !ok {
-		return
-	}
-	d.lieToRemoval(wire.Retirements{Retired: map[string]uint64{"node3": 7}}) // which is the truth
-	inTheSafe := d.read("authority.json")
-	ensure(os.Remove(d.file("authority.json")))
-	d.run("node remove node3 --timeout 2m")
-	d.write("authority.json", inTheSafe)
-	d.run("renew --dir . node1.json")
-	if must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"] == 0 {
-		t.Error("the renewed certificate does not tell clients of the removal")
 	}
 }
 
@@ -389,10 +373,10 @@ func TestAnAdministratorsRequestCannotUseUpTheSuccessions(t *testing.T) {
 			d := anotherDesk(t)
 			end(d.foundThree()[2], syscall.SIGKILL)
 			admin, last := d.client("admin.json"), last()
-			if _, err := admin.EndNode(t.Context(), "node9", wire.SuccessionLimit(time.Now().Add(time.Hour))); !wire.IsRefusal(err, wire.Malformed) {
+			if _, err := admin.EndNode(t.Context(), "node9", wire.SuccessionLimit(time.Now().Add(time.Hour)), 0); !wire.IsRefusal(err, wire.Malformed) {
 				t.Errorf("a request beyond the limit was answered with %v", err)
 			}
-			must(admin.EndNode(t.Context(), "node9", last))
+			must(admin.EndNode(t.Context(), "node9", last, 0))
 			awaitRoomAbove(t, last)
 			d.place("replace", 3)
 			d.survives(1)

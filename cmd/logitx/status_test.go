@@ -24,7 +24,7 @@ func statusAt(t *testing.T, admin *client.Client, node int) (wire.Status, string
 }
 
 func adminOf(t *testing.T, c *cluster.Cluster) *client.Client {
-	admin := must(client.New(c.Admin(), client.Options{}))
+	admin := must(c.Operator())
 	t.Cleanup(admin.Close)
 	return admin
 }

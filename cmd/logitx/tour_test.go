@@ -17,6 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -101,6 +102,9 @@ func (t tour) example(route *routers.Route, token string) *http.Request {
 		header.Set("Authorization", "Bearer "+token)
 	}
 	r := must(http.NewRequestWithContext(t.Context(), route.Method, t.sender.Credentials().Addresses[0]+path, bytes.NewReader(body)))
+	if signer, err := config.LoadSigner(t.dir); err == nil {
+		header.Set(wire.AuthorityHeader, must(signer.Sign(wire.SignedRequest{Method: r.Method, Path: r.URL.Path, TokenHash: wire.HashToken(token)})))
+	}
 	r.Header = header
 	return r
 }

@@ -230,12 +230,6 @@ func readNodes(dir, cluster string) (nodes []*Node, err error) {
 	return nodes, nil
 }
 
-// ClusterOf gives the id of the cluster that is set up in dir.
-func ClusterOf(dir string) (string, error) {
-	a, err := readAuthority(dir)
-	return a.Cluster, err
-}
-
 // CheckTrust refuses a new node's choice of public certificate, if clients with these credentials would not trust that.
 func CheckTrust(dir string, credentials wire.Credentials, ownCertificate bool) error {
 	a, err := readAuthority(dir)
@@ -364,14 +358,14 @@ func CertifyRetirements(dir, cluster string) error {
 	return errors.Join(append(failures, err)...)
 }
 
-// Reinstate gives up the removal of a machine at which the operator has overridden, if dir knows of one and has the authority.
+// Reinstate gives up the removal of a machine at which the operator has overridden, if dir knows of one. It is safe to repeat.
 // Its file is written into dir, in place of any successor's, with a public certificate that the removal has not ended. The other files stop refusing it.
 // Its peer certificate stays ended, so a cluster that has removed it and is still serving does not give way to it.
 func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
 	a, err := authorityOf(dir, survivor.Cluster)
 	retired := knownRetirements(dir, survivor.Cluster)[survivor.Name]
 	if err != nil || survivor.Succession >= retired {
-		return false, nil // an override must be possible without the authority
+		return false, err
 	}
 	forget := func(n *Node) {
 		if n.Retired[survivor.Name] > survivor.Succession {

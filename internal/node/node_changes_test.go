@@ -22,11 +22,11 @@ func TestAChangeOfNodesWaitsForAContraryOneThatMayStillBeMade(t *testing.T) {
 
 	admin := node.Caller{Principal: n.principal(adminToken)}
 	keep := ledger.Change{Verb: ledger.Add, Node: other}
-	if err := n.ChangeNodes(admin, keep); !wire.IsRefusal(err, wire.Unavailable) {
+	if err := n.ChangeNodes(admin, keep, 0); !wire.IsRefusal(err, wire.Unavailable) {
 		t.Fatal("while the removal may still be made, the contrary request gave", err)
 	}
 	n.advanceClock(n.Machine.Clock().Ms + 10_000)
-	require(t, n.ChangeNodes(admin, keep))
+	require(t, n.ChangeNodes(admin, keep, 0))
 }
 
 func TestALateCopyOfAChangeOfNodesIsOvertakenByAChangeOfAnother(t *testing.T) {
@@ -49,18 +49,18 @@ func TestAChangeOfNodesThatWasRefusedIsNotMadeByACopyThatWasUnderWay(t *testing.
 	leader, held := nodes[0], nodes[1]
 	obstacle, newcomer := ledger.Member{Name: "obstacle", Peer: "127.0.0.1:1"}, ledger.Member{Name: "newcomer", Peer: "127.0.0.1:1"}
 	admin := node.Caller{Principal: leader.principal(adminToken)}
-	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Add, Node: obstacle}))
+	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Add, Node: obstacle}, 0))
 	copyOfRequest, add := node.Caller{Principal: held.principal(adminToken), Request: 7}, ledger.Change{Verb: ledger.Add, Node: newcomer}
 
 	held.applyingNodeChanges.shut()
 	outcome := make(chan error, 1)
-	go func() { outcome <- held.ChangeNodes(copyOfRequest, add) }()
+	go func() { outcome <- held.ChangeNodes(copyOfRequest, add, 0) }()
 	waitUntil(t, "the first copy is noted", held.applyingNodeChanges.holdsSomeone)
-	if err := leader.ChangeNodes(copyOfRequest, add); !wire.IsRefusal(err, wire.Unsafe) {
+	if err := leader.ChangeNodes(copyOfRequest, add, 0); !wire.IsRefusal(err, wire.Unsafe) {
 		t.Fatal("the second copy gave", err)
 	}
 	leader.advanceClock(leader.Machine.Clock().Ms + 10_000)
-	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Remove, Node: obstacle}))
+	require(t, leader.ChangeNodes(admin, ledger.Change{Verb: ledger.Remove, Node: obstacle}, 0))
 	held.applyingNodeChanges.open()
 
 	err := <-outcome

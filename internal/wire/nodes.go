@@ -15,6 +15,18 @@ const RequestHeader = "Logitx-Request"
 // another about the same thing has been decided since. So a command whose sender has given up undoes no later one.
 const AfterHeader = "Logitx-After"
 
+// AuthorityHeader has the consent of the cluster's authority to a change of nodes or an override, which level 1 demands.
+// It is a serial, a dot, and a signature over the serial and the SignedRequest. The serial is the highest succession that
+// the authority knows of, and the ledger numbers the change above it.
+const AuthorityHeader = "Logitx-Authority"
+
+// SignedRequest is what an AuthorityHeader is good for.
+type SignedRequest struct {
+	// Path has no query.
+	Method, Path string
+	TokenHash    Digest
+}
+
 // CommandPoint is a place in the order of the administrator's commands.
 type CommandPoint struct {
 	History uint32 `json:"history"`
@@ -44,8 +56,10 @@ type Placement struct {
 	Zone string `json:"zone,omitempty"`
 	// Replace gives the name of an existing node to a new machine.
 	Replace bool `json:"replace,omitempty"`
-	// Succession is that of the old machine's certificate, if the caller has its file. A replacement then ends it whatever the clocks have said.
+	// Succession is that of the old machine's certificate, if the caller has its file. A replacement ends it, whichever history has issued it.
 	Succession uint64 `json:"succession,omitzero"`
+	// Epoch, unless 0, is that of the membership which the caller has seen. It travels in the query, which level 0 ignores.
+	Epoch uint64 `json:"-"`
 }
 
 // Layout says which nodes hold which shards. It is advice: any node takes any request.
@@ -64,12 +78,18 @@ type Zone struct {
 	Slices []int `json:"slices"`
 }
 
+// EpochBits is how many of a succession's low bits hold an epoch of the membership.
+const EpochBits = 21
+
+// FirstSuccessionIn is below every succession since the override that began a history, and above those from before it.
+func FirstSuccessionIn(history uint32) uint64 { return uint64(history) << EpochBits }
+
 // SuccessionLimit is above every succession that a request may name, or that the authority signs on a node's word.
 //
-// Right clocks give only numbers below 2^52. A fixed limit could be reached by one request or one lie, and no machine could
+// Nodes that do not lie give only numbers below 2^52. A fixed limit could be reached by one request or one lie, and no machine could
 // be ended after that. So it rises every second by as much as one change of nodes can add, and stays below 2^53.
 func SuccessionLimit(now time.Time) uint64 {
-	const fixed, perSecond = 1 << 52, 1 << 21
+	const fixed, perSecond = 1 << 52, 1 << EpochBits
 	if second, ok := HistoryAt(now, 0); ok {
 		return fixed + uint64(second)*perSecond
 	}

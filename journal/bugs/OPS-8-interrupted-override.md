@@ -1,6 +1,6 @@
 # OPS-8. An interrupted override never writes its files
 
-State: open.
+State: fixed.
 
 **How it showed.** Found by an independent tester of the operator's tools. `node override --confirm` was killed once the node had carried it out. The repeat was refused, so a survivor that had been removed got no new certificate, and every client refused it.
 
@@ -8,6 +8,7 @@ State: open.
 
 **A fix that was taken back** had a refused repeat take those steps if the node served as the only voter. An independent tester showed that it also did so when nothing had been interrupted, and then took later removals out of the certificates.
 
-**What to do.** The tester's cluster came back after `admin.json.ended` was deleted, `logitx renew` was run, the dead nodes were removed and the survivor's file was copied out.
+**Fix.** An override now needs `authority.json`, and notes its history there as its last step. A node that serves after an override names that history when it refuses another.
+If the file has no note of it, the repeat writes the files. If it has, the repeat is refused and changes nothing. A node of 14aac4f5 does not name the history, so upgrade the survivor first.
 
-**Test.** `TestARepeatedOverrideFinishesTheFiles` is expected to fail.
+**Test.** `TestARepeatedOverrideFinishesTheFiles`, which also repeats the command after a later removal.

@@ -26,7 +26,8 @@ The side that had been stopped advised another override, and accepted one (`Test
 A second attack found that the notices upset a successor to which the old address had come to lead, so they now count only in an earlier history (`TestANoticeForARemovedMachineIsNotTakenForAMembersReport`).
 It also found that a wrong clock could leave a file valid. So `node remove` and `node replace` now send the succession in the node's file, as the new parameter `succession`, and the retirement passes that (`TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead`).
 That was held to be all that can be done, but the authority has signed every certificate. So `authority.json` now notes the highest succession of each name, which serves when the node's file is gone (`TestARemovalEndsAFileOfWhichOnlyTheAuthorityKnows`).
-A removal with neither at hand still relies on the clock, since no node knows what a history that was given up has issued. `TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead` shows that, and is expected to fail.
+A removal with neither at hand still relied on the clock. At level 1 every change of nodes [needs the authority](../changes-of-nodes-need-the-authority.md), whose serial has taken the clock's place in all of this file
+(`TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead`).
 
 ## The moments after the earlier side starts
 
@@ -60,8 +61,8 @@ If the later side has meanwhile added a node that the earlier one has not remove
 
 ## What remains
 
-If the later removal is made without `authority.json`, or for as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
-`TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes` shows it, and is expected to fail.
+For as long as the survivor's file is not copied out, both still serve, and by the argument above they must. The command says so.
+Without `authority.json` the later override is refused (`TestOfTwoOverridesThatHaveRemovedEachOtherWithoutTheAuthorityOnlyOneServes`).
 Both also serve while they cannot reach each other, since a machine that cannot be reached may be dead. An earlier side that is running when the way clears, or when the file is copied out, is called within a few seconds.
 Likewise a survivor that is running when the side which has removed it afterwards starts hears of that only at its next question, within about 2 s.
 

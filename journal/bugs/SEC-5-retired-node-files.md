@@ -1,6 +1,6 @@
 # SEC-5. A removed or replaced node's file still read everything, and could make the other nodes discard their ledgers
 
-State: partly fixed.
+State: partly fixed. No fix is possible for the rest.
 
 **How it showed.** After `node remove`, the holder of the node's file fetched the whole state and an upload from the peer port. Forged reports of an override then made both remaining nodes discard their ledgers.
 
@@ -86,10 +86,11 @@ If the nodes' files are not copied out, another administrator's `logitx` gets no
 
 A machine that answers its own removal can also claim that it has been made, or that it is handing its uploads over. The command cannot tell, so see that `logitx status` no longer lists the machine.
 
-**Three more remainders** were found by independent testers. The last two are mended.
+**Three more remainders** were found by independent testers, and are mended.
 
-- After a removal that was made without `authority.json`, `logitx renew` only warns, and clients are not told until the removal is repeated. This is open (`TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority`).
-  A fix signed a removal that was in every node's file in the set-up directory. An independent tester then overrode at the removed machine, again without the authority, and the renewal made sites refuse the only serving node.
+- After a removal that was made without `authority.json`, `logitx renew` only warned, and clients were not told until the removal was repeated.
+  No removal [is made without that file](../changes-of-nodes-need-the-authority.md) any more (`TestNoChangeOfNodesIsMadeWithoutTheAuthority`). The warning stays for those that 14aac4f5 made.
+  An earlier fix signed a removal that was in every node's file in the set-up directory. An independent tester then overrode at the removed machine, again without the authority, and the renewal made sites refuse the only serving node.
   The files cannot show that a removal has been given up, and `renew` asks no node, so the fix was taken back. `TestARenewalSignsNoRemovalThatOnlyAFileFromAHostClaims` guards against another way to go wrong.
 - A node that lied could leave a retirement out of its answer, and the command then succeeded and ended nothing. `node remove` and `node replace` now fail unless the answer ends the machine's certificate (`TestAMachineThatLeavesItselfOutOfTheAnswerToItsRemovalIsEnded`).
 - A lie, or an administrator's request, could take the last number, 2^52 - 1. Every later `node replace` then took the old machine out and wrote no file. Any fixed limit has such an edge.

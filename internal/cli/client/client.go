@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/config/pki"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -42,6 +43,7 @@ type Client struct {
 	patience    time.Duration
 	tls         *tls.Config
 	ended       *Ended
+	signer      *config.Signer
 	seen        atomic.Pointer[wire.Seen]
 	tickets     []ticket // by node
 	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
@@ -155,7 +157,7 @@ func (c *Client) NewRequest(ctx context.Context, node int, method, path string, 
 	}
 	r.Header.Set("Authorization", "Bearer "+c.credentials.Token)
 	c.sayOrigin(r)
-	return r, nil
+	return r, c.sign(r, path)
 }
 
 // Send sends a request once. Any answer but a success or 304 is an error: a *wire.Refusal, if a node gave it.

@@ -5,9 +5,27 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
 )
+
+const nodesPath, overridePath = "/v1/nodes/", "/v1/override"
+
+// SignWith has the authority consent to this client's changes of nodes and overrides. It must come before them.
+func (c *Client) SignWith(signer *config.Signer) { c.signer = signer }
+
+// sign adds the authority's consent to a request for path, if it needs that.
+func (c *Client) sign(r *http.Request, path string) error {
+	path, _, _ = strings.Cut(path, "?")
+	if c.signer == nil || path != overridePath && !strings.HasPrefix(path, nodesPath) {
+		return nil
+	}
+	header, err := c.signer.Sign(wire.SignedRequest{Method: r.Method, Path: path, TokenHash: wire.HashToken(c.credentials.Token)})
+	r.Header.Set(wire.AuthorityHeader, header)
+	return err
+}
 
 // PlaceNode adds or replaces a node. It returns once that is decided, before the node has caught up.
 func (c *Client) PlaceNode(ctx context.Context, name string, p wire.Placement) error {
@@ -17,22 +35,23 @@ func (c *Client) PlaceNode(ctx context.Context, name string, p wire.Placement) e
 
 // RemoveNode takes a node out of the cluster, or finds that it is not in it.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	_, err := c.EndNode(ctx, name, 0)
+	_, err := c.EndNode(ctx, name, 0, 0)
 	return err
 }
 
-// EndNode is RemoveNode for a caller that has the node's file, and so knows the succession of its certificate.
-func (c *Client) EndNode(ctx context.Context, name string, succession uint64) (wire.Retirements, error) {
-	return call[wire.Retirements](ctx, c, http.MethodDelete, fmt.Sprintf("/v1/nodes/%s?succession=%d", url.PathEscape(name), succession), nil)
+// EndNode is RemoveNode for a caller that knows the succession of the node's certificate, and has seen an epoch of the membership.
+func (c *Client) EndNode(ctx context.Context, name string, succession, epoch uint64) (wire.Retirements, error) {
+	path := fmt.Sprintf("%s%s?succession=%d&epoch=%d", nodesPath, url.PathEscape(name), succession, epoch)
+	return call[wire.Retirements](ctx, c, http.MethodDelete, path, nil)
 }
 
 // ChangeNode is PlaceNode for a caller that goes on to write the nodes' files.
 func (c *Client) ChangeNode(ctx context.Context, name string, p *wire.Placement) (wire.Retirements, error) {
-	return call[wire.Retirements](ctx, c, http.MethodPut, "/v1/nodes/"+url.PathEscape(name), p)
+	return call[wire.Retirements](ctx, c, http.MethodPut, fmt.Sprintf("%s%s?epoch=%d", nodesPath, url.PathEscape(name), p.Epoch), p)
 }
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.
 func (c *Client) OverrideAt(ctx context.Context, node int, request wire.Override) (plan wire.OverridePlan, err error) {
-	err = c.CallAt(ctx, node, http.MethodPost, "/v1/override", request, &plan)
+	err = c.CallAt(ctx, node, http.MethodPost, overridePath, request, &plan)
 	return plan, err
 }

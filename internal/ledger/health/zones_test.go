@@ -73,7 +73,7 @@ func enrolOneSite(ctx context.Context, t *testing.T, c *cluster.Cluster, shards 
 
 // addToFirstZone adds node7 to a cluster of four. The lab deals nodes into zones in turn, so node5 and node6 are left outside.
 func addToFirstZone(ctx context.Context, t *testing.T, c *cluster.Cluster) {
-	admin, err := client.New(c.Admin(), client.Options{})
+	admin, err := c.Operator()
 	must(t, err)
 	defer admin.Close()
 	for range 2 {

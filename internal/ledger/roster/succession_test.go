@@ -1,13 +1,9 @@
 package roster
 
-import (
-	"testing"
-
-	"github.com/lanternway/logitx/test/knownbug"
-)
+import "testing"
 
 // checkFileEnds has a node whose clock is a day ahead take a change, which an override by a right clock then gives up.
-// The machine that the change brought in is then ended again, by a caller that may have its file.
+// The machine that the change brought in is then ended again, by a caller that has its file, or else only the authority's serial.
 func checkFileEnds(t *testing.T, hasFile bool) {
 	const now, day = 30_000_000, 86400
 	apply := func(m *Membership, c Change) *Membership {
@@ -34,10 +30,13 @@ func checkFileEnds(t *testing.T, hasFile bool) {
 	} {
 		certificate := h.givenUp.Retired["c"]
 		end := Change{Verb: h.verb, Node: Member{Name: "c", Peer: "c3"}, EvenIfUnknown: true, Second: now + 3700}
+		overridden := h.disk.Override("a", Remains{History: now + 3600}, Position{}, 1)
 		if hasFile {
 			end.Ends = certificate
+		} else {
+			end = end.Against(overridden, certificate)
 		}
-		if m := apply(h.disk.Override("a", Remains{History: now + 3600}, Position{}, 1), end); certificate >= m.Retired["c"] {
+		if m := apply(overridden, end); certificate >= m.Retired["c"] {
 			t.Errorf("%s: the file still counts", name)
 		}
 	}
@@ -48,8 +47,5 @@ func TestARemovalAfterAnOverrideEndsAFileThatWasWrittenUnderAClockThatWasAhead(t
 }
 
 func TestARemovalWithoutTheFileEndsOneThatWasWrittenUnderAClockThatWasAhead(t *testing.T) {
-	if knownbug.Expect(t, "SEC-12", "the file still counts") {
-		return
-	}
 	checkFileEnds(t, false)
 }

@@ -56,7 +56,10 @@ func startLabFor(t *testing.T, options cluster.Options, settings wire.Settings) 
 	l := &lab{t: t, receipted: map[uint32]wire.Content{}, Cluster: cluster.StartTest(t, options)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	l.ctx, l.admin = ctx, l.newClient(l.Admin())
+	operator, noOperator := l.Operator()
+	l.must(noOperator)
+	t.Cleanup(operator.Close)
+	l.ctx, l.admin = ctx, operator
 	settings.Name = "xray"
 	settings.Classes = []string{"a", "b"}
 	settings.Shards = 4000

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"net/http"
 	"strconv"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
@@ -29,10 +31,7 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb, change.Ends = ledger.Replace, p.Succession
 	}
-	if limit := wire.SuccessionLimit(a.node.WallClock()); p.Succession >= limit {
-		return refuseSuccession(limit)
-	}
-	return a.changeNodes(w, c, change)
+	return a.changeNodes(w, r, c, change)
 }
 
 func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -40,25 +39,46 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
 	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
-	if succession := r.URL.Query().Get("succession"); succession != "" {
-		ends, err := strconv.ParseUint(succession, 10, 64)
-		if limit := wire.SuccessionLimit(a.node.WallClock()); err != nil || ends >= limit {
-			return refuseSuccession(limit)
-		}
-		change.Ends = ends
+	var err error
+	if change.Ends, err = numberIn(r, "succession"); err != nil {
+		return err
 	}
-	return a.changeNodes(w, c, change)
+	return a.changeNodes(w, r, c, change)
 }
 
-func refuseSuccession(limit uint64) error {
-	return wire.Refuse(wire.Malformed, "a succession is a decimal number below %d, a limit that rises with the node's clock", limit)
+// numberIn gives a parameter of the query, or 0 if there is none.
+func numberIn(r *http.Request, parameter string) (uint64, error) {
+	number, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get(parameter), "0"), 10, 64)
+	if err != nil {
+		return 0, wire.Refuse(wire.Malformed, "%s must be a decimal number", parameter)
+	}
+	return number, nil
 }
 
-func (a *API) changeNodes(w http.ResponseWriter, c node.Caller, change ledger.Change) error {
-	if err := a.node.ChangeNodes(c, change); err != nil {
+func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller, change ledger.Change) (err error) {
+	if change.Seen, err = numberIn(r, "epoch"); err != nil {
+		return err
+	}
+	// First, since a node that lags may not know the level yet.
+	if err := a.node.ReadCluster(c, func(*exchange.State) {}); err != nil {
+		return err
+	}
+	serial, err := a.consents(r)
+	if err != nil {
+		return err
+	}
+	if limit := wire.SuccessionLimit(a.node.WallClock()); max(change.Ends, serial) >= limit {
+		return wire.Refuse(wire.Malformed, "a succession must be below %d, a limit that rises with the node's clock", limit)
+	}
+	if err := a.node.ChangeNodes(c, change, serial); err != nil {
 		return err
 	}
 	return reply(w, a.node.Retirements(change), nil)
+}
+
+func (a *API) consents(r *http.Request) (serial uint64, _ error) {
+	signed := wire.SignedRequest{Method: r.Method, Path: r.URL.Path, TokenHash: wire.HashToken(bearerToken(r))}
+	return a.node.Consents(signed, r.Header.Get(wire.AuthorityHeader))
 }
 
 const overrideRoute = "POST /v1/override"
@@ -80,6 +100,9 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 			return refusal
 		}
 		guard.Vouch(r.Context(), wire.HashToken(bearerToken(r))) // the count may take long, and only the file may know this token
+	}
+	if _, err := a.consents(r); err != nil && o.Confirm {
+		return err
 	}
 	plan, err := a.node.Override(r.Context(), o, tokenFromFile)
 	return reply(w, plan, err)

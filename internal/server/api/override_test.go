@@ -34,7 +34,7 @@ func TestAReplacedAdministratorsTokenCannotTakeTheClusterOver(t *testing.T) {
 	defer cancel()
 	site := newUploadRig(t, c.Admin(), "x")
 	need(0, c.WaitSound(ctx))
-	thief := need(client.New(c.Admin(), client.Options{}))
+	thief := need(c.Operator()) // even with the authority
 	cut := need(c.Begin(ctx, isolate))
 	operator := rotateAdmin(ctx, thief, 0)
 	for site.upload(0, frame(0, 1, rigShape, 0, wire.Plain))[0] != "1" {

@@ -238,6 +238,19 @@ func (c *Cluster) ConfirmedOverride(node int) wire.Override {
 	return request
 }
 
+// Operator is a client of the administrator that has the authority too, as a change of nodes needs.
+func (c *Cluster) Operator() (*client.Client, error) {
+	signer, err := config.LoadSigner(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	operator, err := c.client()
+	if err == nil {
+		operator.SignWith(signer)
+	}
+	return operator, err
+}
+
 // AdminFile has the same as Admin.
 func (c *Cluster) AdminFile() string { return filepath.Join(c.dir, "admin.json") }
 

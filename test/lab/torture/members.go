@@ -62,7 +62,7 @@ func (s *stage) add() {
 
 // change makes a change of members that concerns node, and strikes the leader in the middle of it.
 func (s *stage) change(node int, request func(context.Context, *client.Client) error) {
-	admin, err := client.New(s.cluster.Admin(), client.Options{})
+	admin, err := s.cluster.Operator()
 	if s.fail(err); err != nil {
 		return
 	}

@@ -94,7 +94,7 @@ func (p *play) judgeDisaster(c *cluster.Cluster) {
 // playDisaster plays one on a cluster in which every node is whole. It adds to s.broken whatever does not come about,
 // and returns the evidence if more was lost than the plan said, or if a client was told a wrong version.
 func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost, mistold error) {
-	admin, err := client.New(s.cluster.Admin(), client.Options{})
+	admin, err := s.cluster.Operator()
 	if err != nil {
 		s.fail(err)
 		return nil, nil
