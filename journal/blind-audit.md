@@ -76,3 +76,42 @@ We tried giving no weight to any hospital that gains under 0.5 to 3 nats on a gu
   The rule travels in a byte of the version's header that the earlier Python client skips.
 - **Trimming stops for all classes or none,** since a list has no room for a flag by class that earlier clients would pass over. An audit with trimming is better than rule 0 in every column above.
 - **Labels whose prevalence is far from the validation set's are refused.** A table in which a blank stands for "absent" has only ones, and would mute every sound site.
+
+## Through a cluster
+
+`python -m network.thin_classes FILE.npz` plays the same models through three real nodes and the Python client, on four cores. This is one split of the rows, which took about twelve minutes.
+
+| case | no liar | plain | adaptive | goal | met |
+| --- | --- | --- | --- | --- | --- |
+| 8 hospitals, 12 weaker clinics | 0.741 |  |  | 0.733 | yes |
+| LIAR-10 specialist, 2 blind clinics | 0.732 |  |  | 0.725 | yes |
+| LIAR-10 specialist, 2 weak clinics | 0.734 |  |  | 0.725 | yes |
+| LIAR-1 one hospital; a clinic lies | 0.731 | 0.730 | 0.705 | 0.695 | yes |
+| LIAR-4 no validation case; a clinic lies | 0.732 | 0.730 | 0.716 | 0.695 | yes |
+| LIAR-5 two regions; a clinic lies | 0.741 | 0.741 | 0.738 | 0.695 | yes |
+| LIAR-9 a hospital knows the labels | 0.735 | 0.735 | 0.711 | 0.7 | yes |
+| LIAR-1 that clinic inflates its score | 0.731 | 0.725 | 0.669 | 0.69 | NO |
+| LIAR-5 the liar inflates its score | 0.741 | 0.717 | 0.693 | 0.69 | NO |
+| LIAR-5 specialist, 5 blind; a clinic lies | 0.727 | 0.721 | 0.699 | 0.695 | yes |
+| LIAR-1 one hospital; a hospital lies | 0.731 | 0.731 | 0.720 | 0.695 | yes |
+| LIAR-9 such a hospital beside one expert | 0.731 | 0.731 | 0.689 | 0.675 | yes |
+| LIAR-5 two regions, one clinic unscored | 0.741 | 0.741 | 0.739 | 0.695 | yes |
+| LIAR-1 one region; a clinic lies | 0.735 | 0.734 | 0.732 | 0.695 | yes |
+| LIAR-1 one region; a hospital lies | 0.735 | 0.735 | 0.724 | 0.695 | yes |
+| LIAR-9 a clinic knows the labels | 0.741 | 0.739 | 0.729 | 0.7 | yes |
+| 7 hospitals; a hospital lies | 0.735 | 0.735 | 0.731 |  | yes |
+| 2 hospitals; a hospital lies | 0.708 | 0.708 | 0.693 |  | yes |
+
+A goal is also missed if the worst plain lie costs over 0.015. Taking each class's worst lie on a single split overstates the harm, since it picks the one audit in which a lie was lucky. The goals are for means over ten splits.
+We ran the two rows that missed again with `--only inflates --splits 6`, whose first split is the one above:
+
+| case | no liar | plain | adaptive | goal | met |
+| --- | --- | --- | --- | --- | --- |
+| LIAR-1 that clinic inflates its score | 0.732 | 0.729 | 0.710 | 0.69 | yes |
+| LIAR-5 the liar inflates its score | 0.738 | 0.729 | 0.710 | 0.69 | yes |
+
+With four items on each of 2,000 shards, honest hospitals were muted in 1.8% of their classes and clinics in 0.2%; the goals are 8% and 1.5%. That is one split, with uploads in bursts, so the guide gives the NumPy copy's higher figures.
+A hospital that turned crude was muted after a median of five uploads, which just meets the goal. `TestUnderAnAuditAThinClassFetchesOnlyTheUploadThatChanged` holds the last goal.
+
+This differs from the NumPy experiment in three ways. It tries nine lies of the 28, or six of the 56: in the NumPy copy, leaving out the rest flattered a row by up to 0.009. That is more than the margin of some rows, and `--every-lie` has not been run.
+The audit items lie 400 to a shard, apart from the shards that are measured. And the liar has been scored before the figure with no liar is taken.
