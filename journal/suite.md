@@ -37,9 +37,10 @@ Each part was timed by itself on 11 cores or fewer, while other work ran on the 
   Compiling the package beforehand made that 5.9 s where Python may not write its bytecode. `OMP_NUM_THREADS` is left alone, since a test checks that the agent sets it.
 - **A flood has a size, and not a rate.** Asserting the measured rates would time the machine. Most floods were a fixed number of connections already. Those that replace their
   connections ran for 2 s, and now also until they have opened about as many as they did on 11 cores, of which they left three idle.
+  On four cores they rose at a half to the whole of that rate, in most cases, and were held for up to 4.3 s.
 
 Running the packages that only compute at the lowest priority on the floods' idle cores would save about a minute. It was left out:
-beside such work, a siege's first wave took 11.3 s of its 15.
+the sieges have little slack. The slowest first wave took 11.3 s of its 15 beside such work, and 12.2 s on four quiet cores.
 
 ## Expected failures
 
