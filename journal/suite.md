@@ -14,9 +14,9 @@ Each part was timed by itself on 11 cores or fewer, while other work ran on the 
 |---|---|---|---|
 | floods and sieges | 11 | 5.2 | 3.5, and 8 at the most |
 | floods on two cores | 2 | 2.3 | 1.4 |
-| `cmd/logitx`, with the race detector | 9 | 5.2 | 5.7 |
+| `cmd/logitx`, with the race detector, in one process; in two | 9 | 5.2; 4.0 | 5.7; 7.0 |
 | the other packages that start clusters, and the small ones | 9 | 6.6 | 5.4 |
-| torture, with the race detector, one schedule at a time | 11 | 4.9 | 5.1 |
+| torture, with the race detector, one schedule at a time; two | 11; 10 | 4.9; 4.2 | 5.1; 6.7 |
 | 15 open stalls, five at a time | 11 | 2.6 | 7.3 |
 | narrow links; tests that are held up by others | 8 | 2.3; 1.3 | 2.8; 4.6 |
 | `blend`, `quality`, `check` and `machine`, with the race detector | 8 | 2.4 | 6.6 |
