@@ -15,7 +15,7 @@ import (
 
 func rootCommand() *cobra.Command {
 	// People reach these commands through logitx, so the help uses that name.
-	root := &cobra.Command{Use: "logitx", Short: "Measure and test the coordinator", SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{Use: "logitx", Short: "Measure and test the coordinator", SilenceErrors: true, SilenceUsage: true, PersistentPreRunE: console.CheckPaths}
 	root.SetFlagErrorFunc(console.Misuse)
 	root.AddCommand(benchCommand(), checkCommand(), tortureCommand(), linkCommand())
 	return root

@@ -43,6 +43,9 @@ func TestABackupGoesThroughPipesAndTheRestoredClusterPassesTheBench(t *testing.T
 	if output, err := old.feed(stream.String()[:stream.Len()-1], "verify -"); err == nil {
 		t.Errorf("a stream that was cut off passed: %s", output)
 	}
+	if output, err := old.feed(stream.String()+stream.String(), "verify -"); err == nil || !strings.Contains(output, "more follows") {
+		t.Errorf("two backups in one file gave: %s", output)
+	}
 
 	d := anotherDesk(t)
 	for _, line := range []string{
@@ -64,9 +67,10 @@ func TestABackupGoesThroughPipesAndTheRestoredClusterPassesTheBench(t *testing.T
 
 func TestACommandThatCannotStreamRefusesADashOrADevice(t *testing.T) {
 	d := newDesk(t)
+	d.installLab()
 	for _, line := range []string{
 		"site add a --exchange x --out -", "reader rotate a --exchange x --out -", "site import a.csv --exchange x --out-dir -", "export - --exchange x",
-		"site import - --exchange x --dry-run", "init --dir - a.example.org", "dev --dir -", "manifest pack . --out -", "restore --backup a --authority - --dir b c",
+		"link --out=-", "site import - --exchange x --dry-run", "init --dir - a.example.org", "dev --dir -", "manifest pack . --out -", "restore --backup a --authority - --dir b c",
 	} {
 		d.fails(line, "standard input or output")
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -32,15 +34,15 @@ func newValidationFlags(cmd *cobra.Command) *validationFlags {
 
 // read gives the labels of a set, for an exchange with these settings.
 func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
+	if v.manifest != "" {
+		return v.readTable(cmd, set, x)
+	}
 	file, err := os.ReadFile(v.file)
 	if err != nil {
 		return nil, err
 	}
 	if !npy.Is(file) {
-		return v.readTable(cmd, set, x)
-	}
-	if v.manifest != "" {
-		return nil, fmt.Errorf("%s is an array, which has no names to join with the manifest\nNext: give a table, or leave out --manifest if the rows are in the manifest's order", v.file)
+		return nil, fmt.Errorf("%s is not a .npy file, and a table is joined by the names of the files\nNext: add --manifest with the folder of the items", v.file)
 	}
 	decode := npy.Labels
 	if x.SingleLabel && npy.IsVector(file) {
@@ -54,8 +56,8 @@ func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) 
 }
 
 func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
-	if v.manifest == "" {
-		return nil, fmt.Errorf("%s is not a .npy file, and a table is joined by the names of the files\nNext: add --manifest with the folder of the items", v.file)
+	if strings.EqualFold(filepath.Ext(v.file), ".npy") {
+		return nil, fmt.Errorf("%s is an array, which has no names to join with the manifest\nNext: give a table, or leave out --manifest if the rows are in the manifest's order", v.file)
 	}
 	files, err := manifest.ValidationItems(v.manifest, set)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,11 +70,7 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 		return nil, err
 	}
 	warnOfIgnoredColumns(cmd, ignored, x.Name)
-	blanks := bytes.Count(all, []byte{wire.NotLabelled})
-	if blanks > 0 && !bytes.Contains(all, []byte{0}) {
-		return nil, fmt.Errorf("%s has no 0, and a blank means that the label is not known\nNext: put 0 where a finding is absent", v.file)
-	}
-	if blanks > 0 {
+	if blanks := bytes.Count(all, []byte{wire.NotLabelled}); blanks > 0 {
 		cmd.PrintErrf("logitx: %d of the %d labels are blank or have no row, and no model is scored on those\n", blanks, len(all))
 	}
 	return all, nil

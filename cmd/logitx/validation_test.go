@@ -59,8 +59,10 @@ func TestValidationLabelsInATableAreJoinedByFileName(t *testing.T) {
 	d.write("labels.csv", "file,a,b\n1.png,1,2\nnone.png,0,1\n1.png,0,\n")
 	d.fails(replace, "--manifest")
 	d.fails(replace+" --manifest reference", `line 2: "2" under "b"`, `line 3: the manifest has no item "none.png"`, "line 4: an earlier line")
-	d.write("labels.csv", "file,a,b\n1.png,1,\n2.png,,1\n")
-	d.fails(replace+" --manifest reference", "put 0 where")
+	d.write("labels.csv", "file,a,b\n1.png,1,0\n2.png,,1\n")
+	d.fails(replace+" --manifest reference", "a has 1 labels of 1, 0 of 0", "put 0 where")
+	d.write("labels.csv", "file,a,bee\n1.png,1,0\n2.png,0,1\n")
+	d.fails(replace+" --manifest reference", `no column is headed "b"`)
 
 	// Blanks take nothing from the other class, and what a model says of those items does not matter.
 	d.write("labels.csv", validation.sheet(numbers, 400))

@@ -90,7 +90,7 @@ func checkUnused(cfg *config.Node, fs vfs.FS) error {
 			return fmt.Errorf("checking that %s is unused: %w", cfg.DataDir, err)
 		}
 		if len(names) > 0 {
-			return fmt.Errorf("%s has already been used by a node", cfg.DataDir)
+			return fmt.Errorf("%s has already been used by a node\nNext: run \"logitx serve\". If its \"create\" never finished, empty that folder and repeat this", cfg.DataDir)
 		}
 	}
 	return nil

@@ -216,6 +216,9 @@ func (p *PartReader) Next() (kind byte, data []byte, err error) {
 		if !bytes.Equal(p.data, p.Checksum[:]) {
 			return 0, nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 		}
+		if _, err := p.r.Peek(1); err == nil {
+			return 0, nil, fmt.Errorf("%w: more follows its end, as when two have been written to one file", ErrDamaged)
+		}
 		return 0, nil, io.EOF
 	case partRefusal:
 		if refusal := new(Refusal); json.Unmarshal(p.data, refusal) == nil && refusal.Reason != "" {

@@ -31,6 +31,8 @@ type Set struct {
 	Files []string
 	// Numbered is how many items can go by their numbers.
 	Numbered uint64
+
+	needsEveryClass bool
 }
 
 // Read gives the labels that a table has. It also gives the headings that it has passed over.
@@ -49,6 +51,9 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 		columns[class] = t.Column(name, "'"+name) // as a name that looks like a formula is written
 		if columns[class] == key {
 			columns[class] = -1
+		}
+		if columns[class] < 0 && s.needsEveryClass {
+			t.Fault(0, "no column is headed %q; if that class has no labels, give it an empty one", name)
 		}
 	}
 	for column, heading := range t.Headings {
@@ -163,6 +168,7 @@ func plainPath(name string) string {
 
 // ReadAll is Read with a label, or wire.NotLabelled, for every class and file. They are class-major.
 func (s Set) ReadAll(file string) (labels []byte, ignored []string, err error) {
+	s.needsEveryClass = true
 	known, ignored, err := s.Read(file)
 	if err != nil {
 		return nil, nil, err

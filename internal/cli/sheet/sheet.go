@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -159,11 +160,17 @@ func (t *Table) Column(name string, others ...string) int {
 	return -1
 }
 
+// formulaError matches what Excel, in any language, and LibreOffice save for a formula that has failed.
+var formulaError = regexp.MustCompile(`^(#[\p{Lu}/0¡¿]+[!?]|Err:\d{3})$`)
+
 // Text is Cell for a cell whose very letters matter. Bytes that are not UTF-8 are a fault, since different ones would be read alike.
 func (t *Table) Text(row Row, column int) string {
 	cell := row.Cell(column)
 	if strings.ContainsRune(cell, unicode.ReplacementChar) {
 		t.Fault(row.Line, "%.80q is not in UTF-8; in a spreadsheet, save as \"CSV UTF-8\"", cell)
+	}
+	if formulaError.MatchString(cell) {
+		t.Fault(row.Line, "%q is the error of a formula", cell)
 	}
 	return cell
 }

@@ -85,10 +85,15 @@ func Read(path string, enrolled []wire.Site, options Options) (Plan, error) {
 	if len(table.Rows) == 0 {
 		table.Fault(0, "it lists no sites")
 	}
+	byName := map[string]*wire.Site{}
+	for i, site := range enrolled {
+		byName[site.Name] = &enrolled[i]
+	}
 	for _, row := range table.Rows {
-		r.plan.Sites = append(r.plan.Sites, Site{
-			Enrolment: wire.Enrolment{Name: r.nameOf(row), Kind: r.kindOf(row), Region: r.regionOf(row)}, line: row.Line,
-		})
+		site := Site{Enrolment: wire.Enrolment{Name: r.nameOf(row)}, line: row.Line}
+		site.Enrolled = byName[site.Name]
+		site.Kind, site.Region = r.kindOf(row, site.Enrolled), r.regionOf(row, site.Enrolled)
+		r.plan.Sites = append(r.plan.Sites, site)
 	}
 	r.checkClinicsHaveRegions()
 	r.compare(enrolled)
@@ -96,6 +101,7 @@ func Read(path string, enrolled []wire.Site, options Options) (Plan, error) {
 }
 
 // findColumns allows a column to be missing only if no other could be it under a heading that is not known here.
+// An enrolled site then keeps what it has.
 func (r *reader) findColumns() {
 	r.name = r.Column(nameHeadings[0], nameHeadings[1:]...)
 	r.kind = r.Column(kindHeadings[0], kindHeadings[1:]...)
@@ -106,11 +112,9 @@ func (r *reader) findColumns() {
 			unused = append(unused, heading)
 		}
 	}
-	if r.kind < 0 && r.Kind == "" {
-		r.Kind = wire.Clinic
-		if len(unused) > 0 {
-			r.Fault(0, `no column is headed "kind"; give that heading to one of %q, or pass --kind clinic if all the sites are clinics`, unused)
-		}
+	if r.kind < 0 && r.Kind == "" && len(unused) > 0 {
+		r.Fault(0, `no column is headed "kind"; give that heading to one of %q, or pass --kind clinic if all the sites are clinics`, unused)
+		r.Kind = wire.Clinic // which spares a fault in every row
 	}
 	if r.region < 0 && r.Region == nil && len(unused) > 0 {
 		r.Fault(0, `no column is headed "region"; give that heading to one of %q, or pass --region '' if each clinic is a region of its own`, unused)
@@ -127,18 +131,24 @@ func (r *reader) nameOf(row sheet.Row) string {
 	return name
 }
 
-func (r *reader) kindOf(row sheet.Row) string {
+func (r *reader) kindOf(row sheet.Row, enrolled *wire.Site) string {
+	if r.kind < 0 && r.Kind == "" && enrolled != nil {
+		return enrolled.Kind
+	}
 	typed := cmp.Or(row.Cell(r.kind), r.Kind)
 	kind, err := Kind(typed)
 	if typed == "" { // merged cells are saved as one value above empty ones
-		r.Fault(row.Line, "%.80s has no kind; write clinic or hospital, or pass --kind for the empty cells", row.Cell(r.name))
+		r.Fault(row.Line, "%.80s has no kind; write clinic or hospital under the heading \"kind\", or pass --kind for the sites that have none", row.Cell(r.name))
 	} else if err != nil {
 		r.Fault(row.Line, "%v", err)
 	}
 	return kind
 }
 
-func (r *reader) regionOf(row sheet.Row) string {
+func (r *reader) regionOf(row sheet.Row, enrolled *wire.Site) string {
+	if r.region < 0 && r.Region == nil && enrolled != nil {
+		return enrolled.Region
+	}
 	typed := r.Text(row, r.region)
 	if key := sheet.Fold(typed); key == "" || slices.Contains(notRegions, key) {
 		typed = ""
@@ -162,7 +172,7 @@ func (r *reader) checkClinicsHaveRegions() {
 		return
 	}
 	for _, site := range r.plan.Sites {
-		if site.Kind == wire.Clinic && site.Region == "" {
+		if site.Kind == wire.Clinic && site.Region == "" && (r.region >= 0 || site.Enrolled == nil) {
 			r.Fault(site.line, "clinic %.80s has no region; write one, or pass --region '' if it is a region of its own", site.Name)
 		}
 	}
@@ -170,21 +180,20 @@ func (r *reader) checkClinicsHaveRegions() {
 
 // compare ignores the case of names, as people and some file systems do.
 func (r *reader) compare(enrolled []wire.Site) {
-	exactly, alike := map[string]*wire.Site{}, map[string]string{}
-	for i, site := range enrolled {
-		exactly[site.Name], alike[strings.ToLower(site.Name)] = &enrolled[i], site.Name
+	alike := map[string]string{}
+	for _, site := range enrolled {
+		alike[strings.ToLower(site.Name)] = site.Name
 	}
 	lines := map[string]int{}
 	for i := range r.plan.Sites {
 		site, key := &r.plan.Sites[i], strings.ToLower(r.plan.Sites[i].Name)
-		site.Enrolled = exactly[site.Name]
 		switch {
-		case site.Name == "" || site.Kind == "": // it has a fault already
+		case site.Name == "": // it has a fault already
 		case lines[key] > 0:
 			r.Fault(site.line, "%.80s is also on line %d", site.Name, lines[key])
 		case site.Enrolled == nil && alike[key] != "":
 			r.Fault(site.line, "%s differs only in case from the enrolled site %s", site.Name, alike[key])
-		case site.Moves() && !r.Update:
+		case site.Kind != "" && site.Moves() && !r.Update:
 			r.Fault(site.line, "%s is enrolled as a %s in region %q; pass --update to make it a %s in region %q",
 				site.Name, site.Enrolled.Kind, site.Enrolled.Region, site.Kind, site.Region)
 		}

@@ -38,8 +38,11 @@ func TestASheetAsPeopleSaveItEnrolsTheSameNetwork(t *testing.T) {
 }
 
 func TestColumnsMayBeLeftOutWhenNothingElseCouldBeThem(t *testing.T) {
-	for text, want := range map[string]string{"name\na\n": "a clinic ", "name,region\na,x\n": "a clinic x", "name,kind,region\na,clinic,\n": "a clinic "} {
-		if got, err := read(t, text, Options{}); got != want || err != nil {
+	for text, want := range map[string]string{
+		"name,kind\na,clinic\n": "a clinic ", "name,kind,region\na,clinic,\n": "a clinic ",
+		"name\nmercy\n": "mercy hospital North", "name,region\nmercy,x\n": "mercy hospital x", "name,kind\nmercy,clinic\n": "mercy clinic North",
+	} {
+		if got, err := read(t, text, Options{Update: true}, wire.Site{Name: "mercy", Kind: wire.Hospital, Region: "North"}); got != want || err != nil {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
 	}
@@ -51,7 +54,9 @@ func TestColumnsMayBeLeftOutWhenNothingElseCouldBeThem(t *testing.T) {
 func TestASheetThatCouldMeanAnotherNetworkIsRefusedWithEveryFault(t *testing.T) {
 	enrolled := wire.Site{Name: "mercy", Kind: wire.Clinic, Region: "North"}
 	for text, wants := range map[string][]string{
-		"general,hospital\n":                   {`no column "name"`},
+		"general,hospital\n":                                 {`no column "name"`},
+		"name,district\na,North\n":                           {"line 2: a has no kind"},
+		"name,kind,region\na,clinic,#REF!\nb,clinic,Err:502": {`line 2: "#REF!" is`, `line 3: "Err:502" is`},
 		"name\n":                               {"no sites"},
 		"Name,Category,Area\na,hospital,North": {`headed "kind"`, `headed "region"`, `["Category" "Area"]`},
 		"name\na\n../b\nA\nTotal\n":            {"line 3: site name", "line 4: A is also on line 2", `line 5: "Total" is a sum`},

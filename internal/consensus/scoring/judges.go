@@ -14,6 +14,8 @@ const (
 	yieldMargin = 20
 	// outclassMargin is how much worse than the best hospital's it must be for it to count as unskilled.
 	outclassMargin = 20
+	// beyondLuck is a loss that no model reaches in any class by chance.
+	beyondLuck = 950
 )
 
 // Judges counts the newest losses of the sites in one class. The zero value has none.
@@ -54,21 +56,26 @@ func (j *Judges) panel() *tally {
 	return &j.hospitals
 }
 
-// LabelsFitNobody says whether the validation labels look like those of other items: no judge earns a weight in any class,
-// nor does the median clinic, and the bars are worse than a guess. Models that merely know little are as good as a guess.
+// LabelsFitNobody says whether the validation labels look like those of other items: the best losses are no better than luck
+// would make them, and the median ones are worse than a guess. Models that merely know little are as good as a guess.
 func LabelsFitNobody(classes []Judges) bool {
-	var excess int64
+	var bestExcess, medianExcess int64
 	for i := range classes {
 		j := &classes[i]
 		judges := j.panel()
-		if judges.total > 0 && judges.sorted(0) <= mostLossWithWeight || j.YieldAbove() <= mostLossWithWeight+yieldMargin {
+		if judges.total == 0 {
+			continue
+		}
+		best := min(judges.sorted(0), j.YieldAbove()-yieldMargin)
+		if best <= beyondLuck {
 			return false
 		}
+		bestExcess += int64(best) - blindLoss
 		if judges.total >= fewestHospitalJudges {
-			excess += int64(j.Bar()) - GuessLoss
+			medianExcess += int64(judges.sorted(judges.total/2)) - GuessLoss
 		}
 	}
-	return excess > 0
+	return bestExcess > 0 && medianExcess > 0
 }
 
 // Bar returns the loss that models are measured against. Given two judges or more it is never the lowest loss,

@@ -13,8 +13,6 @@ const (
 	weakestBar = 930
 	// weakestBarForSkill does the same for broken models, which would otherwise count as skilled and could outvote the sound ones.
 	weakestBarForSkill = 980
-	// mostLossWithWeight follows from that: no higher loss earns a weight, whatever the bar.
-	mostLossWithWeight = (GuessLoss + weakestBarForSkill) / 2
 )
 
 // QualityWeight returns 0, or a power of two up to FullQuality. It is 0 for NoLoss, and for a model that has

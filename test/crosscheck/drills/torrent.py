@@ -26,7 +26,7 @@ def frame(shard, revision):
 
 def enrol_many(rig, exchange, names):
     table = rig.folder / f"{exchange}.csv"
-    table.write_text("name\n" + "\n".join(names) + "\n")
+    table.write_text("name,kind\n" + "".join(f"{name},clinic\n" for name in names))
     return rig.command("site", "import", table, "--exchange", exchange, "--out-dir", rig.folder / exchange, check=False)
 
 
