@@ -508,6 +508,7 @@ No fault test's limits, timing, workload or seed changed. Both checkers were cha
 | the planted bug "a receipt that ends is not among the changes" | It quotes the new line. | The same mistake is planted. |
 | `class_uncalibrated` in two tests of the warnings | The models are fitted at level 0. | At level 1 the offset brings those hospitals together, so there is nothing to warn of. |
 | `class_behind` in the same tests | The better site is a clinic. | A better hospital now outclasses the others, so the class is no longer behind. |
+| `test_one_class_that_the_hospitals_miss_is_the_first_answer` | The one clinic that knows the class is muted at first. | The blind hospitals now sit out beside it, so the class was no longer behind. The assertions are the same. |
 
 ## The operator's tables
 

@@ -273,11 +273,14 @@ def test_one_class_that_the_hospitals_miss_is_the_first_answer(page: Page, clust
         network.train(hospitals)
         clinics[0].noise = 0.5
         network.train(clinics[:1])
+        mute = "site", "mute", clinics[0].name, "--exchange", network.name, "--class", "mass"
+        cluster.run(*mute)  # or else the blind hospitals would sit out, and the class would not be behind
         expect(page.locator("#exchange-warnings")).to_contain_text("clearly worse than the best site in mass")
         expect(page.locator("#consensus-answer .answer")).to_have_text("Not in 1 class")
         expect(page.locator("#classes .state.warn")).to_have_count(1)
         assert "clearly behind" in cluster.run("exchange", "quality", network.name)
 
+        cluster.run(*mute, "--undo")
         clinics[0].noise = clinics[1].noise
         network.train(clinics)
         expect_answer(page, "consensus", "warn", "Clinics decide 1 class", "no better than a guess in mass")
