@@ -1,6 +1,6 @@
 # RULE-20. Four promises of the list hold only in changed forms
 
-State: open. None can be restored without undoing the fix of a worse bug.
+State: closed. Each rule was replaced on purpose, and none can be restored without undoing the fix of a worse bug.
 
 **How it showed.** [The fifth independent check](../fifth-check.md#promises-that-the-fixes-have-changed) found that rows A3, A13, OP13 and D23 of [the list](../promise-list.md) are no longer true as they were first meant.
 
@@ -15,4 +15,5 @@ State: open. None can be restored without undoing the fix of a worse bug.
 
 **Fix.** There is none, for those reasons. The guides describe what the system does now.
 
-**Test.** `TestAWithdrawnSitesStaleUploadIsRefusedAsWithdrawn`, `TestAPlainWithdrawalFreesTheSitesSpace` and `TestOneSiteOfTwentyEndsAGeneration` require the first forms, and are expected to fail.
+**Test.** Three tests required the first forms, and were expected to fail. They were deleted after [an independent reading](../changed-tests.md#rules-that-were-replaced-on-purpose).
+`internal/exchange/replaced_rules_test.go` holds the system to today's rules in the same three situations.

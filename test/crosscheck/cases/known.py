@@ -1,15 +1,13 @@
-"""Provokes some of the README's known issues.  known.py DIR marker|changed|liar"""
+"""Provokes some of the README's known issues.  known.py DIR marker|liar"""
 
-import json
 import shutil
 import sys
 import time
 from pathlib import Path
 
-import logitx
 import numpy as np
 
-from common import BIN, CLASSES, ITEMS, SHARDS, Rig, T, await_true, enrol_many, frame, newest, setup, upload
+from common import BIN, Rig, T, await_true, newest, setup, upload
 
 what = sys.argv[2]
 with Rig(BIN, sys.argv[1]) as rig:
@@ -33,45 +31,6 @@ with Rig(BIN, sys.argv[1]) as rig:
             rig.get(1, f"{T}/receipts/{receipt['id']}")[0] != 404,
             "B2 a receipt survives one node that is restored with its marker (KNOWN-B5)",
         )
-    if what == "changed":  # RULE-20
-        rig.exchange(
-            "t",
-            CLASSES,
-            SHARDS,
-            ITEMS,
-            "--generation",
-            "1s",
-            "--staleness-bound",
-            "1",
-            "--half-life",
-            "1",
-            "--window",
-            "60s",
-        )
-        enrol_many(rig, "t", ["s"])
-        rig.token = json.loads((rig.folder / "t/s.json").read_text())["token"]
-        site = rig.cleanup.enter_context(logitx.Site(rig.folder / "t/s.json"))
-        while site.generation() < 4:
-            answers = rig.upload(site, {1: np.zeros((ITEMS, CLASSES))})
-            time.sleep(0.3)
-        rig.request(0, "PATCH", f"{T}/sites/s", '{"withdraw":true}', None, {"Content-Type": "application/json"})
-        reason = rig.request(
-            0, "POST", f"{T}/uploads", frame(0, 5), rig.token, {"Content-Type": "application/vnd.logitx.uploads"}
-        )[1]["refusal"]["reason"]
-        rig.expect(reason == "withdrawn", "A3 withdrawn comes before stale (RULE-20)", reason)
-        rig.expect_within(
-            20,
-            "A13 OP13 a withdrawal releases the content (RULE-20)",
-            lambda: rig.get(0, f"{T}/receipts/{answers[0].id}/content")[0] == 410,
-        )
-        rig.exchange("u", CLASSES, SHARDS, ITEMS, "--generation", "1s")
-        sites = [rig.site(f"u{k}", "u") for k in range(20)]
-        for s in sites:
-            rig.upload(s, {0: np.zeros((ITEMS, CLASSES))})
-        time.sleep(3)
-        before = sites[0].generation()
-        rig.upload(sites[0], {0: np.zeros((ITEMS, CLASSES))})
-        rig.expect_within(4, "D23 5% of the sites end a generation (RULE-20)", lambda: sites[0].generation() > before)
     if what == "liar":  # LIAR-1
         rig.exchange("t", 2, 1, 500)
         random_ = np.random.default_rng(1)

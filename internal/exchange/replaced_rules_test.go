@@ -7,12 +7,9 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
-// These tests hold the system to promises that it made before, and that a fix has had to change. Each contradicts that fix.
-
-const asFirstPromised = "as first promised"
+// Each of these rules has replaced one that broke a promise. journal/bugs/RULE-20-promises-that-fixes-changed.md says which.
 
 // startTwenty has twenty sites that have all uploaded in generations 1 and 2, which have ended. Generation 1 is stale.
 func startTwenty(t *testing.T) (h *harness, upload func(site uint32, generation uint32) exchange.Verdict) {
@@ -50,41 +47,45 @@ func (h *harness) withdrawFirstSite() {
 	h.apply(h.act("x", exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: wire.Amendment{Withdraw: new(true)}}}))
 }
 
-func TestAWithdrawnSitesStaleUploadIsRefusedAsWithdrawn(t *testing.T) {
-	if knownbug.Expect(t, "RULE-20", asFirstPromised) {
-		return
-	}
+// A client keeps what is refused as withdrawn, so only a final refusal lets it drop an upload that can never count.
+func TestAWithdrawnSitesStaleUploadIsFinallyRefusedAsStale(t *testing.T) {
 	h, upload := startTwenty(t)
 	h.withdrawFirstSite()
-	if reason := upload(0, 1).Refusal.Reason; reason != wire.Withdrawn {
-		t.Errorf("the reason is %s, and not withdrawn %s", reason, asFirstPromised)
+	if refusal := upload(0, 1).Refusal; refusal.Reason != wire.Stale || !refusal.Final {
+		t.Errorf("a stale upload got %#v", refusal)
+	}
+	if refusal := upload(0, 2).Refusal; refusal.Reason != wire.Withdrawn || refusal.Final {
+		t.Errorf("an upload at the bound got %#v", refusal)
 	}
 }
 
-func TestAPlainWithdrawalFreesTheSitesSpace(t *testing.T) {
-	if knownbug.Expect(t, "RULE-20", asFirstPromised) {
-		return
-	}
+func TestAPlainWithdrawalFreesTheSitesSpaceAfterTheWindow(t *testing.T) {
 	h, _ := startTwenty(t)
 	h.withdrawFirstSite()
-	for range 30 {
-		h.step(1000)
+	contentAfter := func(seconds int) uint64 {
+		for range seconds {
+			h.step(1000)
+		}
+		used, inArchive := h.state.Exchanges[0].UsedBytes(0)
+		return used - inArchive
 	}
-	if used, inArchive := h.state.Exchanges[0].UsedBytes(0); used != inArchive {
-		t.Errorf("30 s later the site has %d bytes of content, and not 0 %s", used-inArchive, asFirstPromised)
+	if contentAfter(3599) == 0 {
+		t.Error("the content was released within the window")
+	}
+	if bytes := contentAfter(1 + 3); bytes != 0 {
+		t.Errorf("3 s after the window, the site has %d bytes of content", bytes)
 	}
 }
 
-func TestOneSiteOfTwentyEndsAGeneration(t *testing.T) {
-	if knownbug.Expect(t, "RULE-20", asFirstPromised) {
-		return
-	}
+func TestItTakesThreeSitesOfTwentyToEndAGeneration(t *testing.T) {
 	h, upload := startTwenty(t)
-	if v := upload(0, 3); v.Version == 0 {
-		t.Fatal(v.Refusal)
-	}
-	h.step(1000)
-	if generation := h.state.Exchanges[0].Generation; generation != 4 {
-		t.Errorf("the exchange is at generation %d, and not 4 %s", generation, asFirstPromised)
+	for site, want := range []uint32{3, 3, 4} {
+		if v := upload(uint32(site), 3); v.Version == 0 {
+			t.Fatal(v.Refusal)
+		}
+		h.step(1000)
+		if generation := h.state.Exchanges[0].Generation; generation != want {
+			t.Errorf("after the uploads of %d sites, the exchange is at generation %d, and not %d", site+1, generation, want)
+		}
 	}
 }
