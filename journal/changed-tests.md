@@ -529,3 +529,29 @@ No limit, workload or seed changed. The author of the change made these edits, s
 | `TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority` | `TestNoChangeOfNodesIsMadeWithoutTheAuthority` replaces it. | No such removal is made. |
 | `TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote` | It writes the nodes' files as 14aac4f5 did without the authority. | The same. |
 | `TestARepeatedOverrideFinishesTheFiles` | The first command has a copy of the authority, and the repeat must succeed. A repeat after a later removal must change nothing. Its mark is gone. | The bug is fixed. |
+
+## With withheld lists
+
+No fault test's limits, timing, workload or seed changed, and neither checker's rules did. The author of the change made these edits, so they still need an independent reading.
+
+| test | change | why |
+| --- | --- | --- |
+| the lab's load and the cross-check's load | Reads of lists, and the reader's exports, carry the administrator's token beside their own. | The record needs every weight. [The journal](withheld-lists.md#the-checkers) has the options. |
+| the cross-check's probes | They read lists as the administrator. One probe is new, and the keepsake keeps a reader's list too. | The same. |
+| the tests of flipped bits in `internal/node/flips_test.go` | They compare the administrator's answers as well as a site's. | An export has the administrator's list, and a kept list now has two digests. |
+| `TestExportIsOneInstantAndVerifies` | It forges a weight in a reader's export and in an administrator's. | The reader's now has zeros. |
+| the test of `site set`, `test_a_site_that_declares_no_positives_gets_its_cap`, `test_the_guides_clinic_does_not_publish_how_many_cases_it_has`, and the examples' test of weights | Each site reads its own line. | Another caller is no longer shown it. |
+
+## Rules that were replaced on purpose
+
+An independent reading of [RULE-20](bugs/RULE-20-promises-that-fixes-changed.md), by one who wrote neither the tests nor the fixes, compared its three tests with the guides of 33f31e5, those of 14aac4f5, today's, and the four promises.
+None of the promises asks for an old rule, and the guides of 14aac4f5 already had all three new ones. So the tests were deleted, with the case `changed` of the cross-check's `known.py`, which required the same.
+
+| deleted test | why the old rule cannot stay | today's rule is in | what is lost |
+| --- | --- | --- | --- |
+| `TestAWithdrawnSitesStaleUploadIsRefusedAsWithdrawn` | By P1, a finally refused upload is never listed, so `withdrawn` cannot be final. By P3, a stale upload is refused at submit time. | api.md, "Uploads" and "Refusals" | A site hears of its withdrawal only with an upload that is not stale. |
+| `TestAPlainWithdrawalFreesTheSitesSpace` | By P2, a version that was just read can be recomputed. | api.md, "Quotas"; operations.md | The space is freed one window later. `--erase` frees it at once. |
+| `TestOneSiteOfTwentyEndsAGeneration` | One site must not be able to ruin the consensus, and it could age out all the others. | design.md, "Time" | While most sites are away, nothing expires and a site gets no more than three scores. The one site's uploads are still published, as P4 requires, and the operator is warned. |
+
+Today's rules had tests, but none in just these situations. The order of the refusals was left to the exchange's twin, and the transcript `lone_site` has at most six sites.
+So each deleted test has a successor on the same twenty sites: `TestAWithdrawnSitesStaleUploadIsFinallyRefusedAsStale`, `TestAPlainWithdrawalFreesTheSitesSpaceAfterTheWindow` and `TestItTakesThreeSitesOfTwentyToEndAGeneration`.

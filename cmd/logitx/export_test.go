@@ -102,8 +102,9 @@ func TestExportIsOneInstantAndVerifies(t *testing.T) {
 	d.fails("export --credentials student.json cut0", "exists")
 	d.fails("export --credentials student.json --uploads private", "administrator")
 	d.run("export --exchange x --uploads full")
+	d.run("export --exchange x bare")
 	m := must(export.ReadManifest(d.file("cut0")))
-	for _, what := range []string{"", "cut0", "full --credentials none.json"} {
+	for _, what := range []string{"", "cut0", "bare", "full --credentials none.json"} {
 		d.run("verify "+what, "6 versions", "18 uploads")
 	}
 	d.run(fmt.Sprint("verify --exchange x --shard 2 --version ", m.Versions[2]), "1 versions", "3 uploads")
@@ -128,7 +129,8 @@ func TestExportIsOneInstantAndVerifies(t *testing.T) {
 	// A change is found by its checksum, and if the manifest is forged to match, by recomputing.
 	for _, forgery := range []struct{ dir, file, old, new, found string }{
 		{"cut0", export.ProbabilitiesFile, string(file[200:260]), strings.Repeat("\x00", 60), "do not follow"},
-		{"cut1", export.VersionsFile, `"quality_weight":[128`, `"quality_weight":[127`, "no such version"},
+		{"cut1", export.VersionsFile, `"quality_weight":[0`, `"quality_weight":[1`, "no such version"},
+		{"bare", export.VersionsFile, `"quality_weight":[128`, `"quality_weight":[127`, "no such version"},
 		{"full", export.VersionsFile, `"positives":[1`, `"positives":[2`, "more positives"},
 	} {
 		name := forgery.dir + "/" + forgery.file

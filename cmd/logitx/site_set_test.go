@@ -29,7 +29,9 @@ func TestAWrongEnrolmentIsCorrectedWithoutNewCredentials(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, receipt := range v.List {
-				listed[receipt.Site] = receipt.Pool
+				if receipt.Site == name {
+					listed[name] = receipt.Pool
+				}
 			}
 		}
 		return listed

@@ -45,7 +45,8 @@ def test_a_broken_site_has_the_least_weight_even_if_first_and_is_told_why(cluste
         )
         hand_in(unscored, TRUTH, positives=(0, 8, 8), scored=False)
 
-        weights = {r.site: r.quality_weight for r in reader.version(0).receipts}
+        own_lines = (r for site in (broken, sound, unscored) for r in site.version(0).receipts if not r.withheld)
+        weights = {r.site: r.quality_weight for r in own_lines}
         assert weights["broken"] == (0, 0, 0)
         assert (weights["sound"], weights["unscored"]) == ((128, 128, 128), (0, 0, 0))
         assert all("no skill" in w.why for w in broken.standing().weights)

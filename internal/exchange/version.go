@@ -50,6 +50,12 @@ func (e *Exchange) NewestNumber(shard uint32) uint64 {
 	return e.shards[shard].version
 }
 
+// Level is the cluster's.
+func (e *Exchange) Level() wire.Level {
+	e.state.testMeta()
+	return e.state.Level
+}
+
 // NewestRule is that of a shard's newest version.
 func (e *Exchange) NewestRule(shard uint32) wire.Rule {
 	e.testVersion(&e.shards[shard])

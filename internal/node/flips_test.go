@@ -24,9 +24,14 @@ func twoViews(t *testing.T) (spoilt, sound *crowd) {
 	return spoilt, &other
 }
 
-// answers gives the node's answer to each kind of read that what it keeps can serve. It asks again if it is told to.
-func (c *crowd) answers() (all [][]byte) {
-	caller := node.Caller{Principal: c.sites[0], Of: crowdExchange}
+// answers gives the node's answer to each kind of read that what it keeps can serve: the administrator's, and then a site's.
+func (c *crowd) answers() [][]byte {
+	return append(c.answersFor(c.principal(adminToken)), c.answersFor(c.sites[0])...)
+}
+
+// answersFor asks again if it is told to.
+func (c *crowd) answersFor(p exchange.Principal) (all [][]byte) {
+	caller := node.Caller{Principal: p, Of: crowdExchange}
 	var number uint64
 	read := func(q node.Query) {
 		waitUntil(c.t, "a read succeeds", func() bool {

@@ -39,6 +39,9 @@ type SharedList struct {
 	lineBytes int
 	// digest is the exclusive or of the SHA-256 of each place with its line.
 	digest Digest
+	// withheldDigest is the same with every line withheld. It is kept only if the list is served.
+	withheldDigest Digest
+	served         bool
 }
 
 // blockPlaces balances the two things that a change copies: one block, and a pointer to every block.
@@ -121,7 +124,11 @@ func (l *SharedList) Checksum() uint32 {
 	table := crc32.MakeTable(crc32.Castagnoli)
 	numbers := make([]byte, 0, 16*(blockPlaces+1)) // enough for those of one block
 	numbers = le.AppendUint64(le.AppendUint64(le.AppendUint64(numbers, l.number), uint64(l.receipts)), uint64(l.lineBytes))
-	sum := crc32.Checksum(append(numbers, l.digest[:]...), table)
+	numbers = append(append(numbers, l.digest[:]...), l.withheldDigest[:]...)
+	if l.served {
+		numbers = append(numbers, 1)
+	}
+	sum := crc32.Checksum(numbers, table)
 	for _, b := range l.blocks {
 		numbers = le.AppendUint64(le.AppendUint32(numbers[:0], b.index), b.changedIn)
 		for _, e := range b.entries {
@@ -175,7 +182,7 @@ func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
 		for count < len(changes) && changes[count].Place/blockPlaces == index {
 			count++
 		}
-		at, found := slices.BinarySearchFunc(next.blocks, index, func(b *ListBlock, index uint32) int { return cmp.Compare(b.index, index) })
+		at, found := next.findBlock(index)
 		if !found {
 			next.blocks = slices.Insert(next.blocks, at, &ListBlock{index: index})
 		}
@@ -183,6 +190,10 @@ func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
 		changes = changes[count:]
 	}
 	return &next
+}
+
+func (l *SharedList) findBlock(index uint32) (at int, found bool) {
+	return slices.BinarySearchFunc(l.blocks, index, func(b *ListBlock, index uint32) int { return cmp.Compare(b.index, index) })
 }
 
 // merge returns a copy of a block with changes made to it, and brings the list's totals up to date.
@@ -221,10 +232,21 @@ func (l *SharedList) count(c Change, sign int) {
 	}
 	l.receipts += sign
 	l.lineBytes += sign * len(c.Line)
+	l.digest.toggle(c.Place, c.Line, false)
+	if l.served {
+		l.withheldDigest.toggle(c.Place, c.Line, true)
+	}
+}
+
+// toggle puts a line into the digest of a list, or takes it out again.
+func (d *Digest) toggle(place uint32, line []byte, withheld bool) {
 	const usualBytes = 256 // so that most lines need no allocation
-	hashed := le.AppendUint32(make([]byte, 0, usualBytes), c.Place)
-	hash := sha256.Sum256(append(hashed, c.Line...))
-	subtle.XORBytes(l.digest[:], l.digest[:], hash[:])
+	hashed := append(le.AppendUint32(make([]byte, 0, usualBytes), place), line...)
+	if withheld {
+		new(Participant).withhold(hashed[len(hashed)-len(line):])
+	}
+	hash := sha256.Sum256(hashed)
+	subtle.XORBytes(d[:], d[:], hash[:])
 }
 
 // Since gives what turns the list of an earlier version into this one. The base must be 0, or a version that this list

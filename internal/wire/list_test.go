@@ -103,3 +103,28 @@ func TestChangesThatAreCutShortOrOutOfOrderAreRefused(t *testing.T) {
 		t.Error("changes out of order were accepted")
 	}
 }
+
+func BenchmarkEncodingAList(b *testing.B) {
+	changes := make([]Change, 634)
+	for i := range changes {
+		receipt := testReceipt(uint32(i), uint64(i+1))
+		receipt.Positives, receipt.Quality = make([]byte, 14), make([]byte, 14)
+		changes[i] = Change{Place: uint32(i), Version: receipt.Version, Line: receipt.AppendLine(nil)}
+	}
+	list := NewServedList().Apply(634, changes)
+	for name, p := range map[string]*Participant{"whole": nil, "withheld": {Site: "site-7", Place: 7}} {
+		v := Version{Shape: Shape{Classes: 14}, HasList: true, Shared: list, For: p}
+		var encoded []byte
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				encoded = AppendVersion(encoded[:0], &v)
+			}
+		})
+		b.Run(name+", ten changes", func(b *testing.B) {
+			for b.Loop() {
+				v.Changes = list.SinceFor(p, 624)
+				encoded = AppendVersion(encoded[:0], &v)
+			}
+		})
+	}
+}

@@ -49,6 +49,8 @@ type Version struct {
 	List    []Listed
 	Shared  *SharedList
 	Changes *ListChanges
+	// For, unless nil, has List or Shared withheld as they are encoded. Changes must have been made for it.
+	For *Participant
 }
 
 // Listed is one receipt of a version's list.
@@ -78,6 +80,7 @@ const (
 const (
 	versionHeaderBytes = 36
 	listedHeaderBytes  = 31
+	poolAt, groupAt    = 28, 29
 	// listFollows is the header's third byte if there is a list. Lists without calibrations and pools had 1 there.
 	listFollows = 2
 	// changesFollow is that byte if the list is given by its changes.
@@ -133,14 +136,16 @@ func cutLine(b []byte, classes int) (line, rest []byte) {
 	return b[:length], b[length:]
 }
 
+func nameIn(line []byte) []byte { return line[listedHeaderBytes:][:line[listedHeaderBytes-1]] }
+
 // ParseLine expects exactly one receipt, such as a line of a SharedList. The result's weights point into line.
 func ParseLine(line []byte) Listed {
-	name := line[listedHeaderBytes:][:line[listedHeaderBytes-1]]
+	name := nameIn(line)
 	weights := line[listedHeaderBytes+len(name):]
 	classes := len(weights) / 2
 	return Listed{
 		Site: string(name), Version: le.Uint64(line), Revision: le.Uint64(line[8:]), Generation: le.Uint32(line[16:]),
-		Calibration: CalibrationID(le.Uint64(line[20:])), Pool: line[28], Group: line[29],
+		Calibration: CalibrationID(le.Uint64(line[20:])), Pool: line[poolAt], Group: line[groupAt],
 		Positives: weights[:classes], Quality: weights[classes:],
 	}
 }
@@ -159,9 +164,10 @@ func AppendVersion(dst []byte, v *Version) []byte {
 		dst = le.AppendUint32(dst, uint32(n))
 	}
 	dst = append(append(dst, v.Present...), v.Labels...)
+	listAt := len(dst)
 	switch {
 	case v.Changes != nil:
-		dst = v.Changes.append(dst)
+		return v.Changes.append(dst)
 	case v.Shared != nil:
 		for _, block := range v.Shared.blocks {
 			dst = append(dst, block.lines...)
@@ -171,6 +177,7 @@ func AppendVersion(dst []byte, v *Version) []byte {
 			dst = v.List[i].AppendLine(dst)
 		}
 	}
+	v.For.withholdLines(dst[listAt:], v.Shape.Classes)
 	return dst
 }
 
@@ -261,7 +268,13 @@ func (v *Version) JSON(exchange string) (VersionJSON, error) {
 	if v.HasList {
 		j.Receipts = make([]ListedJSON, len(list))
 	}
+	var line []byte
 	for i, r := range list {
+		if v.For != nil {
+			line = r.AppendLine(line[:0])
+			v.For.withhold(line)
+			r = ParseLine(line)
+		}
 		l := ListedJSON{
 			ID:   ReceiptID{exchange, v.Shard, r.Version, r.Site}.String(),
 			Site: r.Site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,

@@ -133,8 +133,9 @@ def test_the_guides_clinic_does_not_publish_how_many_cases_it_has(cluster: Clust
     stranger.folder.mkdir()
     cluster.run("site", "add", "stranger", "--exchange", clinic.exchange, "--out", stranger.credentials)
     [listed] = stranger.version(0).receipts
-    assert listed.site == "clinic"
-    assert listed.positives[1] == listed.positives[0], f"another site reads the counts {listed.positives}"
+    assert (listed.site, listed.positives) == ("clinic", ())
+    [listed] = clinic.version(0).receipts
+    assert listed.positives[1] == listed.positives[0], f"the administrator reads the counts {listed.positives}"
 
 
 def test_an_onnx_file_cannot_write_a_command_into_the_settings(cluster: Cluster, tmp_path: Path) -> None:

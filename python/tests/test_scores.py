@@ -63,12 +63,13 @@ def test_a_site_is_warned_of_a_class_in_which_it_has_no_weight(file: Path, caplo
 def test_a_site_that_declares_no_positives_gets_its_cap(
     cluster: Cluster, exchange: str, file: Path, tmp_path: Path
 ) -> None:
+    seen = []
     for credentials in (file, cluster.enrol(exchange, tmp_path / "hospital.json", "site", "--kind", "hospital")):
         with logitx.Site(credentials) as site:
             submit(site, 1, [0])
             drain(site)
-            receipts = site.version(0).receipts
-    assert [(r.site, r.positives, r.pool) for r in receipts] == [("clinic", (8,) * 3, 1), ("hospital", (64,) * 3, 0)]
+            seen.append([(r.site, r.positives, r.pool, r.withheld) for r in site.version(0).receipts])
+    assert seen == [[("clinic", (8,) * 3, 1, False)], [("clinic", (), None, True), ("hospital", (64,) * 3, 0, False)]]
 
 
 def test_calibrations_are_fetched_when_asked_for_and_once(

@@ -30,6 +30,8 @@ type Query struct {
 	// Lists, if set, has the lists that earlier reads got, so that only what has changed since is sent.
 	// A long list then comes back in the version's Shared, instead of its List.
 	Lists *Lists
+	// AdminToken, if set, gets a site or a reader the whole list. Use it in all the queries that share Lists, or in none.
+	AdminToken string
 	// Arrived, if set, is told how many receipts the version has, once it has all arrived and before its list is rebuilt.
 	Arrived func(receipts int)
 }
@@ -74,6 +76,9 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		return nil, err
 	}
 	r.Header.Set("Accept", wire.MediaVersion)
+	if q.AdminToken != "" {
+		r.Header.Set(wire.AdminTokenHeader, q.AdminToken)
+	}
 	began := time.Now()
 	resp, err := c.Send(r)
 	if err != nil {

@@ -92,10 +92,12 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			continue
 		} else if err != nil && !wire.IsRefusal(err, wire.NoVersion) {
 			return r, err
-		} else if sh.uploads = published.uploads; err != nil || !reflect.DeepEqual(line, listOf(m.Exchange.Name, published.Version)) {
+		} else if err != nil || !sameList(m.Exchange.Name, line, *published.Version) {
 			problem = errors.New("the cluster has no such version with this list")
 		} else if !sameCalibrations(sh, published) {
 			problem = errors.New("the cluster has other calibrations for this list")
+		} else {
+			sh = published
 		}
 		if problem == nil {
 			problem = agrees(m.Cut, sh, saved)
@@ -122,6 +124,14 @@ func readCalibrations(r io.Reader) (calibrations, error) {
 		read[j.ID] = calibration
 	}
 	return read, nil
+}
+
+// sameList compares a saved line with a whole version. A reader's export has its lists withheld.
+func sameList(exchange string, saved wire.VersionJSON, published wire.Version) bool {
+	if len(saved.Receipts) > 0 && saved.Receipts[0].Pool == wire.WithheldPool {
+		published.For = new(wire.Participant)
+	}
+	return reflect.DeepEqual(saved, listOf(exchange, &published))
 }
 
 // sameCalibrations compares those that two shards with the same list name.

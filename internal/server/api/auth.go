@@ -24,13 +24,15 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if (rt.pattern == statusRoute || rt.pattern == metricsRoute) && a.node.IsFoundingAdmin(token) {
 		return node.Caller{}, nil
 	}
-	p, err := a.authenticate(r, wire.HashToken(token))
-	if err != nil && (rt.pattern == overrideRoute || rt.pattern == vouchRoute) && !wire.IsFinal(err) && a.node.FileNamesToken(wire.HashToken(token)) {
+	hash := wire.HashToken(token)
+	p, err := a.authenticate(r, hash)
+	if err != nil && (rt.pattern == overrideRoute || rt.pattern == vouchRoute) && !wire.IsFinal(err) && a.node.FileNamesToken(hash) {
 		return node.Caller{}, nil // the node may have missed a rotation, or its file may have; the handler demands the proof
 	}
 	if err != nil {
 		return node.Caller{}, err
 	}
+	guard.Vouch(r.Context(), hash)
 	if !slices.Contains(rt.roles, p.Role) {
 		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
 	}
@@ -50,9 +52,28 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		if _, err := a.node.Charter(c); err != nil {
 			return node.Caller{}, err
 		}
+		if c.Admin, err = a.adminBeside(r); err != nil {
+			return node.Caller{}, err
+		}
 		return a.withOrigin(c, r.Header)
 	}
 	return c, nil
+}
+
+// adminBeside gives the owner of the token in wire.AdminTokenHeader, or nil if the request has none.
+func (a *API) adminBeside(r *http.Request) (*exchange.Principal, error) {
+	token := r.Header.Get(wire.AdminTokenHeader)
+	if token == "" {
+		return nil, nil
+	}
+	p, err := a.authenticate(r, wire.HashToken(token))
+	if err != nil {
+		return nil, err
+	}
+	if p.Role != wire.RoleAdmin {
+		return nil, wire.Refuse(wire.Forbidden, "the token in %s is not the administrator's", wire.AdminTokenHeader)
+	}
+	return &p, nil
 }
 
 // bearerToken returns "" if the request has none.
@@ -80,7 +101,6 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 			return p, err
 		}
 	}
-	guard.Vouch(r.Context(), hash)
 	return p, nil
 }
 

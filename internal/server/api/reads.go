@@ -79,9 +79,11 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
-	etag := func(number uint64) string {
-		return `"` + strconv.FormatUint(number, 10) + "-" + q.Labels.String() + "-" + strconv.FormatBool(q.List) + `"`
+	form := "-" + q.Labels.String() + "-" + strconv.FormatBool(q.List)
+	if q.List && c.Role != wire.RoleAdmin && c.Admin == nil {
+		form += "-" + string(c.Role) + strconv.FormatUint(uint64(c.ID), 10) // its list may differ from another caller's
 	}
+	etag := func(number uint64) string { return `"` + strconv.FormatUint(number, 10) + form + `"` }
 	if had := r.Header.Get("If-None-Match"); had != "" {
 		q.Has = func(number uint64) bool { return strings.Contains(had, etag(number)) }
 	}

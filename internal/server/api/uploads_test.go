@@ -19,7 +19,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
@@ -228,33 +227,5 @@ func TestAnUploadIsNotFinallyRefusedForItsToken(t *testing.T) {
 	need(0, answers.Decode(&second))
 	if refusal := second.Refusal; refusal == nil || refusal.Reason != wire.BadToken || refusal.Final {
 		t.Errorf("after the token was replaced, the upload got %#v", refusal)
-	}
-}
-
-// A hospital's pool is 0, and a clinic's is that of its region.
-func TestAListShowsASiteNeitherTheKindNorTheRegionOfAnother(t *testing.T) {
-	if knownbug.Expect(t, "API-5", "a site can tell") {
-		return
-	}
-	credentials := cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin()
-	r, admin := newUploadRig(t, credentials, "x"), need(client.New(credentials, client.Options{}))
-	defer admin.Close()
-	for _, e := range []wire.Enrolment{{Name: "general", Kind: "hospital"}, {Name: "hill", Region: "north"}, {Name: "lake", Region: "north"}, {Name: "port", Region: "south"}} {
-		other := *r
-		other.site.Token = wire.NewToken()
-		e.TokenHash = wire.HashToken(other.site.Token)
-		need(admin.EnrolSites(t.Context(), "x", []wire.Enrolment{e}))
-		other.upload(0, frame(0, 1, rigShape, 0, wire.Plain))
-	}
-	var version struct{ Receipts []struct{ Pool int } }
-	if _, body := r.do(0, "GET", "/shards/0?list=true", nil); json.Unmarshal(body, &version) != nil || len(version.Receipts) != 4 {
-		t.Fatalf("the list is %.300s", body)
-	}
-	general, hill, lake, port := version.Receipts[0], version.Receipts[1], version.Receipts[2], version.Receipts[3]
-	if general.Pool == wire.HospitalPool && hill.Pool != wire.HospitalPool {
-		t.Error("a site can tell a hospital from a clinic")
-	}
-	if hill.Pool == lake.Pool && hill.Pool != port.Pool {
-		t.Error("a site can tell which clinics share a region")
 	}
 }

@@ -18,6 +18,7 @@ MEDIA_VERSION = "application/vnd.logitx.version"
 
 _NO_LABELS, _EXACT, _COMPACT = 0, 1, 2
 _NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
+_WITHHELD_POOL = 255
 _HEADER = struct.Struct("<BBBBIQIIIII")
 _LISTED = struct.Struct("<QQIQBBB")
 _CHANGES = struct.Struct("<Q32sI")
@@ -27,7 +28,10 @@ _SIGMOID = 1 / (1 + np.exp(np.arange(256, dtype=np.uint8).view(np.int8) * -FINE)
 
 @dataclass(frozen=True)
 class Listed:
-    """One receipt of a version, with its weights for each class."""
+    """One receipt of a version, with its weights for each class.
+
+    Only the administrator and the receipt's own site are told its weights, pool and group. See `withheld`.
+    """
 
     id: str
     site: str
@@ -38,10 +42,15 @@ class Listed:
     quality_weight: tuple[int, ...]
     calibration: int
     """The id of the model's calibration, which `Reader.calibrations` fetches. It is 0 for the identity."""
-    pool: int
+    pool: int | None
     """0 for a hospital. The clinics that have the same number are one voice."""
-    group: int
+    group: int | None
     """On a shard with more than 16 hospitals, those that have the same number are one voice."""
+
+    @property
+    def withheld(self) -> bool:
+        """If so, `positives` and `quality_weight` are empty, and `pool` and `group` are None."""
+        return self.pool is None
 
 
 @dataclass(frozen=True)
@@ -160,9 +169,11 @@ def _parse_receipt(data: bytes, at: int, exchange: Exchange, shard: int) -> tupl
     version, revision, trained, calibration, pool, group, length = _LISTED.unpack_from(data, at)
     at += _LISTED.size + length
     site = data[at - length : at].decode()
+    receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
+    if pool == _WITHHELD_POOL:
+        return Listed(receipt_id, site, version, revision, trained, (), (), calibration, None, None), at + 2 * classes
     positives = tuple(1 << code >> 1 for code in data[at : at + classes])
     quality_weight = tuple(data[at + classes : at + 2 * classes])
-    receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
     receipt = Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
     return receipt, at + 2 * classes
 

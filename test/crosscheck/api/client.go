@@ -41,6 +41,8 @@ type Client struct {
 	http      *http.Client
 	// For is sent as Logitx-For, unless it is empty.
 	For string
+
+	adminToken string
 }
 
 // Open reads a credentials file.
@@ -71,6 +73,13 @@ func (c *Client) Sharing(token string) *Client {
 	return &Client{Addresses: c.Addresses, CA: c.CA, Token: token, http: c.http}
 }
 
+// Beside gives a client whose requests also carry the administrator's token, so that its lists come whole.
+func (c *Client) Beside(admin *Client) *Client {
+	both := c.Sharing(c.Token)
+	both.adminToken = admin.Token
+	return both
+}
+
 // Patient gives a client for long answers, with connections of its own.
 func (c *Client) Patient() *Client {
 	patient := c.As(c.Token)
@@ -85,6 +94,9 @@ func (c *Client) Do(node int, method, path string, body io.Reader, headers ...st
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
+	if c.adminToken != "" {
+		request.Header.Set("Logitx-Admin-Token", c.adminToken)
+	}
 	if c.For != "" {
 		request.Header.Set("Logitx-For", c.For)
 	}

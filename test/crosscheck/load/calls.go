@@ -129,7 +129,7 @@ func (l *Load) fetch(exchange, node, shard, number int, form string, held api.Ve
 	if number == 0 {
 		op.Kind, op.Version = record.Newest, held.Number
 	}
-	v, err := l.readers[exchange].Version(node, l.Record.Exchanges[exchange].Name, shard, number, form, held.ETag)
+	v, err := l.readers[exchange].Beside(l.admin).Version(node, l.Record.Exchanges[exchange].Name, shard, number, form, held.ETag)
 	if err == nil {
 		l.describe(op, v)
 	}

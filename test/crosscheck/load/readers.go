@@ -111,7 +111,7 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 		case n < 199:
 			l.lookUp(record.Busy, node, []record.Upload{receipt.Upload})
 		case reader == 0:
-			l.export(l.readers[record.Busy], node, "", func() {})
+			l.export(l.readers[record.Busy].Beside(l.admin), node, "", func() {})
 		}
 	}
 }

@@ -73,7 +73,8 @@ func (k *Keepsake) look() map[string]any {
 		return answer
 	}
 	answers["the exchange"], answers["the manifest"] = ask(t.reader, "GET", "", nil), ask(t.reader, "GET", "/manifest", nil)
-	answers["a version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
+	answers["a version"] = ask(t.admin, "GET", "/shards/0?list=true", nil)
+	answers["a reader's version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
 	standing := ask(t.b, "GET", "/site", nil)
 	// Each Check adds one live upload, and a restore can take those away again. So the site's figures must follow the shards.
 	live := float64(k.liveUploads(turn))

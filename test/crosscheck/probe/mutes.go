@@ -28,7 +28,7 @@ func (t *trial) protect(inUse int) {
 
 func (t *trial) earlier(shard, number int) (v api.Version) {
 	t.must(t.call(func(node int) (err error) {
-		v, err = t.reader.Version(node, t.name, shard, number, "exact", "")
+		v, err = t.admin.Version(node, t.name, shard, number, "exact", "")
 		return err
 	}))
 	return v

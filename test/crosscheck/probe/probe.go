@@ -33,6 +33,7 @@ var probes = map[string]func(*trial){
 	"a half-sent upload delays nobody and never counts":     halfSent,
 	"labels are right with quality weights, caps, and JSON": weights,
 	"each role may do only its own part":                    roles,
+	"a list withholds the other sites' pools and weights":   withheldLists,
 	"models are numbered by the written rules":              numbering,
 	"what was made for something else is refused":           madeFor,
 	"two exports may be slow, and stay whole":               slowExports,
@@ -217,8 +218,12 @@ func (t *trial) fate(site *api.Client, id string) string {
 	return fmt.Sprint(fate.Fate, " ", fate.EndVersion)
 }
 
-func (t *trial) newest(shard int) (v api.Version) {
-	t.must(t.call(func(node int) (err error) { v, err = t.reader.Version(node, t.name, shard, 0, "exact", ""); return err }))
+func (t *trial) newest(shard int) api.Version {
+	return t.newestFor(t.admin, shard)
+}
+
+func (t *trial) newestFor(caller *api.Client, shard int) (v api.Version) {
+	t.must(t.call(func(node int) (err error) { v, err = caller.Version(node, t.name, shard, 0, "exact", ""); return err }))
 	return v
 }
 

@@ -66,6 +66,7 @@ type fetched struct {
 // fetch reads a version, and looks in it for the receipt with the given version.
 func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, receipt uint64) (fetched, error) {
 	q.Lists = c.lists
+	q.AdminToken = c.l.admin.Credentials().Token // the checker needs every weight of every list
 	return client.Along(ctx, c.client, route, func(ctx context.Context, node int) (fetched, error) {
 		buf := buffers.Get().(*bytes.Buffer)
 		defer buffers.Put(buf)
