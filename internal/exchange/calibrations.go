@@ -179,7 +179,6 @@ func (e *Exchange) dropCalibrations() {
 
 // FindCalibrations fills in v.Calibrations. It refuses only a version whose list has been forgotten since it was read.
 func (e *Exchange) FindCalibrations(v *Version) *wire.Refusal {
-	v.Untrimmed = v.Number < e.state.UntrimmedBelow
 	v.Calibrations = slices.Grow(v.Calibrations[:0], len(v.List))
 	for i := range v.List {
 		id := v.List[i].Calibration

@@ -25,5 +25,10 @@ func (s *State) FoundOnBackup(g Genesis) {
 	s.Found(g)
 }
 
-// UntrimmedBelow is the number below which the exchange's versions are not trimmed.
-func (e *Exchange) UntrimmedBelow() uint64 { return e.state.UntrimmedBelow }
+// ruleOf gives a version's rule from that of its last receipt. A row from before level 0 looks like one of level 0.
+func ruleOf(number uint64, ofReceipt wire.Rule, untrimmedBelow uint64) wire.Rule {
+	if number < untrimmedBelow {
+		return wire.RuleBeforeLevels
+	}
+	return ofReceipt
+}

@@ -19,6 +19,8 @@ type Past struct {
 	shard      uint32
 	trails     []Trail
 	pastWindow func(*Trail, *Receipt) bool
+	// untrimmedBelow is as in Meta.
+	untrimmedBelow uint64
 	// seal covers the trails, which wait for the archive.
 	seal seal.Sum
 }
@@ -30,7 +32,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	if refusal := e.CheckShard(shard); refusal != nil {
 		return nil, refusal
 	}
-	p := &Past{shard: shard, pastWindow: e.PastWindow(), trails: make([]Trail, 0, len(e.shards[shard].seats))}
+	p := &Past{shard: shard, pastWindow: e.PastWindow(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
 	for i, s := range e.shards[shard].seats {
 		e.testSeat(&e.shards[shard], i)
 		if e.state.isSpoilt() { // a wrong site may be out of bounds
@@ -77,7 +79,8 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		made, later := mutingsBy(r.Mutings, number)
 		lastChanged = max(lastChanged, changedIn(&r.Receipt, made))
 		if r.Version > lastAdded {
-			lastAdded, v.Rule = r.Version, r.Rule
+			lastAdded = r.Version
+			v.Rule = ruleOf(number, r.Rule, p.untrimmedBelow)
 		}
 		v.Generation = max(v.Generation, r.AcceptedIn)
 		if r.Fate != Live && r.End <= number {

@@ -21,8 +21,6 @@ type Version struct {
 	ChangedIn []uint64
 	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
 	Calibrations []*wire.Calibration
-	// Untrimmed says that the version was published before there was trimming. FindCalibrations sets it too.
-	Untrimmed bool
 	// PastWindow means that the content of some receipt may have been collected.
 	PastWindow bool
 	// Ended has those of the receipts that have ended since. Only a version that was rebuilt from the past has any.
@@ -58,8 +56,7 @@ func (e *Exchange) Level() wire.Level {
 
 // NewestRule is that of a shard's newest version.
 func (e *Exchange) NewestRule(shard uint32) wire.Rule {
-	e.testVersion(&e.shards[shard])
-	return e.shards[shard].rule
+	return ruleOf(e.NewestNumber(shard), e.shards[shard].rule, e.state.UntrimmedBelow)
 }
 
 // MostReceipts bounds the length of the list of a shard's newest version or, with past, of any of its versions.
@@ -83,7 +80,7 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	}
 	live, _ := sh.census(1)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: sh.rule, Calibrations: v.Calibrations[:0],
+		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: e.NewestRule(shard), Calibrations: v.Calibrations[:0],
 		ChangedIn: slices.Grow(v.ChangedIn[:0], live),
 		List:      slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
@@ -113,7 +110,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	sh := &e.shards[shard]
 	e.testVersion(sh)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: sh.rule, ChangedIn: v.ChangedIn[:0],
+		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: e.NewestRule(shard), ChangedIn: v.ChangedIn[:0],
 		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
 	}
 	weightBytes := 2 * len(e.Classes)

@@ -20,8 +20,6 @@ type Cut struct {
 	Receipts int `json:"receipts"`
 	// Uploads is true if each version is followed by the content of its receipts.
 	Uploads bool `json:"uploads"`
-	// UntrimmedBelow is the number below which versions come from a release that never trimmed the clinics.
-	UntrimmedBelow uint64 `json:"untrimmed_below,omitempty"`
 }
 
 // Backup heads a backup.

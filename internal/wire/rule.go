@@ -12,6 +12,10 @@ const (
 	RuleUnaudited
 	// RuleAudited has all of them sit out then, and trims no clinic, since an audit protects every class.
 	RuleAudited
+	// RuleBeforeLevels is RuleOfLevel0 with no clinic trimmed. Only versions that were restored from such a release have it.
+	RuleBeforeLevels
 
-	NewestRule = RuleAudited
+	// NewestRule is the highest that a receipt can have, and HighestRule the highest that a version can.
+	NewestRule  = RuleAudited
+	HighestRule = RuleBeforeLevels
 )

@@ -188,7 +188,7 @@ func ParseVersion(b []byte) (*Version, error) {
 	if len(b) < versionHeaderBytes {
 		return nil, errVersionLength
 	}
-	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows && b[2] != changesFollow || b[3] > byte(NewestRule) {
+	if b[0] != Format || b[1] > byte(CompactLabels) || b[2] != 0 && b[2] != listFollows && b[2] != changesFollow || b[3] > byte(HighestRule) {
 		return nil, fmt.Errorf("version format % x is unknown to this release", b[:4])
 	}
 	v := &Version{

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -46,8 +45,10 @@ func TestABackupFromBeforeLevelsIsRestoredWhole(t *testing.T) {
 		return published(path, a) && strings.Contains(path, "/thin/")
 	})
 	later := must(export.Source{Client: n.admin, Exchange: "thin", Patience: timeout}.Save(bounded(t), saved+"-later", true))
-	if slices.Min(later.Versions) < later.UntrimmedBelow {
-		t.Errorf("versions %v are not trimmed", later.Versions)
+	for shard := range uint32(len(later.Versions)) {
+		if v := must(n.admin.Version(bounded(t), "thin", client.Query{Shard: shard})); v.Rule != wire.RuleOfLevel0 {
+			t.Errorf("version %d of shard %d has rule %d", v.Number, shard, v.Rule)
+		}
 	}
 }
 
@@ -58,7 +59,7 @@ func TestAnExportFromBeforeLevelsVerifies(t *testing.T) {
 	expectExportVerified(t, thin)
 
 	m := must(export.ReadManifest(thin))
-	m.UntrimmedBelow = 0
+	m.Format++ // that of level 0
 	if report := must(export.Source{}.VerifySaved(t.Context(), thin, m)); len(report.Problems) != len(m.Versions) {
 		t.Errorf("the fixture cannot tell the two rules apart: %+v", report)
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -23,9 +22,6 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	text, err := os.ReadFile(filepath.Join(dir, ManifestFile))
 	if err == nil {
 		err = json.Unmarshal(text, &m)
-	}
-	if m.Format == formatBeforeLevels {
-		m.UntrimmedBelow = math.MaxUint64
 	}
 	switch {
 	case err != nil:
@@ -80,6 +76,9 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		if err := lines.Decode(&line); err != nil || line.Shard != uint32(i) || line.Number != number {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s lacks version %d of shard %d", VersionsFile, number, i))
 			return r, nil
+		}
+		if m.Format == formatBeforeLevels {
+			line.Rule = wire.RuleBeforeLevels
 		}
 		sh := shard{Version: versionOf(line), calibrations: savedCalibrations}
 		var problem error

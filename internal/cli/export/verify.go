@@ -71,7 +71,7 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 	if x.HalfLife == nil {
 		return nil, errors.New("the exchange has no half-life")
 	}
-	if sh.Rule > wire.NewestRule {
+	if sh.Rule > wire.HighestRule {
 		return nil, fmt.Errorf("it follows rule %d, which this release does not know", sh.Rule)
 	}
 	voices, uploads, sites := make([]blend.Upload, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
@@ -102,7 +102,6 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 		voices[i] = blend.Upload{
 			Version: l.Version, Digest: content.Digest(), Generation: l.Generation,
 			Pool: l.Pool, Group: l.Group, Calibration: calibration, Positives: l.Positives, Quality: l.Quality,
-			Untrimmed: sh.Number < cut.UntrimmedBelow,
 		}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}

@@ -26,8 +26,6 @@ type Upload struct {
 	Generation uint32
 	// Pool and Group are as in wire.Listed.
 	Pool, Group uint8
-	// Untrimmed is set in all uploads of a list, or in none. Such a list was published before there was trimming.
-	Untrimmed bool
 	// Calibration is nil for the identity. Its ID plays no part.
 	Calibration *wire.Calibration
 	// Positives has a code, and Quality a weight, for each class.

@@ -85,9 +85,6 @@ func (b *blending) formVoices() {
 		}
 		enter(b.ballots, s, r.scored(), r.positives(), r.quality())
 	}
-	if b.list.len() > 0 && b.list.at(0)[untrimmedAt] != 0 {
-		b.keepUntrimmed()
-	}
 	b.divideClasses()
 }
 

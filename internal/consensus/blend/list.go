@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -20,7 +19,7 @@ const (
 
 // A record is an Upload as plain bytes, so that it can be kept, compared and hashed without following a pointer:
 //
-//	version u64 | generation u32 | pool | group | untrimmed | digest [32] | positives | quality | scales | offsets
+//	version u64 | generation u32 | pool | group | digest [32] | positives | quality | scales | offsets
 //
 // Each of the last four has a byte for each class.
 type record []byte
@@ -29,8 +28,7 @@ const (
 	generationAt = 8
 	poolAt       = 12
 	groupAt      = 13
-	untrimmedAt  = 14
-	digestAt     = 15
+	digestAt     = 14
 	classesAt    = digestAt + len(wire.Digest{})
 )
 
@@ -61,7 +59,6 @@ func (r record) fill(u *Upload) {
 	binary.LittleEndian.PutUint32(r[generationAt:], u.Generation)
 	r[poolAt] = u.Pool
 	r[groupAt] = u.Group
-	r[untrimmedAt] = byte(seal.Flag(u.Untrimmed))
 	copy(r[digestAt:], u.Digest[:])
 	copy(r.positives(), u.Positives)
 	copy(r.quality(), u.Quality)

@@ -389,7 +389,4 @@ func (r *Running) fillBallots() {
 			}
 		}
 	}
-	if at := slices.IndexFunc(r.members, func(m member) bool { return m.record != nil }); at >= 0 && r.members[at].record[untrimmedAt] != 0 {
-		r.b.keepUntrimmed()
-	}
 }

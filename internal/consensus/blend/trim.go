@@ -31,7 +31,7 @@ type extremes struct {
 
 // newTrimming returns nil if no class is trimmed.
 func newTrimming(rule wire.Rule, ballots []ballot, items int) *trimming {
-	if rule == wire.RuleAudited || !slices.ContainsFunc(ballots, ballot.trimmed) {
+	if rule == wire.RuleAudited || rule == wire.RuleBeforeLevels || !slices.ContainsFunc(ballots, ballot.trimmed) {
 		return nil
 	}
 	t := &trimming{extremes: make([][]extremes, len(ballots))}
@@ -84,12 +84,5 @@ func (t *trimming) correct(halfLife uint32) {
 			replace(e.lowestFrom, e.lowest, e.secondLowest)
 			replace(e.highestFrom, e.highest, e.secondHighest)
 		}
-	}
-}
-
-// keepUntrimmed is for a list whose uploads are Untrimmed. Only the count of skilled clinics can make a class trimmed.
-func (b *blending) keepUntrimmed() {
-	for c := range b.ballots {
-		b.ballots[c].skilledClinics = 0
 	}
 }

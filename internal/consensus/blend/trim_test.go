@@ -213,7 +213,6 @@ func TestAnUnscoredClinicDoesNotWidenTheBoundsForALiar(t *testing.T) {
 
 func TestAListFromBeforeTrimmingKeepsItsLabels(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 1, Items: 1}, 0)
-	running := NewRunning(w.shape, w.halfLife, w.rule)
 	var uploads []Upload
 	for site, value := range []int8{-128, -128, 127} {
 		u := w.uploadOf(1, signed(value))
@@ -221,20 +220,14 @@ func TestAListFromBeforeTrimmingKeepsItsLabels(t *testing.T) {
 		uploads = append(uploads, u)
 	}
 	lowest, highest := naiveSigmoid(-128), naiveSigmoid(127)
-	for _, untrimmed := range []bool{true, false, true} {
-		want := lowest
-		if untrimmed {
-			want = (2*lowest + highest + 1) / 3
-		}
-		for i := range uploads {
-			uploads[i].Untrimmed = untrimmed
-		}
-		followed, err := running.Become(uploads, w.fetch)
+	for rule, want := range map[wire.Rule]int{wire.RuleOfLevel0: lowest, wire.RuleBeforeLevels: (2*lowest + highest + 1) / 3} {
+		w.rule = rule
+		followed, err := NewRunning(w.shape, w.halfLife, rule).Become(uploads, w.fetch)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if got := w.blend(t, uploads)[0]; int(got) != want || binary.LittleEndian.Uint16(followed.Exact) != got {
-			t.Errorf("untrimmed %v: got %d and %v, want %d", untrimmed, got, followed.Exact, want)
+			t.Errorf("rule %d: got %d and %v, want %d", rule, got, followed.Exact, want)
 		}
 	}
 }

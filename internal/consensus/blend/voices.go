@@ -120,7 +120,7 @@ func (b ballot) voters(rule wire.Rule) seatSet {
 	switch skilled := b.skilled.count(); {
 	case skilled >= VoicesForAVote || skilled > 0 && rule == wire.RuleAudited:
 		return b.skilled
-	case skilled == 0 || rule == wire.RuleOfLevel0:
+	case skilled == 0 || rule == wire.RuleOfLevel0 || rule == wire.RuleBeforeLevels:
 		return b.answering
 	case skilled == VoicesForAVote-1 && b.answering.count() == VoicesForAVote:
 		return b.answering // without an audit, only the third voice can decide between the other two

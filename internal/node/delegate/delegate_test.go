@@ -19,8 +19,8 @@ func calibration(scale0, scale1 uint8, offset0, offset1 int8) *wire.Calibration 
 }
 
 func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
-	job := &Job{Head{Exchange: 1, Shard: 2, Number: 3, Options: NewOptions(wire.NewestRule, true), Classes: 2, Items: 1, HalfLife: 4}, []blend.Upload{
-		{Version: 5, Digest: wire.Digest{6}, Generation: 7, Pool: 3, Untrimmed: true, Calibration: calibration(2, 32, -128, 127), Positives: []byte{8, 9}, Quality: []byte{10, 11}},
+	job := &Job{Head{Exchange: 1, Shard: 2, Number: 3, Options: NewOptions(wire.HighestRule, true), Classes: 2, Items: 1, HalfLife: 4}, []blend.Upload{
+		{Version: 5, Digest: wire.Digest{6}, Generation: 7, Pool: 3, Calibration: calibration(2, 32, -128, 127), Positives: []byte{8, 9}, Quality: []byte{10, 11}},
 		{Site: 19, Version: 12, Digest: wire.Digest{31: 13}, Generation: 14, Group: 5, Calibration: calibration(16, 17, 0, -1), Positives: []byte{15, 16}, Quality: []byte{17, 18}},
 	}}
 	authority := peertest.NewAuthority(t)

@@ -24,8 +24,6 @@ const (
 	service     = "labels/5"
 	uploadBytes = 4 + 8 + 4 + 2 + 32 // and four more for each class
 	maxJobBytes = 1 << 30
-	// untrimmedBit goes with the pool. No cluster at level 0 has such an upload.
-	untrimmedBit = 0x80
 )
 
 var le = binary.LittleEndian
@@ -80,7 +78,7 @@ func (j *Job) append(b []byte) []byte {
 		b = le.AppendUint32(b, u.Site)
 		b = le.AppendUint64(b, u.Version)
 		b = le.AppendUint32(b, u.Generation)
-		b = append(b, u.Pool|byte(seal.Flag(u.Untrimmed))*untrimmedBit, u.Group)
+		b = append(b, u.Pool, u.Group)
 		b = append(b, u.Digest[:]...)
 		b = append(b, u.Positives...)
 		b = append(b, u.Quality...)
@@ -111,7 +109,7 @@ func (r *reader) read(from io.Reader) (*Job, error) {
 	classes := int(fixed.Classes)
 	uploads := int(fixed.Uploads)
 	each := uploadBytes + 4*classes
-	if uploads > maxJobBytes/each || fixed.Rule() > wire.NewestRule {
+	if uploads > maxJobBytes/each || fixed.Rule() > wire.HighestRule {
 		return nil, errors.New("the job is too large, or has an unknown rule")
 	}
 	r.buffer = slices.Grow(r.buffer[:0], uploads*each)[:uploads*each]
@@ -136,8 +134,7 @@ func (r *reader) read(from io.Reader) (*Job, error) {
 			Site:        le.Uint32(b),
 			Version:     le.Uint64(b[4:]),
 			Generation:  le.Uint32(b[12:]),
-			Pool:        b[16] &^ untrimmedBit,
-			Untrimmed:   b[16]&untrimmedBit != 0,
+			Pool:        b[16],
 			Group:       b[17],
 			Digest:      wire.Digest(b[18:uploadBytes]),
 			Positives:   byClass[:classes],
