@@ -529,6 +529,7 @@ No limit, workload or seed changed. The author of the change made these edits, s
 | `TestARenewalTellsClientsOfARemovalThatWasMadeWithoutTheAuthority` | `TestNoChangeOfNodesIsMadeWithoutTheAuthority` replaces it. | No such removal is made. |
 | `TestCertificatesKeepARemovalOfWhichTheAuthoritysFileHasNoNote` | It writes the nodes' files as 14aac4f5 did without the authority. | The same. |
 | `TestARepeatedOverrideFinishesTheFiles` | The first command has a copy of the authority, and the repeat must succeed. A repeat after a later removal must change nothing. Its mark is gone. | The bug is fixed. |
+| The drills `fork`, `override`, `differ` and `undecided` | The peer that goes on with a node which was created again first loses its anchor. | Its recollections now prevent the fork that these drills need. Their checks are unchanged. |
 
 ## With withheld lists
 

@@ -149,6 +149,7 @@ def fork(rig):
     time.sleep(1)
     rig.stop([0, 2])
     rig.create(0)
+    rig.forget_peers([1])
     rig.start([0, 1])
     rig.expect(
         len(rig.upload(second, {shard: noise(random) for shard in range(4)})) == 4, "the drill made a second fork"
@@ -208,6 +209,7 @@ def override(rig):
     forgotten = rig.upload(first, {shard: noise(random) for shard in (4, 5)})
     rig.stop([0, 2])
     rig.create(0)
+    rig.forget_peers([1])
     rig.start([0, 1])
     doomed = rig.upload(second, {shard: noise(random) for shard in (6, 7)})
     rig.expect(len(forgotten) == len(doomed) == 2, "the drill made two forks")

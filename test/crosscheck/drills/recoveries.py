@@ -411,6 +411,7 @@ def make_fork(rig, torrent):
     rig.stop(list(rig.processes))
     for node in zone(rig, 0):
         rig.create(node)
+    rig.forget_peers(zone(rig, 1))
     rig.start(zone(rig, 0) + zone(rig, 1))
     torrent.expect_receipts("in the second fork")
     torrent.done.set()  # the forks give numbers twice, as the docs say

@@ -100,6 +100,11 @@ class Rig:
     def data(self, node):
         return self.folder / f"node{node + 1}" / "data"
 
+    def forget_peers(self, nodes):
+        """Takes away what stopped nodes recall of the others' disks, with which they would prevent a fork."""
+        for node in nodes:
+            (self.data(node) / "ledger" / "anchor").unlink()
+
     def create(self, node):
         """Creates a node's disk from its first file, forgetting any disk and marker that it had."""
         config = self.unused_configs[node]
