@@ -556,8 +556,3 @@ None of the promises asks for an old rule, and the guides of 14aac4f5 already ha
 
 Today's rules had tests, but none in just these situations. The order of the refusals was left to the exchange's twin, and the transcript `lone_site` has at most six sites.
 So each deleted test has a successor on the same twenty sites: `TestAWithdrawnSitesStaleUploadIsFinallyRefusedAsStale`, `TestAPlainWithdrawalFreesTheSitesSpaceAfterTheWindow` and `TestItTakesThreeSitesOfTwentyToEndAGeneration`.
-
-## The dashboard's class that falls behind
-
-`test_one_class_that_the_hospitals_miss_is_the_first_answer` began with eight blind hospitals, which drowned one good clinic. At level 1 they sit out beside it, so the class is not behind.
-They now begin weak and then go blind. Every assertion is as it was.

@@ -40,8 +40,6 @@ class Member:
     noise: float = 1.5
     # A liar predicts the validation set honestly, and turns its uploads upside down.
     lies: bool = False
-    # It knows the first class, but poorly.
-    weak: bool = False
     # It makes confident guesses at the first class, the same as those of all others that are blind.
     blind: bool = False
     # It misreads every shard, in the same way as all others that do.
@@ -109,8 +107,6 @@ class Network:
             # A site makes the same errors on an item each time, as a real model would.
             errors = np.random.default_rng([zlib.crc32(member.name.encode()), shard, truth.size])
             logits = truth + member.noise * errors.normal(size=truth.shape)
-            if member.weak:
-                logits[0] = truth[0] / 3 + 2 * np.random.default_rng(shard).normal(size=logits.shape[1])
             if member.blind:
                 logits[0] = np.random.default_rng(shard).choice([-16, 16], logits.shape[1])
             return _frame(shard, member.revision, generation, -logits if lies else logits)

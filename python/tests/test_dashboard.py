@@ -266,7 +266,7 @@ def test_one_class_that_the_hospitals_miss_is_the_first_answer(page: Page, clust
     members = make_members(8, 8, ["north", "south", "east", "west"])
     hospitals, clinics = members[:8], members[8:]
     for hospital in hospitals:
-        hospital.weak = True
+        hospital.blind = True
     classes = ["mass", *(f"other-{n}" for n in range(13))]
     with closing(Network(cluster, tmp_path, members, classes, shards=8)) as network:
         open_exchange(page, cluster, network.name)
@@ -282,9 +282,7 @@ def test_one_class_that_the_hospitals_miss_is_the_first_answer(page: Page, clust
 
         cluster.run(*mute, "--undo")
         clinics[0].noise = clinics[1].noise
-        for hospital in hospitals:
-            hospital.blind = True
-        network.train(members)
+        network.train(clinics)
         expect_answer(page, "consensus", "warn", "Clinics decide 1 class", "no better than a guess in mass")
         expect(page.locator("#classes tbody tr", has_text="mass")).to_contain_text("Yielded")
         assert "8 of 8 hospitals yield" in cluster.run("exchange", "quality", network.name)
