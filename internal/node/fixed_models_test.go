@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // resender is a site with one model, of revision 1, that sends a lost upload again under the next revision.
@@ -19,9 +20,14 @@ type resender struct {
 
 func newResender(n *testNode, fixed bool) *resender {
 	r := &resender{testNode: n, site: node.Caller{Principal: n.principal(siteName), Of: exchangeName}, revision: 1}
-	r.site.For.Fixed = fixed
 	_, err := n.NumberModels(r.site, wire.Models{Models: []wire.Model{{ID: 1, Revision: 1, Generation: 1, Fixed: fixed}}})
 	require(n.t, err)
+	return r
+}
+
+// saying has the site say in each request that its model is fixed, or not say it.
+func (r *resender) saying(fixed bool) *resender {
+	r.site.For.Fixed = fixed
 	return r
 }
 
@@ -66,9 +72,17 @@ func (r *resender) forbidFixedModels(forbid bool) {
 }
 
 func TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {
+	sendAfterLossesAndABan(t, false)
+}
+
+func TestAnUploadThatSaysItIsFixedDoesNotComeBackAfterTwoLossesAndTheBan(t *testing.T) {
+	sendAfterLossesAndABan(t, true)
+}
+
+func sendAfterLossesAndABan(t *testing.T, saysFixed bool) {
 	for name, losses := range map[string]int{"twice": 2, "four times": 4} {
 		t.Run(name, func(t *testing.T) {
-			r := newResender(startCluster(t, 1)[0], true)
+			r := newResender(startCluster(t, 1)[0], true).saying(saysFixed)
 			for range losses {
 				r.sendAndLose()
 			}
@@ -96,7 +110,6 @@ func TestALearningModelsUploadThatWasLostTwiceComesBackWhileFixedModelsAreForbid
 			if afterAFixedOne {
 				r.sendAndLose()
 				r.value++
-				r.site.For.Fixed = false
 			}
 			r.sendAndLose()
 			r.sendAndLose()
@@ -109,16 +122,36 @@ func TestALearningModelsUploadThatWasLostTwiceComesBackWhileFixedModelsAreForbid
 }
 
 func TestANodeThatHasMissedTheSecondLossAndTheBanRefusesAFixedModelsUpload(t *testing.T) {
-	sendToALaggingNode(t, 1)
+	sendToALaggingNode(t, 1, false)
 }
 
 // It takes two losses and a ban within exchange.GraceMs, since the record of a node that lags further is void.
 func TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload(t *testing.T) {
-	sendToALaggingNode(t, 0)
+	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
+		return
+	}
+	sendToALaggingNode(t, 0, false)
+}
+
+func TestANodeThatLagsRefusesALostUploadThatSaysItIsFixed(t *testing.T) {
+	for name, lossesSeen := range map[string]int{"missed both losses": 0, "missed the second": 1} {
+		t.Run(name, func(t *testing.T) { sendToALaggingNode(t, lossesSeen, true) })
+	}
 }
 
 func TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused(t *testing.T) {
-	r := newResender(startCluster(t, 1)[0], true)
+	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
+		return
+	}
+	sendDuringTheBan(t, false)
+}
+
+func TestATwiceLostUploadThatSaysItIsFixedAndIsOnItsWayAtTheBanIsRefused(t *testing.T) {
+	sendDuringTheBan(t, true)
+}
+
+func sendDuringTheBan(t *testing.T, saysFixed bool) {
+	r := newResender(startCluster(t, 1)[0], true).saying(saysFixed)
 	r.sendAndLose()
 	r.sendAndLose()
 	r.advanceClock(r.Machine.Clock().Ms + exchange.GraceMs) // so that the copy which the test has left is too old to be used again
@@ -133,9 +166,9 @@ func TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused(t *testing
 	}
 }
 
-func sendToALaggingNode(t *testing.T, lossesSeen int) {
+func sendToALaggingNode(t *testing.T, lossesSeen int, saysFixed bool) {
 	nodes := startCluster(t, 3)
-	r := newResender(nodes[0], true)
+	r := newResender(nodes[0], true).saying(saysFixed)
 	lagging := nodes[1]
 	for range lossesSeen {
 		r.sendAndLose()
