@@ -25,6 +25,9 @@ The new cluster begins a new history. Receipts issued after the backup are gone,
 number or receipt id is ever used twice. Clocks number the history, so this machine's and the nodes' must be right.
 The number is noted in the authority's file, and a later restore refuses a clock that is behind it.
 
+The cluster starts at this release's level of the rules, whatever the backup's. To go back to an earlier release,
+run that release's "logitx restore".
+
 HOST and DIR are as for "logitx init". With the old hosts and the old authority, sites keep their credentials.`,
 		Example: "  logitx restore --backup monday.backup --authority setup/authority.json --dir setup2 lx1.example.org lx2.example.org lx3.example.org",
 		Args:    cobra.MinimumNArgs(1),

@@ -59,7 +59,7 @@ type Node struct {
 	// MayCreate is set in a founding node's file until it has been used to create a disk.
 	MayCreate bool `json:"may_create,omitempty"`
 	// FoundingLevel, with MayCreate, is the level at which the cluster starts. It is in the file because every founder must make
-	// the same first entry, whichever release creates its disk. A cluster that is restored has the level of its backup.
+	// the same first entry, whichever release creates its disk. A cluster that is restored never starts below the level of its backup.
 	FoundingLevel wire.Level `json:"founding_level,omitempty"`
 	// Restore, with MayCreate, says that the disk is to be created from a backup.
 	Restore *Restore `json:"restore,omitempty"`

@@ -130,10 +130,7 @@ func (a authority) found(dir string, nodes []Address, edits []func(*Node)) (wire
 		if err != nil {
 			return wire.Credentials{}, err
 		}
-		n.MayCreate = true
-		if n.Restore == nil {
-			n.FoundingLevel = wire.NewestLevel
-		}
+		n.MayCreate, n.FoundingLevel = true, wire.NewestLevel
 		files, admin.Addresses = append(files, n), append(admin.Addresses, address.Public)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 type numberer struct {
@@ -129,6 +130,30 @@ func TestOneRequestCannotUseUpASitesRevisions(t *testing.T) {
 	upload := exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: last, Generation: 1, Positives: []byte{1}}
 	if v, _ := n.submit(0, upload); v.Refusal != nil {
 		t.Error(v.Refusal)
+	}
+}
+
+// An image was taken with a model that the cluster never heard of. Another disk sent a later model of that generation,
+// and the image is restored.
+func TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration(t *testing.T) {
+	if knownbug.Expect(t, "KNOWN-B11", "the old model has revision") {
+		return
+	}
+	n := newNumberer(t)
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
+	number := func(m wire.Model) wire.Numbered {
+		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}}
+		return n.apply(exchange.Command{Made: &exchange.Made{By: n.site, Models: asked}}).Numbered[0]
+	}
+	later := number(model(1_000_002, 1))
+	n.restart()
+	old := number(model(1_000_001, 1))
+	var last exchange.Verdict
+	for _, revision := range []uint64{later.Revision, old.Revision} {
+		last, _ = n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: revision, Generation: 1, Positives: []byte{1}})
+	}
+	if last.Refusal == nil {
+		t.Errorf("the old model has revision %d, and has replaced the %d of the later one", old.Revision, later.Revision)
 	}
 }
 

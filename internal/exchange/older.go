@@ -13,7 +13,7 @@ const everyVersion = math.MaxUint64
 // Its versions keep their labels, and the later ones follow the present rule.
 func (m *Meta) KeepVersionsUntrimmed() { m.UntrimmedBelow = everyVersion }
 
-// FoundOnBackup is Found for a state that has been read from a backup. The cluster has the level that the backup had.
+// FoundOnBackup is Found for a state that has been read from a backup. The cluster has the backup's level, or g's if that is higher.
 // One from before level 0 goes on at level 1, since no release of level 0 could read it.
 func (s *State) FoundOnBackup(g Genesis) {
 	if s.UntrimmedBelow == everyVersion {

@@ -3,6 +3,7 @@ package exchange
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"sort"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -27,17 +28,19 @@ type RecallGeneration struct {
 
 // Resumed is the point from which an exchange went on at the last restore or override.
 type Resumed struct {
+	// Generation is the highest that any history can have reached by then.
 	Generation uint32
 	// AtS is when the old history was at that point, on the scale of the histories' numbers.
 	AtS uint32
 }
 
 // drawKey gives an exchange a secret of its own. No site knows the hash of the administrator's token, and no two
-// clusters share one. The other terms tell apart the exchanges that one cluster creates under one name.
-func (e *Exchange) drawKey() {
+// clusters share one. With no further terms, a backup from level 0 comes to the key that the upgrade gave the exchange,
+// unless that token was replaced in between.
+func (e *Exchange) drawKey(terms ...uint64) {
 	s := e.state
 	b := append(s.Admin.TokenHash[:len(s.Admin.TokenHash):len(s.Admin.TokenHash)], e.Name...)
-	for _, n := range [...]uint64{uint64(s.History), s.Acts, s.ClockMs} {
+	for _, n := range terms {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
 	e.Key = sha256.Sum256(b)
@@ -57,7 +60,7 @@ func (e *Exchange) proofOf(generation uint32) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])>>12 + 1
 }
 
-// noteResumption bounds the claims in the history that begins.
+// noteResumption bounds the claims in the history that begins. What an earlier restore had undone may not have been recalled yet.
 func (s *State) noteResumption(g *Genesis) {
 	if s.Level < wire.Level1 {
 		return
@@ -67,20 +70,25 @@ func (s *State) noteResumption(g *Genesis) {
 		atS, _ = wire.HistoryAt(g.BackupTime, 0)
 	}
 	for _, e := range s.Exchanges {
-		e.Resumed = Resumed{Generation: e.Generation, AtS: atS}
+		e.Resumed = Resumed{Generation: max(e.Generation, e.mostReached()), AtS: atS}
 		e.saveProgress()
 	}
 }
 
 // MayHaveReached says whether a generation is in the future, and yet may have begun in the history that was lost.
-// A history's number is the second at which it began. If a clock was wrong, only claims suffer or gain.
 func (e *Exchange) MayHaveReached(generation uint32) bool {
-	if e.Resumed.Generation == 0 || generation <= e.Generation {
-		return false
+	return generation > e.Generation && generation <= e.mostReached()
+}
+
+// mostReached bounds the generations of the lost histories, and is 0 if there are none.
+// A history's number is the second at which it began. If a clock was wrong, only claims suffer or gain.
+func (e *Exchange) mostReached() uint32 {
+	if e.Resumed.Generation == 0 {
+		return 0
 	}
 	const roundingS = 1
 	lostMs := 1000 * (uint64(e.state.History-min(e.state.History, e.Resumed.AtS)) + roundingS)
-	return uint64(generation) <= uint64(e.Resumed.Generation)+1+lostMs/ms(e.GenerationPeriod)
+	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/ms(e.GenerationPeriod), math.MaxUint32))
 }
 
 // WouldRecall says whether the command would change anything. It is never true at level 0, which has no keys.

@@ -120,6 +120,17 @@ func TestClaimsNeedSeveralSitesAndTheTime(t *testing.T) {
 	n.show(3, claim(7), 7)
 }
 
+func TestClaimsOutlastASecondRestore(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.restoreAfter(20 * time.Second)
+	taken := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC) // the day between was not lost, and adds nothing
+	history, _ := wire.HistoryAt(taken.Add(2*time.Second), 0)
+	n.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: history, BackupTime: taken, Provisional: true}})
+	n.restart()
+	n.show(0, wire.Seen{Generation: 30}, 1)
+	n.show(0, wire.Seen{Generation: 20}, 20)
+}
+
 func TestLevel0HasNoProofsAndAnUpgradeBringsThem(t *testing.T) {
 	h := newHarness(t)
 	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))

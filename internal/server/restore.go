@@ -26,6 +26,9 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	if cfg.Restore == nil {
 		return fmt.Errorf(`the file of %s was not written by "logitx restore", which must first declare a new history`, cfg.Name)
 	}
+	if err := cfg.FoundingLevel.Check(); err != nil {
+		return fmt.Errorf("the file of %s: %w", cfg.Name, err)
+	}
 	if _, err := locateMarker(cfg, env); err != nil {
 		return err
 	}
@@ -83,7 +86,8 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 	}
 	s.FoundOnBackup(exchange.Genesis{
 		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
-		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
+		Level: cfg.FoundingLevel,
+		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {
 		return err

@@ -125,6 +125,20 @@ func TestFoundersThatDifferentReleasesCreateAgree(t *testing.T) {
 	restored.expectAgreement()
 }
 
+func TestTheReleaseThatDeclaresARestoreDecidesItsLevel(t *testing.T) {
+	r := needReleases(t)
+	t.Parallel()
+	first := newCluster(t, r, 1)
+	first.found(1, r.old, []string{"init"}, r.old)
+	backup := filepath.Join(first.dir, "backup")
+	first.run(r.old, "backup", backup)
+	for writer, level := range map[string]wire.Level{r.old: wire.Level0, r.new: wire.NewestLevel} {
+		c := newCluster(t, r, 1)
+		c.found(1, writer, []string{"restore", "--backup", backup, "--new-authority"}, r.new, "--backup", backup)
+		c.expectUpgrade(level, level == wire.Level0, level == wire.Level0, wire.NewestLevel)
+	}
+}
+
 func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
 	r := needReleases(t)
 	t.Parallel()
@@ -151,7 +165,7 @@ func TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized(t *testing.T) {
 	first.stop(1, restart)
 
 	c := newCluster(t, r, 4)
-	c.found(3, r.new, []string{"restore", "--backup", backup, "--new-authority"}, r.old, "--backup", backup)
+	c.found(3, r.old, []string{"restore", "--backup", backup, "--new-authority"}, r.old, "--backup", backup)
 	c.wipe(3, c.new)
 	c.awaitHealth()
 	c.install(2, c.new, restart)
