@@ -10,7 +10,7 @@ import httpx
 import pytest
 from steps import assert_holds, drain, outcomes, submit
 from test_agent import SHARDS, make_clinic
-from test_restore import ClusterWithAWrongClock
+from test_restore import ClusterWithAWrongClock, alter_spool
 
 import logitx
 from lab.cluster import Cluster, Link, rewrite, wait_for
@@ -25,10 +25,10 @@ def own(tmp_path: Path) -> Iterator[ClusterWithAWrongClock]:
         yield cluster
 
 
-def reach(site: logitx.Site, generation: int) -> None:
-    """Uploads shard 7 in each generation until this one has begun."""
+def reach(site: logitx.Site, generation: int, shard: int = 7) -> None:
+    """Uploads the shard in each generation until this one has begun."""
     while (now := site.generation()) < generation:
-        submit(site, now, [7], site.new_model(now))
+        submit(site, now, [shard], site.new_model(now))
         drain(site)
         wait_for("the next generation", lambda: site.generation() > now)
 
@@ -165,3 +165,29 @@ def test_the_agents_work_counts_after_a_restore_with_no_new_pass(own: Cluster, t
     for shard in range(SHARDS):
         (after,) = clinic.version(shard).receipts
         assert (after.revision, after.generation) == (before.revision, before.generation)
+
+
+@pytest.mark.parametrize("has_new_files", [False, True])
+def test_an_agent_with_no_proof_gets_its_dates_back_with_the_generation(
+    own: Cluster, tmp_path: Path, has_new_files: bool
+) -> None:
+    clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 4)
+    mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
+    for name in ("second.json", "third.json"):  # so that the clinic's claim is not enough
+        own.enrol(clinic.exchange, tmp_path / name)
+    own.run("backup", tmp_path / "backup")
+    with logitx.Site(mover) as site:
+        reach(site, 9, shard=0)
+    clinic.once()
+    (before,) = [receipt for receipt in clinic.version(1).receipts if receipt.site == "clinic"]
+    alter_spool(clinic.credentials, "DELETE FROM notes WHERE name = 'proof'")  # as if it had just been updated
+    own.restore(tmp_path / "backup")
+    if has_new_files:
+        model = clinic.folder / "triage.py"
+        model.write_text(model.read_text() + "\nVERSION = 2\n")
+    clinic.once()
+    assert [receipt.generation for receipt in clinic.version(1).receipts] == [1]
+    with logitx.Site(mover) as site:
+        assert site.generation() >= 9
+    clinic.once()
+    assert [receipt.generation for receipt in clinic.version(1).receipts] == [before.generation]

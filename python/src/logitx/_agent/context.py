@@ -96,7 +96,8 @@ class Context:
         self.record.offline = str(error or "")
         if error is None:
             self.record.contact_at = time.time()
-            self.record.follow(self.generation)
+            is_restored = bool(self.described["history"])
+            self.record.follow(self.generation, may_return=is_restored and "generation_proof" in self.described)
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
