@@ -10,6 +10,7 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from . import _revisions as revisions
@@ -133,6 +134,7 @@ class Sender:
         if refresh or not all(m["fixed"] for m in models):
             self._learn_standing(idle=not models)
             return True
+        self._declare_again()
         if losses := self._backlog.unhandled_losses():
             if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
                 return False
@@ -168,10 +170,15 @@ class Sender:
 
     def _learn_standing(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
+            if self._backlog.to_declare_again(revisions.AT_ONCE):  # after a restore, those must keep their places
+                self._spool.observe(self._link.ask("GET", "/site").json())
+                self._declare_again()
             standing = self._number(unfixed)
         else:
             standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
+        if _is_level_0(standing):
+            self._backlog.give_up_other_items()
         self._spool.remember("fault", None)
         self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
@@ -183,11 +190,22 @@ class Sender:
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer is also a standing."""
-        models = [_declaration(m) for m in unfixed]
+        models = [_declaration(m, m["revision"]) for m in unfixed]
         asked = {"above": self._backlog.highest_fixed(), "models": models}
         answer = self._link.ask("POST", "/models", params={"parent": "above"}, json=asked).json()
         self._backlog.fix(zip(unfixed, answer["models"], strict=True))
         return answer
+
+    def _declare_again(self) -> None:
+        """A restored cluster may have forgotten which models do not learn. Their revisions stay as they are."""
+        histories = self._spool.note("histories")
+        if histories == self._spool.note("declared_in"):
+            return
+        models = [_declaration(m, m["asked"]) for m in self._backlog.to_declare_again(revisions.AT_ONCE)]
+        if models and _is_level_0(self._link.ask("GET", "/site").json()):  # a restore can have changed the level
+            with suppress(RefusedError):  # their uploads will be told why
+                self._link.ask("POST", "/models", json={"above": 0, "models": models})
+        self._spool.remember("declared_in", histories)
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
         s = self._standing
@@ -332,9 +350,14 @@ class Sender:
                 return
 
 
-def _declaration(model: sqlite3.Row) -> dict[str, Any]:
+def _is_level_0(standing: dict[str, Any]) -> bool:
+    """Such a cluster does not hear what uploads were made for, so the site has to see to that."""
+    return "generation_proof" not in standing
+
+
+def _declaration(model: sqlite3.Row, provisional: int) -> dict[str, Any]:
     return {
-        "id": revisions.model_id(model["run"], model["revision"]),
+        "id": revisions.model_id(model["run"], provisional),
         "revision": model["revision"],
         "generation": model["generation"],
         **({"fixed": True} if model["declared_fixed"] else {}),
