@@ -464,8 +464,13 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
   and the cases with the same items of `test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items` and `test_predictions_when_a_pin_is_not_known`. That rule was [replaced on purpose](generations-after-a-restore.md).
   They now expect `wrong_exchange`, and the old rule is tested for the spools of 14aac4f5.
 - The tests of earlier releases' spools, caches and records altered a present file. They now turn it into format 1 first, since only the migration reads that. Three have moved to `test_migration.py`.
-- API-9's tests say that the model is fixed, as the client does. SITE-94's no longer disables a second declaration that is gone, and also checks the operator's list.
+- API-9's tests were made to say that the model is fixed. An independent check found that this hid a regression: without the header, two of them failed. They are back in their old form,
+  the two that were expected to fail too, and each has a sibling that says it.
+- SITE-94's test no longer disables the second declaration, which level 1 does not use, and also checks the operator's list. Its sibling and SITE-91's had come to run at level 1 only, which hid that the client
+  had lost both guards at level 0. `test_level_0.py` has them there.
+- `TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized` has 14aac4f5 declare its restore, since it needs level 0 and this release's `restore` gives level 1.
 - KNOWN-B11's test gave both models one generation, and so ordered them only by their tags. It now gives the later model a later generation, and checks the uploads' answers.
+  That left the open case, of one generation, with no test. `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` has it again, at level 1, and is expected to fail.
 
 ## The agent and unavailable shards
 

@@ -31,12 +31,17 @@ generation ahead of its own has the ledger go there before it handles the reques
 - **A site that is offline throughout** loses nothing. The backup's uploads expire by the ordinary rule, and a shard with nothing fresher keeps them.
 - **The pace holds.** The exchange goes only where it has been, and that generation then lasts a whole period.
 - **The key comes from the hash of the administrator's token,** because founders must derive the same state without talking, and a command of level 0 has no random part to spare.
+- **A backup from level 0 comes to the same key,** because an upgraded exchange's key has only that hash and its name, and `restore` starts at level 1. At first the key also had the moment of the upgrade,
+  and a restore kept the backup's level. An independent check showed that the backup which every operator takes before upgrading then lost all of the sites' work.
 
 What remains:
 
 - Until some site has shown a proof, the cluster is at the backup's generation, for readers and for clients that keep no proofs. Such a client can then have a stale upload accepted.
 - If the only site that saw the last generations returns late, the jump comes late, and ages the models that were made meanwhile. That happens once.
-- A backup from level 0 has no key. Restored, it behaves as 14aac4f5 did.
+- If that token was replaced between such a backup and the upgrade, or there was no upgrade, no proof holds. The present client then claims, as it does for every exchange with no identity.
+- An agent with no proof sees the backup's generation, and dates its model by it. The present agent keeps the true date, and returns to it with the exchange. That of 14aac4f5 cannot, so the jump can make its model stale.
+  To refuse `GET X` to sites with no proof, until the jump or for one period, would mend that while the refusal lasts. It was not built: nothing tells a node that a jump will come,
+  so after every restore it could shut each new site, old library and raw client out for a whole period.
 - Whoever has a backup and a token can forge proofs, which count in a cluster that has been restored or overridden.
 
 ## Claims
@@ -45,10 +50,13 @@ The client of 14aac4f5 looks up an upload from the future, and gives it up at `f
 three sites, or most of all sites, have claimed, if they would also be enough to end a generation, and if the time since the backup allows it. Meanwhile the answer is `leap`, which that
 client sets aside and asks about again. A refusal that it only retries would have held back all of its later models.
 
+A second restore adds its lost time to the first one's bound. At first it replaced that bound, and a site that had been offline throughout got `future_generation`.
+
 ## What an upload was made for
 
 An exchange has an identity from its creation, which a restore keeps. A spool stamps each model with that identity, with the pin that it knows, and with whether the model is fixed.
-The ledger compares them. That replaced four guesses: the spool's comparison of pins, its second declaration of fixed models, the token as a sign of a new cluster, and a node's search of the archive.
+The ledger compares them. That replaced the token as a sign of a new cluster. Three other guesses were deleted too, and had to come back, because level 0 ignores the header and other clients do not send it.
+The spool compares pins, and declares its fixed models again, while the cluster's answers have no proofs. A node searches the archive for a twice-lost upload.
 
 **It is a header, and not a new format of frame.** A node of 14aac4f5 refuses another format for good, so a client would have had to know the level before each request, also just after a restore.
 A header is ignored there. It costs about 50 bytes a request and nothing a frame, and the proof about 35 more. In the ledger's record it is one byte an upload, and 16 for each run of uploads with the same marks.

@@ -12,4 +12,4 @@ Within one generation no fix is right in every case. A model that was really mad
 
 **Cost.** A re-imaged box that makes a model before it connects dates it by its credentials, and that model now yields to the site's later work.
 
-**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOne`.
+**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOne`, and `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration`, which is expected to fail.

@@ -8,7 +8,7 @@ State: fixed at level 1.
 
 **Fix.** Each model is stamped with its exchange's identity and the pin that the site knows, each request says so, and the ledger refuses the rest as `wrong_exchange`. [The design](../generations-after-a-restore.md) has the reasons.
 
-An earlier fix had the spool compare the pins in the old and new credentials. It missed every case in which one was not known, and to take an unknown pin for another discarded good uploads after `restore --new-authority`.
+At level 0 the client compares the pins itself (`python/tests/test_level_0.py`). That misses every case in which one is not known, and to take an unknown pin for another discarded good uploads after `restore --new-authority`.
 A model that 14aac4f5 spooled, or that was made for an exchange from level 0, has no identity. It is judged by its pin alone, and counts if it has none.
 
 **Cost.** Another cluster's predictions are refused even for the same items.

@@ -7,7 +7,7 @@ State: fixed at level 1.
 **Cause.** A model was declared only once, when it was numbered.
 
 **Fix.** Each request says whether its model is fixed, and the ledger decides, and marks the site. [The design](../generations-after-a-restore.md) has the reasons.
-An earlier fix declared the models again in each new history. It missed an upload that left before the sender had heard of the restore, and has been removed, so at level 0 the bug is as it first was.
+At level 0 the client declares its models again in each new history. That misses an upload that left before the sender had heard of the restore.
 
 **Cost.** Six bytes in each such request.
 
