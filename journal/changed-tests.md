@@ -469,6 +469,7 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 - SITE-94's test no longer disables the second declaration, which level 1 does not use, and also checks the operator's list. Its sibling and SITE-91's had come to run at level 1 only, which hid that the client
   had lost both guards at level 0. `test_level_0.py` has them there.
 - `TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized` has 14aac4f5 declare its restore, since it needs level 0 and this release's `restore` gives level 1.
+  For the same reason `serveBackup` writes a file of level 0. New tests cover the restore at level 1.
 - KNOWN-B11's test gave both models one generation, and so ordered them only by their tags. It now gives the later model a later generation, and checks the uploads' answers.
   That left the open case, of one generation, with no test. `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` has it again, at level 1, and is expected to fail.
 

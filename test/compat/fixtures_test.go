@@ -123,8 +123,10 @@ func serveDisk(t *testing.T, dir string) (*node, recorded) {
 	return serve(t, cfg, admin), old
 }
 
-// serveBackup restores a backup, and runs the node.
-func serveBackup(t *testing.T, path string) *node {
+// serveBackup restores a backup by a file of level 0, so that the backup decides the level, and runs the node.
+func serveBackup(t *testing.T, path string) *node { return serveBackupAt(t, path, wire.Level0) }
+
+func serveBackupAt(t *testing.T, path string, level wire.Level) *node {
 	summary, err := backup.CheckFile(path)
 	require(t, err)
 	if summary.Missing != 0 {
@@ -134,6 +136,7 @@ func serveBackup(t *testing.T, path string) *node {
 	restore := config.Restore{Backup: summary.Checksum, Time: summary.Time.Add(time.Hour)}
 	restore.History, _ = wire.HistoryAt(restore.Time, summary.History)
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
+	cfg.FoundingLevel = level
 	require(t, server.Restore(cfg, env, bytes.NewReader(must(os.ReadFile(path)))))
 	return serve(t, cfg, admin)
 }

@@ -72,6 +72,16 @@ func inABackup(path string, a answer) bool {
 	return isReceipt || newestVersion.MatchString(path) || slices.Contains([]string{"sites", "readers", "manifest", "lost"}, filepath.Base(path))
 }
 
+func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, level0)
+	n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
+	n.expectLevel(t, wire.NewestLevel)
+	n.expect(t, old, inABackup, "history", "used_bytes")
+	n.expectActs(t, old)
+	n.expectVerified(t)
+}
+
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t, level0)
