@@ -67,7 +67,8 @@ A deposit is safe because no process gets past its fence unknown to the holder. 
 | Note the holder on the disk, and ask the operator whether it has stopped | Chosen. A disk with no note counts every voter as a holder. A node with `trust_disk` makes no deposit. |
 
 An operator who says so falsely lost a receipt in one of about 600 random runs, and always in the script `TestAFalseWordAboutTheHolderCanCostAReceipt`. Even then a deposit passes no copied files.
-One gap remains: a node that goes back to the release before, deposits its marker there and comes forward again has a note that names no holder.
+The release before leaves the anchor alone, so after a deposit that it made the note named no holder, and an independent check lost a receipt that way.
+Every process begins a new segment of the log. So the anchor names the newest, and a log with another counts every voter as a holder.
 
 ## Vouching
 
@@ -78,13 +79,29 @@ The audit log cannot take a line until the cluster serves. The line waits in the
 
 `trust_disk` is a key in the node's file, which the release before refuses. It is left out while false, and `node add` refuses the flag until the upgrade is finalized.
 
+## A damaged end of the log
+
+A start took any broken end for a torn write, and the full roll call made that safe. An independent check zeroed a node's last sector, or flipped a bit in each of its last four records.
+A true vouch, or `trust_disk` alone, then lost a receipt: "not restored" does not mean "lost nothing".
+
+| what a start finds | verdict | why |
+| --- | --- | --- |
+| Two broken records after the last whole one, in one segment | Lost. | A record is synced before the next is begun. |
+| Fewer records than the anchor has noted | Doubtful, and no word counts. | The anchor has the record's number, not an index, so a lost vote shows too, and entries that a leader has replaced do not. It is noted only after this process's own sync, since what a start reads may be in the cache alone. |
+| One broken record, or zeros | Doubtful. `trust_disk` does not count, and a vouch needs `--torn`. | A power cut leaves the same bytes, so to refuse would turn an ordinary torn write into an override. |
+
+A reused segment always ends with old bytes, so "any bytes after the last record" would have switched `trust_disk` off on every node that has run for long.
+Zeros beyond the size that the broken record states would show a second record, but a torn header can state any size, so we draw nothing from that.
+
+The same check found two vouches that were refused for good: beside a dead node whose promotion was not committed, and beside one that had gone deaf and went on echoing an old beat.
+
 ## Checks
 
 Each of eight safeguards was taken out by itself, and a script of the simulation then failed. Four of those scripts had to be written or sharpened first.
 With the anchor taken out, the 46th random run lost a receipt.
 
 Of 1,500 new seeds with an operator, who vouched 3,900 times, one failed (625011299). A node raised the alarm, and was right: one fault had put back its marker with copies of its files,
-and a second then put an image beside that marker. Nothing was lost, but that is outside the fault model, so the second restore is now a copy too. 500 more seeds with zones, and 1,681 vouches, all passed.
+and a second then put an image beside that marker. Nothing was lost, but that is outside the fault model, so a second restore that matches such a marker is now a copy too. 500 more seeds with zones, and 1,681 vouches, all passed.
 
 | Spin, with an operator who vouches | states | errors |
 | --- | --- | --- |

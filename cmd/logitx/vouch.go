@@ -25,13 +25,15 @@ func vouchCommand() *cobra.Command {
 		Use: "vouch NAME", Short: "State that a waiting node's disk was not restored, so that it goes on without a dead node", Args: console.Arguments(1),
 		Long: `After a power cut a node cannot tell its own disk from a restored one, so without a leader it waits for every voter.
 If one of them is dead, this ends the wait: you state that the disk of NAME has not been put back to a backup or snapshot.
-If that is true, nothing is lost, and the history stays the same. If it is not, receipts can be lost.
+If that is true and the disk is undamaged, nothing is lost, and the history stays the same. Otherwise receipts can be lost.
 "logitx status" prints the command for each node that it would help. Without --confirm, nothing is done.
 
 Your word holds until NAME next stops, and goes into the audit log. It is refused unless NAME is in touch with a majority,
-and if its disk is known to be old: by its rollback marker, or by what another node recalls of it.
+and if its disk is known to be old: by its rollback marker, its own notes, or what another node recalls of it.
 If its files are copies, it is refused unless you add --moved. If it may have left its rollback marker with a node that
 does not answer, it is refused unless you add --stopped for that node. Restart such a node first if it is running out of reach.
+If the end of its log was broken, it is refused unless you add --torn. A power cut during a write does that, and loses nothing.
+But if the disk has damaged it, the receipts of the last seconds can be lost, and their ids given to other uploads.
 
 A node without a majority cannot know whether your token has been replaced, so --confirm also needs that node's file.
 It is looked for beside your credentials, where "logitx init" wrote it. The file itself is not sent.`,
@@ -39,7 +41,8 @@ It is looked for beside your credentials, where "logitx init" wrote it. The file
 	}
 	var request wire.Vouch
 	cmd.Flags().BoolVar(&request.Confirm, "confirm", false, "do it")
-	cmd.Flags().BoolVar(&request.Moved, "moved", false, "also state that its files were only moved or copied while it was stopped, and that it has not run since")
+	cmd.Flags().BoolVar(&request.Moved, "moved", false, "also state that its files were only moved or copied while it was stopped, and that it has not run from the originals since")
+	cmd.Flags().BoolVar(&request.Torn, "torn", false, "also accept that the broken end which it has dropped from its log may have had receipts")
 	cmd.Flags().StringSliceVar(&request.Stopped, "stopped", nil, "also state that these `NODES` have stopped or restarted since NAME shut down")
 	file := cmd.Flags().String("config", "", "the `FILE` of node NAME (default NAME.json beside the credentials)")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/ledger/fence"
+	"github.com/lanternway/logitx/internal/ledger/logstore"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 )
 
@@ -35,8 +36,22 @@ type anchored struct {
 	// BornNs is 0 on a file system that keeps no times of birth.
 	BornNs int64
 	replica.Notes
+	// Logged is a record of the log that was durable before this anchor was written.
+	Logged logstore.End
 	// Vouches are the operators' statements that the audit log may not have yet.
 	Vouches []string `json:",omitempty"`
+}
+
+// compare adds what the log shows, as a start has found it.
+func (a *anchored) compare(found logstore.Found, end logstore.End) {
+	if end.Record < a.Logged.Record && !found.Empty {
+		a.Finding = replica.Shortened
+	}
+	// A release that keeps no anchor may have run since, and have made a deposit.
+	if end.Segment != a.Logged.Segment {
+		a.Holder = replica.AnyHolder
+	}
+	a.Torn = a.Torn || found.Torn
 }
 
 type anchor struct {
@@ -46,11 +61,13 @@ type anchor struct {
 	durable *anchored
 	// wasCopy says whether the file was Copied when this process last read or wrote it.
 	wasCopy bool
-	// vouches is guarded by the ledger's lock.
+	// vouches, logged and trust are guarded by the ledger's lock.
 	vouches []string
-	// trust belongs to the goroutine that writes the log, which asks for a renewal through due.
-	trust fence.Trust
-	due   chan struct{}
+	// logged and trust are those of the last durable write to the log.
+	logged logstore.End
+	trust  fence.Trust
+	// due asks for a renewal.
+	due chan struct{}
 }
 
 // readAnchor returns what the anchor holds, with its finding as of now.
@@ -72,7 +89,7 @@ func readAnchor(fs vfs.FS, dir string) anchored {
 	born := birthNs(fs, path)
 	comparable := born != 0 && a.BornNs != 0
 	switch {
-	case comparable && born != a.BornNs && a.Finding != replica.Behind:
+	case comparable && born != a.BornNs && !a.Finding.ShowsLoss():
 		a.Finding = replica.Copied
 	case !comparable && a.Finding == replica.InPlace:
 		a.Finding = replica.Unanchored
@@ -116,7 +133,7 @@ func writeAnchor(fs vfs.FS, dir string, a anchored, durably bool) error {
 	return nil
 }
 
-// renewAnchor saves the replica's notes. All but the recollections, which change all the time, are durable when it returns.
+// renewAnchor saves the replica's notes. All but the recollections and the number of the last record, which change all the time, are durable when it returns.
 func (l *Ledger) renewAnchor() error {
 	l.anchor.writing.Lock()
 	defer l.anchor.writing.Unlock()
@@ -124,10 +141,11 @@ func (l *Ledger) renewAnchor() error {
 		return errors.New("the ledger's files have been replaced while the node was running") // the next start must see that
 	}
 	l.mu.Lock()
-	now := anchored{Notes: l.replica.Notes(), Vouches: slices.Clone(l.anchor.vouches)}
+	now := anchored{Notes: l.replica.Notes(), Logged: l.anchor.logged, Vouches: slices.Clone(l.anchor.vouches)}
 	l.mu.Unlock()
 	was := l.anchor.durable
-	changed := was == nil || was.Finding != now.Finding || was.Holder != now.Holder || !slices.Equal(was.Vouches, now.Vouches)
+	changed := was == nil || was.Finding != now.Finding || was.Holder != now.Holder || was.Torn != now.Torn ||
+		was.Logged.Segment != now.Logged.Segment || !slices.Equal(was.Vouches, now.Vouches)
 	if changed {
 		l.anchor.durable = nil
 	}
@@ -156,12 +174,13 @@ func (l *Ledger) keepAnchor() {
 	}
 }
 
-// noteTrust takes the trust of each durable write. The notes change with it, and a stale one could cost the next start a wait.
-func (a *anchor) noteTrust(trust fence.Trust) {
-	if trust == a.trust {
+// noteWrite takes each durable write. A stale note of its trust or its segment could cost the next start a wait.
+func (a *anchor) noteWrite(end logstore.End, trust fence.Trust) {
+	changed := trust != a.trust || end.Segment != a.logged.Segment
+	a.logged, a.trust = end, trust
+	if !changed {
 		return
 	}
-	a.trust = trust
 	select {
 	case a.due <- struct{}{}:
 	default:

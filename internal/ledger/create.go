@@ -67,5 +67,6 @@ func create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member,
 	if err := store.Save([]replica.Write{{State: disk.State, Replace: true, Entries: disk.Entries}}, stamps); err != nil {
 		return err
 	}
-	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Sound), writeAnchor(fs, dir, anchored{Notes: replica.Notes{Finding: replica.InPlace}}, true))
+	notes := anchored{Notes: replica.Notes{Finding: replica.InPlace}, Logged: store.End()}
+	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Sound), writeAnchor(fs, dir, notes, true))
 }

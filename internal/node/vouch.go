@@ -17,7 +17,7 @@ import (
 // Vouch takes an operator's word that this node's disk has not been restored, or only says whether it would.
 // There is no majority to ask about the caller's token, so the caller must have shown the OverrideProof too.
 func (n *Node) Vouch(by string, request wire.Vouch) (wire.VouchPlan, error) {
-	statement := ledger.Vouch{Moved: request.Moved, Stopped: request.Stopped}
+	statement := ledger.Vouch{Moved: request.Moved, Torn: request.Torn, Stopped: request.Stopped}
 	excused, err := n.Ledger.CheckVouch(statement)
 	if err == nil && request.Confirm {
 		err = n.Ledger.Vouch(statement, n.describeVouch(by, request, excused))
@@ -41,6 +41,9 @@ func (n *Node) describeVouch(by string, request wire.Vouch, excused []string) st
 	}
 	if len(request.Stopped) > 0 {
 		what += fmt.Sprintf(", and that %s had stopped", strings.Join(request.Stopped, " and "))
+	}
+	if request.Torn {
+		what += ", and accepted that the end of its log was dropped"
 	}
 	if len(excused) > 0 {
 		what += "; there was no word from " + strings.Join(excused, ", ")

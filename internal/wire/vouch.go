@@ -7,6 +7,8 @@ type Vouch struct {
 	Proof Digest `json:"proof,omitzero"`
 	// Moved adds that the node's files, which are copies, were only moved while it was stopped.
 	Moved bool `json:"moved,omitempty"`
+	// Torn accepts that the broken end which the node has dropped from its log may have had receipts.
+	Torn bool `json:"torn,omitempty"`
 	// Stopped adds that these nodes have stopped or restarted since this one last shut down.
 	Stopped []string `json:"stopped,omitempty"`
 }

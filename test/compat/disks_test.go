@@ -1,9 +1,11 @@
 package compat
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func (c *cluster) cutPower(numbers ...int) {
@@ -52,4 +54,27 @@ func TestASoleNodeNeedsNoOperatorForGoingBackAndForth(t *testing.T) {
 		c.start(1, program)
 		c.awaitHealth()
 	}
+}
+
+// The old release notes no holder, and leaves the anchor as it was.
+func TestAVouchAsksAboutADepositThatTheOldReleaseMade(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, needReleases(t), 3)
+	c.found(3, c.old, []string{"init"}, c.old)
+	c.install(1, c.new, restart)
+	time.Sleep(2 * time.Second) // for an anchor that names no holder
+	c.install(1, c.old, restart)
+	c.stop(1, reboot)
+	log := string(must(os.ReadFile(c.logFile(1))))
+	holder := 2
+	if strings.Contains(log, `"holder":"node3"`) {
+		holder = 3
+	}
+	c.stop(holder, crash)
+	c.start(1, c.new)
+	stopped := fmt.Sprint("node", holder)
+	c.expectRefusal("--stopped "+stopped, c.new, "node", "vouch", "node1", "--confirm")
+	c.run(c.new, "node", "vouch", "node1", "--stopped", stopped, "--confirm")
+	c.start(holder, c.old)
+	c.expectAgreement()
 }

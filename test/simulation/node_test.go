@@ -206,8 +206,8 @@ func (n *node) replaceDisk(d disk) {
 		}
 	}
 	n.disk, n.unrecovered, n.everLost = d.clone(), true, true
-	// An image beside a marker that an earlier restore has put back would be one that is restored with its marker.
-	markerIsOld := n.oldStamp != 0 && n.witness.stamp == n.oldStamp
+	// An image that matches a marker which an earlier restore has put back would be one that is restored with its marker.
+	markerIsOld := n.oldStamp != 0 && n.witness.stamp == n.oldStamp && (n.oldStamp == d.stamp || n.oldStamp == d.before)
 	if n.w.trustsDisks || n.w.hasOperator && n.w.chance(50) || markerIsOld {
 		n.copyFiles()
 		if d.marker.trust >= fence.Voting && n.w.chance(50) {

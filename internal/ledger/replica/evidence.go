@@ -25,7 +25,12 @@ const (
 	Copied
 	// Behind is a log that ends before an entry which a peer recalls it to have had.
 	Behind
+	// Shortened is a log that ends before a record which its anchor says to have been synced.
+	Shortened
 )
+
+// ShowsLoss says whether the disk is known to lack writes. No operator's word counts against that.
+func (f Finding) ShowsLoss() bool { return f == Behind || f == Shortened }
 
 // AnyHolder stands for a holder of the rollback marker whose name is not known.
 const AnyHolder = "*"
@@ -33,6 +38,8 @@ const AnyHolder = "*"
 // Notes are what a node keeps beside its log. The host saves them about once a second, and no answer waits for that.
 type Notes struct {
 	Finding Finding
+	// Torn says that a start has dropped a broken end of the log, after which the node has not voted.
+	Torn bool `json:",omitzero"`
 	// Holder may have the rollback marker of this disk, from a clean shutdown after which the node has not voted.
 	Holder string `json:",omitempty"`
 	// Recalled has, by replica id in Lineage, the commit index that each other voter has said to be on its disk.
@@ -57,13 +64,14 @@ func (r *Replica) Notes() Notes {
 }
 
 // suspect says whether there is evidence against the disk. A rollback marker then counts for nothing, be it the node's own or a deposit.
-func (r *Replica) suspect() bool { return r.notes.Finding == Copied || r.notes.Finding == Behind }
+func (r *Replica) suspect() bool { return r.notes.Finding == Copied || r.notes.Finding.ShowsLoss() }
 
 // clearFindings forgets what was known of the disk before the node became a voting one, once a crash cannot undo that.
 func (r *Replica) clearFindings() {
 	if r.fence.Trust() >= fence.Voting && r.writes.witnessed >= fence.Voting {
 		r.notes.Finding = InPlace
 		r.notes.Holder = ""
+		r.notes.Torn = false
 	}
 }
 

@@ -47,7 +47,7 @@ func (r *Replica) misses() (names []string) {
 		return nil
 	}
 	for _, name := range r.fence.Absent() {
-		if r.now-max(r.peer(name).answeredAt, 0) >= quorumTicks {
+		if r.now-max(r.peer(name).echoedAt, 0) >= quorumTicks {
 			names = append(names, name)
 		}
 	}

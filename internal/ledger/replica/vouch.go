@@ -16,8 +16,10 @@ import (
 
 // Vouch is an operator's statement that the node's disk has not been put back to an earlier state.
 type Vouch struct {
-	// Moved adds that its files, which are copies, were copied while the node was stopped, and that it has not run since.
+	// Moved adds that its files, which are copies, were copied while the node was stopped, and that it has not run from the originals since.
 	Moved bool
+	// Torn accepts that the broken end which was dropped from its log may have had receipts that only the silent nodes have too.
+	Torn bool
 	// Stopped adds that these nodes have stopped or restarted since this one last shut down, and so hold no deposit of its marker.
 	Stopped []string
 }
@@ -37,6 +39,8 @@ func (r *Replica) PlanVouch() (needed Vouch, excused []string, err error) {
 		return needed, nil, errors.New("this node's disk is known to be empty, old or damaged")
 	case r.notes.Finding == Behind && r.fence.Trust() < fence.Voting:
 		return needed, nil, errors.New("this node's disk is known to be old: another node recalls entries that it no longer has")
+	case r.notes.Finding == Shortened && r.fence.Trust() < fence.Voting:
+		return needed, nil, errors.New("this node's disk is known to be damaged: its log has lost records that it had synced")
 	case !r.fence.Silent() || r.vouched:
 		return needed, nil, ErrNeedsNoVouch
 	case r.now < patienceTicks:
@@ -46,11 +50,18 @@ func (r *Replica) PlanVouch() (needed Vouch, excused []string, err error) {
 	case !r.hearsMajority():
 		return needed, nil, fmt.Errorf("%w: it must be in touch with a majority of the voters that have their disks%s", ErrTooEarly, r.hindrances())
 	}
-	excused = slices.DeleteFunc(append(r.known.Voters(), r.askedBesideVoters()...), func(name string) bool { return !r.isSilent(name) })
+	excused = slices.DeleteFunc(r.asked(r.askedBesideVoters()...), func(name string) bool { return !r.isSilent(name) })
 	if len(excused) == 0 && !r.hasNobodyToAsk() {
 		return needed, nil, fmt.Errorf("%w: every node answers, so it should need no help", ErrTooEarly)
 	}
-	return Vouch{Moved: r.notes.Finding == Copied, Stopped: r.unheardHolders()}, excused, nil
+	return Vouch{Moved: r.notes.Finding == Copied, Torn: r.notes.Torn && len(excused) > 0, Stopped: r.unheardHolders()}, excused, nil
+}
+
+// asked names the voters, those whose promotion the roll call is waiting on, and others, each once.
+func (r *Replica) asked(others ...string) []string {
+	names := slices.Concat(r.known.Voters(), r.fence.Absent(), others)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // CheckVouch says why Vouch would be refused, if it would.
@@ -61,6 +72,9 @@ func (r *Replica) CheckVouch(v Vouch) (excused []string, err error) {
 	}
 	if needed.Moved && !v.Moved {
 		return nil, fmt.Errorf("this node's files are copies, as after a restore. %s", r.howToVouch(needed))
+	}
+	if needed.Torn && !v.Torn {
+		return nil, errors.New(r.howToVouch(needed))
 	}
 	for _, holder := range needed.Stopped {
 		if !slices.Contains(v.Stopped, holder) {
@@ -75,7 +89,7 @@ func (r *Replica) CheckVouch(v Vouch) (excused []string, err error) {
 func (r *Replica) Vouch(v Vouch) error {
 	excused, err := r.CheckVouch(v)
 	if err == nil {
-		r.Log.Warn("an operator vouches for this node's disk", "excused", excused, "moved", v.Moved, "stopped", v.Stopped)
+		r.Log.Warn("an operator vouches for this node's disk", "excused", excused, "moved", v.Moved, "torn", v.Torn, "stopped", v.Stopped)
 		r.vouched = true
 	}
 	return err
@@ -93,20 +107,35 @@ func (r *Replica) howToVouch(needed Vouch) string {
 		conditions += fmt.Sprintf(", and logitx has stopped or restarted on %s since this node shut down", strings.Join(needed.Stopped, " and "))
 		command += " --stopped " + strings.Join(needed.Stopped, ",")
 	}
+	if needed.Torn {
+		return fmt.Sprintf("%s. %s, and you accept that risk, run `%s --torn --confirm`", tornRisk, conditions, command)
+	}
 	return fmt.Sprintf("%s, run `%s --confirm`", conditions, command)
 }
 
-// unheardHolders names the voters that may hold a deposit which this process has not claimed. A deposit is safe only because
+const tornRisk = "The end of this node's log was broken, and has been dropped. A power cut during a write does that, and loses nothing. " +
+	"But if the disk has damaged it, to go on without the silent nodes can lose the receipts of the last seconds, and give their ids to other uploads. " +
+	"Start those nodes if you can"
+
+// unheardHolders names the nodes that may hold a deposit which this process has not claimed. A deposit is safe only because
 // no process gets past its fence unknown to the holder. Otherwise it could vouch, later, for an image from before this process.
 func (r *Replica) unheardHolders() []string {
-	return slices.DeleteFunc(r.known.Voters(), func(name string) bool {
-		mayHold := name != r.Self.Name && (r.notes.Holder == name || r.notes.Holder == AnyHolder)
-		return !mayHold || r.lastAnswer(name) != never
-	})
+	var holders []string
+	switch r.notes.Holder {
+	case "":
+	case AnyHolder:
+		holders = r.asked()
+	default: // even if the log does not show it to be a voter
+		holders = []string{r.notes.Holder}
+	}
+	return slices.DeleteFunc(holders, func(name string) bool { return name == r.Self.Name || r.lastAnswer(name) != never })
 }
 
-// trustsOwnDisk says whether the operator's standing word covers this disk. That word is only about images, so the anchor must rule out copies.
-func (r *Replica) trustsOwnDisk() bool { return r.TrustsDisk && r.notes.Finding == InPlace }
+// trustsOwnDisk says whether the operator's standing word covers this disk. That word is only about images, so the anchor must rule out copies,
+// and the log must show no sign of damage.
+func (r *Replica) trustsOwnDisk() bool {
+	return r.TrustsDisk && r.notes.Finding == InPlace && !r.notes.Torn
+}
 
 // excuseSilent answers the roll call for the nodes that stay silent, if the operator's word allows that.
 func (r *Replica) excuseSilent() {
@@ -128,7 +157,7 @@ func (r *Replica) hearsMajority() bool {
 			return true
 		}
 		p := r.peer(member.Name)
-		return r.now-p.answeredAt < quorumTicks && p.Trust != fence.Lost
+		return r.now-p.answeredAt < quorumTicks && !r.isSilent(member.Name) && p.Trust != fence.Lost
 	})
 }
 
@@ -136,10 +165,10 @@ func (r *Replica) isSilent(name string) bool {
 	return name != r.Self.Name && r.now-max(r.lastAnswer(name), 0) >= patienceTicks
 }
 
-// lastAnswer is the tick at which a node last showed that it has heard this process, directly or not.
+// lastAnswer is the last tick at which a node is known to have heard this process, directly or not.
 func (r *Replica) lastAnswer(name string) int64 {
 	p := r.peer(name)
-	return max(p.answeredAt, p.repliedAroundAt)
+	return max(p.echoedAt, p.repliedAroundAt)
 }
 
 // hasNobodyToAsk is true of a sole voter that knows of no other node, and has evidence against its disk. Its roll call would show nothing.
@@ -150,9 +179,12 @@ func (r *Replica) hasNobodyToAsk() bool {
 // whyDoubtful explains the wait of a node whose roll call cannot end.
 func (r *Replica) whyDoubtful() string {
 	why := "after a reboot this node cannot tell whether its disk is current"
-	if r.notes.Finding == Behind {
+	switch r.notes.Finding {
+	case Behind:
 		why = "this node's disk is older than another node recalls it"
-	} else if r.notes.Finding == Copied {
+	case Shortened:
+		why = "this node's log has lost records that it had synced"
+	case Copied:
 		why = "this node cannot tell whether its disk is current, since its files are copies"
 	}
 	if r.hasNobodyToAsk() {
