@@ -115,3 +115,14 @@ A hospital that turned crude was muted after a median of five uploads, which jus
 
 This differs from the NumPy experiment in three ways. It tries nine lies of the 28, or six of the 56: in the NumPy copy, leaving out the rest flattered a row by up to 0.009. That is more than the margin of some rows, and `--every-lie` has not been run.
 The audit items lie 400 to a shard, apart from the shards that are measured. And the liar has been scored before the figure with no liar is taken.
+
+## When every site fails
+
+An independent check loaded audit labels that were one row off. They have the right prevalence, so they were accepted, and within 4 s there were 73 mutes among 112 classes of eight honest hospitals. Five classes went missing, and AUROC fell from 0.738 to 0.620.
+Right labels did the same to shifted hospitals whose uploads came before the first validation set: 107 mutes, and 0.529.
+
+- **Muting nobody in a class where most fail** would also spare a crude liar there, and with 408 items some classes stay under half by luck.
+- **Passing over unscored uploads** would leave a liar unaudited exactly where no scored voice outvotes it.
+- **Chosen: the limit falls by twice what the median hospital loses.** The two cases then gave 1 and 5 mutes, with AUROC within 0.001 of before, and a crude liar is still muted.
+
+Two things remain. Nothing tells the operator that the labels are wrong. And while shifted hospitals are scored one by one, the last half are muted for a generation; AUROC was 0.739 then.

@@ -21,6 +21,9 @@ const (
 	// A balance that still lacks some of its site's live uploads must be so many times as low to fail. Otherwise each new
 	// leader, which starts from nothing, would give every honest site a fresh chance of an unlucky start.
 	partialFailsAt = 4
+	// Wrong labels, or a shift that no score has undone yet, cost all sites alike. So a site may lose so many times
+	// what the median of at least fewestToCompare does, on top of the failing balance.
+	sharedLossAllowed, fewestToCompare = 2, 3
 	// Applying a mute visits every shard, and receipts wait meanwhile. One report may make so many visits, or have one mute.
 	mutedShardsPerReport = 1 << 15
 )
@@ -271,15 +274,44 @@ func (a *audit) count(shard, id uint32, version uint64, entries []int32) {
 	}
 }
 
+// sharedLoss is what the median hospital loses on a shard in a class, or with too few of those, the median site. It is 0 if that one gains.
+func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
+	var hospitals, all []float64
+	for id, site := range a.sites {
+		if site.counted == 0 || site.balances[class] == 0 { // it abstains, or is muted
+			continue
+		}
+		gain := float64(site.balances[class]) / float64(site.counted)
+		all = append(all, gain)
+		if e.Sites[id].Kind == wire.Hospital {
+			hospitals = append(hospitals, gain)
+		}
+	}
+	for _, gains := range [][]float64{hospitals, all} {
+		if len(gains) >= fewestToCompare {
+			slices.Sort(gains)
+			return max(-gains[len(gains)/2], 0)
+		}
+	}
+	return 0
+}
+
 // failing gives the lowest balances first. Those for which the report has no room are in the next.
 func (a *audit) failing(e *exchange.Exchange) (failing []exchange.SiteClass) {
+	if e.LabelsFitNobody() { // no upload is calibrated then
+		return nil
+	}
+	shared := make([]float64, a.shape.Classes)
+	for class := range shared {
+		shared[class] = a.sharedLoss(e, class)
+	}
 	for id, site := range a.sites {
 		live, limit := e.Sites[id].Live, int64(scoring.FailingBalance)
 		if site.counted < live {
 			limit *= partialFailsAt
 		}
 		for class, balance := range site.balances {
-			if balance <= limit && live > 0 {
+			if balance <= limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) && live > 0 {
 				failing = append(failing, exchange.SiteClass{Site: uint32(id), Class: uint16(class)})
 			}
 		}

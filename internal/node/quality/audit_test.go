@@ -1,6 +1,7 @@
 package quality
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -128,4 +129,28 @@ func TestManyMutesAreSpreadOverReports(t *testing.T) {
 		t.Errorf("the first report has muted %v", mutes)
 	}
 	n.wantMuted("c0/class0", "c0/class1", "c0/class2")
+}
+
+func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
+	task := func() *qualitytest.Task {
+		return &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2}
+	}
+	t.Run("labels that are a row off", func(t *testing.T) {
+		n := newNetwork(t, task())
+		n.publishHonest(5, 3)
+		labels := n.Audit(4)
+		labels.Labels = append(labels.Labels[1:], labels.Labels[0])
+		n.administer(exchange.Act{Audit: labels})
+		n.wantMuted()
+		n.publish("c9", n.crude(n.Honest(9, 0.5)))
+		n.wantMuted("c9/class0")
+	})
+	t.Run("shifted models that have no score yet", func(t *testing.T) {
+		n := newNetwork(t, task())
+		for i := range uint64(5) {
+			n.inherit(fmt.Sprint("h", i), qualitytest.Shifted(n.Honest(i, 0.6), 3))
+		}
+		n.administer(exchange.Act{Audit: n.Audit(4)})
+		n.wantMuted()
+	})
 }
