@@ -1,6 +1,10 @@
 package exchange
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
 
 // A site keeps what it has learnt of a class while the class's teachers are away, and must drop it if one of them is
 // withdrawn, or muted by an operator. It may itself be away for any length of time, so each class has a mark that changes at such a withdrawal.
@@ -57,6 +61,31 @@ func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool
 	}
 	e.WithdrawalMarks = &marks
 	e.saveProgress()
+}
+
+// WithdrawnSites lets a site tell whether those behind a changed mark can have been many of its teachers. It is nil
+// while there are no marks. A withdrawn site counts in every class, since to find its own would take a search of all shards.
+func (e *Exchange) WithdrawnSites() *wire.WithdrawnSites {
+	if e.WithdrawalMarks == nil {
+		return nil
+	}
+	w := &wire.WithdrawnSites{Hospitals: make([]uint32, len(e.Classes)), Clinics: make([]uint32, len(e.Classes))}
+	for id, site := range e.Sites {
+		if !site.Withdrawn && len(site.Mutes) == 0 {
+			continue
+		}
+		site = e.testedSite(uint32(id))
+		counts := w.Clinics
+		if site.Kind == wire.Hospital {
+			counts = w.Hospitals
+		}
+		for class := range counts {
+			if site.Withdrawn || site.muteOf(uint16(class)).ByOperator {
+				counts[class]++
+			}
+		}
+	}
+	return w
 }
 
 func (e *Exchange) withdrawalMarks() []uint64 {

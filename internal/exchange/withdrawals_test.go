@@ -22,3 +22,21 @@ func TestAWithdrawalAfterARestoreMarksWhatWasUndone(t *testing.T) {
 		t.Errorf("the marks are %v, so a clinic keeps what the site taught it", marks)
 	}
 }
+
+func TestWithdrawnAndMutedSitesAreCountedByKind(t *testing.T) {
+	s := hashedState(2, 1)
+	e := s.Exchanges[0]
+	if e.WithdrawnSites() != nil {
+		t.Error("there are counts before any withdrawal")
+	}
+	marks := make([]uint64, len(e.Classes))
+	e.WithdrawalMarks = &marks
+	e.addSite(Profile{Account: Account{Name: "gone"}, Kind: wire.Hospital, Withdrawn: true, Mutes: []Mute{{ByOperator: true}}})
+	e.addSite(Profile{Account: Account{Name: "muted"}, Kind: wire.Clinic, Mutes: []Mute{{ByOperator: true}}})
+	e.addSite(Profile{Account: Account{Name: "audited"}, Kind: wire.Clinic, Mutes: []Mute{{Until: 99}}})
+	clinics := make([]uint32, len(e.Classes))
+	clinics[0] = 1
+	if w := e.WithdrawnSites(); !slices.Equal(w.Hospitals, slices.Repeat([]uint32{1}, len(clinics))) || !slices.Equal(w.Clinics, clinics) {
+		t.Errorf("the counts are %v", w)
+	}
+}

@@ -68,6 +68,14 @@ type Exchange struct {
 	WithdrawalMarks []uint64 `json:"withdrawal_marks,omitempty"`
 	// AuditMutes counts, for each class, the sites that the audit has muted in it now.
 	AuditMutes []uint32 `json:"audit_mutes,omitempty"`
+	// Withdrawn is given only where one exchange is asked for, and only with WithdrawalMarks.
+	Withdrawn *WithdrawnSites `json:"withdrawn,omitempty"`
+}
+
+// WithdrawnSites counts, for each class, the sites that are now withdrawn, or muted in it by an operator.
+type WithdrawnSites struct {
+	Hospitals []uint32 `json:"hospitals"`
+	Clinics   []uint32 `json:"clinics"`
 }
 
 // InitialValidationSet is the name of the validation set that an exchange is created with.

@@ -23,6 +23,7 @@ func (a *API) exchange(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return describe(a, w, c, func(e *exchange.Exchange) wire.Exchange {
 		described := e.Describe()
 		described.AuditMutes = e.AuditMutes()
+		described.Withdrawn = e.WithdrawnSites()
 		return described
 	})
 }
