@@ -56,6 +56,27 @@ def test_an_image_with_fewer_bits_than_it_declares_is_refused_until_they_are_sta
     assert items.load(path, Preprocess(standardise=True)).std() == pytest.approx(1, abs=1e-3)
 
 
+@pytest.mark.parametrize("name", ["a.png", "a.dcm"])
+@pytest.mark.parametrize("side", [1, 8])
+def test_a_white_marker_does_not_hide_a_12_bit_image(tmp_path: Path, name: str, side: int) -> None:
+    def write(grey: Any, bits: int) -> Path:
+        stored = np.rint(grey * (2**bits - 1)).astype(np.uint16)
+        stored[grey == 1] = 65535
+        if name == "a.png":
+            Image.fromarray(stored).save(tmp_path / name)
+            return tmp_path / name
+        tags = {"BitsStored": 16, "HighBit": 15, "PixelData": stored.tobytes()}
+        return files.write_dicom(tmp_path / name, grey, inverted=False, **tags)
+
+    grey = np.linspace(0, 0.9, 64 * 64).reshape(64, 64)
+    grey[:side, :side] = 1
+    with pytest.raises(UnreadableError, match="bits = 12"):
+        items.load(write(grey, 12), Preprocess())
+    assert items.load(write(grey, 12), Preprocess(bits=12))[0] == pytest.approx(grey, abs=1e-3)
+    grey[:-1] = 0  # a small subject on black is no marker
+    assert items.load(write(grey, 16), Preprocess(bits=12))[0] == pytest.approx(grey, abs=1e-3)
+
+
 def test_stated_bits_leave_other_images_as_they_are(tmp_path: Path) -> None:
     windowed = write_image(tmp_path / "a.dcm", 11, inverted=False, WindowCenter=1024, WindowWidth=2048)
     for path in (write_image(tmp_path / "a.png", 16), files.write_png(tmp_path / "b.png", RAMP), windowed):

@@ -13,23 +13,45 @@ SLIVER = 1 / 4
 _SLIVER_OF_A_BYTE = 1 / 16
 _FEWEST_GREYS = 4
 """An image of 8 bits may well be dark, or a mask. One that is this dark and yet varied was cut from a deeper one."""
+_UNMARKED_PERCENT = 97
+_SAMPLED_SIDE = 256
 
 
 class SliverError(ValueError):
     """An image fills too little of its depth."""
 
 
-def is_sliver(values: Any, bits: int) -> bool:
+def reach(values: Any) -> float:
+    """The largest size of an image's values, apart from a few far larger ones, such as a burnt-in marker's."""
     highest = max(float(values.max()), -float(values.min()))
+    step = max(1, min(values.shape[:2]) // _SAMPLED_SIDE)
+    sizes = np.abs(values[::step, ::step].astype(np.float32))
+    sizes = sizes[sizes > 0]  # or a small subject on black would be taken for a marker
+    most = float(np.percentile(sizes, _UNMARKED_PERCENT, method="higher")) if sizes.size else highest
+    return most if most < SLIVER * highest else highest
+
+
+def is_sliver(values: Any, bits: int) -> bool:
     if bits > 8:
-        return bool(0 < highest < SLIVER * 2**bits)
+        return 0 < reach(values) < SLIVER * 2**bits
+    highest = max(float(values.max()), -float(values.min()))
     return highest < _SLIVER_OF_A_BYTE * 2**bits and len(np.unique(values)) >= _FEWEST_GREYS
+
+
+def is_flat(grey: Any) -> bool:
+    """Whether an image in 0..1 fills only a sliver of that, at either end."""
+    return min(reach(grey - grey.min()), reach(grey.max() - grey)) <= SLIVER
+
+
+def scaled(values: Any, bits: int) -> Any:
+    """Puts values of so many bits into 0..1. A marker that is brighter still becomes white."""
+    return np.minimum(values / (2**bits - 1), 1)
 
 
 def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
     """How many bits the values have. One image cannot tell 12 bits from a dark one of 14, so the settings must."""
-    bits = preprocess.bits
-    if bits and bits < declared and values.max() < 2**bits:
+    bits, highest = preprocess.bits, min(float(values.max()), reach(values))
+    if bits and bits < declared and highest < 2**bits:
         if not is_sliver(values, bits) or preprocess.standardise:
             return bits
         declared = bits
@@ -37,6 +59,6 @@ def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
     if preprocess.standardise or not is_sliver(values, declared):
         return declared
     raise SliverError(
-        f"its values reach only {values.max():.0f} of {2**declared - 1}, so it would be read as almost blank. If the "
+        f"its values reach only {highest:.0f} of {2**declared - 1}, so it would be read as almost blank. If the "
         "scanner stores fewer bits than that, say how many under [preprocess], as in bits = 12"
     )

@@ -48,9 +48,9 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
             raise ValueError("it has a segmented palette of over 256 entries of 8 bits")
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
-        return np.asarray(stored / (2 ** depth.used_by(stored, dataset.BitsStored, preprocess) - 1))
+        return np.asarray(depth.scaled(stored, depth.used_by(stored, dataset.BitsStored, preprocess)))
     grey = _of_interest(dataset, *_rescaled(dataset, stored.astype(np.float64)))
-    if np.ptp(grey) <= depth.SLIVER:  # a window or a table may have made up for bits that are not used
+    if depth.is_flat(grey):  # a window or a table may have made up for bits that are not used
         bits = depth.used_by(stored, dataset.BitsStored, preprocess)
         if bits < dataset.BitsStored:
             grey = _without_window(dataset, stored.astype(np.float64), bits)
@@ -66,7 +66,7 @@ def _without_window(dataset: Any, stored: Doubles, bits: int) -> Doubles:
     tags = _group(dataset, "PixelValueTransformationSequence")
     if tags.get("ModalityLUTSequence") or _group(dataset, "FrameVOILUTSequence").get("VOILUTSequence"):
         raise ValueError(f"its table of greys is made for {dataset.BitsStored} bits, and its values have {bits}")
-    grey: Doubles = stored / (2**bits - 1)
+    grey: Doubles = depth.scaled(stored, bits)
     return 1 - grey if _first(tags, "RescaleSlope", 1.0) < 0 else grey
 
 
