@@ -562,3 +562,8 @@ None of the promises asks for an old rule, and the guides of 14aac4f5 already ha
 
 Today's rules had tests, but none in just these situations. The order of the refusals was left to the exchange's twin, and the transcript `lone_site` has at most six sites.
 So each deleted test has a successor on the same twenty sites: `TestAWithdrawnSitesStaleUploadIsFinallyRefusedAsStale`, `TestAPlainWithdrawalFreesTheSitesSpaceAfterTheWindow` and `TestItTakesThreeSitesOfTwentyToEndAGeneration`.
+
+## The variance of the labels
+
+`test_poor_hospitals_do_not_take_the_place_of_as_many_good_ones` became `test_flatter_labels_from_as_many_hospitals_are_reported_and_can_be_undone`, which is weaker: it requires a warning and a rollback, and no hold.
+The hold that it required [kept a ruined model for good](weaker-labels.md#why-the-variance-no-longer-holds-labels-back).

@@ -15,9 +15,9 @@ The agent had protected only a class that had no labels at all.
 | The declared positives | A site that declares nothing gets its cap, so 64 clinics would equal eight hospitals. |
 | The models' validation losses | They would do, but a site must not learn a loss, and a list does not have them. |
 | **Skilled hospitals, with all clinics as at most half of one** | It follows from the list, needs no validation set, and agrees with the vote, which gives the clinics no more say than one hospital. |
-| **The variance of calibrated labels** | For calibrated probabilities it is the Brier skill score, an absolute measure that the site can take from labels which it already has. It shows poor hospitals in the place of good ones. |
+| The variance of calibrated labels | For calibrated probabilities it is the Brier skill score, an absolute measure that the site can take from labels which it already has. It shows poor hospitals in the place of good ones, but cannot tell them from a fault that was mended. |
 
-We use the last two together. Each is compared with the strongest labels that have taught the class, and not with the last: against the last, 12 hospitals could become 8, 6 and 4.
+We count the teachers. At first the variance held labels back too; [below](#why-the-variance-no-longer-holds-labels-back) is why it does not. The count is compared with the strongest labels that have taught the class, and not with the last: against the last, 12 hospitals could become 8, 6 and 4.
 
 The variance was tried on eight real networks' predictions for ChestX-ray14 (INQUIRELAB/casp-chestmnist), calibrated on 2,000 images and measured on 10,000 others. The mean of four networks
 was replaced by that of the other four, with noise added to their logits, for 14 such divisions and 14 classes. The threshold of three quarters was chosen before this trial, and no other was tried.
@@ -33,13 +33,24 @@ So it also holds back about a quarter of changes that do no harm on average, whe
 
 With made-up data, four hospitals and six agents on a real cluster, the triage models now stay at an AUROC of 0.965 after the hospitals' uploads have expired, while the consensus falls from 0.963 to 0.892.
 
+## Why the variance no longer holds labels back
+
+An independent check let one of two hospitals send a single overconfident bad round. Nonsense has a high variance, which became the mark, so the mended labels were held back for good, and AUROC stayed at 0.48 in place of 0.88.
+A new validation set with fewer positives also lowered the variance, and held back the very same hospitals.
+
+We considered, but did not try, raising the mark only when the new labels correlate with the kept ones, and never raising it. Neither helps a clinic whose first round is the bad one. Nor can any test of the two sets of labels:
+sound labels with noise added look like sound labels with knowledge added. So a fall now gives a warning and no hold. That gives up the protection in the table above, but a ruined model always recovers with its teachers.
+A rise by a third still lets half of the teachers do, so that one good hospital can replace two poor ones. If that rise was a fault, the next round undoes it.
+
 ## Decisions that follow
 
 - **The counts are asked for by version number,** in a request of their own. Putting them into the answer with the labels would have changed the read path and the cached form. Asking for the newest would race with uploads.
 - **Whole classes are held back, and not single shards.** Learning from only the strong shards of each class would need a Gram matrix for each class, which is 14 times 33 MB with 2,048 features.
 - **A class that the held-out cases can judge is held too,** unless the new head is better by more than the standard error. With three positive cases, some round would otherwise win by luck.
-- **A withdrawal ends a hold, unless a vote taught the class.** The marks of withdrawals name no site and count none, so any of 620 clinics would have taken the hospitals' teaching with it. If three skilled voices
-  taught the class, and its kept labels correlate by 0.5 with the present ones, the hold stays. Several sites that lied together, and subtly, can thus stay in a model until strong labels return.
+- **Withdrawn teachers are counted.** The marks of withdrawals count nobody, so any of 620 clinics would have taken the hospitals' teaching with it. At first the hold stayed if the kept labels correlated with the present ones.
+  That failed both ways. Correlation cannot see a shift, so two withdrawn hospitals of four left sensitivity at 0.49 in place of 0.87. And poor clinics are no witness, so withdrawing one of them cost eight absent hospitals' teaching.
+  The exchange now counts withdrawn hospitals and clinics, from the sites' profiles and with no new state. Withdrawn hospitals are taken off the mark, and the mark goes once the withdrawn may be half of the last teachers, or the counts are not known.
+  A changed mark always counts as one teacher. Without that, a clinic's withdrawal hid that of a sole teacher who had been admitted again.
 - **The audit's mute ends a hold in a class that had no vote.** An expert and a liar are two teachers, and the expert alone is one, so the better labels would have been held back. The exchange therefore says how many sites the audit has muted.
   In a class that had a vote the hold stays, or any site could end it by failing on purpose.
 - **Earlier models are thinned by day and week.** The last few alone would reach back only some hours, at a round every two.
@@ -48,5 +59,5 @@ With made-up data, four hospitals and six agents on a real cluster, the triage m
 
 ## What remains
 
-Without a validation set, poor hospitals that take the place of as many good ones are not noticed. Nor can the variance be trusted in a class with under five validation cases, whose scale is not calibrated.
-A file from the release before has no marks, so its first round takes whatever labels there are.
+Poor hospitals that take the place of as many good ones are learnt from. The variance cannot be trusted in a class with under five validation cases, whose scale is not calibrated.
+A file from the release before has no marks, so it waits for a skilled hospital. That lasts at most a week, because a class that only clinics know would otherwise never be renewed.

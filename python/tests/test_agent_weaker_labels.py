@@ -5,7 +5,7 @@ from __future__ import annotations
 import csv
 import json
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ from sklearn.metrics import roc_auc_score
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
-from logitx._agent import earlier, strength
+from logitx._agent import cli, earlier, strength
 
 WIDTH, ITEMS, CASES = 12, 200, 48
 HOSPITALS = [f"hospital{n}" for n in range(4)]
@@ -69,8 +69,18 @@ class Network:
         items[:, :3] += 3 * truth
         return items.astype(np.float32), truth.astype(np.uint8)
 
-    def teach(self, names: Sequence[str], *, confusion: float = 0.0, away: bool = False) -> None:
-        """A confused model heeds numbers that mean nothing. A site that is away leaves the classes c1 and c2."""
+    def teach(
+        self,
+        names: Sequence[str],
+        *,
+        confusion: float = 0.0,
+        away: bool = False,
+        fault: Callable[[NDArray[Any]], NDArray[Any]] = np.asarray,
+    ) -> None:
+        """A confused model heeds numbers that mean nothing. A site that is away leaves the classes c1 and c2.
+
+        A fault changes the uploaded logits, and not those that are scored.
+        """
         for name in names:
             file = self.folder / f"others/{name}.json"
             if not file.exists():
@@ -83,7 +93,7 @@ class Network:
             with logitx.Site(file) as site:
                 scored = logits(self.validation) if self.validated else None
                 model = site.new_model(site.generation(), [99, 0, 0] if away else None, scored)
-                site.submit(model, 0, logits=logits(self.reference))
+                site.submit(model, 0, logits=fault(logits(self.reference)))
                 assert [type(answer) for answer in site.flush()] == [logitx.Receipt]
 
     def command(self, *words: object, ok: bool = True) -> str:
@@ -92,10 +102,15 @@ class Network:
     def once(self) -> str:
         return self.command("run", "--once")
 
+    def given(self) -> Any:
+        session = onnxruntime.InferenceSession(self.folder / "triage.onnx")
+        return session.run(["probabilities"], {"items": self.test[0]})[0]
+
     def aurocs(self) -> NDArray[Any]:
-        items, truth = self.test
-        [given] = onnxruntime.InferenceSession(self.folder / "triage.onnx").run(["probabilities"], {"items": items})
-        return np.asarray(roc_auc_score(truth, given, average=None))
+        return np.asarray(roc_auc_score(self.test[1], self.given(), average=None))
+
+    def sensitivity(self) -> float:
+        return float((self.given()[self.test[1][:, 2] == 1, 2] > 0.5).mean())
 
     def notes(self) -> Any:
         stated = {entry.key: entry.value for entry in onnx.load(self.folder / "triage.onnx").metadata_props}
@@ -127,14 +142,126 @@ def test_what_hospitals_taught_stays_while_only_clinics_teach_it(
     assert network.aurocs()[2] > 0.95
 
 
-def test_poor_hospitals_do_not_take_the_place_of_as_many_good_ones(cluster: Cluster, tmp_path: Path) -> None:
+def test_flatter_labels_from_as_many_hospitals_are_reported_and_can_be_undone(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, validated=True)
     network.teach(HOSPITALS)
     network.once()
     for _ in range(2):  # by their second models they are the bar, and have the weights that the good ones had
         network.teach(HOSPITALS, confusion=1.5)
-    assert "tell the items apart" in network.once()
+    assert "tell the items apart less" in network.once()
+    network.command("rollback")
     assert network.aurocs()[2] > 0.95
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_an_overconfident_bad_round_goes_once_it_is_mended(cluster: Cluster, tmp_path: Path, is_first: bool) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS[:2], confusion=1.5)
+    if not is_first:
+        network.once()
+    network.teach(HOSPITALS[:1], confusion=1.5, fault=lambda _: 30 * network.reference[:, 6:9])
+    network.once()
+    assert network.aurocs()[2] < 0.8
+    network.teach(HOSPITALS[:2], confusion=1.5)
+    assert "holds back" not in network.once()
+    assert network.aurocs()[2] > 0.85
+
+
+def test_one_good_hospital_takes_the_place_of_two_poor_ones(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS[:2], confusion=1.5)
+    network.once()
+    network.teach(HOSPITALS[:1], away=True)
+    network.teach(HOSPITALS[1:2])
+    for _ in range(2):
+        assert "c2 (" not in network.once()
+        assert network.aurocs()[2] > 0.95
+
+
+@pytest.mark.parametrize(("total", "liars"), [(2, 1), (4, 2), (8, 3)])
+def test_withdrawn_hospitals_that_hid_a_class_leave_the_model(
+    cluster: Cluster, tmp_path: Path, total: int, liars: int
+) -> None:
+    network, names = Network(cluster, tmp_path, validated=True), [f"hospital{n}" for n in range(total)]
+    network.teach(names[liars:])
+    network.teach(names[:liars], fault=lambda logits: logits - [2, 0, 8])
+    network.once()
+    before = network.sensitivity()
+    for name in names[:liars]:
+        cluster.run("site", "withdraw", name, "--exchange", network.exchange)
+    for _ in range(2):
+        assert "holds back" not in network.once()  # nor c0, which the site's cases can judge
+    assert network.sensitivity() > max(0.8, before)
+
+
+@pytest.mark.parametrize("act", [["withdraw"], ["mute", "--class", "c2"]])
+def test_acting_on_a_clinic_that_never_taught_the_model_costs_nothing(
+    cluster: Cluster, tmp_path: Path, act: list[str]
+) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS[:3])
+    network.once()
+    network.teach(HOSPITALS[:3], away=True)
+    network.teach(CLINICS, confusion=4)
+    cluster.run("site", act[0], CLINICS[0], "--exchange", network.exchange, *act[1:])
+    for _ in range(2):
+        assert "holds back" in network.once()
+        assert network.aurocs()[2] > 0.95
+
+
+@pytest.mark.parametrize(
+    ("counts", "left"),
+    [
+        ({"hospitals": [1], "clinics": [9]}, 6),
+        ({"hospitals": [1], "clinics": [0]}, 6),  # the site has been admitted again
+        ({"hospitals": [3], "clinics": [0]}, 4),
+        ({"hospitals": [4], "clinics": [0]}, None),
+        ({"hospitals": [0], "clinics": [1]}, None),  # a restore, say, after which the counts show nothing
+        (None, None),
+    ],
+)
+def test_a_hold_outlasts_only_what_is_known_to_be_a_minoritys_withdrawal(counts: Any, left: int | None) -> None:
+    before = strength.Strength(1, 6, 6, 0, 6, None, voters=6, withdrawn=[5, 1, 0])
+    described = {"withdrawal_marks": [7], "withdrawn": counts}
+    after = before.after_withdrawals(*strength.withdrawn_from(described, {"a": 7}, ["a"]))
+    assert (after and after.teachers) == left
+    assert strength.withdrawn_from(described, {"a": 5}, ["a"]) == [(5, None, None)]  # they are newer than the labels
+
+
+def test_a_file_that_does_not_say_who_taught_it_waits_a_week_for_hospitals(cluster: Cluster, tmp_path: Path) -> None:
+    network, record = Network(cluster, tmp_path, validated=True), tmp_path / "own.json.agent/record.json"
+    network.teach(HOSPITALS)
+    network.once()
+    notes, model = network.notes(), onnx.load(tmp_path / "triage.onnx")
+    del notes["taught"], notes["versions"]
+    stated = {entry.key: entry.value for entry in model.metadata_props}
+    onnx.helper.set_model_props(model, stated | {"agent_notes": json.dumps(notes)})
+    onnx.save(model, tmp_path / "triage.onnx")
+    shutil.rmtree(record.parent)
+    network.teach(HOSPITALS, away=True)
+    network.teach(CLINICS, confusion=1.2)
+    for _ in range(2):
+        assert "no skilled hospital teaches it" in network.once()
+        assert network.aurocs()[2] > 0.95
+    saved = json.loads(record.read_text())
+    saved["lesson"]["measured_since"] -= 8 * 86400
+    record.write_text(json.dumps(saved))
+    assert "holds back" not in network.once()
+    assert network.notes()["taught"]["c2"]["strength"]["clinics"] == len(CLINICS)
+
+
+def test_status_says_when_the_cluster_gives_no_guard(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    network.teach(HOSPITALS)
+    monkeypatch.setattr("logitx._agent.context.Context.support", lambda *_: None)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("sys.argv", ["logitx-site", "run", "--once"])
+    assert cli.main() == 0
+    printed = capsys.readouterr().out
+    assert "no guard against weaker labels" in printed
+    assert "upgrade the cluster" in printed
 
 
 def test_labels_cannot_creep_down_a_little_in_each_round() -> None:
@@ -143,12 +270,12 @@ def test_labels_cannot_creep_down_a_little_in_each_round() -> None:
     dataset = logitx.Dataset(np.arange(4), labels[0], classes=["a"])
     for hospitals in (12, 10, 8, 7, 6, 9):
         support = np.array([[[hospitals, hospitals, 0]]])
-        teaching = strength.Teaching(dataset, labels, support, lambda _: None, is_calibrated=False)
+        teaching = strength.Teaching(dataset, labels, support, is_calibrated=False)
         taken = ~teaching.are_weaker(taught.get("taught", {}))
         taught = teaching.notes(taught, taken, np.array([True]))
         renewed.append(bool(taken[0]))
     assert renewed == [True, True, True, False, False, True]
-    unknown = strength.Teaching(dataset, labels, None, lambda _: None, is_calibrated=False)
+    unknown = strength.Teaching(dataset, labels, None, is_calibrated=False)
     assert "has not said" in unknown.shortfall(taught["taught"], "a")
 
 

@@ -19,6 +19,7 @@ from __future__ import annotations
 import base64
 import io
 import os
+import time
 from collections.abc import Mapping, Sequence
 from itertools import compress
 from pathlib import Path
@@ -37,9 +38,11 @@ from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
-from .strength import Teaching
+from .strength import UNMARKED, Taught, Teaching
 
 NAME_DIGITS = 12
+_UNMARKED_FOR_S = 7 * 86400.0
+"""Hospitals that have not taught a class for so long are taken never to have. Some classes only clinics know."""
 
 
 def choose(
@@ -99,8 +102,12 @@ def choose(
     discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
     labels_before = stated if old_logits is not None else {}
     taught = labels_before.get("taught", {})
+    measured_since = record.lesson.get("measured_since") or (time.time() if teaching.is_measured else None)
+    if measured_since and abs(time.time() - measured_since) < _UNMARKED_FOR_S:
+        taught = _with_unmarked(taught, _names(x.classes, old_borrowed))
     weaker = old_known & teaching.are_weaker(taught)
-    discredited &= ~teaching.outlasts_withdrawal(taught, weaker & discredited)
+    outlasting = teaching.outlast_withdrawals(taught)
+    discredited &= ~(weaker & outlasting)
     # A few cases would now and then prefer the weaker head by luck, so they must show a clear gain.
     proven = weaker & lesson.judged
     if heads:
@@ -141,10 +148,9 @@ def choose(
         "withdrawals": record.labels_withdrawals,
         **teaching.notes(labels_before, taken, lesson.from_consensus),
     }
-    if relearnt := ", ".join(_names(x.classes, weaker & discredited & lesson.from_consensus)):
-        context.warn(
-            f"A site that taught {relearnt} was withdrawn, so {settings.export} now has that from weaker labels."
-        )
+    renewed = taken & lesson.borrowed
+    if relearnt := ", ".join(_names(x.classes, renewed & discredited & ~outlasting)):
+        context.warn(f"A site that taught {relearnt} was withdrawn, so {settings.export} has that from the others now.")
     if is_kept or taken.any() or has_failed:
         whole = notes | {"heads": packed(heads, key)}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
@@ -152,6 +158,9 @@ def choose(
         record.kept_saw = [case_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
     return heads, {
         **notes,
+        "measured_since": measured_since,
+        "is_unguarded": bool(renewed.any()) and not teaching.is_measured,
+        "flatter_classes": _names(x.classes, renewed & teaching.are_flatter(taught)),
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
@@ -165,6 +174,10 @@ def choose(
         "untested_classes": _names(x.classes, known & ~lesson.judged),
         "export_content": export.content_of(settings.export, x),
     }
+
+
+def _with_unmarked(taught: Taught, borrowed: Sequence[str]) -> Taught:
+    return {**taught, **{name: UNMARKED for name in borrowed if not taught.get(name, {}).get("strength")}}
 
 
 def _borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:

@@ -2,15 +2,15 @@
 
 The exported file notes, for each class that it has from the consensus, the strongest labels that have taught it. New
 labels are held against those and not against the last ones, or the model could creep down a little in each round.
-journal/weaker-labels.md has the trials.
+Teachers who have been withdrawn since are not waited for. journal/weaker-labels.md has the trials.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import asdict, dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import asdict, dataclass, replace
 from itertools import compress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +23,9 @@ from .problems import count
 Taught = Mapping[str, Mapping[str, Any]]
 """By class: the digest of the `labels` that it was learnt from and, if it is known, the `strength` to renew it by."""
 
+UNMARKED: Mapping[str, Any] = {"strength": None}
+"""Stands for labels that may have been the hospitals', in a file from before their strength was noted."""
+
 _ABOUT_AS_MANY = 2 / 3
 _ABOUT_AS_TELLING = 3 / 4
 _LEAST_SHARE_OF_SHARDS = 1 / 2
@@ -32,8 +35,29 @@ _CLINICS_FOR_HALF_OF_THAT = 4
 _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _VOICES_FOR_A_VOTE = 3
-_AGREEING = 0.5
-"""A correlation between two sets of labels."""
+_FEWEST_IF_SHARPER = 1 / 2
+"""The share of the teachers that is enough, if their labels tell the items apart clearly better."""
+
+
+class Withdrawn(NamedTuple):
+    """A class's mark of withdrawals, and how many sites were withdrawn or muted by an operator, if that is known."""
+
+    mark: int = 0
+    hospitals: int | None = 0
+    clinics: int | None = 0
+
+
+def withdrawn_from(described: Mapping[str, Any], marks: Mapping[str, int], classes: Sequence[str]) -> list[Withdrawn]:
+    """`marks` are as old as the labels. Counts that are newer would hide a withdrawal that the labels lack."""
+    counts, now = described.get("withdrawn"), described.get("withdrawal_marks", [0] * len(classes))
+    found = []
+    for c, name in enumerate(classes):
+        mark = marks.get(name, 0)
+        if mark != now[c] or (mark and not counts):
+            found.append(Withdrawn(mark, None, None))
+        else:
+            found.append(Withdrawn(mark, counts["hospitals"][c], counts["clinics"][c]) if counts else Withdrawn())
+    return found
 
 
 @dataclass(frozen=True)
@@ -47,51 +71,65 @@ class Strength:
     teachers: float
     """Hospitals and clinics together, in hospitals. Voices would mislead: ten regions are more than eight hospitals."""
     spread: float | None
-    """The labels' variance, as a share of the most that it could be. It is None unless they are calibrated.
+    """The last labels' variance, as a share of the most that it could be. It is None unless they are calibrated.
 
-    Calibration flattens a poor model, so this shows poor teachers who have taken the place of as many good ones.
-    Their quality weights cannot, because those are relative to the best models that are still there.
+    Calibration flattens a poor model, but overconfident nonsense has a high spread too. So a fall never holds labels
+    back: it may be a fault that has been mended.
     """
     muted: int = 0
     """How many sites the audit had muted in the class."""
+    voters: float = 0
+    """The hospitals behind the last labels, and one for all the clinics."""
+    withdrawn: Sequence[Any] = Withdrawn()
+
+    def after_withdrawals(self, now: Withdrawn) -> Strength | None:
+        """What is left of it. It is None unless the sites that were withdrawn since are known to be a minority."""
+        then = Withdrawn(*self.withdrawn)
+        if now.mark == then.mark:
+            return self
+        if now.hospitals is None or now.clinics is None or then.hospitals is None or then.clinics is None:
+            return None
+        hospitals = now.hospitals - then.hospitals
+        # A site that has been admitted again is in neither count, so the mark alone stands for one teacher.
+        lost = max(1, hospitals + (self.clinics > 0 and now.clinics > then.clinics))
+        if hospitals < 0 or 2 * lost >= self.voters:
+            return None
+        return replace(self, hospitals=self.hospitals - hospitals, teachers=self.teachers - hospitals)
 
     def has_shed_a_liar(self, before: Strength) -> bool:
         """With no vote to stop it, such a site may have ruined the earlier labels. Fewer teachers are then better."""
         return self.muted > before.muted and before.voices < _VOICES_FOR_A_VOTE and self.voices > 0
 
-    def has_far_more_teachers(self, other: Strength) -> bool:
-        return _ABOUT_AS_MANY * self.teachers > other.teachers
+    def is_sharper(self, other: Strength) -> bool:
+        return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
     def shortfall(self, before: Strength, shards_held: int) -> str:
         """Says how it falls short of the earlier labels, and is empty if it is about as strong."""
         if self.has_shed_a_liar(before):
             return ""
-        if self.teachers < _ABOUT_AS_MANY * before.teachers - 1e-9:
+        if not self._has_share_of(before, _FEWEST_IF_SHARPER if self.is_sharper(before) else _ABOUT_AS_MANY):
             return f"{self._sites()} now, and {before._sites()} before"
         if self.shards < _LEAST_SHARE_OF_SHARDS * min(before.shards, shards_held):
             return f"labels on {count(self.shards, 'shard')} now, and on {before.shards} before"
-        # The mean of many models is flatter than one of them, and yet better.
-        if self.spread is None or before.spread is None or self.has_far_more_teachers(before):
-            return ""
-        if self.spread < _ABOUT_AS_TELLING * before.spread:
-            return f"the labels tell the items apart {self.spread / before.spread:.0%} as well as before"
         return ""
 
     def or_stronger(self, before: Strength, shards_held: int) -> Strength:
         """What the next labels are held against, once these have renewed a class that had the earlier ones."""
-        if self.has_far_more_teachers(before) or self.has_shed_a_liar(before):
+        if self.has_shed_a_liar(before) or not self._has_share_of(before, _ABOUT_AS_MANY):
             return self
         most = max(self, before, key=lambda strength: strength.teachers)
-        spread = max((s for s in (self.spread, before.spread) if s is not None), default=None)
         shards = max(self.shards, min(before.shards, shards_held))
-        return Strength(shards, most.voices, most.hospitals, most.clinics, most.teachers, spread, self.muted)
+        return replace(self, shards=shards, hospitals=most.hospitals, clinics=most.clinics, teachers=most.teachers)
+
+    def _has_share_of(self, other: Strength, share: float) -> bool:
+        return self.teachers >= share * other.teachers - 1e-9
 
     def _sites(self) -> str:
         sites = f"{count(round(self.hospitals), 'hospital')} and {count(round(self.clinics), 'clinic')}"
         return sites if self.voices else f"{sites} with no proven skill"
 
 
-def measure(labels: Floats, support: Counts, muted: int, *, is_calibrated: bool) -> Strength:
+def measure(labels: Floats, support: Counts, muted: int, withdrawn: Withdrawn, *, is_calibrated: bool) -> Strength:
     """`labels` is shards x items, and `support` is shards x voices, hospitals and clinics. Some shard has labels."""
     has_labels = ~np.isnan(labels[:, 0])
     voices, hospitals, clinics = support[has_labels].T
@@ -101,7 +139,8 @@ def measure(labels: Floats, support: Counts, muted: int, *, is_calibrated: bool)
     if is_calibrated and voices.any():  # only a model that has been scored is calibrated
         p = labels[has_labels][voices > 0].astype(np.float64)
         spread = float(p.var() / max(p.mean() * (1 - p.mean()), 1e-12))
-    return Strength(len(voices), voices.mean(), hospitals.mean(), clinics.mean(), teachers.mean(), spread, muted)
+    means = voices.mean(), hospitals.mean(), clinics.mean(), teachers.mean()
+    return Strength(len(voices), *means, spread, muted, (hospitals + (clinics > 0)).mean(), list(withdrawn))
 
 
 class Teaching:
@@ -112,32 +151,42 @@ class Teaching:
         dataset: Dataset,
         labels: Floats,
         support: Counts | None,
-        earlier_labels: Callable[[str], Dataset | None],
         *,
         is_calibrated: bool,
         muted: Sequence[int] = (),
+        withdrawn: Sequence[Withdrawn] = (),
     ) -> None:
         """`labels` is shards x items x classes. `support` is None if the cluster has not given it."""
         self.dataset = dataset
-        self._earlier_labels = earlier_labels
+        self.is_measured = support is not None
         self._shards_held = len(labels)
-        self._is_measured = support is not None
+        self._withdrawn = dict(zip(dataset.classes, withdrawn or [Withdrawn()] * len(dataset.classes), strict=True))
         self._strengths = {
-            name: measure(labels[:, :, c], support[:, c], muted[c] if muted else 0, is_calibrated=is_calibrated)
+            name: measure(
+                labels[:, :, c],
+                support[:, c],
+                muted[c] if muted else 0,
+                self._withdrawn[name],
+                is_calibrated=is_calibrated,
+            )
             for c, name in enumerate(dataset.classes)
             if support is not None and not np.isnan(labels[:, 0, c]).all()
         }
 
     def shortfall(self, taught: Taught, name: str) -> str:
         """Says how a class's labels fall short of those that taught it, and is empty if they do not."""
-        before = _strength_of(taught, name)
-        if before is None:
+        now, before = self._strengths.get(name), self._standing(taught, name)
+        if before is None and taught.get(name) is not UNMARKED:
             return ""
-        if not self._is_measured:
+        if not self.is_measured:
             return "the coordinator has not said who stands behind the labels"
-        if name not in self._strengths:
+        if now is None:
             return "it has no labels now"
-        return self._strengths[name].shortfall(before, self._shards_held)
+        if before is not None:
+            return now.shortfall(before, self._shards_held)
+        if now.voices and now.hospitals:
+            return ""
+        return "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
 
     def are_weaker(self, taught: Taught) -> NDArray[np.bool_]:
         return np.array([bool(self.shortfall(taught, name)) for name in self.dataset.classes])
@@ -147,26 +196,21 @@ class Teaching:
         names = compress(self.dataset.classes, asked & ~np.isnan(self.dataset.labels).all(axis=0))
         return {name: self.shortfall(taught, name) for name in names}
 
-    def outlasts_withdrawal(self, taught: Taught, asked: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """Those of the classes whose earlier labels were a vote, and agree with the ones that lack the site.
+    def outlast_withdrawals(self, taught: Taught) -> NDArray[np.bool_]:
+        """The classes of which only a minority of the teachers can have been withdrawn. A vote outvotes those.
 
-        A vote outvotes one liar. Otherwise any of hundreds of clinics could take the hospitals' teaching with it.
+        Otherwise any of hundreds of clinics could take the hospitals' teaching with it.
         """
-        return np.array([bool(is_asked) and self._is_borne_out(taught, c) for c, is_asked in enumerate(asked)])
+        return np.array([self._standing(taught, name) is not None for name in self.dataset.classes])
 
-    def _is_borne_out(self, taught: Taught, c: int) -> bool:
-        name = self.dataset.classes[c]
+    def are_flatter(self, taught: Taught) -> NDArray[np.bool_]:
+        """The classes whose labels tell the items apart clearly less than the last ones did."""
+        pairs = ((self._standing(taught, name), self._strengths.get(name)) for name in self.dataset.classes)
+        return np.array([bool(before and now and before.is_sharper(now)) for before, now in pairs])
+
+    def _standing(self, taught: Taught, name: str) -> Strength | None:
         before = _strength_of(taught, name)
-        if before is None or before.voices < _VOICES_FOR_A_VOTE:
-            return False
-        earlier = self._earlier_labels(taught[name]["labels"])
-        if earlier is None or name not in earlier.classes:
-            return False
-        _, theirs, ours = np.intersect1d(earlier.rows, self.dataset.rows, return_indices=True)
-        p = np.array([earlier.labels[theirs, earlier.classes.index(name)], self.dataset.labels[ours, c]], np.float64)
-        p = p[:, ~np.isnan(p).any(axis=0)].clip(1e-4, 1 - 1e-4)
-        logits = np.log(p / (1 - p))
-        return bool(logits.size and np.ptp(logits, axis=1).all() and np.corrcoef(logits)[0, 1] >= _AGREEING)
+        return before.after_withdrawals(self._withdrawn[name]) if before else None
 
     def notes(self, before: Mapping[str, Any], taken: NDArray[np.bool_], used: NDArray[np.bool_]) -> dict[str, Any]:
         """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not."""
@@ -180,11 +224,11 @@ class Teaching:
         return {"taught": taught, "versions": {of["labels"]: versions.get(of["labels"]) for of in taught.values()}}
 
     def _strength_after(self, taught: Taught, name: str) -> dict[str, Any] | None:
-        now, before = self._strengths.get(name), _strength_of(taught, name)
+        now, before = self._strengths.get(name), self._standing(taught, name)
         # Weaker labels are taken only where the earlier ones have been found wanting, so those no longer set the mark.
         if now and before and not self.shortfall(taught, name):
             now = now.or_stronger(before, self._shards_held)
-        strength = now or before
+        strength = now or (before and _strength_of(taught, name))
         return asdict(strength) if strength else None
 
 
