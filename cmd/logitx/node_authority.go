@@ -66,13 +66,18 @@ func epochOf(s wire.Status) uint64 {
 }
 
 // believe returns as much of a node's answer to the change of a name as may be signed, and has this client refuse the ended machines.
-// It names the removed nodes that it has left out.
+// It names the removed nodes that it has left out, and the members whose files in dir have ended.
 func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Status, name string, answer wire.Retirements) (wire.Retirements, error) {
 	asked := config.AskedRetirements(dir, before.Cluster, name, answer.Retired)
 	for _, other := range slices.Sorted(maps.Keys(answer.Retired)) {
 		if asked[other] == 0 && addressOf(before, other) == "" {
 			cmd.PrintErrf("The cluster says that %q has been removed, but the files in %s do not refuse it.\n"+
 				"Next: if you did remove it, repeat that here\n", other, dir)
+		}
+		path := config.NodeFile(dir, other)
+		if file, err := config.Load(path); err == nil && other != name && addressOf(before, other) != "" && file.Succession < answer.Retired[other] {
+			cmd.PrintErrf("The cluster says that %s has ended, since another machine has become %q. So %s is out of date, and its files must not be copied out.\n"+
+				"Next: repeat the command with the set-up directory that made that change. If that is lost, run \"logitx node replace\" for %[2]q here first\n", path, other, dir)
 		}
 	}
 	answer.Retired = asked
@@ -110,6 +115,20 @@ func recordChange(cmd *cobra.Command, dir, cluster string, after wire.Retirement
 	return nil
 }
 
+// interruptedOverride gives the history of the override after which the refusing node serves, if its files are still to be written, or else 0.
+// The note in the authority's file is a command's last step. But a restore, or a repeat that names another member, raises that note too.
+func interruptedOverride(err error, dir string, file *config.Node, noted uint32) uint32 {
+	refusal := wire.AsRefusal(err)
+	if refusal == nil || file == nil {
+		return 0
+	}
+	history := uint32(refusal.Numbers["overridden"])
+	if history > noted || config.AwaitsReinstatement(dir, file, wire.FirstSuccessionIn(history)) {
+		return history
+	}
+	return 0
+}
+
 // recordOverride has clients accept the survivor of an override, which may have been removed before.
 // It notes the history last, so that a repeat can tell whether anything is left to do.
 func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *config.Node, address string, history uint32) error {
@@ -124,6 +143,9 @@ func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *conf
 	if changed {
 		cmd.Printf("%s had been removed or replaced, so %s is now its file, with a new certificate. Until you copy that out, clients that know of the removal refuse it.\n"+
 			"The other nodes' files in %s no longer refuse it: copy them out too, before those nodes rejoin.\n", file.Name, config.NodeFile(dir, file.Name), dir)
+	}
+	if err == nil {
+		err = config.CopyIn(dir, file) // the removals that follow give it a new certificate
 	}
 	if err != nil {
 		return err

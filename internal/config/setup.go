@@ -390,6 +390,44 @@ func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
 	return true, CertifyRetirements(dir, n.Cluster)
 }
 
+// AwaitsReinstatement says whether the files in dir still refuse a machine for a removal from before an override.
+// givenUpBelow is above every such retirement, and below every later one.
+func AwaitsReinstatement(dir string, survivor *Node, givenUpBelow uint64) bool {
+	name := survivor.Name
+	retired := knownRetirements(dir, survivor.Cluster)[name]
+	if survivor.Succession >= retired || retired >= givenUpBelow {
+		return false
+	}
+	nodes, _ := readNodes(dir, survivor.Cluster) // Reinstate finds out
+	i := slices.IndexFunc(nodes, func(n *Node) bool { return n.Name == name })
+	if i < 0 {
+		return true
+	}
+	if nodes[i].Succession >= givenUpBelow { // certified since the override, and survivor is an older copy
+		return false
+	}
+	if public, err := nodes[i].Public.TLS(); err != nil || pki.Succession(public.Leaf) < retired {
+		return true
+	}
+	return slices.ContainsFunc(nodes, func(n *Node) bool {
+		return n.Succession >= n.Retired[n.Name] && max(n.Retired[name], n.SignedRetirements()[name]) > survivor.Succession
+	})
+}
+
+// CopyIn gives dir a spent copy of a node's file, unless it has a file of that name.
+func CopyIn(dir string, file *Node) error {
+	path := NodeFile(dir, file.Name)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	n, err := readNode(file.path) // with its paths as they were written
+	if err != nil {
+		return err
+	}
+	n.MayCreate, n.Restore = false, nil
+	return n.Save(path)
+}
+
 // CertifySurvivors raises the successions of the survivors' certificates in dir, and returns the files that it has changed.
 // They keep their peer keys, so a file that has not been copied out yet still gives the proof for an override.
 func CertifySurvivors(dir, cluster string, r wire.Retirements) (changed []string, err error) {

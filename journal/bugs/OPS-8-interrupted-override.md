@@ -9,6 +9,8 @@ State: fixed.
 **A fix that was taken back** had a refused repeat take those steps if the node served as the only voter. An independent tester showed that it also did so when nothing had been interrupted, and then took later removals out of the certificates.
 
 **Fix.** An override now needs `authority.json`, and notes its history there as its last step. A node that serves after an override names that history when it refuses another.
-If the file has no note of it, the repeat writes the files. If it has, the repeat is refused and changes nothing. A node of 14aac4f5 does not name the history, so upgrade the survivor first.
+If the file has no note of it, the repeat writes the files. It also does if the files still refuse that node for a removal from before the override:
+an independent check showed that a restore, or a repeat that names another member, raises the note too. Otherwise the repeat is refused and changes nothing.
+The ledger does not keep the survivor's name, and the files' own state answers the question without a new saved field. A repeat keeps what clients have learnt of later removals. A node of 14aac4f5 does not name the history, so upgrade the survivor first.
 
-**Test.** `TestARepeatedOverrideFinishesTheFiles`, which also repeats the command after a later removal.
+**Test.** `TestARepeatedOverrideFinishesTheFiles`, which also repeats the command after a later removal, and those in `cmd/logitx/override_repeat_test.go`.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"sync"
@@ -44,12 +45,13 @@ type Survivor struct {
 	GivenUpBelow uint64 `json:"given_up_below"`
 }
 
-// Overridden forgets the retirements, which the override may have given up. The hosts that it has left behind may still
+// Overridden forgets the retirements from before the override, which may have given them up. The hosts that it has left behind may still
 // list the survivor's, so from now on only a later one counts against it.
 func (e *Ended) Overridden(s Survivor) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.kept = endedFile{Below: map[string]map[string]uint64{}, Survivor: s}
+	maps.DeleteFunc(e.kept.Below[s.Cluster], func(_ string, below uint64) bool { return below < s.GivenUpBelow })
+	e.kept.Survivor = s
 	return config.WriteJSON(e.path, e.kept)
 }
 
