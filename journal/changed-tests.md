@@ -447,7 +447,7 @@ An independent reading compared every changed test with that of 9715da8, and fou
 
 ## The changes that came with the anchor and the recollections
 
-No limit, workload or seed changed. These tests relied on a restore that is now caught, so their set-ups hide it again. An independent check of them is still to be made.
+No limit or seed changed. One generator of faults did, which the row of `replaceDisk` has. The other tests relied on a restore that is now caught, so their set-ups hide it again. An independent check of them is still to be made.
 
 | test | change | why |
 | --- | --- | --- |
@@ -457,6 +457,8 @@ No limit, workload or seed changed. These tests relied on a restore that is now 
 | `TestACleanRebootDoesNotVouchForAnOlderImage` | It knows that the node has started by other words of `status`. | The node now gives a better reason. The evidence would hide a marker that is not compared, so a sibling tests that alone. |
 | The simulation's tests of sabotage and of stale deposits, and half of its random runs without an operator | Reports carry no recollections. | They hid the loss of another safeguard: one sabotage and two planted bugs of deposits did no harm. |
 | The log's tests of a rescue | They call `OpenWith`. | It replaces `Rescue`. |
+| The simulation's `replaceDisk` | If an earlier restore has put a marker back, an image that matches that marker is restored as copied files. At first every image was, which an independent check found too wide. | Seed 625011299 failed on a true alarm. The two faults together made an image that is restored with its marker, which is outside the fault model. `TestASecondRestoreBesideAMarkerThatWasPutBack` plays that seed. |
+| `TestNoWordAboutRestoresCoversADamagedEndOfTheLog`, before it was committed | Its case for the anchor cuts off all records since the receipt, once the anchor has been renewed. It first cut off the last four, after an idle 3 s, and failed. | An idle log gains eight records a second, so those four had no receipt, and were newer than the anchor. That window is in the fault model. |
 
 ## The changes that came with uploads that say what they were made for
 
