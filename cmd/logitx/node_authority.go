@@ -66,18 +66,13 @@ func epochOf(s wire.Status) uint64 {
 }
 
 // believe returns as much of a node's answer to the change of a name as may be signed, and has this client refuse the ended machines.
-// It names the removed nodes that it has left out, and the members whose files in dir have ended.
+// It names the removed nodes that it has left out.
 func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Status, name string, answer wire.Retirements) (wire.Retirements, error) {
 	asked := config.AskedRetirements(dir, before.Cluster, name, answer.Retired)
 	for _, other := range slices.Sorted(maps.Keys(answer.Retired)) {
 		if asked[other] == 0 && addressOf(before, other) == "" {
 			cmd.PrintErrf("The cluster says that %q has been removed, but the files in %s do not refuse it.\n"+
 				"Next: if you did remove it, repeat that here\n", other, dir)
-		}
-		path := config.NodeFile(dir, other)
-		if file, err := config.Load(path); err == nil && other != name && addressOf(before, other) != "" && file.Succession < answer.Retired[other] {
-			cmd.PrintErrf("The cluster says that %s has ended, since another machine has become %q. So %s is out of date, and its files must not be copied out.\n"+
-				"Next: repeat the command with the set-up directory that made that change. If that is lost, run \"logitx node replace\" for %[2]q here first\n", path, other, dir)
 		}
 	}
 	answer.Retired = asked
@@ -86,6 +81,19 @@ func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Statu
 	}
 	c.Ended().Learn(before.Cluster, asked)
 	return answer, nil
+}
+
+// warnIfStale names the other members whose files in dir have ended. Copying such a file out would cut its member off.
+func warnIfStale(cmd *cobra.Command, dir string, before wire.Status, name string, answer wire.Retirements) (stale bool) {
+	for _, other := range slices.Sorted(maps.Keys(answer.Retired)) {
+		path := config.NodeFile(dir, other)
+		if file, err := config.Load(path); err == nil && other != name && addressOf(before, other) != "" && file.Succession < answer.Retired[other] {
+			cmd.PrintErrf("The cluster says that %s has ended, since another machine has become %q. So %s is out of date, and its files must not be copied out.\n"+
+				"Next: repeat the command with the set-up directory that made that change. If that is lost, run \"logitx node replace\" for %[2]q here first\n", path, other, dir)
+			stale = true
+		}
+	}
+	return stale
 }
 
 // recordChange writes the ended machines into the authority's file, and then into the nodes' files and their certificates.

@@ -76,9 +76,9 @@ func TestAChangeFromAStaleSetUpNamesTheFileThatHasEnded(t *testing.T) {
 	d.copySetUp("spare", "node1.json", "node2.json", "node3.json")
 	d.run("node replace node3 " + unusedHost() + " --dir . --timeout 2m")
 	for dir, stale := range map[string]bool{".": false, "spare": true} {
-		_, stderr, err := d.try("node remove node9 --timeout 2m --dir " + dir)
-		if err != nil || strings.Contains(stderr, "node3.json has ended") != stale {
-			t.Errorf("with --dir %s: %v\n%s", dir, err, stderr)
+		stdout, stderr, err := d.try("node remove node9 --timeout 2m --dir " + dir)
+		if err != nil || strings.Contains(stderr, "node3.json has ended") != stale || strings.Contains(stdout, "copy them out") == stale {
+			t.Errorf("with --dir %s: %v\n%s%s", dir, err, stdout, stderr)
 		}
 	}
 }
