@@ -126,3 +126,6 @@ Right labels did the same to shifted hospitals whose uploads came before the fir
 - **Chosen: the limit falls by twice what the median hospital loses.** The two cases then gave 1 and 5 mutes, with AUROC within 0.001 of before, and a crude liar is still muted.
 
 Two things remain. Nothing tells the operator that the labels are wrong. And while shifted hospitals are scored one by one, the last half are muted for a generation; AUROC was 0.739 then.
+
+We played the table above again with this limit. Two cells changed: the plain lie of "that clinic inflates its score" from 0.725 to 0.717, and the adaptive one of "one region; a hospital lies" from 0.724 to 0.722.
+Over six splits the two rows that inflate gave 0.708 and 0.709, and still meet their goals.

@@ -117,3 +117,8 @@ Both batches had new seeds, a quarter of them with zones, and ran four at a time
 
 The second batch had 2,125 faults and 2.8 million receipts, and inflicted 91 claims of `status`. Each failure was a gap of over 3 s, or labels that took over 20 s where `status` had promised that the cluster would go on.
 [slow-nodes.md](slow-nodes.md#what-is-left) has them. Seed 940041 passed twelve times in twelve at 61bb1bd, with gaps of 1.2 to 2.5 s.
+
+## At level 1
+
+202 new seeds, from 192863004 and one other start, broke no rule of safety. Seed 192863015 failed to recover: all reads failed on every node for 7 s, with a scrub that gives up after 2 s, so every state had a bad file and none could repair another.
+It fails in the same way at 14aac4f5, three times of three.
