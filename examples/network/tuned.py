@@ -86,7 +86,7 @@ def _voices(uploads: Sequence[Upload], c: int) -> list[Voice]:
     answering = [upload for upload in uploads if upload.receipt.positives[c]]
     hospitals = [[upload] for upload in answering if upload.receipt.pool == 0]
     split = sum(upload.receipt.positives[c] > 1 for (upload,) in hospitals) < 2
-    pools: dict[int, Voice] = defaultdict(list)
+    pools: dict[int | None, Voice] = defaultdict(list)
     for upload in answering:
         if upload.receipt.pool != 0:
             pools[upload.receipt.pool if split else 1].append(upload)
