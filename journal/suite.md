@@ -29,7 +29,7 @@ Each part was timed by itself on 11 cores or fewer, while other work ran on the 
 - **A small runner, `test/suite`, and not more Make.** It asks the test binaries for their tests, gives each to one lane, and fails any that
   gives no verdict. Patterns in the Makefile could show neither that a test had run nor how long it took.
 - **Lanes take free cores in a fixed order,** in place of three fixed lanes. The same rule runs them in turn on four cores. In a model
-  with the times above, 32 cores need about 12.5 minutes, and the order changes that by up to a minute. No whole run was timed for this entry.
+  with the times above, 32 cores need about 12.5 minutes, and the order changes that by up to a minute.
 - **The race detector is off for `exchange` and the simulation only,** of the packages that had it. The simulation took 19 minutes with it, and
   takes 6.3 minutes of processor time without. The plan was to drop it for `blend`, `quality` and `check` too, but they have pools, workers and shared
   tables. Their tests are divided among eight processes instead.
@@ -64,3 +64,8 @@ test for a failure, unless the source line that it names is a call of `Log`. Eve
 
 LOAD-2's first ceiling was 10 s on any machine, and failed on four cores. There the bug is that no receipt comes until the load ends, so the ceiling says little, and the test shows only that
 the cluster resumes with all its payloads. A run reports only its longest gap, so a satellite site's wait can still hide a shorter one of another site.
+
+## The first whole run
+
+It took 12 min 9 s on 32 cores, and `TestCrowdedShardsKeepTheirMeaningThroughFailures` failed: some samples were never read back. That test had had the whole machine, and its lane gave it eight cores.
+On eight, its median wait was 7.5 s, and 4.5 s at 14aac4f5; on 16 it was 0.24 s. It now has a lane of 16, and is itself unchanged.

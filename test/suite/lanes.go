@@ -66,8 +66,11 @@ var lanes = []*lane{
 
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(
-		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestCrowdedShardsKeepTheirMeaning|TestOneReaderOfEarlierVersions|` +
+		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestOneReaderOfEarlierVersions|` +
 			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
+
+	// Under the race detector its nodes and 1,300 sites need ten cores, and with fewer its reads only queue.
+	{name: "long-lists", cores: 16, tests: regexp.MustCompile(`^test/lab/bench TestCrowdedShardsKeepTheirMeaning`)},
 
 	{name: "examples", cores: 3, target: "test-examples"},
 
