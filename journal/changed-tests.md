@@ -569,3 +569,8 @@ So each deleted test has a successor on the same twenty sites: `TestAWithdrawnSi
 
 `test_poor_hospitals_do_not_take_the_place_of_as_many_good_ones` became `test_flatter_labels_from_as_many_hospitals_are_reported_and_can_be_undone`, which is weaker: it requires a warning and a rollback, and no hold.
 The hold that it required [kept a ruined model for good](weaker-labels.md#why-the-variance-no-longer-holds-labels-back).
+
+## The stranger that had not yet been judged
+
+`TestStrangersCannotShutASiteOut` failed 35 times in 1,800 on busy cores, with code that is that of 14aac4f5. The port marks a stranger when its request ends, and the test could open all its further connections before that.
+It now waits for that end, and failed in none of 5,400. Its assertions are as they were.

@@ -48,6 +48,13 @@ func TestStrangersCannotShutASiteOut(t *testing.T) {
 	port := Limit(s.Listener, Limits{Connections: 3, Bytes: 1 << 30})
 	s.Listener = port
 	Attach(s.Config)
+	// A caller can read its answer before the port has heard that the request is over.
+	ended, follow := make(chan struct{}, 100), s.Config.ConnState
+	s.Config.ConnState = func(c net.Conn, state http.ConnState) {
+		if follow(c, state); state == http.StateIdle {
+			ended <- struct{}{}
+		}
+	}
 	s.Start()
 	defer s.Close()
 	dial := func() net.Conn {
@@ -67,6 +74,8 @@ func TestStrangersCannotShutASiteOut(t *testing.T) {
 	answers(site, "/valid")
 	stranger := dial()
 	answers(stranger, "/")
+	<-ended
+	<-ended
 	for range 20 {
 		dial()
 	}
