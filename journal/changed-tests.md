@@ -574,3 +574,9 @@ The hold that it required [kept a ruined model for good](weaker-labels.md#why-th
 
 `TestStrangersCannotShutASiteOut` failed 35 times in 1,800 on busy cores, with code that is that of 14aac4f5. The port marks a stranger when its request ends, and the test could open all its further connections before that.
 It now waits for that end, and failed in none of 5,400. Its assertions are as they were.
+
+## Late labels among starved nodes
+
+This is a loosening. STALL-11's two tests were first given a gap as their only symptom, and one whole run failed with labels after 20.7 s, against a limit of 20. They now also accept labels up to 10 s late.
+At 14aac4f5 they accepted any wait, and labels that never came. Side by side, seed 7400110 missed the 3 s in two runs of nine under each release, by up to 0.2 s before and 0.9 s now, and neither had late labels.
+An independent reading found that this hides no breach of safety and no cluster that stays down. It found the guard's test and the crowded shards' lane as strict as before.

@@ -69,3 +69,4 @@ the cluster resumes with all its payloads. A run reports only its longest gap, s
 
 It took 12 min 9 s on 32 cores, and `TestCrowdedShardsKeepTheirMeaningThroughFailures` failed: some samples were never read back. That test had had the whole machine, and its lane gave it eight cores.
 On eight, its median wait was 7.5 s, and 4.5 s at 14aac4f5; on 16 it was 0.24 s. It now has a lane of 16, and is itself unchanged.
+Those are single runs under the race detector, so whether long lists have become dearer is still to be measured.

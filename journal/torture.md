@@ -120,5 +120,5 @@ The second batch had 2,125 faults and 2.8 million receipts, and inflicted 91 cla
 
 ## At level 1
 
-202 new seeds, from 192863004 and one other start, broke no rule of safety. Seed 192863015 failed to recover: all reads failed on every node for 7 s, with a scrub that gives up after 2 s, so every state had a bad file and none could repair another.
+210 new seeds, from 192863004 and one other start, broke no rule of safety. Seed 192863015 failed to recover: all reads failed on every node for 7 s, with a scrub that gives up after 2 s, so every state had a bad file and none could repair another.
 It fails in the same way at 14aac4f5, three times of three.
