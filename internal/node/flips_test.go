@@ -187,7 +187,7 @@ func TestANodeGivesNoVerdictFromASlotInWhichABitHasFlipped(t *testing.T) {
 func TestAPayloadInWhichABitFlipsAsItIsBlendedGivesNoLabels(t *testing.T) {
 	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
 	c.upload(c.sites, 1, 7)
-	err := c.Fetcher()([]wire.Digest{c.contentOf(7).Digest()}, func(_ int, content wire.Content) { content[len(content)-1] ^= 1 })
+	err := c.Fetcher()([]wire.Digest{c.contentOf(7).Digest()}, func(_ int, contents ...wire.Content) { contents[0][len(contents[0])-1] ^= 1 })
 	if err == nil {
 		t.Error("nothing has noticed")
 	}

@@ -29,6 +29,11 @@ func (s *Store) ViewEarly(d wire.Digest, use func(data []byte)) error {
 	if s.View(d, use) == nil {
 		return nil
 	}
+	return s.viewUnsynced(d, use)
+}
+
+// viewUnsynced is for a payload that View has just failed to give.
+func (s *Store) viewUnsynced(d wire.Digest, use func(data []byte)) error {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	if s.readUnsynced(d, buffer) && Matches(d, (*buffer)[headerBytes:]) {

@@ -32,8 +32,9 @@ type Upload struct {
 	Positives, Quality []byte
 }
 
-// Fetch calls use once for each digest, serially and in any order. The content is valid only during use.
-type Fetch func(ds []wire.Digest, use func(i int, content wire.Content)) error
+// Fetch gives use the content of each digest once. The calls are serial, and in any order. Each has those of some
+// neighbouring digests from first on, which are valid only during the call. Many in one call are added up more quickly.
+type Fetch func(ds []wire.Digest, use func(first int, contents ...wire.Content)) error
 
 // Labels are a version's soft labels. They are shared between readers: do not change them.
 type Labels struct {

@@ -80,7 +80,7 @@ func (w *world) valuesOf(u Upload) []byte { return w.payloads[u.Digest].Values(w
 
 var errGone = errors.New("gone")
 
-func (w *world) fetch(ds []wire.Digest, use func(int, wire.Content)) error {
+func (w *world) fetch(ds []wire.Digest, use func(int, ...wire.Content)) error {
 	for i := len(ds) - 1; i >= 0; i-- {
 		w.mu.Lock()
 		content, ok := w.payloads[ds[i]]
@@ -342,7 +342,7 @@ func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 			t.Errorf("%s: no error", name)
 		}
 	}
-	skip := func([]wire.Digest, func(int, wire.Content)) error { return nil }
+	skip := func([]wire.Digest, func(int, ...wire.Content)) error { return nil }
 	if _, err := Blend(w.shape, 2, w.rule, []Upload{w.upload(1, 0, 0)}, skip); err == nil {
 		t.Error("a fetch that skips a payload: no error")
 	}

@@ -159,12 +159,15 @@ func (b *blending) fetchParts(parts []part, fetch Fetch) error {
 	}
 	var bad error
 	fetched := 0
-	err := fetch(digests, func(i int, content wire.Content) {
-		fetched++
-		if len(content) != b.shape.ContentBytes() {
-			bad = fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", parts[i].record.version(), len(content), b.shape.ContentBytes())
-		} else if err := b.mix(parts[i], content.Values(b.shape.Classes)); err != nil {
-			bad = err
+	err := fetch(digests, func(first int, contents ...wire.Content) {
+		for k, content := range contents {
+			i := first + k
+			fetched++
+			if len(content) != b.shape.ContentBytes() {
+				bad = fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", parts[i].record.version(), len(content), b.shape.ContentBytes())
+			} else if err := b.mix(parts[i], content.Values(b.shape.Classes)); err != nil {
+				bad = err
+			}
 		}
 	})
 	switch {

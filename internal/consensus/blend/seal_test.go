@@ -70,7 +70,7 @@ func TestSavedSumsHoldNoValuesOfAnUploadThatIsNotInThem(t *testing.T) {
 		}
 		sums := NewRunning(shape, 0, wire.NewestRule)
 		defer sums.Release()
-		_, err := sums.Become([]Upload{upload}, func(_ []wire.Digest, use func(int, wire.Content)) error {
+		_, err := sums.Become([]Upload{upload}, func(_ []wire.Digest, use func(int, ...wire.Content)) error {
 			use(0, content)
 			return nil
 		})

@@ -50,7 +50,7 @@ func (t *Twins) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, 
 // A request is a call of a Fetch that is waiting for its twin's.
 type request struct {
 	digests []wire.Digest
-	use     func(int, wire.Content)
+	use     func(int, ...wire.Content)
 	err     error
 }
 
@@ -59,21 +59,21 @@ func inStep(fetch Fetch, work func(twin int, fetch Fetch) (*Labels, error)) (*La
 	var second *Labels
 	var secondErr error
 	next, stop := iter.Pull(func(yield func(*request) bool) {
-		second, secondErr = work(1, func(digests []wire.Digest, use func(int, wire.Content)) error {
+		second, secondErr = work(1, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 			r := &request{digests: digests, use: use, err: ErrChanged}
 			yield(r)
 			return r.err
 		})
 	})
 	defer stop()
-	first, err := work(0, func(digests []wire.Digest, use func(int, wire.Content)) error {
+	first, err := work(0, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		r, asked := next()
 		if !asked || !slices.Equal(r.digests, digests) {
 			return ErrChanged
 		}
-		r.err = fetch(digests, func(i int, content wire.Content) {
-			use(i, content)
-			r.use(i, content)
+		r.err = fetch(digests, func(first int, contents ...wire.Content) {
+			use(first, contents...)
+			r.use(first, contents...)
 		})
 		return r.err
 	})

@@ -47,7 +47,7 @@ func TestABitThatFlipsInTheMiddleOfABlendGivesNoWrongLabels(t *testing.T) {
 	for i := range placesOf(kept()) {
 		twins := kept()
 		place, flipped := placesOf(twins)[i], false
-		got, err := twins.Advance(nil, next[12:], func(digests []wire.Digest, use func(int, wire.Content)) error {
+		got, err := twins.Advance(nil, next[12:], func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 			if !flipped {
 				place.Flip()
 				flipped = true
@@ -69,7 +69,7 @@ func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
 	list := listOfThirteen(w)
 	fetched := 0
-	labels, err := Twice(w.shape, w.halfLife, w.rule, list, func(digests []wire.Digest, use func(int, wire.Content)) error {
+	labels, err := Twice(w.shape, w.halfLife, w.rule, list, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		fetched += len(digests)
 		return w.fetch(digests, use)
 	})
@@ -78,7 +78,7 @@ func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
 		t.Errorf("%d payloads were fetched for %d uploads", fetched, len(list))
 	}
 	gone := errors.New("gone")
-	if _, err := Twice(w.shape, w.halfLife, w.rule, list, func([]wire.Digest, func(int, wire.Content)) error { return gone }); !errors.Is(err, gone) {
+	if _, err := Twice(w.shape, w.halfLife, w.rule, list, func([]wire.Digest, func(int, ...wire.Content)) error { return gone }); !errors.Is(err, gone) {
 		t.Errorf("a failed fetch gave %v", err)
 	}
 }

@@ -181,7 +181,7 @@ func (l *lab) read(node int, shard uint32) error {
 		return errEmpty
 	}
 	voice := blend.Upload{Generation: 1, Positives: []byte{1, 1}, Quality: []byte{128, 128}}
-	want, err := blend.Blend(shape, 0, wire.NewestRule, []blend.Upload{voice}, func(_ []wire.Digest, use func(int, wire.Content)) error {
+	want, err := blend.Blend(shape, 0, wire.NewestRule, []blend.Upload{voice}, func(_ []wire.Digest, use func(int, ...wire.Content)) error {
 		use(0, l.receipted[shard])
 		return nil
 	})

@@ -26,22 +26,21 @@ const viewPatience = 150 * time.Millisecond
 //
 // It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
 func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
-	return c.ViewLending(ctx, items, func(wait func()) { wait() }, use)
-}
-
-// ViewLending is View, but has lend run the part in which it waits for peers.
-func (c *Copies) ViewLending(ctx context.Context, items []payload.Item, lend func(wait func()), use func(i int, data []byte)) error {
 	var wanted []int
 	for i := range items {
 		if !c.viewHere(items, i, use) {
 			wanted = append(wanted, i)
 		}
 	}
+	return c.ViewFromPeers(ctx, items, wanted, use)
+}
+
+// ViewFromPeers is View for the items at some indices, which this node has just failed to give.
+func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	if len(wanted) == 0 {
 		return nil
 	}
-	var err error
-	lend(func() { wanted, err = c.gather(ctx, items, wanted, forReader, unpacking(use)) })
+	wanted, err := c.gather(ctx, items, wanted, forReader, unpacking(use))
 	// They may have arrived meanwhile.
 	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {

@@ -102,6 +102,32 @@ func (t *Turn) Lend(wait func()) {
 	}
 }
 
+// Permit is for a read that takes a turn for each stretch of its work. Only the first can be refused.
+func (r *Reads) Permit(ctx context.Context, holder Holder) func(again bool) (release func(), err error) {
+	return func(again bool) (func(), error) {
+		if again {
+			_ = r.turns.Acquire(context.Background(), 1) // as in Lend
+		} else if !r.turns.TryAcquire(1) && !r.awaitBriefly(ctx, holder) {
+			return nil, wire.Refuse(wire.Overloaded, "this node has more reads than it can serve beside its uploads")
+		}
+		t := &Turn{reads: r, holder: holder}
+		t.begin()
+		return func() { t.end() }, nil
+	}
+}
+
+// Permit is for one part of a read that holds the turn already. The part gives it up while it waits, and at its end.
+func (t *Turn) Permit(again bool) (release func(), err error) {
+	if again {
+		_ = t.reads.turns.Acquire(context.Background(), 1) // as in Lend
+		t.begin()
+	}
+	return func() {
+		t.end()
+		t.began = time.Time{} // so that Yield takes another
+	}, nil
+}
+
 // shortestTurn is about the time of the cheapest read. Parts that take less share a turn, and its wait.
 const shortestTurn = 100 * time.Microsecond
 

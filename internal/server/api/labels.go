@@ -116,7 +116,7 @@ func (l *labelsRequest) readCrowded(ctx context.Context, indexes []int) error {
 			if err := l.api.node.Ready(); err != nil { // the turns can take longer than a node that is cut off may
 				return err
 			}
-			l.queries[i].Lend = turn.Lend
+			l.queries[i].Permit = turn.Permit
 			if err := l.readPart(ctx, i, l.resizeOrRefuse); err != nil {
 				return err
 			}

@@ -123,10 +123,8 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 			}
 		}
 	}
-	err = a.readsFor(c, q).Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
-		q.Lend = turn.Lend
-		return a.node.Version(barrier, c, q, encode)
-	})
+	q.Permit = a.readsFor(c, q).Permit(r.Context(), holderOf(c))
+	err = a.node.Version(barrier, c, q, encode)
 	if err = cmp.Or(err, encodeErr); err != nil {
 		return err
 	}

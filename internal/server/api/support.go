@@ -49,7 +49,7 @@ func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) err
 					return err
 				}
 				q := queries[i]
-				q.Lend = turn.Lend
+				q.Permit = turn.Permit
 				q.Reserve = func(shape wire.Shape, receipts int) error {
 					return reserve(w, answerBytes+versionBytes(q, shape, receipts))
 				}

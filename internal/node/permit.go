@@ -1,0 +1,41 @@
+package node
+
+// A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
+//
+// A read has three stages: it copies the list, obtains the payloads, and blends them. It holds at most one permit, and
+// none while it waits for a peer or for another read of its shard. A long blend takes one for each batch of payloads.
+// Every call after a read's first has again set. Other readers may be waiting for the shard by then, so that call
+// should go ahead of new reads.
+type Permit func(again bool) (release func(), err error)
+
+// A reader makes the versions for one request. It belongs to one goroutine.
+type reader struct {
+	*Node
+	// permit is nil for a read that has no limit.
+	permit   Permit
+	admitted bool
+	// release is nil unless a permit is held.
+	release func()
+}
+
+// takePermit does nothing if one is held.
+func (n *reader) takePermit() error {
+	if n.permit == nil || n.release != nil {
+		return nil
+	}
+	release, err := n.permit(n.admitted)
+	if err != nil {
+		return err
+	}
+	n.release = release
+	n.admitted = true
+	return nil
+}
+
+// releasePermit does nothing unless one is held.
+func (n *reader) releasePermit() {
+	if n.release != nil {
+		n.release()
+		n.release = nil
+	}
+}
