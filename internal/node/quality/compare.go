@@ -54,13 +54,14 @@ func (m moments) deviation(value byte) float64 {
 	return math.Abs(float64(int8(value))-m.mean) / m.spread
 }
 
+var ones = slices.Repeat([]byte{1}, 1024)
+
 func momentsOf(row []byte) moments {
-	var sum, squares int64
-	for _, value := range row {
-		z := int64(int8(value))
-		sum += z
-		squares += z * z
+	var sum int64
+	for some := range slices.Chunk(row, len(ones)) {
+		sum += dot(some, ones)
 	}
+	squares := dot(row, row)
 	n := float64(len(row))
 	mean := float64(sum) / n
 	return moments{mean, math.Sqrt(max(float64(squares)/n-mean*mean, 0))}
@@ -228,11 +229,7 @@ func classCorrelation(a *party, ofA int, b *party, ofB int) float64 {
 		return 0
 	}
 	x := a.upload.row(ofA)
-	y := b.upload.row(ofB)[:len(x)]
-	var products int64
-	for i := range x {
-		products += int64(int8(x[i])) * int64(int8(y[i]))
-	}
+	products := dot(x, b.upload.row(ofB))
 	return (float64(products)/float64(len(x)) - mx.mean*my.mean) / (mx.spread * my.spread)
 }
 
