@@ -72,7 +72,7 @@ func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 	}
 	i, found := slices.BinarySearchFunc(e.calibrations, id, func(k keptCalibration, id wire.CalibrationID) int { return cmp.Compare(k.id, id) })
 	if !found {
-		for near := max(i-1, 0); near <= i && near < len(e.calibrations); near++ { // as in findTested
+		for near := max(i-1, 0); near <= i && near < len(e.calibrations); near++ { // as in findSlot
 			e.testCalibration(&e.calibrations[near])
 		}
 		return nil
@@ -138,10 +138,12 @@ func (e *Exchange) mustFindCalibration(id wire.CalibrationID) *keptCalibration {
 }
 
 // useCalibration notes that one more score or slot names a calibration.
-func (e *Exchange) useCalibration(id wire.CalibrationID) {
+func (e *Exchange) useCalibration(id wire.CalibrationID) { e.addCalibrationUses(id, 1) }
+
+func (e *Exchange) addCalibrationUses(id wire.CalibrationID, uses uint32) {
 	if id != wire.Identity {
 		kept := e.mustFindCalibration(id)
-		kept.uses++
+		kept.uses += uses
 		kept.seal = kept.checksum()
 	}
 }

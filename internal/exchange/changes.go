@@ -20,6 +20,11 @@ type Changes struct {
 	Calibrations        []CalibrationRow
 	DroppedCalibrations []DroppedCalibration
 
+	// Expired stands for more Slots, and ReadExpired appends their rows. It reads the state, so no command may be applied
+	// during a call. Of two rows of one slot, the later has the higher Ordinal or, failing that, is the expired one.
+	Expired     []Expiry
+	ReadExpired func(Expiry, []Row) ([]Row, error)
+
 	Slots     Rows[Row]
 	Archived  Rows[Archived]
 	Forgotten []Forgotten
@@ -68,6 +73,14 @@ func (a *Archived) Intact() bool { return a.Seal == uint32(a.Hash()) }
 // Forgotten says that an exchange's archive before FirstEra is past the horizon.
 type Forgotten struct{ Exchange, FirstEra uint32 }
 
+// ExpiredSlots counts those that Expired stands for.
+func (c *Changes) ExpiredSlots() (n int) {
+	for _, x := range c.Expired {
+		n += len(x.Sites)
+	}
+	return n
+}
+
 // keep gives a row weights of its own.
 func (c *Changes) keep(r Row) Row {
 	n := len(r.Weights)
@@ -79,38 +92,28 @@ func (c *Changes) keep(r Row) Row {
 	return r
 }
 
-func (c *Changes) archive(era uint32, r Row) {
+// archive takes a row and its hash.
+func (c *Changes) archive(era uint32, r Row, hash uint64) {
 	if c.lastArchived == nil {
 		c.lastArchived = make([]int32, 1<<slotHashBits)
 	}
 	key := slotHash(r.Exchange, r.Shard, r.Site)
-	c.Archived.Add(NewArchived(era, c.keep(r)))
+	c.Archived.Add(Archived{era, c.keep(r), uint32(hash)})
 	c.archivedBefore = append(c.archivedBefore, c.lastArchived[key])
 	c.lastArchived[key] = int32(c.Archived.Len())
 }
 
-// endedSlot is a slot whose receipt has ended or been muted, and whose row is not yet among the changes.
-type endedSlot struct{ exchange, shard, site uint32 }
-
-// copyEnded adds the rows of at most n ended slots, as they stand now. A tick can end a hundred thousand,
-// on every node at the same moment, so the copying is spread over the commands that follow.
-func (s *State) copyEnded(n int) {
-	rest := max(len(s.ended)-n, 0)
-	for _, at := range s.ended[rest:] {
-		e := s.Exchanges[at.exchange]
-		i, _ := e.findTested(&e.shards[at.shard], at.site)
-		s.changes.Slots.Add(s.changes.keep(e.row(at.shard, i)))
-	}
-	s.ended = s.ended[:rest]
+func (e *Exchange) saveSlot(shard uint32, i int) {
+	c := e.state.changes
+	c.Slots.Add(c.keep(e.row(shard, i)))
 }
 
-// Unsaved is roughly how many rows TakeChanges would return.
+// Unsaved is roughly how many rows are held in memory for TakeChanges.
 func (s *State) Unsaved() int { return s.changes.Slots.Len() + s.changes.Archived.Len() }
 
 // TakeChanges returns what has changed since the last call. It must not be modified, and must have been
 // saved by the next call, which reuses its memory.
 func (s *State) TakeChanges() *Changes {
-	s.copyEnded(len(s.ended))
 	c, spent := s.changes, s.taken
 	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots.emptied(), Archived: spent.Archived.emptied(), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
 	if spent.Archived.Len() > 0 {
@@ -118,6 +121,7 @@ func (s *State) TakeChanges() *Changes {
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
 	c.Meta.Hashes = s.Hashes.clone()
+	c.ReadExpired = s.readExpired
 	c.Checksum = s.Checksum()
 	for _, e := range s.Exchanges {
 		e.saveWindows(c)

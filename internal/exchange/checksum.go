@@ -81,7 +81,8 @@ func (e *Exchange) slotHash(shard uint32, i int) uint64 {
 // ActHash is an act's term in Checksum.Acts.
 func ActHash(a *wire.Act) uint64 { return hashOf("act", a) }
 
-// A Summer works out Checksum.Rows from saved rows. Unlike Load, it can be given rows that are wrong in any way.
+// A Summer works out Checksum.Rows from saved rows, but for the slots, each of which adds its Hash.
+// Unlike Load, it can be given rows that are wrong in any way.
 type Summer struct {
 	Sum uint64
 	// erasedBeforeMs has ErasedWindowsBeforeMs, by exchange and site, where that is not 0.
@@ -129,6 +130,3 @@ func (s *Summer) AddWindow(w Window) {
 		}
 	}
 }
-
-// AddSlot adds a slot.
-func (s *Summer) AddSlot(r *Row) { s.Sum += r.Hash() }

@@ -43,6 +43,7 @@ type Exchange struct {
 	calibrations []keptCalibration // by id
 	bar          bar
 	pools        pools
+	hospitals    siteSet
 	seals        seals
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool

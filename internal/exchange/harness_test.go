@@ -99,6 +99,17 @@ func (h *harness) save(c *exchange.Changes) {
 		r := *c.Slots.At(i)
 		h.slots[[3]uint32{r.Exchange, r.Shard, r.Site}] = r
 	}
+	for _, expiry := range c.Expired {
+		expired, err := c.ReadExpired(expiry, nil)
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		for _, r := range expired {
+			if key := [3]uint32{r.Exchange, r.Shard, r.Site}; r.Ordinal >= h.slots[key].Ordinal {
+				h.slots[key] = r
+			}
+		}
+	}
 	for i := range c.Archived.Len() {
 		h.archived = append(h.archived, *c.Archived.At(i))
 	}
@@ -137,8 +148,14 @@ func (h *harness) restart() {
 	h.t.Helper()
 	h.saveAll()
 	loaded := exchange.Load(&h.saved)
+	loaders := []*exchange.SlotLoader{loaded.NewSlotLoader(), loaded.NewSlotLoader()}
 	for r := range maps.Values(h.slots) {
-		if err := loaded.LoadSlot(r); err != nil {
+		if err := loaders[r.Shard%2].Load(&r); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	for _, loader := range loaders {
+		if err := loader.Finish(); err != nil {
 			h.t.Fatal(err)
 		}
 	}

@@ -165,18 +165,17 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 	for number := range e.Shards {
 		sh := &e.shards[number]
 		before := len(lost)
-		for i, seat := range sh.seats {
-			e.testSeat(sh, i)
-			if seat.liveGeneration == 0 || !gone[sh.receipt(i).Digest] {
+		for i, r := range e.liveSlots(sh) {
+			if !gone[r.Digest] {
 				continue
 			}
 			if len(lost) == before {
 				e.newVersion(sh)
 			}
 			e.end(number, i, Lost)
-			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: sh.receipt(i).Version, Site: e.testedName(seat.site)}
+			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: r.Version, Site: e.testedName(r.Site)}
 			lost = append(lost, id)
-			bySite[seat.site] = append(bySite[seat.site], id.String())
+			bySite[r.Site] = append(bySite[r.Site], id.String())
 		}
 		// The new version is of this generation, so it must not list what was kept past the staleness bound.
 		if len(lost) > before && sh.mayHoldStale {
@@ -202,7 +201,7 @@ func (e *Exchange) lostSlots(site *Site, id uint32) (lost []Row) {
 	}
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		i, found := e.findTested(sh, id)
+		i, found := e.findSlot(sh, id)
 		if !found || sh.receipt(i).Fate != Lost {
 			continue
 		}
@@ -217,12 +216,8 @@ func (e *Exchange) lostSlots(site *Site, id uint32) (lost []Row) {
 func (s *State) EachLive(report func(Row)) {
 	for _, e := range s.Exchanges {
 		for number := range e.Shards {
-			sh := &e.shards[number]
-			for i, seat := range sh.seats {
-				e.testSeat(sh, i)
-				if seat.liveGeneration != 0 {
-					report(Row{Exchange: e.ID, Shard: number, Receipt: *sh.receipt(i)})
-				}
+			for _, r := range e.liveSlots(&e.shards[number]) {
+				report(Row{Exchange: e.ID, Shard: number, Receipt: *r})
 			}
 		}
 	}

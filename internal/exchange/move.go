@@ -26,6 +26,7 @@ func (e *Exchange) move(id uint32, kind, region string) string {
 		site.PositivesCap = defaultPositivesCap(kind)
 	}
 	site.Kind, site.Region = kind, region
+	e.noteKind(id)
 	site.Place = nil
 	e.pools.place(e.state, site)
 	site.Place = &Place{site.pool, site.group}
@@ -37,9 +38,7 @@ func (e *Exchange) move(id uint32, kind, region string) string {
 func (e *Exchange) savePlaces() {
 	for id, site := range e.Sites {
 		if site.Place == nil {
-			e.testedSite(uint32(id))
-			site.Place = &Place{site.pool, site.group}
-			e.saveSite(uint32(id))
+			e.changeSite(uint32(id), func(s *Site) { s.Place = &Place{s.pool, s.group} })
 		}
 	}
 }

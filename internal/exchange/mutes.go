@@ -178,7 +178,7 @@ func (e *Exchange) muteReceipt(shard uint32, i int, class uint16) {
 	row.Weights[class] = 0
 	e.noteChange(sh, i)
 	e.state.rowsSum.add(e.slotHash(shard, i) - before)
-	e.state.ended = append(e.state.ended, endedSlot{e.ID, shard, row.Site})
+	e.saveSlot(shard, i)
 }
 
 // describeMutes gives those that are in force.

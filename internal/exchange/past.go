@@ -33,13 +33,8 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		return nil, refusal
 	}
 	p := &Past{shard: shard, pastWindow: e.PastWindow(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
-	for i, s := range e.shards[shard].seats {
-		e.testSeat(&e.shards[shard], i)
-		if e.state.isSpoilt() { // a wrong site may be out of bounds
-			break
-		}
-		t, _ := e.Trail(shard, s.site)
-		p.trails = append(p.trails, t)
+	for i := range e.slots(&e.shards[shard]) {
+		p.trails = append(p.trails, e.trailAt(shard, i))
 	}
 	p.seal = trailsLayout.Of(0, &p.trails)
 	return p, nil

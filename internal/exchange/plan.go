@@ -27,7 +27,7 @@ func (e *Exchange) Coverage(shard, site uint32, limit int) (live int, own uint32
 			live++
 		}
 	}
-	if i, ok := e.findTested(sh, site); ok && sh.seats[i].liveGeneration >= oldest {
+	if i, ok := e.findSlot(sh, site); ok && sh.seats[i].liveGeneration >= oldest {
 		own = sh.seats[i].liveGeneration
 	}
 	return live, own

@@ -137,6 +137,9 @@ func (e *Exchange) uploadCharge() uint64 { return PayloadCharge(e.Shape()) + row
 // The upload's exchange, site and shard must exist.
 func (s *State) FitsQuota(u *Upload, ahead int) bool {
 	e := s.Exchanges[u.Exchange]
+	if e.lacksSlot(u) {
+		return false
+	}
 	used, _ := e.UsedBytes(u.Site)
 	return used+uint64(ahead+1)*e.uploadCharge() <= e.QuotaBytes(u.Site) || e.guaranteedIn(u) == 0
 }
@@ -162,11 +165,14 @@ func (s *State) Admit(u *Upload) Verdict {
 }
 
 func (e *Exchange) refuseOverQuota(u *Upload) *wire.Refusal {
+	if e.lacksSlot(u) {
+		return e.refuseForLackOfSlot(u)
+	}
 	used, inArchive := e.UsedBytes(u.Site)
 	quota, guaranteedIn := e.QuotaBytes(u.Site), e.guaranteedIn(u)
 	refusal := wire.Refuse(wire.OverQuota,
 		"site %s has used %d bytes of its quota of %d, and an upload needs %d; shard %d is accepted again in %v at the latest",
-		e.Sites[u.Site].Name, used, quota, e.uploadCharge(), u.Shard, guaranteedIn)
+		e.testedName(u.Site), used, quota, e.uploadCharge(), u.Shard, guaranteedIn)
 	wait := min(guaranteedIn, time.Duration(e.Window), longestQuotaWait)
 	refusal.RetryAfterMs = max(wait, shortestQuotaWait).Milliseconds()
 	return refusal.With("used_bytes", used).With("archive_bytes", inArchive).With("quota_bytes", quota).
@@ -181,9 +187,7 @@ func (e *Exchange) endEra(era uint32) {
 			noted = site.ArchiveTotals[n-1].Archived
 		}
 		if site.Archived != noted {
-			e.testedSite(uint32(id))
-			site.ArchiveTotals = append(slices.Clip(site.ArchiveTotals), ArchiveTotal{era, site.Archived})
-			e.saveSite(uint32(id))
+			e.changeSite(uint32(id), func(s *Site) { s.ArchiveTotals = append(slices.Clip(s.ArchiveTotals), ArchiveTotal{era, s.Archived}) })
 		}
 	}
 }
@@ -192,10 +196,10 @@ func (e *Exchange) endEra(era uint32) {
 func (e *Exchange) refundForgotten() {
 	for id, site := range e.Sites {
 		for len(site.ArchiveTotals) > 0 && site.ArchiveTotals[0].Era < e.FirstEra {
-			e.testedSite(uint32(id))
-			site.Forgotten = site.ArchiveTotals[0].Archived
-			site.ArchiveTotals = site.ArchiveTotals[1:]
-			e.saveSite(uint32(id))
+			e.changeSite(uint32(id), func(s *Site) {
+				s.Forgotten = s.ArchiveTotals[0].Archived
+				s.ArchiveTotals = s.ArchiveTotals[1:]
+			})
 		}
 	}
 }

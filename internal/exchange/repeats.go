@@ -19,7 +19,7 @@ func (s *State) MayRepeatLoss(u *Upload) bool {
 	}
 	e := s.Exchanges[u.Exchange]
 	sh := &e.shards[u.Shard]
-	i, found := e.findTested(sh, u.Site)
+	i, found := e.findSlot(sh, u.Site)
 	return found && sh.receipt(i).Digest == u.Digest && sh.receipt(i).Revision < u.Revision && e.testedSite(u.Site).LostReceipts > 0
 }
 

@@ -75,7 +75,7 @@ func (e *Exchange) NextShardOf(site, from uint32) (shard uint32, found bool) {
 
 func (e *Exchange) liveSeat(site, shard uint32) (seat int, live bool) {
 	sh := &e.shards[shard]
-	seat, found := e.findTested(sh, site)
+	seat, found := e.findSlot(sh, site)
 	return seat, found && sh.seats[seat].liveGeneration != 0
 }
 
@@ -117,20 +117,8 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 		return Sample{}, false
 	}
 	sh := &e.shards[shard]
-	e.testLiveGenerations(sh)
-	var hospitals, clinics []int
-	for k := range sh.seats {
-		i := (k + int(shard)) % len(sh.seats) // other shards get other peers
-		peer := e.Sites[sh.seats[i].site]
-		e.testBriefly(peer)
-		switch {
-		case i == own || sh.seats[i].liveGeneration == 0 || !peer.Active():
-		case peer.Kind == wire.Hospital:
-			hospitals = append(hospitals, i)
-		case len(clinics) < 4*mostPeers: // enough to choose from
-			clinics = append(clinics, i)
-		}
-	}
+	const choicesPerPeer = 4
+	hospitals, clinics := e.othersOn(shard, own, choicesPerPeer*mostPeers)
 	peers := hospitals
 	if len(hospitals) < 2 {
 		peers = slices.Concat(hospitals, clinics)
@@ -163,13 +151,65 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 	return sample, true
 }
 
+// othersOn gives the seats of at most so many active hospitals, and as many clinics, that are live on a shard beside one seat.
+// A shard may have thousands of sites, of which it looks only at those that it gives.
+func (e *Exchange) othersOn(shard uint32, own, most int) (hospitals, clinics []int) {
+	seats, isHospital := e.seats(&e.shards[shard]), e.testedHospitals()
+	i := int(shard) % len(seats) // other shards get other peers
+	for range seats {
+		kind := &clinics
+		if isHospital.has(seats[i].site) {
+			kind = &hospitals
+		}
+		if len(*kind) < most && i != own && seats[i].liveGeneration != 0 && e.briefSite(seats[i].site).Active() {
+			*kind = append(*kind, i)
+		}
+		i++
+		if i == len(seats) {
+			i = 0
+		}
+	}
+	return hospitals, clinics
+}
+
+// IsWithoutHospitals says whether a site has a live upload of a shard, and no other active hospital has.
+func (e *Exchange) IsWithoutHospitals(site, shard uint32) bool {
+	own, live := e.liveSeat(site, shard)
+	if !live {
+		return false
+	}
+	hospitals, _ := e.othersOn(shard, own, 1)
+	return len(hospitals) == 0
+}
+
+// A siteSet has a bit for each site.
+type siteSet struct {
+	words []uint64
+	seal  seal.Sum
+}
+
+func (s *siteSet) has(site uint32) bool {
+	return int(site/64) < len(s.words) && s.words[site/64]>>(site%64)&1 != 0
+}
+
+// noteKind must follow each change of a site's kind.
+func (e *Exchange) noteKind(id uint32) {
+	hospitals := e.testedHospitals()
+	for int(id/64) >= len(hospitals.words) {
+		hospitals.words = append(hospitals.words, 0)
+	}
+	if hospitals.has(id) != (e.Sites[id].Kind == wire.Hospital) {
+		hospitals.words[id/64] ^= 1 << (id % 64)
+	}
+	hospitals.seal = seal.Of(0, hospitals.words)
+}
+
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {
-	e.testSeat(&e.shards[shard], seat)
-	row := e.row(shard, seat)
-	site := e.testedSite(row.Site)
+	r := e.slotAt(&e.shards[shard], seat)
+	row, site := e.row(shard, seat), e.uploader(r.Site, r.Revision)
 	score := e.scoreOf(site, row.Revision)
 	return Sampled{
-		Hospital: site.Kind == wire.Hospital, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
+		Hospital: site.pool == wire.HospitalPool, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
 		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Quality: slices.Clone(row.Weights[len(e.Classes):]),
 		Predictions: e.testedPredictions(site),
 		Inherited:   score != nil && score.Revision != row.Revision,

@@ -17,6 +17,8 @@ import (
 // All else that an answer follows from has one too, down to what is only worked out from the rest.
 // TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer tries every field.
 //
+// The rules reach slots and sites through the functions of access.go, which make these tests.
+//
 // Seals are no part of the state: they are neither saved nor hashed.
 
 // CheckIntact refuses once a seal has been found broken, and from then on. It is to be called after a read, under the same lock.
@@ -88,22 +90,13 @@ func (sh *shard) setLiveGeneration(i int, generation uint32) {
 	sh.seats[i].liveGeneration = generation
 }
 
-// testLiveGenerations is for those who pass over most of a shard's seats for what their generations say.
+// testLiveGenerations is for those who pass over most of a shard's seats for what their sites and generations say.
 func (e *Exchange) testLiveGenerations(sh *shard) {
 	var sum uint32
 	for _, s := range sh.seats {
-		sum += s.liveGeneration
+		sum += s.site + s.liveGeneration
 	}
 	e.state.expect(seal.Sum(sh.liveSum), seal.Sum(sum))
-}
-
-// findTested is shard.find, and has tested the seat. A seat whose site is wrong misleads the search, which then ends next to it.
-func (e *Exchange) findTested(sh *shard, site uint32) (int, bool) {
-	i, found := sh.find(site)
-	for near := max(i-1, 0); near <= i && near < len(sh.seats); near++ {
-		e.testSeat(sh, near)
-	}
-	return i, found
 }
 
 // slotChecksum covers the receipt at a place in a page, its weights and its mutings.
@@ -205,9 +198,37 @@ func (s *Site) briefChecksum() seal.Sum {
 		seal.Flag(s.Revoked), seal.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts)
 }
 
+// uploadChecksum covers all of the profile that an ordinary upload depends on: see recogniseUploader.
+func (s *Site) uploadChecksum() seal.Sum {
+	sum := seal.Sum(0).With(uint64(s.Serial), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, uint64(s.ReleasedBeforeS),
+		uint64(s.pool)|uint64(s.group)<<8|seal.Flag(s.Withdrawn)<<16|seal.Flag(s.Models.NewestIsFixed)<<17,
+		uint64(len(s.Mutes)), uint64(len(s.Models.Branched)), uint64(len(s.Scores)), uint64(len(s.DroppedClasses)))
+	if n := len(s.Scores); n > 0 {
+		sum = s.Scores[n-1].headChecksum(sum)
+	}
+	for _, class := range s.DroppedClasses {
+		sum = sum.With(uint64(class))
+	}
+	return sum
+}
+
+// headChecksum covers what a receipt takes from a score, and what the score is found by.
+func (s *Score) headChecksum(sum seal.Sum) seal.Sum {
+	return sum.With(s.Revision, uint64(s.ScoredIn), uint64(s.Calibration))
+}
+
+func (s *Site) scoresChecksum() (sum seal.Sum) {
+	for i := range s.Scores {
+		sum = s.Scores[i].headChecksum(sum)
+	}
+	return sum
+}
+
 func (s *Site) sealProfile() {
 	s.seal = s.checksum()
 	s.briefSeal = s.briefChecksum()
+	s.uploadSeal = s.uploadChecksum()
+	s.scoresSeal = s.scoresChecksum()
 }
 
 // testBriefly tests what briefChecksum and countChecksum cover. It is not for a site that the present command has changed.
@@ -226,15 +247,6 @@ func (e *Exchange) TestSitesBriefly() {
 func (s *Site) countChecksum() seal.Sum {
 	return seal.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
 		s.Live, s.Retained, s.Archived, s.Calibrations)
-}
-
-// count is the only way to change a site's Activity or Usage.
-func (e *Exchange) count(id uint32, change func(*Site)) {
-	s := e.Sites[id]
-	e.state.expect(s.countSeal, s.countChecksum())
-	change(s)
-	e.tooFewAsTested = false
-	s.countSeal = s.countChecksum()
 }
 
 func (w *weighed) checksum() seal.Sum {

@@ -22,6 +22,7 @@ type Site struct {
 	weighed     weighed
 	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
 	seal, nameSeal, briefSeal, countSeal     seal.Sum
+	uploadSeal, scoresSeal                   seal.Sum
 	predictionsSeal, earlierSeal, recentSeal seal.Sum
 	// These are as in Exchange.hashes.
 	profileHash, predictionsHash sum
@@ -130,6 +131,7 @@ func (e *Exchange) addSite(p Profile) uint32 {
 	e.siteIDs.set(p.Name, id)
 	site := e.Sites[id]
 	e.pools.place(e.state, site)
+	e.noteKind(id)
 	site.sealProfile()
 	site.nameSeal = seal.Sum(0).WithText(p.Name)
 	site.countSeal = site.countChecksum()
@@ -153,7 +155,7 @@ func (e *Exchange) withdraw(site uint32) {
 	e.forgetQualityOf(site)
 	for number := range e.Shards {
 		sh := &e.shards[number]
-		if i, ok := e.findTested(sh, site); ok && sh.seats[i].liveGeneration != 0 {
+		if i, ok := e.findSlot(sh, site); ok && sh.seats[i].liveGeneration != 0 {
 			e.retire(number, i, Withdrawn)
 		}
 	}

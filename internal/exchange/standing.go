@@ -87,7 +87,7 @@ func (e *Exchange) uploadedPositives(site uint32, revision uint64) []byte {
 		return nil
 	}
 	for number := range e.Shards {
-		if i, ok := e.findTested(&e.shards[number], site); ok {
+		if i, ok := e.findSlot(&e.shards[number], site); ok {
 			if row := e.row(number, i); row.Revision == revision {
 				return row.Weights[:len(e.Classes)]
 			}

@@ -221,6 +221,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.testBar()
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.barSerial != e.bar.serial {
+		site = e.testedSite(u.Site)
 		*known = weighed{
 			scoredRevision: scoredRevision, barSerial: e.bar.serial,
 			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),

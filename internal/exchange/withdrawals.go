@@ -20,9 +20,8 @@ func (e *Exchange) noteDroppedClasses(site uint32, before, after []byte) {
 }
 
 func (e *Exchange) noteDroppedClass(site uint32, class uint16) {
-	if profile := &e.Sites[site].Profile; !slices.Contains(profile.DroppedClasses, class) {
-		profile.DroppedClasses = append(slices.Clip(profile.DroppedClasses), class)
-		e.saveSite(site)
+	if !slices.Contains(e.Sites[site].DroppedClasses, class) {
+		e.changeSite(site, func(s *Site) { s.DroppedClasses = append(slices.Clip(s.DroppedClasses), class) })
 	}
 }
 
@@ -40,7 +39,7 @@ func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool
 		taught[class] = true
 	}
 	for number := range e.Shards {
-		if i, ok := e.findTested(&e.shards[number], site); ok {
+		if i, ok := e.findSlot(&e.shards[number], site); ok {
 			for class, positives := range e.row(number, i).Weights[:len(taught)] {
 				taught[class] = taught[class] || positives != 0
 			}

@@ -127,7 +127,8 @@ func TestTheLatestRowOfASlotIsSaved(t *testing.T) {
 	}
 	check(s.Save(&c, Position{}))
 	got := map[[3]uint32]uint64{}
-	check(scanSlots(s.db, func(r exchange.Row) error {
+	check(scanSlots(s.db, func(row *exchange.Row) error {
+		r := *row
 		got[[3]uint32{r.Exchange, r.Shard, r.Site}] = r.Revision
 		return nil
 	}))

@@ -38,8 +38,8 @@ func (h *head) expect(found exchange.Checksum) error {
 }
 
 // readChecked compares all rows but the archive's with their checksum. It returns what exchange.Load takes, less the windows.
-func readChecked(db pebble.Reader) (head, *exchange.Changes, error) {
-	h, c, err := readAndSum(db)
+func readChecked(db pebble.Reader, workers int) (head, *exchange.Changes, error) {
+	h, c, err := readAndSum(db, workers)
 	if err != nil {
 		return h, nil, err
 	}
@@ -48,7 +48,7 @@ func readChecked(db pebble.Reader) (head, *exchange.Changes, error) {
 
 // sumRowsMadeByHand gives the head the checksum of the rows as they are.
 func (d *database) sumRowsMadeByHand() error {
-	h, c, err := readAndSum(d)
+	h, c, err := readAndSum(d, 1)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (d *database) sumRowsMadeByHand() error {
 }
 
 // readAndSum is readChecked without the comparison. The checksum of its Changes is that of the rows as they are.
-func readAndSum(db pebble.Reader) (head, *exchange.Changes, error) {
+func readAndSum(db pebble.Reader, workers int) (head, *exchange.Changes, error) {
 	h, err := readHead(db)
 	if err != nil {
 		return h, nil, err
@@ -76,14 +76,11 @@ func readAndSum(db pebble.Reader) (head, *exchange.Changes, error) {
 	if err = errors.Join(err, actsErr, eachWindow(db, summer.AddWindow)); err != nil {
 		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	err = scanSlots(db, func(r exchange.Row) error {
-		summer.AddSlot(&r)
-		return nil
-	})
+	slots, err := sumSlots(db, c.Charters, workers)
 	if err != nil {
 		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
 	}
-	c.Checksum = exchange.Checksum{Rows: summer.Sum, Acts: acts}
+	c.Checksum = exchange.Checksum{Rows: summer.Sum + slots, Acts: acts}
 	return h, c, nil
 }
 

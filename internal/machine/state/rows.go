@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -109,16 +110,8 @@ func keyOf(dst []byte, row any) []byte {
 	panic(fmt.Sprintf("a %T has no key", row))
 }
 
-// Save writes the changes that lead up to a position, all or none, without syncing. They are those of the state from Load.
-func (s *Store) Save(c *exchange.Changes, at Position) error {
-	size := 4096 + 100*(c.Slots.Len()+c.Archived.Len())
-	for _, r := range c.Predictions {
-		if r.Value != nil {
-			size += len(r.Value.Values)
-		}
-	}
-	b := s.db.NewBatchWithSize(size)
-	defer b.Close()
+// editSmallRows gives b all that changes outside the windows, the slots and the archive.
+func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 	var k, v []byte
 	var errs []error
 	note := func(err error) {
@@ -131,10 +124,6 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 		k = keyOf(k, row)
 		note(errors.Join(err, b.Set(k, v, nil)))
 	}
-	volume := uint32(s.db.archived / volumeRows)
-	s.db.archived += uint64(c.Archived.Len())
-	h := head{Format: format, Position: at, Meta: c.Meta, Archived: s.db.archived}
-	h.Checksum = h.withOwn(c.Checksum)
 	setJSON(h)
 	for _, r := range c.Acts {
 		setJSON(r)
@@ -188,39 +177,16 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 			note(b.Set(pieceKey(p.Of, p.Offset), p.Bytes, nil))
 		}
 	}
-	note(saveWindows(b, c))
-	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
-		r := c.Slots.At(i)
-		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
-		note(b.Set(k, v, nil))
-	}
-	for i := range inKeyOrder(c.Archived.Len(), func(i int) (*exchange.Row, uint32) { return &c.Archived.At(i).Row, c.Archived.At(i).Era }, false) {
-		r := c.Archived.At(i)
-		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
-		note(b.Set(k, v, nil))
-	}
-	for _, f := range c.Forgotten {
-		start, end := forgottenKeys(f)
-		note(b.DeleteRange(start, end, nil))
-	}
-	if len(errs) > 0 {
-		return errors.Join(errs...)
-	}
-	if err := b.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	for _, f := range slices.Backward(c.Forgotten) { // an exchange's last covers its others
-		s.free(f)
-	}
-	if c.Checksum == (exchange.Checksum{}) {
-		return s.db.sumRowsMadeByHand()
-	}
-	return nil
+	return errors.Join(errs...)
 }
 
 // scan visits every row of one kind.
 func scan(db pebble.Reader, kind byte, visit func(k, v []byte) error) error {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+	return scanBetween(db, []byte{kind}, []byte{kind + 1}, visit)
+}
+
+func scanBetween(db pebble.Reader, from, to []byte, visit func(k, v []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}
@@ -273,20 +239,6 @@ func scanPieces(db pebble.Reader, rows *[]exchange.Piece) error {
 	})
 }
 
-func scanSlots(db pebble.Reader, visit func(exchange.Row) error) error {
-	var rows rowReader
-	return scan(db, kindSlot, func(k, v []byte) error {
-		if len(k) != slotKeyBytes {
-			return errMalformed
-		}
-		r, err := rows.read(be.Uint32(k[1:]), be.Uint32(k[5:]), be.Uint32(k[9:]), v)
-		if err != nil {
-			return err
-		}
-		return visit(r)
-	})
-}
-
 // readHead gives the zero position for an empty store.
 func readHead(db pebble.Reader) (head, error) {
 	var encoded []byte
@@ -336,7 +288,7 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 }
 
 func (d *database) load() (*exchange.State, Position, error) {
-	h, c, err := readChecked(d)
+	h, c, err := readChecked(d, parallel.Workers())
 	if err != nil {
 		return nil, Position{}, err
 	}
@@ -345,7 +297,7 @@ func (d *database) load() (*exchange.State, Position, error) {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}
 	st := exchange.Load(c)
-	if err := scanSlots(d, st.LoadSlot); err != nil {
+	if err := loadSlots(d, st, c.Charters); err != nil {
 		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
 	}
 	if err := h.expect(st.Checksum()); err != nil { // the slots and the windows have been read a second time

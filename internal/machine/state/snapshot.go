@@ -26,9 +26,10 @@ const maxRowBytes = 64 << 20
 // database is a Pebble that can be closed while snapshots of it are being read, and while it is being scrubbed.
 type database struct {
 	*pebble.DB
-	dir          string
-	reads        *readWatch
-	tableOptions sstable.ReaderOptions
+	dir           string
+	reads         *readWatch
+	tableOptions  sstable.ReaderOptions
+	writerOptions sstable.WriterOptions
 	// damage is why the database should be replaced, or nil.
 	damage atomic.Pointer[error]
 
@@ -59,7 +60,7 @@ func (s *Store) Snapshot() (Position, io.ReadCloser, error) {
 // SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows.
 func (s *Store) SnapshotWithUses(use func(exchange.Use)) (io.ReadCloser, error) {
 	snap := s.db.NewSnapshot()
-	err := scanSlots(snap, func(r exchange.Row) error {
+	err := scanSlots(snap, func(r *exchange.Row) error {
 		if r.Fate == exchange.Live {
 			use(exchange.Use{Digest: r.Digest, Shard: r.Shard})
 		}
@@ -95,7 +96,7 @@ func writeRows(to io.Writer, snap *pebble.Snapshot) error {
 	}
 	checked := make(chan error, 1) // meanwhile, so that the receiver does not wait for it
 	go func() {
-		_, _, err := readChecked(snap)
+		_, _, err := readChecked(snap, 1) // the other processors are serving
 		checked <- err
 	}()
 	sum := crc32.NewIEEE()

@@ -290,11 +290,13 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	opts.EnsureDefaults()
 	d.tableOptions = opts.MakeReaderOptions()
+	d.writerOptions = opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 	db, err := pebble.Open(d.dir, opts)
 	if err != nil {
 		return nil, d.classify(err)
 	}
 	d.DB = db
+	_ = s.fs.RemoveAll(s.fs.PathJoin(d.dir, incomingDir)) // it only takes space
 	d.closing, d.stop = context.WithCancel(context.Background())
 	return d, nil
 }

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,25 +19,36 @@ func windowKey(ex uint32, untilMs uint64, first uint32) []byte {
 	return be.AppendUint32(be.AppendUint64(key(nil, kindWindow, ex), untilMs), first)
 }
 
-func saveWindows(b *pebble.Batch, c *exchange.Changes) (err error) {
+func saveWindows(to rowWriter, c *exchange.Changes) error {
+	inOrder := func(windows []exchange.Window) []exchange.Window {
+		return slices.SortedFunc(slices.Values(windows), func(a, b exchange.Window) int {
+			return cmp.Or(cmp.Compare(a.Exchange, b.Exchange), cmp.Compare(a.UntilMs, b.UntilMs), cmp.Compare(a.First, b.First))
+		})
+	}
 	// Closed comes first: a new history closes every window, and the latest may then be opened again.
 	// A withdrawal likewise closes the windows that it changes, and saves them anew.
+	var closed []keyRange
 	for _, w := range c.Closed {
-		err = errors.Join(err, b.DeleteRange(windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0), nil))
+		closed = append(closed, keyRange{windowKey(w.Exchange, w.UntilMs, 0), windowKey(w.Exchange, w.UntilMs+1, 0)})
+	}
+	if err := deleteRanges(to, closed); err != nil {
+		return err
 	}
 	var v []byte
-	for _, w := range c.Windows {
+	for _, w := range inOrder(c.Windows) {
 		for some := range slices.Chunk(w.Payloads, payloadsPerRow) {
 			v = v[:0]
 			for _, p := range some {
 				v = be.AppendUint32(append(v, p.Digest[:]...), p.Shard)
 				v = be.AppendUint32(v, p.Site)
 			}
-			err = errors.Join(err, b.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil))
+			if err := to.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil); err != nil {
+				return err
+			}
 			w.First += uint32(len(some))
 		}
 	}
-	return err
+	return nil
 }
 
 func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {
@@ -50,6 +61,7 @@ func eachWindow(db pebble.Reader, visit func(exchange.Window)) error {
 			return errMalformed
 		}
 		w := exchange.Window{Exchange: be.Uint32(k[1:]), UntilMs: be.Uint64(k[5:]), First: be.Uint32(k[13:])}
+		w.Payloads = slices.Grow(w.Payloads, len(v)/payloadBytes)
 		for p := range slices.Chunk(v, payloadBytes) {
 			numbers := p[len(wire.Digest{}):]
 			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(numbers), Site: be.Uint32(numbers[4:])})

@@ -99,8 +99,7 @@ func (l *look) uphold(ctx context.Context, v verdict) verdict {
 	view(l.source, l.exchange, func(e *exchange.Exchange) {
 		live, recent = e.HasSuspectUploads(l.site, &fault), e.RecentShards(l.site)
 		if live && fault.Kind == wire.WarnOffset { // it says only that the site is far from other hospitals, so it goes with them
-			sample, sampled := e.Sample(l.site, fault.Shard, len(e.Sites))
-			live = !sampled || slices.ContainsFunc(sample.Peers, func(p exchange.Sampled) bool { return p.Hospital })
+			live = !e.IsWithoutHospitals(l.site, fault.Shard)
 		}
 	})
 	if !live {

@@ -1,0 +1,109 @@
+package exchange
+
+import "unsafe"
+
+// The functions in this file bring what is about to be needed into the processor's cache, and change nothing. In a large
+// state, taking one upload after another would wait for memory some twenty times for each. Here many go in step, so that
+// their waits overlap. The results mean nothing, and only keep the compiler from leaving out the reads.
+// No checksum has been tested yet, so every index is.
+
+const (
+	// warmTogether is about how many reads from memory a core can have under way.
+	warmTogether   = 32
+	cacheLineBytes = 64
+)
+
+// warm is for at most warmTogether uploads.
+//
+//go:noinline
+func (s *State) warm(uploads []Upload) (sum byte) {
+	type search struct {
+		e    *Exchange
+		sh   *shard
+		site uint32
+		// The site's seat is among n from this one on.
+		from, n int
+	}
+	searches, longest := make([]search, 0, warmTogether), 0
+	for i := range uploads {
+		u := &uploads[i]
+		if int(u.Exchange) >= len(s.Exchanges) {
+			continue
+		}
+		if e := s.Exchanges[u.Exchange]; int(u.Shard) < len(e.shards) && int(u.Site) < len(e.Sites) {
+			sh := &e.shards[u.Shard]
+			searches = append(searches, search{e: e, sh: sh, site: u.Site, n: len(sh.seats)})
+			longest = max(longest, len(sh.seats))
+		}
+		if chains := s.changes.lastArchived; chains != nil {
+			sum += byte(chains[slotHash(u.Exchange, u.Shard, u.Site)])
+		}
+	}
+	for _, q := range searches {
+		sum += touch(q.e.Sites[q.site])
+	}
+	for ; longest > 1; longest -= longest / 2 {
+		for i := range searches {
+			if q := &searches[i]; q.n > 0 {
+				half := q.n / 2
+				// A branch would be guessed wrongly half of the time, and undo the reads that follow it.
+				past := (int64(q.site) - int64(q.sh.seats[q.from+half].site)) >> 63
+				q.from += half &^ int(past)
+				q.n -= half
+			}
+		}
+	}
+	for _, q := range searches {
+		site := q.e.Sites[q.site]
+		if n := len(site.Scores); n > 0 {
+			sum += byte(site.Scores[n-1].Revision) + byte(site.Scores[n-1].Calibration)
+		}
+		if len(site.weighed.weights) > 0 {
+			sum += site.weighed.weights[0]
+		}
+		if p, _ := q.sh.pageIfAny(q.from); p != nil {
+			sum += touch(p)
+		}
+	}
+	for _, q := range searches {
+		sum += q.sh.touchSlot(q.from, 2*len(q.e.Classes))
+	}
+	return sum
+}
+
+// warm is for the slots of some seats.
+//
+//go:noinline
+func (sh *shard) warm(seats []uint32, weightBytes int) (sum byte) {
+	for _, i := range seats {
+		sum += sh.touchSlot(int(i), weightBytes)
+	}
+	return sum
+}
+
+func (sh *shard) pageIfAny(seat int) (p *page, at int) {
+	if seat >= len(sh.seats) || int(sh.seats[seat].slot)/pageSlots >= len(sh.pages) {
+		return nil, 0
+	}
+	slot := int(sh.seats[seat].slot)
+	return &sh.pages[slot/pageSlots], slot % pageSlots
+}
+
+func (sh *shard) touchSlot(seat, weightBytes int) byte {
+	p, at := sh.pageIfAny(seat)
+	end := (at + 1) * weightBytes
+	if p == nil || at >= len(p.receipts) || at >= len(p.seals) || end == 0 || end > len(p.weights) {
+		return 0
+	}
+	r := &p.receipts[at]
+	return r.Digest[0] + byte(r.FirstRevision) + r.Group + byte(p.seals[at]) + p.weights[end-weightBytes] + p.weights[end-1]
+}
+
+// touch reads a byte from each line of the cache that a value lies in.
+func touch[T any](value *T) (sum byte) {
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+	for i := 0; i < len(memory); i += cacheLineBytes {
+		sum += memory[i]
+	}
+	return sum + memory[len(memory)-1]
+}

@@ -1,0 +1,133 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A busyState has receipts replaced, expired and forgotten within seconds.
+type busyState struct {
+	*exchange.State
+	random   *rand.Rand
+	revision uint64
+}
+
+const busySites, busyShards = 12, 9
+
+func newBusyState() *busyState {
+	s := &busyState{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2))}
+	s.Apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
+	enrol := &exchange.Enrol{Role: wire.RoleSite}
+	for site := range busySites {
+		enrol.List = append(enrol.List, wire.Enrolment{Name: fmt.Sprint("site-", site), TokenHash: wire.HashToken(fmt.Sprint(site))})
+	}
+	create := &wire.NewExchange{Settings: wire.Settings{
+		Name: "x", Classes: []string{"a"}, Shards: busyShards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
+		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(8 * time.Second),
+	}}
+	for i, a := range []exchange.Act{{Create: create}, {Enrol: enrol}} {
+		a.By, _ = s.Principal(wire.HashToken("admin"))
+		a.Exchange, a.Nonce = "x", uint64(i)
+		s.Apply(exchange.Command{Act: &a})
+	}
+	return s
+}
+
+func (s *busyState) play(seconds int) {
+	for range seconds {
+		s.revision++
+		record := &exchange.Record{StampMs: s.ClockMs}
+		for range 60 {
+			record.Uploads = append(record.Uploads, exchange.Upload{
+				Site: s.random.Uint32N(busySites), Shard: s.random.Uint32N(busyShards), Revision: s.revision,
+				Generation: s.Exchanges[0].Generation, Digest: wire.HashToken(fmt.Sprint(s.random.Int())), Positives: []byte{1},
+			})
+		}
+		s.Apply(exchange.Command{Record: record})
+		s.Apply(exchange.Command{Piece: &exchange.Piece{Of: wire.Digest{byte(s.revision % 70)}, Bytes: []byte("part")}})
+		s.Apply(exchange.Command{Step: &exchange.Step{FromMs: s.ClockMs, StepMs: 1000}})
+	}
+}
+
+func saveAsFiles(s *Store, c *exchange.Changes, index uint64) error {
+	defer func(was int) { mostBatchBytes = was }(mostBatchBytes)
+	mostBatchBytes = 0
+	return s.Save(c, Position{Index: index})
+}
+
+func allRows(s *Store) []byte {
+	rows := must(s.SnapshotWithUses(func(exchange.Use) {}))
+	defer rows.Close()
+	return must(io.ReadAll(rows))
+}
+
+func TestASaveAsFilesLeavesTheRowsOfABatch(t *testing.T) {
+	st, batches, files := newBusyState(), open(t, newFS()), open(t, newFS())
+	for i, seconds := range []int{1, 0, 2, 5, 1, 14, 3, 70, 1, 2} {
+		st.play(seconds)
+		c := st.TakeChanges()
+		st.play(i % 3) // as the ledger does during a save
+		index := uint64(i + 1)
+		check(batches.Save(c, Position{Index: index}))
+		check(saveAsFiles(files, c, index))
+		if !bytes.Equal(allRows(batches), allRows(files)) { // which compares each with its checksums too
+			t.Fatalf("the rows differ after save %d", index)
+		}
+	}
+}
+
+func TestACrashAtAnyPointOfASaveAsFilesLeavesAWholeSave(t *testing.T) {
+	fs, st, random := newFS(), newBusyState(), rand.New(rand.NewPCG(3, 4))
+	var mu sync.Mutex
+	var crashed []*vfs.MemFS
+	watching := false
+	s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if watching && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			crashed = append(crashed, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * (len(crashed) % 2), RNG: random}))
+		}
+		return nil
+	})))
+	watch := func(on bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		watching = on
+	}
+	for index := uint64(1); index <= 2; index++ {
+		check(s.Flush())
+		st.play(6)
+		check(s.Save(st.TakeChanges(), Position{Index: index}))
+	}
+	st.play(6)
+	watch(true)
+	check(saveAsFiles(s, st.TakeChanges(), 3))
+	watch(false)
+
+	found := map[uint64]int{}
+	for i, disk := range append(crashed, fs.CrashClone(vfs.CrashCloneCfg{})) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			after := open(t, disk)
+			_, at, err := after.Load()
+			if err != nil {
+				t.Fatal(err)
+			}
+			allRows(after)
+			found[at.Index]++
+		})
+	}
+	if len(found) != 3 || found[0] > 0 {
+		t.Errorf("the crashes have left the saves %v, want each of the three", found)
+	}
+}
