@@ -44,8 +44,21 @@ func BenchmarkRead(b *testing.B) {
 				}
 			})
 		}
+		// A node gives them in batches too.
+		fetch := func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+			const batch = 74
+			var contents []wire.Content
+			for first := 0; first < len(digests); first += batch {
+				contents = contents[:0]
+				for _, d := range digests[first:min(first+batch, len(digests))] {
+					contents = append(contents, w.payloads[d])
+				}
+				use(first, contents...)
+			}
+			return nil
+		}
 		running := NewRunning(w.shape, w.halfLife, w.rule)
-		read("from nothing", func(uploads []Upload) (*Labels, error) { return Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch) })
-		read("by difference", func(uploads []Upload) (*Labels, error) { return running.Become(uploads, w.fetch) })
+		read("from nothing", func(uploads []Upload) (*Labels, error) { return Blend(w.shape, w.halfLife, w.rule, uploads, fetch) })
+		read("by difference", func(uploads []Upload) (*Labels, error) { return running.Become(uploads, fetch) })
 	}
 }

@@ -73,10 +73,10 @@ func Blend(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, 
 	}
 	defer b.release()
 	b.formVoices()
-	if err := b.fetchParts(b.startAnew(), fetch); err != nil {
+	if err := b.fetchParts(b.startAnew(), add, fetch); err != nil {
 		return nil, err
 	}
-	return b.labels(), nil
+	return b.labels(len(uploads))
 }
 
 // Inputs identifies all that the labels of a list depend on. The order of the list counts.
@@ -147,17 +147,23 @@ func Explain(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload
 	}
 	defer b.release()
 	b.formVoices()
-	for _, p := range b.startAnew() {
+	parts := b.startAnew()
+	for i, p := range parts {
 		if len(values[p.index]) != shape.Values() {
 			return nil, fmt.Errorf("explaining upload %d: it has %d values, not %d", p.index, len(values[p.index]), shape.Values())
 		}
-		if err := b.mix(p, values[p.index]); err != nil {
-			return nil, err
-		}
+		parts[i].values = values[p.index]
+	}
+	if err := b.mix(parts, add); err != nil {
+		return nil, err
+	}
+	labels, err := b.labels(len(uploads))
+	if err != nil {
+		return nil, err
 	}
 
 	e := &Explanation{
-		Labels: b.labels(),
+		Labels: labels,
 		Lower:  make([]byte, shape.Values()),
 		Upper:  make([]byte, shape.Values()),
 		Voices: make([]int, shape.Classes),

@@ -1,6 +1,7 @@
 package blend
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,15 +16,20 @@ type blending struct {
 	rule     wire.Rule
 	base     uint32 // the power of two that is divided out of every weight
 	list     records
+	// kept says that the voices are to serve later versions too.
+	kept bool
+	// recordAt gives the record of the part with an index, or nil if there is none that is intact.
+	recordAt func(index int) record
 
 	// These are set by formVoices.
 	members  [seatCount][]int // indices in the list
 	ballots  []ballot         // by class
 	division division
+	averaged seatSet   // the voices of the classes that have too few for a vote
 	trimming *trimming // nil unless a class is trimmed
 
 	voices  [seatCount]*voice
-	scratch scratch
+	scratch *scratch // nil between two versions
 }
 
 var spareBlendings = sync.Pool{New: func() any { return new(blending) }}
@@ -34,6 +40,7 @@ func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Up
 		return nil, err
 	}
 	b := spareBlendings.Get().(*blending)
+	b.takeScratch(shape)
 	if err := b.list.encode(shape.Classes, uploads); err != nil {
 		b.release()
 		return nil, err
@@ -42,7 +49,7 @@ func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Up
 	b.halfLife = halfLife
 	b.rule = rule
 	b.base = base
-	b.scratch.fit(shape.Items)
+	b.recordAt = b.list.at
 	return b, nil
 }
 
@@ -51,6 +58,8 @@ func (b *blending) release() {
 		b.dropVoice(seat(s))
 	}
 	b.trimming = nil
+	b.recordAt = nil
+	b.releaseScratch()
 	spareBlendings.Put(b)
 }
 
@@ -58,6 +67,9 @@ func (b *blending) dropVoice(s seat) {
 	if b.voices[s] != nil {
 		b.voices[s].release()
 		b.voices[s] = nil
+		if !s.isHospital() {
+			b.trimming = nil // it has that voice's uploads
+		}
 	}
 }
 
@@ -86,19 +98,29 @@ func (b *blending) formVoices() {
 		enter(b.ballots, s, r.scored(), r.positives(), r.quality())
 	}
 	b.divideClasses()
+	b.prepareTrimming()
 }
 
 // divideClasses follows the ballots in dividing the classes among the seats. It drops the kept voices that no longer serve.
 func (b *blending) divideClasses() {
 	b.division.set(b.ballots)
-	for s, v := range b.voices {
-		if v != nil && !slices.Equal(v.classes, b.division.classesOf(seat(s))) {
-			b.dropVoice(seat(s))
+	b.averaged = 0
+	for _, ballot := range b.ballots {
+		if voters := ballot.voters(b.rule); voters.count() < VoicesForAVote {
+			b.averaged |= voters
 		}
 	}
-	if b.trimming = newTrimming(b.rule, b.ballots, b.shape.Items); b.trimming != nil {
-		b.dropClinics() // trimming has to see every clinic's upload
+	for s := range seat(seatCount) {
+		v := b.voices[s]
+		if v != nil && (!slices.Equal(v.classes, b.division.classesOf(s)) || !v.pooled() && b.needsTotals(s, v.uploads)) {
+			b.dropVoice(s)
+		}
 	}
+}
+
+// needsTotals says whether a voice of so many uploads needs more than its values. A single upload's are exact.
+func (b *blending) needsTotals(s seat, uploads int) bool {
+	return b.averaged&(1<<s) != 0 && uploads > 1 || b.trimming != nil && !s.isHospital() || b.kept && uploads >= fewestKeptMembers
 }
 
 func (b *blending) dropClinics() {
@@ -107,9 +129,12 @@ func (b *blending) dropClinics() {
 	}
 }
 
-// startVoice makes an empty voice for a seat that has so many uploads. Trimming needs totals, even for a single clinic.
+// startVoice makes an empty voice for a seat that has so many uploads.
 func (b *blending) startVoice(s seat, uploads int) *voice {
-	b.voices[s] = newVoice(b.shape, b.division.classesOf(s), b.base, uploads > 1 || b.trimming != nil && !s.isHospital())
+	b.voices[s] = newVoice(b.shape, b.division.classesOf(s), b.base, uploads)
+	if b.needsTotals(s, uploads) {
+		b.voices[s].addTotals()
+	}
 	return b.voices[s]
 }
 
@@ -119,8 +144,9 @@ type part struct {
 	// A clinic needs both where only some classes are split, and its payload is still read only once.
 	voices [2]*voice
 	record record
-	sign   sign
-	index  int // in the list, if there is one
+	index  int // in the list, or among the members of a Running
+	seat   seat
+	values []byte // set only while it is mixed
 }
 
 // startAnew makes an empty voice for each seat that needs one, and returns all the uploads.
@@ -134,7 +160,7 @@ func (b *blending) startAnew() []part {
 	parts := make([]part, 0, b.list.len())
 	for s := range allClinics {
 		for _, i := range b.members[s] {
-			parts = append(parts, part{voices: voicesOf(s, &b.voices), record: b.list.at(i), sign: add, index: i})
+			parts = append(parts, part{voices: voicesOf(s, &b.voices), record: b.list.at(i), index: i, seat: s})
 		}
 	}
 	return parts
@@ -149,7 +175,7 @@ func voicesOf(s seat, voices *[seatCount]*voice) [2]*voice {
 }
 
 // fetchParts makes a single call to fetch, since that may have to ask a peer.
-func (b *blending) fetchParts(parts []part, fetch Fetch) error {
+func (b *blending) fetchParts(parts []part, how mixing, fetch Fetch) error {
 	if len(parts) == 0 {
 		return nil
 	}
@@ -160,15 +186,16 @@ func (b *blending) fetchParts(parts []part, fetch Fetch) error {
 	var bad error
 	fetched := 0
 	err := fetch(digests, func(first int, contents ...wire.Content) {
-		for k, content := range contents {
-			i := first + k
-			fetched++
+		fetched += len(contents)
+		batch := parts[first:][:len(contents)]
+		for i, content := range contents {
 			if len(content) != b.shape.ContentBytes() {
-				bad = fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", parts[i].record.version(), len(content), b.shape.ContentBytes())
-			} else if err := b.mix(parts[i], content.Values(b.shape.Classes)); err != nil {
-				bad = err
+				bad = fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", batch[i].record.version(), len(content), b.shape.ContentBytes())
+				return
 			}
+			batch[i].values = content.Values(b.shape.Classes)
 		}
+		bad = cmp.Or(bad, b.mix(batch, how))
 	})
 	switch {
 	case err != nil:
@@ -179,17 +206,27 @@ func (b *blending) fetchParts(parts []part, fetch Fetch) error {
 	return bad
 }
 
-func (b *blending) mix(p part, values []byte) error {
-	if err := p.record.checkWeights(); err != nil {
-		return fmt.Errorf("blending the upload of version %d: %w", p.record.version(), err)
-	}
-	for _, v := range p.voices {
-		if v != nil {
-			v.mix(p.record, values, p.sign, b.halfLife, b.scratch.values)
+// mix gives each voice its parts together, as far as they are neighbours.
+func (b *blending) mix(parts []part, how mixing) error {
+	for _, p := range parts {
+		if err := p.record.checkWeights(); err != nil {
+			return fmt.Errorf("blending the upload of version %d: %w", p.record.version(), err)
 		}
 	}
-	if b.trimming != nil && p.record[poolAt] != wire.HospitalPool {
-		b.trimming.note(p, values, b.scratch.values)
+	for which := range len(part{}.voices) {
+		for rest := parts; len(rest) > 0; {
+			v, count := rest[0].voices[which], 1
+			for count < len(rest) && rest[count].voices[which] == v {
+				count++
+			}
+			if v != nil {
+				v.mix(rest[:count], how, b.halfLife, b.scratch)
+			}
+			rest = rest[count:]
+		}
+	}
+	if b.trimming != nil {
+		b.trimming.note(parts, how, b.shape, b.scratch)
 	}
 	return nil
 }

@@ -56,6 +56,80 @@ func accumulatePortably(totals []uint64, values []byte, weight uint64) {
 	}
 }
 
+// A term is one class of an upload or of a voice, with its weight. The assembly knows its layout.
+type term struct {
+	values []byte
+	weight uint64
+	// Only an upload has these.
+	scale  uint16
+	offset int16
+}
+
+// A mixing says what is done with the sum of some terms.
+type mixing int64
+
+const (
+	add mixing = iota
+	subtract
+	overwrite
+)
+
+// sign multiplies a weight. Sums wrap, so subtracting is adding the negated weight.
+func (m mixing) sign() uint64 {
+	if m == subtract {
+		return math.MaxUint64
+	}
+	return 1
+}
+
+// addUploadsInTurn mixes signed values into totals, calibrated and weighted. Scratch has room for one term's values.
+func addUploadsInTurn(totals []uint64, terms []term, how mixing, scratch []byte) {
+	if how == overwrite {
+		clear(totals)
+	}
+	for _, t := range terms {
+		calibrate(scratch, t.values, uint8(t.scale), int8(t.offset))
+		accumulate(totals, scratch[:len(totals)], t.weight*how.sign())
+	}
+}
+
+// addVotesInTurn overwrites totals with the sum of biased values, each held to the band around the medians and weighted.
+func addVotesInTurn(totals []uint64, terms []term, lower, upper, scratch []byte) {
+	clear(totals)
+	for _, t := range terms {
+		clampToBand(scratch, t.values, lower, upper)
+		accumulate(totals, scratch[:len(totals)], t.weight)
+	}
+}
+
+// insertKeysPortably puts a key into each item's column of a tail. That key is the item's value in the top byte, exclusive-or key.
+func insertKeysPortably(keys []uint32, values []byte, key uint32) {
+	stride := len(values)
+	for i, value := range values {
+		own := uint32(value)<<keyValueShift ^ key
+		at := len(keys) - stride + i
+		if keys[at] <= own {
+			continue
+		}
+		for ; at >= stride && keys[at-stride] > own; at -= stride {
+			keys[at] = keys[at-stride]
+		}
+		keys[at] = own
+	}
+}
+
+// removeKeysPortably takes out what insertKeys put in, wherever it still is. The bounds stay as they are.
+func removeKeysPortably(keys []uint32, values []byte, key uint32) {
+	stride := len(values)
+	for i, value := range values {
+		own := uint32(value)<<keyValueShift ^ key
+		at := len(keys) - stride + i
+		for next := keys[at]; at >= 0 && keys[at] >= own; at -= stride {
+			keys[at], next = next, keys[at]
+		}
+	}
+}
+
 // dividePortably writes the label of each total, rounded half up. The weight is below 2^48, and no total is above 65535 times it.
 func dividePortably(labels []byte, totals []uint64, weight uint64) {
 	// A division is many times slower than a multiplication. The reciprocal is rounded down,
@@ -77,6 +151,16 @@ func compactPortably(dst, labels []byte) {
 	table := nearest()
 	for i := range dst {
 		dst[i] = table[binary.LittleEndian.Uint16(labels[2*i:2*i+2])]
+	}
+}
+
+// sortLanes divides the stride of the rows that are sorted.
+const sortLanes = 64
+
+// sortRowsPortably runs a network on rows that lie one after another.
+func sortRowsPortably(rows []byte, stride int, network []comparator) {
+	for _, c := range network {
+		orderPortably(rows[int(c.low)*stride:][:stride], rows[int(c.high)*stride:])
 	}
 }
 

@@ -1,6 +1,7 @@
 package blend
 
 import (
+	"math/bits"
 	"sync"
 
 	"golang.org/x/sys/cpu"
@@ -8,7 +9,21 @@ import (
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 
-var hasAVX2 = cpu.X86.HasAVX2
+// hasIFMA stands for all that Ice Lake and Zen 4 added to AVX-512.
+var hasIFMA = hasAVX512 && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VNNI
+
+var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+
+const (
+	// IFMA keeps 52 bits of a product, and a probability has 16. AVX2 multiplies 32 bits by 32.
+	ifmaWeightBits = 36
+	avx2WeightBits = 32
+	// A quotient is at least 1/(2W) from a whole number once a half has been added to its numerator, and floating point
+	// gets it to within 2^-35. So below this weight it needs no correction.
+	lightWeight = 1 << 33
+	// mostVNNIItems is as many as momentsVNNI can add up in 32 bits.
+	mostVNNIItems = 1 << 15
+)
 
 // avx2Items is the width of an AVX2 register, and the fewest items that those kernels can take.
 const avx2Items = 32
@@ -47,11 +62,66 @@ func accumulate(totals []uint64, values []byte, weight uint64) {
 	}
 }
 
+// weightBits is the length of the heaviest weight. It also checks that each term has a value for each item.
+func weightBits(terms []term, items int) int {
+	var all uint64
+	for i := range terms {
+		_ = terms[i].values[:items]
+		all |= terms[i].weight
+	}
+	return bits.Len64(all)
+}
+
+// addUploads needs at least one term and one item, and so does addVotes.
+func addUploads(totals []uint64, terms []term, how mixing, scratch []byte) {
+	if length := weightBits(terms, len(totals)); hasIFMA && length <= ifmaWeightBits {
+		addUploadsIFMA(totals, &terms[0], len(terms), how, ifmaTables)
+	} else if hasAVX2 && length <= avx2WeightBits && len(totals) >= avx2Items {
+		addUploadsAVX2(totals, &terms[0], len(terms), how, avx2Tables)
+	} else {
+		addUploadsInTurn(totals, terms, how, scratch)
+	}
+}
+
+func addVotes(totals []uint64, terms []term, lower, upper, scratch []byte) {
+	lower, upper = lower[:len(totals)], upper[:len(totals)]
+	if length := weightBits(terms, len(totals)); hasIFMA && length <= ifmaWeightBits {
+		addVotesIFMA(totals, &terms[0], len(terms), &lower[0], &upper[0], ifmaTables)
+	} else if hasAVX2 && length <= avx2WeightBits && len(totals) >= avx2Items {
+		addVotesAVX2(totals, &terms[0], len(terms), &lower[0], &upper[0], avx2Tables)
+	} else {
+		addVotesInTurn(totals, terms, lower, upper, scratch)
+	}
+}
+
+// insertKeys and removeKeys need a multiple of keyLanes values, and at least two rows of keys.
+func insertKeys(keys []uint32, values []byte, key uint32) {
+	if hasAVX2 {
+		insertKeysAVX2(keys, values, key)
+	} else {
+		insertKeysPortably(keys, values, key)
+	}
+}
+
+func removeKeys(keys []uint32, values []byte, key uint32) {
+	if hasAVX2 {
+		removeKeysAVX2(keys, values, key)
+	} else {
+		removeKeysPortably(keys, values, key)
+	}
+}
+
 func divide(labels []byte, totals []uint64, weight uint64) {
-	if hasAVX512 {
-		divideAVX512(labels[:2*len(totals)], totals, weight, 1/float64(weight))
+	reciprocal := 1 / float64(weight)
+	rounding := (float64(weight/2) + 0.5) * reciprocal
+	if light := weight < lightWeight && len(totals) >= avx2Items; light && hasAVX512 {
+		divideLightAVX512(labels[:2*len(totals)], totals, reciprocal, rounding, ifmaTables)
+	} else if light && hasAVX2 {
+		divideLightAVX2(labels[:2*len(totals)], totals, reciprocal, rounding)
+	} else if hasAVX512 {
+		divideAVX512(labels[:2*len(totals)], totals, weight, reciprocal)
 	} else if whole := len(totals) - len(totals)%avx2Quotients; hasAVX2 && whole > 0 {
-		divideAVX2(labels[:2*whole], totals[:whole], weight, 1/float64(weight))
+		divideAVX2(labels[:2*whole], totals[:whole], weight, reciprocal)
 		dividePortably(labels[2*whole:], totals[whole:], weight)
 	} else {
 		dividePortably(labels, totals, weight)
@@ -66,17 +136,22 @@ func compact(dst, labels []byte) {
 	}
 }
 
-func order(low, high []byte) {
-	if hasAVX512 {
-		orderAVX512(low, high[:len(low)])
-	} else if hasAVX2 && len(low) >= avx2Items {
-		orderAVX2(low, high[:len(low)])
+// sortRows needs a row for each position that the network names.
+func sortRows(rows []byte, stride int, network []comparator) {
+	if hasAVX512 && len(network) > 0 {
+		sortRowsAVX512(rows, stride, network)
+	} else if hasAVX2 && len(network) > 0 {
+		sortRowsAVX2(rows, stride, network)
 	} else {
-		orderPortably(low, high)
+		sortRowsPortably(rows, stride, network)
 	}
 }
 
 func moments(values, lower, upper []byte) (sum, products int64) {
+	if hasIFMA && len(values) <= mostVNNIItems {
+		sum, products = momentsVNNI(values, lower[:len(values)], upper[:len(values)])
+		return sum, products + 2*128*sum // it takes the bias off both medians
+	}
 	whole := len(values) - len(values)%avx2Items
 	if !hasAVX2 || whole == 0 {
 		return momentsPortably(values, lower, upper)
@@ -113,6 +188,80 @@ var lowerSigmoid = func() (table splitTable) {
 	}
 	return table
 }()
+
+// wideTables are the constants of the kernels in kernels_ifma_amd64.s.
+type wideTables struct {
+	// low and high have the bytes of the probability of the value -i at index i.
+	low, high [128]byte
+	// spread orders 64 items so that, once their bytes are joined, each word of a 64-bit lane belongs to another register of totals.
+	spread [64]byte
+	// second and third move that word of each 64-bit lane to its bottom, and clear the rest.
+	second, third [64]byte
+	// firstWords picks the lowest word of each 64-bit lane of two registers.
+	firstWords [32]uint16
+}
+
+var ifmaTables = func() *wideTables {
+	t := new(wideTables)
+	for i := range t.low {
+		t.low[i], t.high[i] = byte(sigmoid[128-i]), byte(sigmoid[128-i]>>8)
+	}
+	for i := range byte(len(t.spread)) {
+		register, lane := i%4+i/8%2*4, i/16*2+i/4%2
+		t.spread[i] = 8*register + lane
+	}
+	pickWord(t.second[:], 1)
+	pickWord(t.third[:], 2)
+	for i := range t.firstWords {
+		t.firstWords[i] = uint16(4 * i % 64)
+	}
+	return t
+}()
+
+// narrowTables are the constants of addUploadsAVX2 and addVotesAVX2.
+type narrowTables struct {
+	// low and high are lowerSigmoid, with each 16 entries twice. An entry is the exclusive or of its byte and that 16 further on.
+	low   [6][32]byte
+	high  [3][32]byte
+	words [4][32]byte
+	// lastOnes has 32 bytes that are 0, and then 32 that are 255.
+	lastOnes [64]byte
+	// Each of these has one byte throughout.
+	sixteen, firstStep, bias, width [32]byte
+}
+
+var avx2Tables = func() *narrowTables {
+	t := new(narrowTables)
+	for i := range 32 {
+		for step := range t.low {
+			at := 128 - 16*step - i%16
+			difference := sigmoid[at] ^ sigmoid[at-16]
+			t.low[step][i] = byte(difference)
+			if step < len(t.high) {
+				t.high[step][i] = byte(difference >> 8)
+			}
+		}
+		t.lastOnes[32+i] = 255
+		t.sixteen[i] = 16
+		t.firstStep[i] = 128 - 16
+		t.bias[i] = 128
+		t.width[i] = band
+	}
+	for word := range t.words {
+		pickWord(t.words[word][:], word)
+	}
+	return t
+}()
+
+// pickWord makes the indices with which VPSHUFB widens one word of each 64-bit lane.
+func pickWord(indices []byte, word int) {
+	for i := range indices {
+		indices[i] = 0x80
+		if i%8 < 2 {
+			indices[i] = byte(i%16 + 2*word)
+		}
+	}
+}
 
 // searchTree finds a label's compact form in eight comparisons. The search starts at node 1, and goes from node k to 2k+1
 // if the label is at least the node's entry, and otherwise to 2k. It ends at 256 plus the biased value.
@@ -151,7 +300,7 @@ func divideAVX512(labels []byte, totals []uint64, weight uint64, reciprocal floa
 func compactAVX512(dst, labels []byte, tree *[256]uint16, highest int64)
 
 //go:noescape
-func orderAVX512(low, high []byte)
+func sortRowsAVX512(rows []byte, stride int, network []comparator)
 
 //go:noescape
 func clampAVX512(dst, values, lower, upper []byte, width int64)
@@ -166,10 +315,37 @@ func accumulateAVX2(totals []uint64, values []byte, weight uint64, table *splitT
 func divideAVX2(labels []byte, totals []uint64, weight uint64, reciprocal float64)
 
 //go:noescape
-func orderAVX2(low, high []byte)
+func sortRowsAVX2(rows []byte, stride int, network []comparator)
 
 //go:noescape
 func momentsAVX2(values, lower, upper []byte) (sum, products int64)
 
 //go:noescape
 func clampAVX2(dst, values, lower, upper []byte, width int64)
+
+//go:noescape
+func addUploadsIFMA(totals []uint64, terms *term, count int, how mixing, tables *wideTables)
+
+//go:noescape
+func addVotesIFMA(totals []uint64, terms *term, count int, lower, upper *byte, tables *wideTables)
+
+//go:noescape
+func momentsVNNI(values, lower, upper []byte) (sum, products int64)
+
+//go:noescape
+func divideLightAVX512(labels []byte, totals []uint64, reciprocal, rounding float64, tables *wideTables)
+
+//go:noescape
+func addUploadsAVX2(totals []uint64, terms *term, count int, how mixing, tables *narrowTables)
+
+//go:noescape
+func addVotesAVX2(totals []uint64, terms *term, count int, lower, upper *byte, tables *narrowTables)
+
+//go:noescape
+func divideLightAVX2(labels []byte, totals []uint64, reciprocal, rounding float64)
+
+//go:noescape
+func insertKeysAVX2(keys []uint32, values []byte, key uint32)
+
+//go:noescape
+func removeKeysAVX2(keys []uint32, values []byte, key uint32)

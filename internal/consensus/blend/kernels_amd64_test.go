@@ -6,25 +6,35 @@ import (
 	"testing"
 )
 
+var olderProcessors = []string{"Skylake", "AVX2", "portable"}
+
+// useKernelsOf takes away the instructions that an older processor lacks, until the test ends.
+func useKernelsOf(t testing.TB, processor string) {
+	hadIFMA, hadAVX512, hadAVX2 := hasIFMA, hasAVX512, hasAVX2
+	t.Cleanup(func() { hasIFMA, hasAVX512, hasAVX2 = hadIFMA, hadAVX512, hadAVX2 })
+	hasIFMA = false
+	hasAVX512 = hasAVX512 && processor == "Skylake"
+	hasAVX2 = hasAVX2 && processor != "portable"
+}
+
 // The other tests run the fastest kernels that this processor has. This one runs those of older processors.
 func TestKernelsOfOlderProcessors(t *testing.T) {
-	hadAVX512 := hasAVX512
-	hadAVX2 := hasAVX2
-	t.Cleanup(func() {
-		hasAVX512 = hadAVX512
-		hasAVX2 = hadAVX2
-	})
-	hasAVX512 = false
-	for name, useAVX2 := range map[string]bool{"AVX2": hadAVX2, "portable": false} {
-		hasAVX2 = useAVX2
-		t.Run(name, func(t *testing.T) {
+	for _, processor := range olderProcessors {
+		t.Run(processor, func(t *testing.T) {
+			useKernelsOf(t, processor)
 			TestKernelsAgreeWithTheirPortableTwins(t)
+			TestAddingManyTermsAgreesWithThePortableKernels(t)
 			TestDivisionIsExactAtEveryBoundary(t)
 			TestCalibrateFollowsItsFormula(t)
 			TestCompactIsTheNearestValue(t)
 			TestVoteAgreesWithTheNumPyPrototype(t)
 		})
 	}
+}
+
+func BenchmarkReadWithAVX2(b *testing.B) {
+	useKernelsOf(b, "AVX2")
+	BenchmarkRead(b)
 }
 
 // The AVX2 kernel has only part of the table, and works out the rest. So every value is tried, in every place of a register.

@@ -1,7 +1,8 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // These are the kernels for processors that have AVX2 but not AVX-512. Most need at least 32 items.
-// AVX2 looks up only 16 bytes at a time. Of the kernels that use a table, only accumulate is hot enough to be worth that.
+// AVX2 looks up only 16 bytes at a time. Of the kernels that use a table, only those that add are hot enough to be worth that.
 //
 // AVX2 cannot mask bytes. Instead, the last turn of a loop covers the last 32 items, some of them for a second time.
 // AX is the index of the current turn, and CX that of the last turn.
@@ -48,13 +49,21 @@ loop:
 	VMOVDQU   Y0, (DI)(AX*1)
 	NEXT_TURN
 
-// func orderAVX2(low, high []byte)
-TEXT ·orderAVX2(SB), NOSPLIT, $0-48
-	MOVQ low_base+0(FP), DI
-	MOVQ low_len+8(FP), CX
-	MOVQ high_base+24(FP), SI
-	SUBQ $32, CX
-	XORQ AX, AX
+// func sortRowsAVX2(rows []byte, stride int, network []comparator)
+TEXT ·sortRowsAVX2(SB), NOSPLIT, $0-56
+	MOVQ rows_base+0(FP), R8
+	MOVQ stride+24(FP), DX
+	MOVQ network_base+32(FP), BX
+	MOVQ network_len+40(FP), CX
+
+comparator:
+	MOVBQZX comparator_low(BX), DI
+	MOVBQZX comparator_high(BX), SI
+	IMULQ   DX, DI
+	IMULQ   DX, SI
+	ADDQ    R8, DI
+	ADDQ    R8, SI
+	XORQ    AX, AX
 
 loop:
 	VMOVDQU (DI)(AX*1), Y0
@@ -63,7 +72,15 @@ loop:
 	VPMAXUB Y0, Y1, Y3
 	VMOVDQU Y2, (DI)(AX*1)
 	VMOVDQU Y3, (SI)(AX*1)
-	NEXT_TURN
+	ADDQ    $32, AX
+	CMPQ    AX, DX
+	JLT     loop
+
+	ADDQ $comparator__size, BX
+	DECQ CX
+	JNZ  comparator
+	VZEROUPPER
+	RET
 
 // func clampAVX2(dst, values, lower, upper []byte, width int64)
 TEXT ·clampAVX2(SB), NOSPLIT, $0-104
@@ -170,7 +187,7 @@ loop:
 
 // func accumulateAVX2(totals []uint64, values []byte, weight uint64, table *splitTable)
 //
-// Like distanceAVX2, it needs a multiple of 32 items.
+// Like momentsAVX2, it needs a multiple of 32 items.
 TEXT ·accumulateAVX2(SB), NOSPLIT, $64-64
 	MOVQ         totals_base+0(FP), DI
 	MOVQ         values_base+24(FP), SI
@@ -291,3 +308,336 @@ loop:
 	JGT  loop
 	VZEROUPPER
 	RET
+
+// LIGHT_FOUR leaves the labels of four totals in the 32-bit lanes of a register, which it takes by both of its names.
+// A total is below 2^52, so it can be written into the mantissa of that power, which is in Y6.
+#define LIGHT_FOUR(offset, x, y) \
+	VPOR        offset(SI)(AX*8), Y6, y \
+	VSUBPD      Y6, y, y                \
+	VFMADD213PD Y5, Y4, y               \
+	VCVTTPD2DQY y, x
+
+#define LIGHT_EIGHT(first, second, to) \
+	LIGHT_FOUR(first, X0, Y0)  \
+	LIGHT_FOUR(second, X1, Y1) \
+	VPACKUSDW X1, X0, X0       \
+	VMOVDQU   X0, to(DI)(AX*2)
+
+// func divideLightAVX2(labels []byte, totals []uint64, reciprocal, rounding float64)
+TEXT ·divideLightAVX2(SB), NOSPLIT, $0-64
+	MOVQ         labels_base+0(FP), DI
+	MOVQ         totals_base+24(FP), SI
+	MOVQ         totals_len+32(FP), CX
+	VBROADCASTSD reciprocal+48(FP), Y4
+	VBROADCASTSD rounding+56(FP), Y5
+	BROADCAST_QUAD($0x4330000000000000, X6, Y6)
+	SUBQ         $32, CX
+	XORQ         AX, AX
+
+loop:
+	LIGHT_EIGHT(0, 32, 0)
+	LIGHT_EIGHT(64, 96, 16)
+	LIGHT_EIGHT(128, 160, 32)
+	LIGHT_EIGHT(192, 224, 48)
+	NEXT_TURN
+
+// The next two kernels add up all their terms for 32 items in Y8 to Y15, and only then touch the totals.
+// R8 and R9 are the terms and their number, BX is the current term, R10 counts those that remain, and DX has the tables.
+
+#define FIRST_TERM \
+	MOVQ  R8, BX        \
+	MOVQ  R9, R10       \
+	VPXOR Y8, Y8, Y8    \
+	VPXOR Y9, Y9, Y9    \
+	VPXOR Y10, Y10, Y10 \
+	VPXOR Y11, Y11, Y11 \
+	VPXOR Y12, Y12, Y12 \
+	VPXOR Y13, Y13, Y13 \
+	VPXOR Y14, Y14, Y14 \
+	VPXOR Y15, Y15, Y15
+
+// STEP merges into a register what the indices in Y4 find among 16 entries. An index has its top bit set, and so finds 0,
+// until the step that holds its entry. From there on the entries cancel each other, and leave the byte that is wanted.
+#define STEP(offset, into) \
+	VMOVDQU offset(DX), Y5 \
+	VPSHUFB Y4, Y5, Y5     \
+	VPXOR   Y5, into, into
+
+#define NEXT_INDICES \
+	VPSUBB   narrowTables_sixteen(DX), Y6, Y6 \
+	VPADDUSB Y6, Y0, Y4
+
+// WEIGH adds one word of each 64-bit lane of a register, times the weight in Y2, to some sums.
+#define WEIGH(word, from, sums) \
+	VPSHUFB  (narrowTables_words+32*word)(DX), from, Y3 \
+	VPMULUDQ Y2, Y3, Y3                                 \
+	VPADDQ   Y3, sums, sums
+
+// ADD_TERM adds the probabilities of the signed values in Y0, times the term's weight, and goes on to the next term.
+// As in accumulateAVX2, Y1 marks the values above 0, and Y2 and Y3 gather the low and the high bytes.
+#define ADD_TERM \
+	VPXOR        Y2, Y2, Y2                     \
+	VPXOR        Y3, Y3, Y3                     \
+	VPCMPGTB     Y2, Y0, Y1                     \
+	VPABSB       Y0, Y0                         \
+	VMOVDQU      narrowTables_firstStep(DX), Y6 \
+	VPADDUSB     Y6, Y0, Y4                     \
+	STEP((narrowTables_low), Y2)                \
+	STEP((narrowTables_high), Y3)               \
+	NEXT_INDICES                                \
+	STEP((narrowTables_low+32), Y2)             \
+	STEP((narrowTables_high+32), Y3)            \
+	NEXT_INDICES                                \
+	STEP((narrowTables_low+64), Y2)             \
+	STEP((narrowTables_high+64), Y3)            \
+	NEXT_INDICES                                \
+	STEP((narrowTables_low+96), Y2)             \
+	NEXT_INDICES                                \
+	STEP((narrowTables_low+128), Y2)            \
+	NEXT_INDICES                                \
+	STEP((narrowTables_low+160), Y2)            \
+	VPXOR        Y1, Y2, Y2                     \
+	VPXOR        Y1, Y3, Y3                     \
+	VPUNPCKLBW   Y3, Y2, Y0                     \
+	VPUNPCKHBW   Y3, Y2, Y1                     \
+	VPBROADCASTQ term_weight(BX), Y2            \
+	WEIGH(0, Y0, Y8)                            \
+	WEIGH(1, Y0, Y9)                            \
+	WEIGH(2, Y0, Y10)                           \
+	WEIGH(3, Y0, Y11)                           \
+	WEIGH(0, Y1, Y12)                           \
+	WEIGH(1, Y1, Y13)                           \
+	WEIGH(2, Y1, Y14)                           \
+	WEIGH(3, Y1, Y15)                           \
+	ADDQ         $term__size, BX                \
+	DECQ         R10                            \
+	JNZ          term
+
+// TRANSPOSE swaps the registers and the lanes of sixteen sums.
+#define TRANSPOSE(a, b, c, d) \
+	VPUNPCKLQDQ b, a, Y0         \
+	VPUNPCKHQDQ b, a, Y1         \
+	VPUNPCKLQDQ d, c, Y2         \
+	VPUNPCKHQDQ d, c, Y3         \
+	VPERM2I128  $0x20, Y2, Y0, a \
+	VPERM2I128  $0x20, Y3, Y1, b \
+	VPERM2I128  $0x31, Y2, Y0, c \
+	VPERM2I128  $0x31, Y3, Y1, d
+
+// EACH_FOUR gives each register of transposed sums to a macro, with the offset of its totals.
+#define EACH_FOUR(do) \
+	do(Y8, 0)    \
+	do(Y9, 32)   \
+	do(Y12, 64)  \
+	do(Y13, 96)  \
+	do(Y10, 128) \
+	do(Y11, 160) \
+	do(Y14, 192) \
+	do(Y15, 224)
+
+#define STORE_SUMS(sums, offset) VMOVDQU sums, offset(DI)(AX*8)
+#define ADD_SUMS(sums, offset) VPADDQ offset(DI)(AX*8), sums, sums
+
+#define SUBTRACT_SUMS(sums, offset) \
+	VMOVDQU offset(DI)(AX*8), Y0 \
+	VPSUBQ  sums, Y0, sums
+
+// func addUploadsAVX2(totals []uint64, terms *term, count int, how mixing, tables *narrowTables)
+//
+// No value may exceed its lane of Y7. That is -128, whose probability is 0, for the items that the last turn covers again.
+TEXT ·addUploadsAVX2(SB), NOSPLIT, $0-56
+	MOVQ totals_base+0(FP), DI
+	MOVQ totals_len+8(FP), CX
+	MOVQ terms+24(FP), R8
+	MOVQ count+32(FP), R9
+	MOVQ how+40(FP), R11
+	MOVQ tables+48(FP), DX
+	SUBQ $32, CX
+	XORQ AX, AX
+	XORQ R12, R12 // how many items are done
+
+loop:
+	CMPQ    R11, $const_overwrite
+	CMOVQEQ AX, R12 // overwriting twice does no harm
+	MOVQ    AX, SI
+	SUBQ    R12, SI
+	VMOVDQU (narrowTables_lastOnes+32)(DX)(SI*1), Y7
+	VPXOR   narrowTables_bias(DX), Y7, Y7
+	ADDQ    $32, R12
+	FIRST_TERM
+
+term:
+	MOVQ    term_values(BX), SI
+	VMOVDQU (SI)(AX*1), Y0
+	CMPL    term_scale(BX), $16 // the scale and the offset of the identity
+	JEQ     calibrated
+
+	// The multiplication is that of addUploadsIFMA.
+	VPBROADCASTW term_scale(BX), Y2
+	VPBROADCASTW term_offset(BX), Y3
+	VPSLLW       $3, Y2, Y2
+	VPXOR        Y4, Y4, Y4
+	VPUNPCKHBW   Y0, Y4, Y1
+	VPUNPCKLBW   Y0, Y4, Y0
+	VPMULHRSW    Y2, Y0, Y0
+	VPMULHRSW    Y2, Y1, Y1
+	VPADDW       Y3, Y0, Y0
+	VPADDW       Y3, Y1, Y1
+	VPACKSSWB    Y1, Y0, Y0
+
+calibrated:
+	VPMINSB Y7, Y0, Y0
+	ADD_TERM
+	TRANSPOSE(Y8, Y9, Y10, Y11)
+	TRANSPOSE(Y12, Y13, Y14, Y15)
+	CMPQ    R11, $const_overwrite
+	JEQ     store
+	CMPQ    R11, $const_subtract
+	JEQ     subtract
+	EACH_FOUR(ADD_SUMS)
+	JMP     store
+
+subtract:
+	EACH_FOUR(SUBTRACT_SUMS)
+
+store:
+	EACH_FOUR(STORE_SUMS)
+	NEXT_TURN
+
+// func addVotesAVX2(totals []uint64, terms *term, count int, lower, upper *byte, tables *narrowTables)
+//
+// The band's floor is in Y7, and its ceiling on the stack.
+TEXT ·addVotesAVX2(SB), NOSPLIT, $32-64
+	MOVQ totals_base+0(FP), DI
+	MOVQ totals_len+8(FP), CX
+	MOVQ terms+24(FP), R8
+	MOVQ count+32(FP), R9
+	MOVQ lower+40(FP), R11
+	MOVQ upper+48(FP), R12
+	MOVQ tables+56(FP), DX
+	SUBQ $32, CX
+	XORQ AX, AX
+
+loop:
+	VMOVDQU  (R11)(AX*1), Y7
+	VMOVDQU  (R12)(AX*1), Y0
+	VPSUBUSB narrowTables_width(DX), Y7, Y7
+	VPADDUSB narrowTables_width(DX), Y0, Y0
+	VMOVDQU  Y0, (SP)
+	FIRST_TERM
+
+term:
+	MOVQ    term_values(BX), SI
+	VPMAXUB (SI)(AX*1), Y7, Y0
+	VPMINUB (SP), Y0, Y0
+	VPXOR   narrowTables_bias(DX), Y0, Y0
+	ADD_TERM
+	TRANSPOSE(Y8, Y9, Y10, Y11)
+	TRANSPOSE(Y12, Y13, Y14, Y15)
+	EACH_FOUR(STORE_SUMS)
+	NEXT_TURN
+
+// The kernels for keys take eight items at a time, whose own keys are in Y0. BX goes up their columns from the bound,
+// which is at DI, towards the first row, which ends at R8. It stops at the first row that none of the eight changes.
+
+#define FIRST_COLUMNS \
+	VMOVQ        AX, X7          \
+	VPBROADCASTD X7, Y7          \
+	LEAQ         (DI)(CX*4), R8  \
+	SUBQ         CX, BX          \
+	LEAQ         (DI)(BX*4), DI  \
+	MOVQ         CX, DX          \
+	SHLQ         $2, DX
+
+#define OWN_KEYS \
+	VPMOVZXBD (SI), Y0                     \
+	VPSLLD    $const_keyValueShift, Y0, Y0 \
+	VPXOR     Y7, Y0, Y0                   \
+	MOVQ      DI, BX                       \
+	VMOVDQU   (BX), Y1
+
+#define NEXT_COLUMNS \
+	ADDQ $8, SI  \
+	ADDQ $32, DI \
+	SUBQ $8, CX  \
+	JGT  loop    \
+	VZEROUPPER   \
+	RET
+
+// func insertKeysAVX2(keys []uint32, values []byte, key uint32)
+TEXT ·insertKeysAVX2(SB), NOSPLIT, $0-52
+	MOVQ keys_base+0(FP), DI
+	MOVQ keys_len+8(FP), BX
+	MOVQ values_base+24(FP), SI
+	MOVQ values_len+32(FP), CX
+	MOVL key+48(FP), AX
+	FIRST_COLUMNS
+	CMPQ DI, R8
+	JEQ  twoRows
+
+loop:
+	OWN_KEYS
+
+row:
+	VPMINUD   Y0, Y1, Y2
+	VPCMPEQD  Y2, Y1, Y3
+	VPMOVMSKB Y3, AX
+	INCL      AX
+	JZ        next
+	CMPQ      BX, R8
+	JCS       first
+	SUBQ      DX, BX
+	VMOVDQU   (BX), Y1
+	VPMAXUD   Y1, Y2, Y2
+	VMOVDQU   Y2, (BX)(DX*1)
+	JMP       row
+
+first:
+	VMOVDQU Y2, (BX)
+
+next:
+	NEXT_COLUMNS
+
+	// With so few rows, a branch that cannot be predicted would cost more than it saves.
+twoRows:
+	OWN_KEYS
+	SUBQ    DX, BX
+	VPMAXUD (BX), Y0, Y2
+	VPMINUD (BX), Y0, Y0
+	VPMINUD Y1, Y2, Y2
+	VMOVDQU Y0, (BX)
+	VMOVDQU Y2, (DI)
+	ADDQ    $8, SI
+	ADDQ    $32, DI
+	SUBQ    $8, CX
+	JGT     twoRows
+	VZEROUPPER
+	RET
+
+// func removeKeysAVX2(keys []uint32, values []byte, key uint32)
+TEXT ·removeKeysAVX2(SB), NOSPLIT, $0-52
+	MOVQ keys_base+0(FP), DI
+	MOVQ keys_len+8(FP), BX
+	MOVQ values_base+24(FP), SI
+	MOVQ values_len+32(FP), CX
+	MOVL key+48(FP), AX
+	FIRST_COLUMNS
+
+loop:
+	OWN_KEYS
+
+row:
+	SUBQ      DX, BX
+	VMOVDQU   (BX), Y2
+	VPMAXUD   Y0, Y2, Y3
+	VPCMPEQD  Y2, Y3, Y3     // the keys that are not below the one that leaves
+	VPTEST    Y3, Y3
+	JZ        next
+	VPBLENDVB Y3, Y1, Y2, Y3
+	VMOVDQU   Y3, (BX)
+	VMOVDQA   Y2, Y1
+	CMPQ      BX, R8
+	JCC       row
+
+next:
+	NEXT_COLUMNS

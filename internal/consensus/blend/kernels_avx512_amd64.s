@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // Each function here is a loop with the number of items that remain in CX. K7 has a bit for each lane that holds
@@ -235,25 +236,36 @@ loop:
 	VZEROUPPER
 	RET
 
-// func orderAVX512(low, high []byte)
-TEXT ·orderAVX512(SB), NOSPLIT, $0-48
-	MOVQ low_base+0(FP), DI
-	MOVQ low_len+8(FP), CX
-	MOVQ high_base+24(FP), SI
-	FIRST_LANES
+// func sortRowsAVX512(rows []byte, stride int, network []comparator)
+TEXT ·sortRowsAVX512(SB), NOSPLIT, $0-56
+	MOVQ rows_base+0(FP), R8
+	MOVQ stride+24(FP), DX
+	MOVQ network_base+32(FP), BX
+	MOVQ network_len+40(FP), CX
+
+comparator:
+	MOVBQZX comparator_low(BX), DI
+	MOVBQZX comparator_high(BX), SI
+	IMULQ   DX, DI
+	IMULQ   DX, SI
+	ADDQ    R8, DI
+	ADDQ    R8, SI
+	XORQ    AX, AX
 
 loop:
-	LANES(64)
-	VMOVDQU8.Z (DI), K7, Z0
-	VMOVDQU8.Z (SI), K7, Z1
-	VPMINUB    Z0, Z1, Z2
-	VPMAXUB    Z0, Z1, Z3
-	VMOVDQU8   Z2, K7, (DI)
-	VMOVDQU8   Z3, K7, (SI)
-	ADDQ       $64, SI
-	ADDQ       $64, DI
-	SUBQ       $64, CX
-	JG         loop
+	VMOVUPS (DI)(AX*1), Z0
+	VMOVUPS (SI)(AX*1), Z1
+	VPMINUB Z0, Z1, Z2
+	VPMAXUB Z0, Z1, Z3
+	VMOVUPS Z2, (DI)(AX*1)
+	VMOVUPS Z3, (SI)(AX*1)
+	ADDQ    $64, AX
+	CMPQ    AX, DX
+	JLT     loop
+
+	ADDQ $comparator__size, BX
+	DECQ CX
+	JNZ  comparator
 	VZEROUPPER
 	RET
 
@@ -284,5 +296,42 @@ loop:
 	ADDQ       $64, DI
 	SUBQ       $64, CX
 	JG         loop
+	VZEROUPPER
+	RET
+
+// QUOTIENTS leaves the labels of eight totals in a register.
+#define QUOTIENTS(offset, z) \
+	VCVTUQQ2PD  offset(SI)(AX*8), z \
+	VFMADD213PD Z5, Z4, z           \
+	VCVTTPD2QQ  z, z
+
+// func divideLightAVX512(labels []byte, totals []uint64, reciprocal, rounding float64, tables *wideTables)
+//
+// It needs at least 32 totals. Instead of masks, its last turn covers the last 32, some of them for a second time.
+TEXT ·divideLightAVX512(SB), NOSPLIT, $0-72
+	MOVQ         labels_base+0(FP), DI
+	MOVQ         totals_base+24(FP), SI
+	MOVQ         totals_len+32(FP), CX
+	VBROADCASTSD reciprocal+48(FP), Z4
+	VBROADCASTSD rounding+56(FP), Z5
+	MOVQ         tables+64(FP), DX
+	VMOVDQU64    wideTables_firstWords(DX), Z6
+	SUBQ         $32, CX
+	MOVQ         $-32, AX
+
+loop:
+	ADDQ     $32, AX
+	CMPQ     AX, CX
+	CMOVQGT  CX, AX
+	QUOTIENTS(0, Z0)
+	QUOTIENTS(64, Z1)
+	QUOTIENTS(128, Z2)
+	QUOTIENTS(192, Z3)
+	VPERMT2W Z1, Z6, Z0
+	VPERMT2W Z3, Z6, Z2
+	VMOVDQU  Y0, (DI)(AX*2)
+	VMOVDQU  Y2, 32(DI)(AX*2)
+	CMPQ     AX, CX
+	JLT      loop
 	VZEROUPPER
 	RET

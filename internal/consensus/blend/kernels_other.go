@@ -16,7 +16,19 @@ func divide(labels []byte, totals []uint64, weight uint64) { dividePortably(labe
 
 func compact(dst, labels []byte) { compactPortably(dst, labels) }
 
-func order(low, high []byte) { orderPortably(low, high) }
+func sortRows(rows []byte, stride int, network []comparator) { sortRowsPortably(rows, stride, network) }
+
+func addUploads(totals []uint64, terms []term, how mixing, scratch []byte) {
+	addUploadsInTurn(totals, terms, how, scratch)
+}
+
+func addVotes(totals []uint64, terms []term, lower, upper, scratch []byte) {
+	addVotesInTurn(totals, terms, lower, upper, scratch)
+}
+
+func insertKeys(keys []uint32, values []byte, key uint32) { insertKeysPortably(keys, values, key) }
+
+func removeKeys(keys []uint32, values []byte, key uint32) { removeKeysPortably(keys, values, key) }
 
 func moments(values, lower, upper []byte) (sum, products int64) {
 	return momentsPortably(values, lower, upper)

@@ -42,9 +42,10 @@ func TestKernelsAgreeWithTheirPortableTwins(t *testing.T) {
 		compare("compact",
 			func(dst []byte) { compact(dst[:count], labels) },
 			func(dst []byte) { compactPortably(dst[:count], labels) })
-		compare("order",
-			func(dst []byte) { order(dst[:count], dst[count+1:]) },
-			func(dst []byte) { orderPortably(dst[:count], dst[count+1:]) })
+		stride, network := sortLanes*(1+count%2), medianNetworks[1+count%5]
+		compare("sortRows",
+			func(dst []byte) { sortRows(dst, stride, network) },
+			func(dst []byte) { sortRowsPortably(dst, stride, network) })
 		compare("clampToBand",
 			func(dst []byte) { clampToBand(dst, values, lower, upper) },
 			func(dst []byte) { clampToBandPortably(dst, values, lower, upper) })
@@ -70,7 +71,7 @@ func TestKernelsAgreeWithTheirPortableTwins(t *testing.T) {
 func TestDivisionIsExactAtEveryBoundary(t *testing.T) {
 	w := newWorld(1, wire.Shape{}, 0)
 	const heaviest = 1<<48 - 1
-	weights := []uint64{1, 2, 3, 1 << 47, heaviest - 1, heaviest}
+	weights := []uint64{1, 2, 3, 1<<33 - 2, 1<<33 - 1, 1 << 33, 1 << 47, heaviest - 1, heaviest}
 	for range 1000 {
 		weights = append(weights, 1+w.rand.Uint64N(heaviest)>>w.rand.IntN(48))
 	}
@@ -88,6 +89,78 @@ func TestDivisionIsExactAtEveryBoundary(t *testing.T) {
 		}
 		if !bytes.Equal(got, want) {
 			t.Fatalf("dividing %v by %d gave %x, want %x", totals, weight, got, want)
+		}
+	}
+}
+
+func TestAddingManyTermsAgreesWithThePortableKernels(t *testing.T) {
+	const room = 400
+	w := newWorld(1, wire.Shape{}, 0)
+	for trial := range 3000 {
+		items, at, how := 1+trial%300, trial%9, mixing(w.rand.IntN(3))
+		lower, upper, scratch := w.bytes(items, 256), w.bytes(items, 256), make([]byte, items)
+		orderPortably(lower, upper)
+		heaviest := uint64(1)<<[]int{8, 32, 33, 36, 37, 48}[w.rand.IntN(6)] - 1
+		terms := make([]term, 1+w.rand.IntN(5))
+		for i := range terms {
+			terms[i] = term{values: w.bytes(items, 256), weight: heaviest - uint64(i)*w.rand.Uint64N(heaviest/5), scale: wire.IdentityScale}
+			if w.rand.IntN(2) == 0 {
+				terms[i].scale = uint16(wire.MinScale + w.rand.IntN(wire.MaxScale-wire.MinScale+1))
+			}
+			if w.rand.IntN(2) == 0 {
+				terms[i].offset = int16(int8(w.rand.Uint32()))
+			}
+		}
+		uploads := make([]uint64, room)
+		for i := range uploads {
+			uploads[i] = w.rand.Uint64()
+		}
+		votes, wantUploads, wantVotes := slices.Clone(uploads), slices.Clone(uploads), slices.Clone(uploads)
+		clear(wantVotes[at:][:items])
+		if how == overwrite {
+			clear(wantUploads[at:][:items])
+		}
+		for _, term := range terms {
+			calibratePortably(scratch, term.values, uint8(term.scale), int8(term.offset))
+			accumulatePortably(wantUploads[at:], scratch, term.weight*how.sign())
+			clampToBandPortably(scratch, term.values, lower, upper)
+			accumulatePortably(wantVotes[at:], scratch, term.weight)
+		}
+		addUploads(uploads[at:][:items], terms, how, scratch)
+		addVotes(votes[at:][:items], terms, lower, upper, scratch)
+		if !slices.Equal(uploads, wantUploads) {
+			t.Fatalf("addUploads differs on %d items, mixing %d, with weights up to %d", items, how, heaviest)
+		}
+		if !slices.Equal(votes, wantVotes) {
+			t.Fatalf("addVotes differs on %d items, with weights up to %d", items, heaviest)
+		}
+	}
+}
+
+func TestTheKernelsForKeysAgreeWithThePortableOnes(t *testing.T) {
+	const stride, clinics = 3 * keyLanes, 60
+	w := newWorld(1, wire.Shape{}, 0)
+	for trial := range 40 {
+		ranks := []int{neededRanks, keptRanks}[trial%2]
+		got := slices.Repeat([]uint32{1<<32 - 1}, (ranks+2)*stride)
+		want := slices.Clone(got)
+		inner := func(keys []uint32) []uint32 { return keys[stride:][:ranks*stride] }
+		var values [clinics][]byte
+		for range 200 {
+			clinic := w.rand.IntN(clinics)
+			key := uint32(trial/2%2*255)<<keyValueShift | uint32(clinic)
+			if values[clinic] == nil {
+				values[clinic] = w.bytes(stride, 1<<(trial%9))
+				insertKeys(inner(got), values[clinic], key)
+				insertKeysPortably(inner(want), values[clinic], key)
+			} else {
+				removeKeys(inner(got), values[clinic], key)
+				removeKeysPortably(inner(want), values[clinic], key)
+				values[clinic] = nil
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("trial %d: the keys are %x, want %x", trial, got, want)
+			}
 		}
 	}
 }

@@ -47,6 +47,19 @@ func (r record) byClass(field int) []byte {
 	return r[classesAt+field*classes:][:classes]
 }
 
+// decay is that of the record's generation, divided by 2^base.
+func (r record) decay(halfLife, base uint32) uint64 {
+	factor, doublings := decay(r.generation(), halfLife)
+	return uint64(factor) << (doublings - base)
+}
+
+// term gives all but the values of the record's share in a class. Its weight is 0 if the upload abstains.
+func (r record) term(class, classes int, decay uint64) term {
+	fields := r[classesAt+class:]
+	weight := uint64(wire.Positives(fields[0])) * uint64(max(fields[classes], 1)) * decay
+	return term{weight: weight, scale: uint16(fields[2*classes]), offset: int16(int8(fields[3*classes]))}
+}
+
 // scored is false for the identity, which is what a model with no score has.
 func (r record) scored() bool {
 	classes := len(r.scales())
@@ -160,3 +173,5 @@ func fewestDoublings(halfLife uint32, uploads []Upload) (uint32, error) {
 func resize[T any](s []T, n int) []T {
 	return slices.Grow(s[:0], n)[:n]
 }
+
+func roundUp(n, multiple int) int { return (n + multiple - 1) / multiple * multiple }

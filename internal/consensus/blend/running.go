@@ -9,11 +9,10 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// fewestKeptMembers is the size from which a pool is kept between versions. Its totals are the size of eight payloads.
+// fewestKeptMembers is the size from which a pool's totals are kept between versions. They are the size of eight payloads.
 const fewestKeptMembers = 8
 
-// Running blends one shard's versions in turn, and fetches only the uploads that have come or gone, and those of small pools.
-// While a class is trimmed it fetches those of all clinics too.
+// Running blends one shard's versions in turn, and fetches only the uploads that have come or gone, and those of the small pools that they change.
 // It knows which uploads its sums hold, so whatever list it is given, it gives that list's labels.
 //
 // It is not safe for concurrent use.
@@ -28,7 +27,9 @@ type Running struct {
 	grouped     bool           // as in seating
 	generations map[uint32]int // how many uploads are from each
 	seats       [seatCount]tally
-	seal        seal.Sum
+	// classTallies is by seat, and then by class. Those of allClinics are all 0, since no ballot has that seat.
+	classTallies []classTally
+	seal         seal.Sum
 }
 
 // A member is a site's upload. Its record is nil if the site has none.
@@ -40,7 +41,7 @@ type member struct {
 }
 
 // seats has the member's own seat, and allClinics too if it is a clinic.
-func (m member) seats() seatSet {
+func (m *member) seats() seatSet {
 	if m.seat.isHospital() {
 		return 1 << m.seat
 	}
@@ -52,26 +53,31 @@ type tally struct {
 	uploads int
 	// changes counts those that have come or gone in the current call of Advance.
 	changes int
-	// classes is all 0 for allClinics, which no ballot has.
-	classes []classTally
 }
 
 // A classTally counts what the fields of a ballot with these names ask for.
 type classTally struct {
-	answering, skilled, knowing, scored int
+	answering, skilled, knowing, scored int32
+}
+
+func (r *Running) talliesOf(s seat) []classTally {
+	return r.classTallies[int(s)*r.b.shape.Classes:][:r.b.shape.Classes]
 }
 
 // NewRunning starts from a shard that has no uploads.
 func NewRunning(shape wire.Shape, halfLife uint32, rule wire.Rule) *Running {
 	r := &Running{
-		b:           blending{shape: shape, halfLife: halfLife, rule: rule, ballots: make([]ballot, shape.Classes)},
+		b:           blending{shape: shape, halfLife: halfLife, rule: rule, kept: true, ballots: make([]ballot, shape.Classes)},
 		memberOf:    map[uint32]int{},
 		generations: map[uint32]int{},
 	}
-	r.b.scratch.fit(shape.Items)
-	for s := range r.seats {
-		r.seats[s] = tally{classes: make([]classTally, shape.Classes)}
+	r.b.recordAt = func(index int) record {
+		if !r.members[index].intact() {
+			return nil
+		}
+		return r.members[index].record
 	}
+	r.classTallies = make([]classTally, seatCount*shape.Classes)
 	r.seal = r.checksum()
 	return r
 }
@@ -85,7 +91,7 @@ func (r *Running) Bytes() int64 {
 			total += v.bytes()
 		}
 	}
-	return total
+	return total + r.b.trimming.bytes()
 }
 
 // IsFor says whether it was made for these settings.
@@ -102,7 +108,7 @@ func (r *Running) Release() {
 
 // Become is Advance for a caller that has the whole list, and does not know what has changed.
 func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
-	if err := r.check(sitesOf(uploads)); err != nil {
+	if err := r.check(nil); err != nil {
 		return nil, err
 	}
 	stays := make([]bool, len(r.members))
@@ -111,26 +117,34 @@ func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
 	for i := range uploads {
 		u := &uploads[i]
 		at, known := r.memberOf[u.Site]
+		if known && (at < 0 || at >= len(stays)) {
+			return nil, ErrChanged
+		}
 		if known && checkForm(u, r.b.shape.Classes) == nil {
 			stays[at] = true
 			wanted.fill(u)
-			if bytes.Equal(wanted, r.members[at].record) {
+			if bytes.Equal(wanted, r.members[at].record) { // which tests it as well as its seal would
 				continue
 			}
 		}
 		fresh = append(fresh, *u)
 	}
 	var left []uint32
-	for at, m := range r.members {
-		if !stays[at] {
-			left = append(left, m.site)
+	for at, stays := range stays {
+		m := &r.members[at]
+		if stays || m.record == nil {
+			continue
 		}
+		if !m.intact() {
+			return nil, ErrChanged
+		}
+		left = append(left, m.site)
 	}
 	return r.Advance(left, fresh, fetch)
 }
 
 // Advance takes out the uploads of the sites that have left, puts the given ones in place of any that their sites had,
-// and returns the same labels as Blend would for all that it then has. Unless a class is trimmed, its cost does not grow with the uploads that stay.
+// and returns the same labels as Blend would for all that it then has. Its cost does not grow with the uploads that stay.
 // A site may have only one of the uploads. Nothing that they point to is kept. After an error it is of no further use.
 func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
 	sites := sitesOf(uploads)
@@ -149,6 +163,8 @@ func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels
 	if err != nil {
 		return nil, err
 	}
+	r.b.takeScratch(r.b.shape)
+	defer r.b.releaseScratch()
 	r.fillBallots()
 	r.b.divideClasses()
 	r.subtract(gone, fetch)
@@ -158,25 +174,17 @@ func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels
 			v.rebase(base)
 		}
 	}
-	parts, err := r.missingParts(sites)
-	if err == nil {
-		err = r.b.fetchParts(parts, fetch)
+	err = r.addMissing(sites, fetch)
+	if err == nil && r.b.trimming.isExhausted() {
+		r.b.dropClinics()
+		err = r.addMissing(nil, fetch)
 	}
 	if err != nil {
 		return nil, err
 	}
-	labels := r.b.labels()
-	if r.b.trimming != nil { // the clinics' totals are no longer those of their uploads
-		r.b.trimming = nil
-		r.b.dropClinics()
-	}
-	for s, v := range r.b.voices {
-		if v != nil && v.pooled() && r.seats[s].uploads < fewestKeptMembers {
-			r.b.dropVoice(seat(s))
-		}
-	}
+	labels, err := r.b.labels(len(r.members))
 	r.seal = r.checksum()
-	return labels, nil
+	return labels, err
 }
 
 func sitesOf(uploads []Upload) []uint32 {
@@ -279,21 +287,22 @@ func (r *Running) countInSeat(m member, by int) {
 		r.seats[s].uploads += by
 		r.seats[s].changes++
 	}
+	tallies := r.talliesOf(m.seat)
 	quality, scored := m.record.quality(), m.record.scored()
 	for c, code := range m.record.positives() {
 		if code == 0 {
 			continue
 		}
-		t := &r.seats[m.seat].classes[c]
-		t.answering += by
+		t := &tallies[c]
+		t.answering += int32(by)
 		if scored {
-			t.scored += by
+			t.scored += int32(by)
 		}
 		if quality[c] != 0 {
-			t.skilled += by
+			t.skilled += int32(by)
 		}
 		if code > wire.OnePositiveCode {
-			t.knowing += by
+			t.knowing += int32(by)
 		}
 	}
 }
@@ -311,7 +320,7 @@ func (r *Running) fewestDoublings() (uint32, error) {
 }
 
 // subtract takes uploads out of their voices, or drops those voices for which starting again is cheaper.
-// A voice of one upload has no totals to add to, so it is dropped at any change.
+// A voice that has no totals to add to is dropped at any change.
 func (r *Running) subtract(gone []member, fetch Fetch) {
 	for s, v := range r.b.voices {
 		t := &r.seats[s]
@@ -322,9 +331,9 @@ func (r *Running) subtract(gone []member, fetch Fetch) {
 	}
 	var parts []part
 	for _, m := range gone {
-		parts = appendPart(parts, m, &r.b.voices, subtract)
+		parts = appendPart(parts, &m, r.memberOf[m.site], &r.b.voices)
 	}
-	if err := r.b.fetchParts(parts, fetch); err != nil {
+	if err := r.b.fetchParts(bySeat(parts), subtract, fetch); err != nil {
 		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
 		for _, m := range gone {
 			for s := range m.seats().all() {
@@ -335,43 +344,83 @@ func (r *Running) subtract(gone []member, fetch Fetch) {
 }
 
 // appendPart appends a member's part in those of the voices that it belongs to, if there are any.
-func appendPart(parts []part, m member, voices *[seatCount]*voice, sign sign) []part {
-	p := part{voices: voicesOf(m.seat, voices), record: m.record, sign: sign}
+func appendPart(parts []part, m *member, index int, voices *[seatCount]*voice) []part {
+	p := part{voices: voicesOf(m.seat, voices), record: m.record, index: index, seat: m.seat}
 	if p.voices == [2]*voice{} {
 		return parts
 	}
 	return append(parts, p)
 }
 
-// missingParts makes an empty voice for each seat that needs one. It returns all the uploads of those,
-// and for the other voices the uploads of the sites that have just changed.
-func (r *Running) missingParts(changed []uint32) (parts []part, err error) {
-	for _, site := range changed {
-		parts = appendPart(parts, r.members[r.memberOf[site]], &r.b.voices, add)
+// bySeat brings the parts of each voice together.
+func bySeat(parts []part) []part {
+	var starts [seatCount + 1]int
+	for i := range parts {
+		starts[parts[i].seat+1]++
 	}
-	var empty [seatCount]*voice
-	anyEmpty := false
+	for s := range seatCount {
+		starts[s+1] += starts[s]
+	}
+	sorted := make([]part, len(parts))
+	for _, p := range parts {
+		sorted[starts[p.seat]] = p
+		starts[p.seat]++
+	}
+	return sorted
+}
+
+// seatsWithoutVoice gives those that need one.
+func (r *Running) seatsWithoutVoice() (seats seatSet) {
 	for s := range seat(seatCount) {
 		if r.b.voices[s] == nil && r.seats[s].uploads != 0 && r.b.division.uses(s) {
-			empty[s] = r.b.startVoice(s, r.seats[s].uploads)
-			anyEmpty = true
+			seats |= 1 << s
 		}
 	}
-	if !anyEmpty {
-		return parts, nil
+	return seats
+}
+
+// addMissing makes a voice for each seat that needs one, from all its uploads. To the other voices it adds the uploads
+// of the sites that have just changed.
+func (r *Running) addMissing(changed []uint32, fetch Fetch) error {
+	if r.seatsWithoutVoice()&^hospitalSeats != 0 {
+		r.b.trimming = nil // or it could be told of an upload once for each of its two voices
 	}
-	for _, m := range r.members {
-		if m.record != nil {
-			parts = appendPart(parts, m, &empty, add)
+	r.b.prepareTrimming()
+	var parts []part
+	for _, site := range changed {
+		at := r.memberOf[site]
+		parts = appendPart(parts, &r.members[at], at, &r.b.voices)
+	}
+	var empty [seatCount]*voice
+	seats, unseen := r.seatsWithoutVoice(), 0
+	for s := range seats.all() {
+		empty[s] = r.b.startVoice(s, r.seats[s].uploads)
+		unseen += r.seats[s].uploads
+	}
+	for at := 0; unseen > 0; at++ {
+		if at == len(r.members) {
+			return ErrChanged // a member is no longer in its seat
 		}
+		m := &r.members[at]
+		if m.seats()&seats == 0 || m.record == nil {
+			continue
+		}
+		if !m.intact() {
+			return ErrChanged
+		}
+		parts = appendPart(parts, m, at, &empty)
+		unseen -= (m.seats() & seats).count()
 	}
-	return parts, r.checkMembers()
+	return r.b.fetchParts(bySeat(parts), add, fetch)
 }
 
 func (r *Running) fillBallots() {
 	clear(r.b.ballots)
 	for s := range r.seats {
-		for c, t := range r.seats[s].classes {
+		if r.seats[s].uploads == 0 {
+			continue
+		}
+		for c, t := range r.talliesOf(seat(s)) {
 			if t.answering != 0 {
 				r.b.ballots[c].answering |= 1 << s
 			}
@@ -379,7 +428,7 @@ func (r *Running) fillBallots() {
 				r.b.ballots[c].skilled |= 1 << s
 			}
 			if !seat(s).isHospital() {
-				r.b.ballots[c].skilledClinics += t.skilled
+				r.b.ballots[c].skilledClinics += int(t.skilled)
 			}
 			if t.scored != 0 {
 				r.b.ballots[c].scored |= 1 << s

@@ -118,12 +118,12 @@ func (w *world) history(versions, hospitals, clinics, pools int) [][]Upload {
 func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 	type network struct {
 		hospitals, clinics, pools int
-		// Skilled clinics of one pool are trimmed unless hospitals vote beside them, and then no sums are kept.
-		trimmed, unskilled bool
+		// Skilled clinics of one pool are trimmed unless hospitals vote beside them.
+		unskilled bool
 	}
 	for seed, network := range []network{
-		{0, 20, 1, true, false}, {1, 20, 1, true, false}, {4, 20, 1, false, false}, {0, 45, 3, false, false},
-		{22, 20, 1, false, false}, {2, 45, 3, false, false}, {0, 20, 1, false, true}, {1, 20, 1, false, true},
+		{0, 20, 1, false}, {1, 20, 1, false}, {4, 20, 1, false}, {0, 45, 3, false},
+		{22, 20, 1, false}, {2, 45, 3, false}, {0, 20, 1, true}, {1, 20, 1, true},
 	} {
 		w := newWorld(uint64(seed), wire.Shape{Classes: 2, Items: 5}, uint32(seed%4))
 		history := w.history(1000, network.hospitals, network.clinics, network.pools)
@@ -144,7 +144,7 @@ func TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations(t *testing.T) {
 			got, err := running.Become(history[n], w.fetch)
 			requireLabels(t, got, err, w.naive(history[n]).Labels)
 		}
-		if !network.trimmed && readsWithPools < len(history)/4 {
+		if readsWithPools < len(history)/4 {
 			t.Errorf("%+v: only %d reads found sums, so they were hardly tested", network, readsWithPools)
 		}
 	}

@@ -37,21 +37,25 @@ func (m *member) checksum() seal.Sum {
 func (m *member) intact() bool { return m.seal == m.checksum() }
 
 // checksum leaves out the members, which have seals of their own, so that its cost does not grow with the list.
+// It also leaves out the totals, which are most of the memory. Each twin has its own, so a bit that flips there
+// is found as soon as it changes a label.
 func (r *Running) checksum() seal.Sum {
 	var generations seal.Sum // in no order
 	for generation, count := range r.generations {
 		generations += seal.Sum(0).With(uint64(generation), uint64(count))
 	}
 	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.rule), uint64(r.b.base),
-		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), seal.Flag(r.grouped))
-	for i := range r.seats {
-		t := &r.seats[i]
-		s = seal.Of(s, t.classes).With(uint64(t.uploads), uint64(t.changes))
+		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), seal.Flag(r.grouped), seal.Flag(r.b.kept))
+	s = seal.Of(seal.Of(s, r.seats[:]), r.classTallies)
+	for c := 0; r.b.trimming != nil && c < len(r.b.trimming.tails); c++ {
+		for _, tail := range r.b.trimming.tails[c] {
+			s = seal.Of(s, tail.keys).With(uint64(tail.stride), uint64(tail.flip))
+		}
 	}
 	for i, v := range r.b.voices {
 		if v != nil {
-			s = seal.Of(seal.Of(seal.Of(seal.Of(s, v.classes), v.weights), v.values), v.totals)
-			s = s.With(uint64(i), uint64(v.shape.Classes), uint64(v.shape.Items), uint64(v.base), seal.Flag(v.valuesAreTrue))
+			s = seal.Of(seal.Of(seal.Of(seal.Of(s, v.classes), v.weights), v.values), v.valuesAreTrue)
+			s = s.With(uint64(i), uint64(v.shape.Classes), uint64(v.shape.Items), uint64(v.base), uint64(v.uploads))
 		}
 	}
 	return s
@@ -63,16 +67,18 @@ func (r *Running) check(sites []uint32) error {
 		return ErrChanged
 	}
 	unknown := map[uint32]bool{}
+	var mayBeUnknown [1024]bool // spares most members a search of the map
 	for _, site := range sites {
 		at, known := r.memberOf[site]
 		if !known {
 			unknown[site] = true
+			mayBeUnknown[site%uint32(len(mayBeUnknown))] = true
 		} else if at < 0 || at >= len(r.members) || r.members[at].site != site || !r.members[at].intact() {
 			return ErrChanged
 		}
 	}
 	for i := 0; len(unknown) > 0 && i < len(r.members); i++ {
-		if unknown[r.members[i].site] {
+		if site := r.members[i].site; mayBeUnknown[site%uint32(len(mayBeUnknown))] && unknown[site] {
 			return ErrChanged
 		}
 	}

@@ -1,116 +1,152 @@
 package blend
 
 import (
-	"math"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A sign multiplies a weight. Sums wrap, so subtracting is adding the negated weight.
-type sign uint64
-
-const (
-	add      sign = 1
-	subtract sign = math.MaxUint64
-)
-
 // A voice is one hospital or a pool of uploads, with what its uploads add up to. Its weights and totals are divided by 2^base.
 //
-// A voice of one upload needs only its values. A pool also has totals, from which uploads can be subtracted again,
-// so a pool that is kept from one version to the next has to fetch only the uploads that came and went.
+// A vote needs only a voice's values. Totals are eight times as large, so a voice has them only if its uploads come in
+// several batches, if a class takes their mean or is trimmed, or if uploads are to be subtracted from it later.
 type voice struct {
 	shape   wire.Shape
 	classes classSet // those that it speaks for; in the others its weight is 0
 	base    uint32   // no upload of the voice has fewer doublings in its decay
 	weights []uint64 // W, by class
+	// uploads is how many it was started for. Only a voice with totals can come to have others.
+	uploads int
 
-	// values is v, biased and class-major. A pool's are worked out from its totals only when there is a vote.
+	// values is v, biased and class-major. Those of a class are worked out from its totals only when there is a vote.
 	values        []byte
-	valuesAreTrue bool
+	valuesAreTrue classSet
 
-	// totals is the numerator of the weighted mean, class-major. It is empty for a voice of one upload.
-	totals []uint64
+	// totals is the numerator of the weighted mean, or nil.
+	totals *totals
 }
 
-// Spare voices were lately in use, and so are likely to be in the processor's cache. Pools are nine times the size of the rest.
-var spareSingles, sparePools sync.Pool
+// totals have a row for each class that their voice speaks for.
+type totals struct {
+	rows   [][]uint64 // by class
+	memory []uint64
+}
 
-func newVoice(shape wire.Shape, classes classSet, base uint32, pooled bool) *voice {
-	spares := &spareSingles
-	if pooled {
-		spares = &sparePools
-	}
-	v, ok := spares.Get().(*voice)
-	if !ok || v.shape != shape {
-		v = &voice{shape: shape, weights: make([]uint64, shape.Classes), values: make([]byte, shape.Values())}
-		if pooled {
-			v.totals = make([]uint64, shape.Values())
-		}
+// Spare memory was lately in use, and so is likely to be in the processor's cache.
+var (
+	spareVoices = sync.Pool{New: func() any { return new(voice) }}
+	spareTotals = sync.Pool{New: func() any { return new(totals) }}
+)
+
+func newVoice(shape wire.Shape, classes classSet, base uint32, uploads int) *voice {
+	v := spareVoices.Get().(*voice)
+	if v.shape != shape {
+		*v = voice{shape: shape, weights: make([]uint64, shape.Classes), values: make([]byte, shape.Values()), valuesAreTrue: make(classSet, shape.Classes)}
 	}
 	clear(v.weights)
-	clear(v.totals)
-	clear(v.values) // or a class from which its upload abstains would keep the values of another
+	clear(v.valuesAreTrue)
 	v.classes = append(v.classes[:0], classes...)
 	v.base = base
-	v.valuesAreTrue = false
+	v.uploads = uploads
 	return v
+}
+
+// addTotals is for a voice that is still empty.
+func (v *voice) addTotals() {
+	const perCacheLine = 8
+	stride := roundUp(v.shape.Items, perCacheLine)
+	t := spareTotals.Get().(*totals)
+	if size := stride * v.classes.count(); len(t.memory) == size {
+		clear(t.memory)
+	} else {
+		t.memory = make([]uint64, size)
+	}
+	t.rows = resize(t.rows, v.shape.Classes)
+	clear(t.rows)
+	rest := t.memory
+	for c, speaks := range v.classes {
+		if speaks {
+			t.rows[c], rest = rest[:v.shape.Items], rest[stride:]
+		}
+	}
+	v.totals = t
+	clear(v.values) // or a class that has no vote would keep the values of another voice
 }
 
 func (v *voice) release() {
 	if v.pooled() {
-		sparePools.Put(v)
-	} else {
-		spareSingles.Put(v)
+		spareTotals.Put(v.totals)
+		v.totals = nil
 	}
+	spareVoices.Put(v)
 }
 
-func (v *voice) pooled() bool { return len(v.totals) != 0 }
+// pooled says whether it has totals.
+func (v *voice) pooled() bool { return v.totals != nil }
 
 func (v *voice) bytes() int64 {
-	return int64(8*len(v.weights) + len(v.values) + 8*len(v.totals))
+	bytes := 8*len(v.weights) + len(v.values)
+	if v.pooled() {
+		bytes += 8 * len(v.totals.memory)
+	}
+	return int64(bytes)
 }
 
-// weightOf is the weight in a class of one of the voice's uploads.
-func (v *voice) weightOf(r record, class int, halfLife uint32) uint64 {
-	factor, doublings := decay(r.generation(), halfLife)
-	return uint64(wire.Positives(r.positives()[class])) * uint64(max(r.quality()[class], 1)) * uint64(factor) << (doublings - v.base)
+func (v *voice) row(class int) []byte { return v.values[class*v.shape.Items:][:v.shape.Items] }
+
+// mix adds or subtracts some uploads, class by class, so that each total is loaded and stored once for all of them.
+func (v *voice) mix(parts []part, how mixing, halfLife uint32, s *scratch) {
+	if !v.pooled() && len(parts) != v.uploads {
+		v.addTotals()
+	}
+	s.decays = s.decays[:0]
+	for i := range parts {
+		s.decays = append(s.decays, parts[i].record.decay(halfLife, v.base))
+	}
+	classes, items := v.shape.Classes, v.shape.Items
+	for c, speaks := range v.classes {
+		terms := s.terms[:0]
+		var weight uint64
+		for i := 0; speaks && i < len(parts); i++ {
+			t := parts[i].record.term(c, classes, s.decays[i])
+			if t.weight != 0 {
+				t.values = parts[i].values[c*items:][:items]
+				terms = append(terms, t)
+				weight += t.weight
+			}
+		}
+		s.terms = terms
+		v.weights[c] += weight * how.sign()
+		switch {
+		case !v.pooled():
+			v.setValues(c, terms, s)
+		case len(terms) > 0:
+			addUploads(v.totals.rows[c], terms, how, s.values)
+			v.valuesAreTrue[c] = false
+		}
+	}
 }
 
-// mix adds or subtracts one upload. Scratch has room for the items of one class.
-func (v *voice) mix(r record, values []byte, sign sign, halfLife uint32, scratch []byte) {
-	scales := r.scales()
-	offsets := r.offsets()
-	items := v.shape.Items
-	for c, code := range r.positives() {
-		if code == 0 || !v.classes[c] {
-			continue
-		}
-		weight := v.weightOf(r, c, halfLife) * uint64(sign)
-		v.weights[c] += weight
-		calibrate(scratch, values[c*items:][:items], scales[c], int8(offsets[c]))
-		if v.pooled() {
-			accumulate(v.totals[c*items:][:items], scratch, weight)
-		} else {
-			translate(v.values[c*items:][:items], scratch, canonical())
-		}
+// setValues is for a voice with no totals. It is given all the uploads that answer the class.
+func (v *voice) setValues(class int, terms []term, s *scratch) {
+	switch len(terms) {
+	case 0:
+		clear(v.row(class)) // or it would keep the values of another voice
+	case 1:
+		calibrate(s.values, terms[0].values, uint8(terms[0].scale), int8(terms[0].offset))
+		translate(v.row(class), s.values, canonical())
+	default:
+		addUploads(s.totals, terms, overwrite, s.values)
+		v.settle(class, s.totals, s)
 	}
-	v.valuesAreTrue = !v.pooled()
+	v.valuesAreTrue[class] = true
 }
 
-// settle works out a pool's values, unless its totals are unchanged. Scratch has room for the labels of one class.
-func (v *voice) settle(scratch []byte) {
-	if v.valuesAreTrue {
-		return
-	}
-	items := v.shape.Items
-	for c, weight := range v.weights {
-		if weight != 0 {
-			divide(scratch, v.totals[c*items:][:items], weight)
-			compact(v.values[c*items:][:items], scratch)
-		}
-	}
-	v.valuesAreTrue = true
+// settle works out the values of a class from its totals.
+func (v *voice) settle(class int, totals []uint64, s *scratch) {
+	divide(s.labels, totals, v.weights[class])
+	compact(v.row(class), s.labels)
+	v.valuesAreTrue[class] = true
 }
 
 // rebase changes the power of two that is divided out. It is exact, since no upload of the voice is below the new base.
@@ -120,10 +156,14 @@ func (v *voice) rebase(base uint32) {
 	}
 	right := max(base, v.base) - v.base
 	left := max(base, v.base) - base
-	for _, row := range [][]uint64{v.weights, v.totals} {
+	shift := func(row []uint64) {
 		for i := range row {
 			row[i] = row[i] >> right << left
 		}
+	}
+	shift(v.weights)
+	if v.pooled() {
+		shift(v.totals.memory)
 	}
 	v.base = base
 }

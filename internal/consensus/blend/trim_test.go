@@ -231,3 +231,33 @@ func TestAListFromBeforeTrimmingKeepsItsLabels(t *testing.T) {
 		}
 	}
 }
+
+// The clinics are replaced several times over, so the tails run out now and then. In the second class all values are equal.
+func TestATrimmedClassFetchesLittleMoreThanWhatChanged(t *testing.T) {
+	const clinics, steps = 100, 400
+	w := newWorld(1, wire.Shape{Classes: 2, Items: 35}, 4)
+	upload := func(site int) Upload {
+		values := w.bytes(w.shape.Values(), 256)
+		clear(values[w.shape.Items:])
+		for i := range w.shape.Items {
+			values[i] = byte(int8(values[i]) / int8(2+w.versions/clinics)) // the extremes keep leaving
+		}
+		u := w.uploadOf(20+w.rand.Uint32N(9), values)
+		u.Site, u.Pool = uint32(site), uint8(1+site%2)
+		return u
+	}
+	var list []Upload
+	for site := range clinics {
+		list = append(list, upload(site))
+	}
+	running := NewTwins(w.shape, w.halfLife, w.rule)
+	for range steps {
+		site := w.rand.IntN(clinics)
+		list[site] = upload(site)
+		got, err := running.Become(list, w.fetch)
+		requireLabels(t, got, err, w.naive(list).Labels)
+	}
+	if least := clinics + 2*(steps-1); w.fetched <= least || w.fetched > 2*least {
+		t.Errorf("%d payloads were fetched; want more than %d, since the tails should have run out, but at most twice that", w.fetched, least)
+	}
+}

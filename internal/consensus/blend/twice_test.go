@@ -82,3 +82,37 @@ func TestBlendingTwiceFetchesOnceAndPassesOnAFailure(t *testing.T) {
 		t.Errorf("a failed fetch gave %v", err)
 	}
 }
+
+// The other tests flip only the lowest bit, which hardly ever changes a label if it is a total's.
+func TestTwinsFindAnyBitThatFlipsInTotalsOrKeysBetweenTwoVersions(t *testing.T) {
+	w := newWorld(1, wire.Shape{Classes: 1, Items: 2}, 4)
+	var list []Upload
+	for site := range uint32(13) {
+		list = append(list, w.uploadOf(20, w.bytes(w.shape.Values(), 30)))
+		list[site].Site, list[site].Pool = site, 1
+	}
+	want := w.naive(list).Labels
+	flips := map[string]func(r *Running, bit int){
+		"totals": func(r *Running, bit int) { r.b.voices[wire.HospitalGroups].totals.rows[0][bit/64%2] ^= 1 << (bit % 64) },
+		"keys":   func(r *Running, bit int) { r.b.trimming.tails[0][bit/64%2].keys[bit/32%2*keyLanes] ^= 1 << (bit % 32) },
+	}
+	for name, flip := range flips {
+		noticed := 0
+		for bit := range 256 {
+			twins := NewTwins(w.shape, w.halfLife, w.rule)
+			if _, err := twins.Become(list[:12], w.fetch); err != nil {
+				t.Fatal(err)
+			}
+			flip(twins.both[bit/128], bit)
+			got, err := twins.Advance(nil, list[12:], w.fetch)
+			if errors.Is(err, ErrChanged) {
+				noticed++
+			} else {
+				requireLabels(t, got, err, want)
+			}
+		}
+		if noticed == 0 {
+			t.Errorf("no flip in the %s changed the labels, so nothing was tested", name)
+		}
+	}
+}

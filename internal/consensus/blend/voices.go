@@ -145,6 +145,15 @@ func (b ballot) trimmed() bool {
 // A classSet has an element for each class.
 type classSet []bool
 
+func (s classSet) count() (n int) {
+	for _, has := range s {
+		if has {
+			n++
+		}
+	}
+	return n
+}
+
 // A division says which classes each seat speaks for. Usually no class is split, or all are, and so either the pools
 // or allClinics need no voice at all.
 type division struct {

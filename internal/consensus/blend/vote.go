@@ -2,6 +2,9 @@ package blend
 
 import (
 	"slices"
+	"sync"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -21,12 +24,26 @@ type scratch struct {
 	sorted  []byte   // a row of items for each voice
 	rows    [maxVoices][]byte
 	weights [maxVoices]uint64
+
+	terms       []term
+	decays      []uint64
+	corrections []correction
+	clinics     []trimmedClinic // by the index of their parts
 }
 
-func (s *scratch) fit(items int) {
-	s.values = resize(s.values, items)
-	s.labels = resize(s.labels, 2*items)
-	s.totals = resize(s.totals, items)
+var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
+
+func (b *blending) takeScratch(shape wire.Shape) {
+	s := spareScratch.Get().(*scratch)
+	s.values = resize(s.values, roundUp(shape.Items, keyLanes))[:shape.Items]
+	s.labels = resize(s.labels, 2*shape.Items)
+	s.totals = resize(s.totals, shape.Items)
+	b.scratch = s
+}
+
+func (b *blending) releaseScratch() {
+	spareScratch.Put(b.scratch)
+	b.scratch = nil
 }
 
 // row returns one class of some class-major values.
@@ -35,9 +52,11 @@ func (b *blending) row(values []byte, class int) []byte {
 }
 
 // labels finishes a blending whose voices have been gathered.
-func (b *blending) labels() *Labels {
+// Their parts have indices below indices.
+func (b *blending) labels(indices int) (*Labels, error) {
 	if b.trimming != nil {
-		b.trimming.correct(b.halfLife)
+		b.scratch.clinics = resize(b.scratch.clinics, indices)
+		clear(b.scratch.clinics)
 	}
 	present, exact := make([]byte, b.shape.Classes), make([]byte, 2*b.shape.Values())
 	for c, ballot := range b.ballots {
@@ -47,13 +66,19 @@ func (b *blending) labels() *Labels {
 		}
 		present[c] = 1
 		out := exact[2*c*b.shape.Items:][:2*b.shape.Items]
+		if b.trimming.has(c) && !b.trim(c) {
+			return nil, ErrChanged
+		}
 		if voters < VoicesForAVote {
 			b.mean(out, c)
 		} else {
 			b.vote(out, c)
 		}
+		if b.trimming.has(c) && b.kept {
+			b.untrim(c)
+		}
 	}
-	return NewLabels(present, exact)
+	return NewLabels(present, exact), nil
 }
 
 // mean writes the weighted mean of all uploads for one class. It takes a pool's totals, not its rounded values.
@@ -65,10 +90,10 @@ func (b *blending) mean(out []byte, class int) {
 		v := b.voices[s]
 		weight += v.weights[class]
 		if !v.pooled() {
-			accumulate(totals, b.row(v.values, class), v.weights[class])
+			accumulate(totals, v.row(class), v.weights[class])
 			continue
 		}
-		for i, total := range v.totals[class*len(totals):][:len(totals)] {
+		for i, total := range v.totals.rows[class] {
 			totals[i] += total
 		}
 	}
@@ -81,8 +106,10 @@ func (b *blending) votersOf(class int) (rows [][]byte, weights []uint64) {
 	weights = b.scratch.weights[:0]
 	for s := range b.ballots[class].voters(b.rule).all() {
 		v := b.voices[s]
-		v.settle(b.scratch.labels)
-		rows = append(rows, b.row(v.values, class))
+		if v.pooled() && !v.valuesAreTrue[class] && v.weights[class] != 0 {
+			v.settle(class, v.totals.rows[class], b.scratch)
+		}
+		rows = append(rows, v.row(class))
 		weights = append(weights, v.weights[class])
 	}
 	return rows, weights
@@ -104,19 +131,18 @@ func (b *blending) vote(out []byte, class int) {
 	}
 
 	heaviest := weightCap * upperMedian(weights)
-	totals := b.scratch.totals
-	clear(totals)
+	terms := b.scratch.terms[:0]
 	var totalWeight uint64
 	for voice, row := range rows {
-		if !kept(voice) {
-			continue
+		if kept(voice) {
+			weight := min(weights[voice], heaviest)
+			terms = append(terms, term{values: row, weight: weight})
+			totalWeight += weight
 		}
-		weight := min(weights[voice], heaviest)
-		clampToBand(b.scratch.values, row, lower, upper)
-		accumulate(totals, b.scratch.values, weight)
-		totalWeight += weight
 	}
-	divide(out, totals, totalWeight)
+	b.scratch.terms = terms
+	addVotes(b.scratch.totals, terms, lower, upper, b.scratch.values)
+	divide(out, b.scratch.totals, totalWeight)
 }
 
 // appendAgreements appends how well each row moves with the sum of the medians. An agreement is a multiple of
@@ -152,14 +178,13 @@ func upperMedian[T int64 | uint64](x []T) T {
 func medians(rows [][]byte, buffer *[]byte) (lower, upper []byte) {
 	n := len(rows)
 	items := len(rows[0])
-	*buffer = resize(*buffer, n*items)
-	sorted := func(position int) []byte { return (*buffer)[position*items:][:items] }
+	stride := roundUp(items, sortLanes)
+	*buffer = resize(*buffer, n*stride)
+	sorted := func(position int) []byte { return (*buffer)[position*stride:][:items] }
 	for i, row := range rows {
 		copy(sorted(i), row)
 	}
-	for _, c := range medianNetworks[n] {
-		order(sorted(int(c.low)), sorted(int(c.high)))
-	}
+	sortRows(*buffer, stride, medianNetworks[n])
 	return sorted((n - 1) / 2), sorted(n / 2)
 }
 
