@@ -580,3 +580,8 @@ It now waits for that end, and failed in none of 5,400. Its assertions are as th
 This is a loosening. STALL-11's two tests were first given a gap as their only symptom, and one whole run failed with labels after 20.7 s, against a limit of 20. They now also accept labels up to 10 s late.
 At 14aac4f5 they accepted any wait, and labels that never came. Side by side, seed 7400110 missed the 3 s in two runs of nine under each release, by up to 0.2 s before and 0.9 s now, and neither had late labels.
 An independent reading found that this hides no breach of safety and no cluster that stays down. It found the guard's test and the crowded shards' lane as strict as before.
+
+## The kind of a site, in the counts of support
+
+`TestSupportShowsASiteNeitherTheKindNorTheRegionOfAnother` was expected to fail. Its half on regions is now `TestSupportDoesNotShowWhichClinicsShareARegion`, which compares every count.
+Its half on the kind is dropped, which is a loosening: [no true count can hide the hospitals](withheld-lists.md#the-counts-of-support), and the guide states that limit.

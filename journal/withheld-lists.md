@@ -40,3 +40,22 @@ They recompute every version that was read, and so need every weight of every li
 | Each reader sends the administrator's token beside its own | Chosen. The record and the load are as they were. It costs the product one header. |
 
 So the runs under faults do not read withheld lists. Those differ only in the last step of encoding, which has tests of its own.
+
+## The counts of support
+
+The counts of two consecutive versions showed the added site's kind, its skill in each class, and whether its region already had a voice. The agent needs the hospitals' count ([weaker-labels.md](weaker-labels.md)).
+
+To see whether a vaguer count would do, we drew one moment's lists of 4,000 shards, with each of 14 hospitals in 55% of them and each of 620 clinics in 2.5%. The sites were then ranked by how their presence correlates with the count.
+
+| option | outcome |
+| --- | --- |
+| No counts by version, or counts that change once in a generation | One moment's counts are enough: the first 14 sites were the 14 hospitals. |
+| Counts rounded to a power of two; one bit, for eight hospitals or more; Laplace noise of scale 2 | 14 of 14 each time. |
+| One count for the whole exchange | It cannot say that some shards have no hospital, which is what a student asks. Not tried. |
+| Lists without the other sites' names | A receipt's id has its site's name, and every reader is promised the receipts. Not tried. |
+| **Count the hospitals, and let nothing else of one site enter** | Chosen. The clinics are one voice, and are counted as the list has them. |
+
+A hospital also runs every shard and a clinic about a hundred, so the lists show the kind anyway. What needs protecting is a small clinic's region and diseases.
+
+It has two costs. A class that only clinics teach is held when many of them leave the lists, or none is skilled any more, but no longer when some stay and lose their skill.
+And every changed mark is taken to include a clinic, so a hold can end one withdrawn hospital sooner.

@@ -68,19 +68,18 @@ func (e *Exchange) WithdrawnSites() *wire.WithdrawnSites {
 	if e.WithdrawalMarks == nil {
 		return nil
 	}
-	w := &wire.WithdrawnSites{Hospitals: make([]uint32, len(e.Classes)), Clinics: make([]uint32, len(e.Classes))}
+	w := &wire.WithdrawnSites{Hospitals: make([]uint32, len(e.Classes))}
 	for id, site := range e.Sites {
 		if !site.Withdrawn && len(site.Mutes) == 0 {
 			continue
 		}
 		site = e.testedSite(uint32(id))
-		counts := w.Clinics
-		if site.Kind == wire.Hospital {
-			counts = w.Hospitals
+		if site.Kind != wire.Hospital {
+			continue
 		}
-		for class := range counts {
+		for class := range w.Hospitals {
 			if site.Withdrawn || site.muteOf(uint16(class)).ByOperator {
-				counts[class]++
+				w.Hospitals[class]++
 			}
 		}
 	}

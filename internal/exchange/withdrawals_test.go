@@ -23,7 +23,7 @@ func TestAWithdrawalAfterARestoreMarksWhatWasUndone(t *testing.T) {
 	}
 }
 
-func TestWithdrawnAndMutedSitesAreCountedByKind(t *testing.T) {
+func TestOfWithdrawnAndMutedSitesOnlyHospitalsAreCounted(t *testing.T) {
 	s := hashedState(2, 1)
 	e := s.Exchanges[0]
 	if e.WithdrawnSites() != nil {
@@ -34,9 +34,7 @@ func TestWithdrawnAndMutedSitesAreCountedByKind(t *testing.T) {
 	e.addSite(Profile{Account: Account{Name: "gone"}, Kind: wire.Hospital, Withdrawn: true, Mutes: []Mute{{ByOperator: true}}})
 	e.addSite(Profile{Account: Account{Name: "muted"}, Kind: wire.Clinic, Mutes: []Mute{{ByOperator: true}}})
 	e.addSite(Profile{Account: Account{Name: "audited"}, Kind: wire.Clinic, Mutes: []Mute{{Until: 99}}})
-	clinics := make([]uint32, len(e.Classes))
-	clinics[0] = 1
-	if w := e.WithdrawnSites(); !slices.Equal(w.Hospitals, slices.Repeat([]uint32{1}, len(clinics))) || !slices.Equal(w.Clinics, clinics) {
+	if w := e.WithdrawnSites(); !slices.Equal(w.Hospitals, slices.Repeat([]uint32{1}, len(e.Classes))) {
 		t.Errorf("the counts are %v", w)
 	}
 }

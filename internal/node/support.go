@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -26,38 +25,37 @@ func (n *Node) Support(b Barrier, c Caller, q Query) (support wire.Support, err 
 	return support, err
 }
 
+// countSupport must give away as little as it can: lists name their sites, so whatever one line adds to a count, a
+// participant can tie to that site. No region or group enters, and of the clinics' weights only whether any has one.
 func countSupport(list iter.Seq[wire.Listed], classes int) []wire.ClassSupport {
-	hospitals := 0
+	type sites struct{ hospitals, clinicVoices int }
+	skilled, unskilled := make([]sites, classes), make([]sites, classes)
+	clinics := 0
 	for r := range list {
-		if r.Pool == wire.HospitalPool {
-			hospitals++
+		if r.Pool != wire.HospitalPool {
+			clinics++
 		}
-	}
-	var headcount blend.Headcount
-	headcount.Begin(classes, hospitals)
-	skilled := make([]wire.ClassSupport, classes)
-	unskilled := make([]wire.ClassSupport, classes)
-	for r := range list {
-		headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.Positives, r.Quality)
 		for class, positives := range r.Positives {
-			sites := &skilled[class]
+			of := &skilled[class]
 			if r.Quality[class] == 0 {
-				sites = &unskilled[class]
+				of = &unskilled[class]
 			}
 			switch {
 			case positives == 0:
 			case r.Pool == wire.HospitalPool:
-				sites.Hospitals++
+				of.hospitals++
 			default:
-				sites.Clinics++
+				of.clinicVoices = 1
 			}
 		}
 	}
-	for class := range skilled {
-		if skilled[class] == (wire.ClassSupport{}) {
-			skilled[class] = unskilled[class]
+	support := make([]wire.ClassSupport, classes)
+	for class, counted := range skilled {
+		voices := counted.hospitals + counted.clinicVoices
+		if voices == 0 {
+			counted = unskilled[class]
 		}
-		skilled[class].SkilledVoices = headcount.SkilledVoices(class)
+		support[class] = wire.ClassSupport{SkilledVoices: voices, Hospitals: counted.hospitals, Clinics: counted.clinicVoices * clinics}
 	}
-	return skilled
+	return support
 }

@@ -72,10 +72,10 @@ type Exchange struct {
 	Withdrawn *WithdrawnSites `json:"withdrawn,omitempty"`
 }
 
-// WithdrawnSites counts, for each class, the sites that are now withdrawn, or muted in it by an operator.
+// WithdrawnSites counts, for each class, the hospitals that are now withdrawn, or muted in it by an operator.
+// A count of clinics would tell in which class a clinic was muted.
 type WithdrawnSites struct {
 	Hospitals []uint32 `json:"hospitals"`
-	Clinics   []uint32 `json:"clinics"`
 }
 
 // InitialValidationSet is the name of the validation set that an exchange is created with.

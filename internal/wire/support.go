@@ -23,10 +23,10 @@ type Support struct {
 
 // ClassSupport is the support of one class.
 type ClassSupport struct {
-	// SkilledVoices is as in step 3 of docs/consensus.md.
+	// SkilledVoices is one for each skilled hospital, and one for all the clinics if any is skilled.
 	SkilledVoices int
-	// Hospitals and Clinics count the skilled sites or, if there is none, all that answer the class.
-	// Ten regions of clinics can be more voices than eight hospitals, so the voices alone would mislead.
+	// Hospitals counts the skilled ones. Clinics counts all that the list has, if any is skilled.
+	// Where no site is skilled, to answer the class is enough.
 	Hospitals, Clinics int
 }
 

@@ -1,6 +1,6 @@
 # API-5. The guide says that only the operator sees a site's kind and region
 
-State: fixed in lists and exports at level 1. Open in the counts of support.
+State: fixed at level 1. That hospitals can be told from clinics is a limit, which the guide states.
 
 **How it showed.** Found by an independent tester of the API. From one list, a clinic could tell which sites are hospitals, and which clinics share a region.
 
@@ -11,10 +11,7 @@ The vote needs these, but only the administrator can fetch the uploads and so re
 
 **Cost.** Rows A8 and D5 of [the list of promises](../promise-list.md) now hold in full only for the administrator. For the others, one number still means the same receipts and labels.
 
-**What is left.** `GET X/support` counts the skilled voices, hospitals and clinics of any version, and consecutive versions differ by one site.
-The agent needs the hospitals and the clinics apart ([weaker-labels.md](../weaker-labels.md)), so closing the route to sites would let weak labels replace what the hospitals taught.
-Rounding the counts still gives away each site that crosses a step, and there are thousands of shards to look on.
-Counts for the whole exchange that change only once in a generation would hide a site among those that came and went with it. That changes what the agent measures, and has not been tried.
+**The counts of support** gave the same away, since consecutive versions differ by one named site. They now depend on no region, and on the clinics' weights only through whether any clinic is skilled.
+`withdrawn` no longer counts clinics. [withheld-lists.md](../withheld-lists.md#the-counts-of-support) shows why the hospitals cannot be hidden too.
 
-**Test.** `TestAListShowsASiteNeitherTheKindNorTheRegionOfAnother` and the other tests in `internal/server/api/withheld_test.go`, and the cross-check's probe `withheldLists`.
-`TestSupportShowsASiteNeitherTheKindNorTheRegionOfAnother` is expected to fail.
+**Tests.** Those in `internal/server/api/withheld_test.go`, `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs`, and the cross-check's probe `withheldLists`.

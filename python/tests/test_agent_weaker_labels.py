@@ -121,7 +121,7 @@ class Network:
 def test_what_hospitals_taught_stays_while_only_clinics_teach_it(
     cluster: Cluster, tmp_path: Path, validated: bool, single_label: bool
 ) -> None:
-    """The clinics are more voices than the hospitals were, and all of them count as skilled."""
+    """The clinics are more than the hospitals were, and all of them count as skilled."""
     network = Network(cluster, tmp_path, validated=validated, single_label=single_label)
     network.teach(HOSPITALS)
     assert "all is well" in network.once()
@@ -212,20 +212,19 @@ def test_acting_on_a_clinic_that_never_taught_the_model_costs_nothing(
 @pytest.mark.parametrize(
     ("counts", "left"),
     [
-        ({"hospitals": [1], "clinics": [9]}, 6),
-        ({"hospitals": [1], "clinics": [0]}, 6),  # the site has been admitted again
-        ({"hospitals": [3], "clinics": [0]}, 4),
-        ({"hospitals": [4], "clinics": [0]}, None),
-        ({"hospitals": [0], "clinics": [1]}, None),  # a restore, say, after which the counts show nothing
+        ({"hospitals": [1]}, 6),  # a clinic, or a hospital that has been admitted again
+        ({"hospitals": [3]}, 4),
+        ({"hospitals": [4]}, None),
+        ({"hospitals": [0]}, None),  # a restore, say, after which the counts show nothing
         (None, None),
     ],
 )
 def test_a_hold_outlasts_only_what_is_known_to_be_a_minoritys_withdrawal(counts: Any, left: int | None) -> None:
-    before = strength.Strength(1, 6, 6, 0, 6, None, voters=6, withdrawn=[5, 1, 0])
+    before = strength.Strength(1, 6, 6, 0, 6, None, voters=6, withdrawn=[5, 1])
     described = {"withdrawal_marks": [7], "withdrawn": counts}
     after = before.after_withdrawals(*strength.withdrawn_from(described, {"a": 7}, ["a"]))
     assert (after and after.teachers) == left
-    assert strength.withdrawn_from(described, {"a": 5}, ["a"]) == [(5, None, None)]  # they are newer than the labels
+    assert strength.withdrawn_from(described, {"a": 5}, ["a"]) == [(5, None)]  # they are newer than the labels
 
 
 def test_a_file_that_does_not_say_who_taught_it_waits_a_week_for_hospitals(cluster: Cluster, tmp_path: Path) -> None:

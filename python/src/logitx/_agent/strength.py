@@ -40,11 +40,10 @@ _FEWEST_IF_SHARPER = 1 / 2
 
 
 class Withdrawn(NamedTuple):
-    """A class's mark of withdrawals, and how many sites were withdrawn or muted by an operator, if that is known."""
+    """A class's mark of withdrawals, and how many hospitals were withdrawn or muted by an operator, if known."""
 
     mark: int = 0
     hospitals: int | None = 0
-    clinics: int | None = 0
 
 
 def withdrawn_from(described: Mapping[str, Any], marks: Mapping[str, int], classes: Sequence[str]) -> list[Withdrawn]:
@@ -54,9 +53,9 @@ def withdrawn_from(described: Mapping[str, Any], marks: Mapping[str, int], class
     for c, name in enumerate(classes):
         mark = marks.get(name, 0)
         if mark != now[c] or (mark and not counts):
-            found.append(Withdrawn(mark, None, None))
+            found.append(Withdrawn(mark, None))
         else:
-            found.append(Withdrawn(mark, counts["hospitals"][c], counts["clinics"][c]) if counts else Withdrawn())
+            found.append(Withdrawn(mark, counts["hospitals"][c]) if counts else Withdrawn())
     return found
 
 
@@ -69,7 +68,7 @@ class Strength:
     hospitals: float
     clinics: float
     teachers: float
-    """Hospitals and clinics together, in hospitals. Voices would mislead: ten regions are more than eight hospitals."""
+    """Hospitals and clinics together, in hospitals. As voices, one clinic would equal a hospital."""
     spread: float | None
     """The last labels' variance, as a share of the most that it could be. It is None unless they are calibrated.
 
@@ -87,11 +86,11 @@ class Strength:
         then = Withdrawn(*self.withdrawn)
         if now.mark == then.mark:
             return self
-        if now.hospitals is None or now.clinics is None or then.hospitals is None or then.clinics is None:
+        if now.hospitals is None or then.hospitals is None:
             return None
         hospitals = now.hospitals - then.hospitals
-        # A site that has been admitted again is in neither count, so the mark alone stands for one teacher.
-        lost = max(1, hospitals + (self.clinics > 0 and now.clinics > then.clinics))
+        # Neither clinics nor hospitals that have been admitted again are counted, so the mark stands for one teacher.
+        lost = max(1, hospitals + (self.clinics > 0))
         if hospitals < 0 or 2 * lost >= self.voters:
             return None
         return replace(self, hospitals=self.hospitals - hospitals, teachers=self.teachers - hospitals)
