@@ -55,9 +55,10 @@ func reserve(address string) error {
 // Process is a child that cannot outlive this one, however this one ends.
 type Process struct {
 	*os.Process
-	// Done is closed once the child has ended, and Err then says how.
-	Done chan struct{}
-	Err  error
+	// Done is closed once the child has ended, and Err and State then say how.
+	Done  chan struct{}
+	Err   error
+	State *os.ProcessState
 }
 
 // Start starts cmd, with its output appended to a log file. It gets a process group of its own, so
@@ -80,6 +81,7 @@ func Start(cmd *exec.Cmd, logFile string) (*Process, error) {
 		started <- err
 		if err == nil {
 			p.Err = cmd.Wait()
+			p.State = cmd.ProcessState
 			close(p.Done)
 		}
 	}()

@@ -132,7 +132,7 @@ func (n *node) reap() {
 	if !n.mayStop() {
 		n.crashed()
 	}
-	n.ended.add(finalUsage(n.process.Err))
+	n.ended.add(finalUsage(n.process.State))
 	n.process = nil
 }
 

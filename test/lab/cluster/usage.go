@@ -1,10 +1,8 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
@@ -51,8 +49,8 @@ func liveUsage(pid int) (u Usage) {
 }
 
 // finalUsage is for a process that ended by itself. Its peak is left out, since the kernel's figure starts from the parent's.
-func finalUsage(waitErr error) (u Usage) {
-	if exit, ok := errors.AsType[*exec.ExitError](waitErr); ok {
+func finalUsage(exit *os.ProcessState) (u Usage) {
+	if exit != nil {
 		u.CPU = exit.UserTime() + exit.SystemTime()
 		u.WrittenBytes = exit.SysUsage().(*syscall.Rusage).Oublock * 512
 	}
