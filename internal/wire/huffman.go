@@ -1,6 +1,9 @@
 package wire
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // The parts of DEFLATE (RFC 1951) that a literalReader needs.
 const (
@@ -75,49 +78,34 @@ func (h *huffmanCode) decode(input uint64) (symbol uint16, length uint) {
 	}
 }
 
-// tableBits is how many bits of input one look-up covers. A real prediction takes about five and a half, so most
-// look-ups give two values. A larger table takes longer to fill than it saves on an upload of 7,000 values.
-const tableBits = 11
-
-// A literalTable says what each string of tableBits begins with. From the lowest byte up, an entry has the number of
-// bits used, the first value, the second value, and the number of values. An entry of 0 stands for a longer code,
-// or for a symbol that is no value.
-type literalTable [1 << tableBits]uint32
-
 const (
-	firstValueShift  = 8
-	secondValueShift = 16
-	valueCountShift  = 24
+	// tableBits is how many bits of input one look-up covers. About twenty of an upload's 7,000 values have longer codes.
+	tableBits = 11
+	// lookUps of them use at most 55 of the 57 bits that one load gives.
+	lookUps = 5
 )
 
-// fill makes the table for a complete code. Singles is scratch space.
-func (pairs *literalTable) fill(h *huffmanCode, singles *literalTable) {
-	// First comes a table of one value an entry. It is doubled for each length, since a code does not care what follows it.
-	singles[0] = 0
+// A literalTable says what each string of tableBits begins with. An entry has the length of the code in its low byte,
+// and the value in its high byte. An entry of 0 stands for a longer code, or for a symbol that is no value.
+type literalTable [1 << tableBits]uint16
+
+// fill makes the table for a complete code. It is doubled for each length, since a code does not care what follows it.
+func (t *literalTable) fill(h *huffmanCode) {
+	t[0] = 0
 	symbols := h.symbols[:]
 	var code uint16
 	for length := 1; length <= tableBits; length++ {
 		half := 1 << (length - 1)
-		copy(singles[half:2*half], singles[:half])
+		copy(t[half:2*half], t[:half])
 		code *= 2
 		for _, symbol := range symbols[:h.counts[length]] {
 			if symbol < endOfBlock {
 				// A code is sent from its highest bit down, and the input is read from its lowest bit up.
-				singles[bits.Reverse16(code)>>(16-length)] = 1<<valueCountShift | uint32(symbol)<<firstValueShift | uint32(length)
+				t[bits.Reverse16(code)>>(16-length)] = symbol<<8 | uint16(length)
 			}
 			code++
 		}
 		symbols = symbols[h.counts[length]:]
-	}
-
-	for i, first := range singles {
-		second := singles[i>>(first&15)]
-		// The sums of the counts and of the lengths are right as they stand, but the second value must move up a byte.
-		pair := first + second&^(0xff<<firstValueShift) + second&(0xff<<firstValueShift)<<(secondValueShift-firstValueShift)
-		if uint8(pair) > tableBits {
-			pair = first
-		}
-		pairs[i] = pair
 	}
 }
 
@@ -136,9 +124,10 @@ type literalReader struct {
 	// blocks counts the headers read.
 	blocks int
 
-	code    huffmanCode
-	table   literalTable
-	singles literalTable
+	code  huffmanCode
+	table literalTable
+	// laneValues is scratch space for readInLanes.
+	laneValues [lanes][maxLaneBits]byte
 }
 
 // bytesPerBlock bounds how many tables a hostile stream can have filled. Clients begin a block every 32 kB or so.
@@ -189,48 +178,44 @@ func (r *literalReader) read(values []byte) bool {
 			}
 			continue
 		}
-		values = values[r.readByTable(values):]
-		if len(values) == 0 {
-			break
+		n := r.readInLanes(values)
+		if n == 0 {
+			n = r.readUpTo(math.MaxUint, values)
 		}
-		switch symbol := r.symbol(&r.code); {
-		case symbol < endOfBlock:
-			values[0] = byte(symbol)
-			values = values[1:]
-		case symbol == endOfBlock:
+		if n == 0 {
+			if r.symbol(&r.code) != endOfBlock {
+				return false
+			}
 			r.inBlock = false
-		default:
-			return false
 		}
+		values = values[n:]
 	}
 	return true
 }
 
-// readByTable reads values until it meets a symbol that the table lacks, or comes near the end of the input or of values.
-// It returns how many it has read, and may have written over some more.
-func (r *literalReader) readByTable(values []byte) int {
-	// Five look-ups use at most 55 of the 57 bits that one load gives.
-	const lookUps = 5
-	input := r.input
-	table := &r.table
-	position := r.position
-	n := 0
-	for position/8+8 <= uint(len(input)) && n+2*lookUps <= len(values) {
-		window := le.Uint64(input[position/8:]) >> (position % 8)
-		var entry uint32
-		for range lookUps {
-			// An entry of 0 moves nothing on, so the look-ups after it find it again, and only the last needs checking.
-			entry = table[window%(1<<tableBits)]
-			window >>= entry % 64
-			le.PutUint16(values[n:n+2], uint16(entry>>firstValueShift))
-			position += uint(uint8(entry))
-			n += int(entry >> valueCountShift)
-		}
+// readUpTo reads the values whose codes begin before the position end, until values is full or the next symbol is no value.
+// It returns how many it has read.
+func (r *literalReader) readUpTo(end uint, values []byte) (n int) {
+	for n < len(values) && r.position < end {
+		window, position := r.peek(), r.position
+		entry := r.table[window%(1<<tableBits)]
 		if entry == 0 {
-			break
+			symbol, length := r.code.decode(window)
+			if symbol >= endOfBlock {
+				break
+			}
+			values[n] = byte(symbol)
+			position += length
+			n++
 		}
+		for stop := min(n+lookUps, len(values)); entry != 0 && n < stop && position < end; n++ {
+			values[n] = byte(entry >> 8)
+			position += uint(uint8(entry))
+			window >>= entry % 64
+			entry = r.table[window%(1<<tableBits)]
+		}
+		r.position = position
 	}
-	r.position = position
 	return n
 }
 
@@ -290,7 +275,7 @@ func (r *literalReader) readCode() bool {
 	if !isUnusedOffsetCode(lengths[literalCodes:]) || !r.code.init(lengths[:literalCodes]) {
 		return false
 	}
-	r.table.fill(&r.code, &r.singles)
+	r.table.fill(&r.code)
 	return true
 }
 
