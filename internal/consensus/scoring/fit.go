@@ -128,8 +128,13 @@ func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
 
 // search finds the calibration that trying all 7,936 of them would find, without trying most of them.
 //
-// It cannot simply walk downhill, because rounding and clamping leave the cost with small local minima. Instead it uses a bound.
-// A higher offset never makes the negative cases cheaper, nor the positive ones dearer. So no offset in a range can
+// It cannot simply walk downhill, because rounding and clamping leave the cost with small local minima. It uses two facts.
+//
+// Over the offsets at which no case is clamped on its costly side, the cost is a convex function but for the table's rounding,
+// which is at most half a unit for each case. So once the cost there has risen by more than a unit for each case, it never
+// again falls as low as it was.
+//
+// And a higher offset never makes the negative cases cheaper, nor the positive ones dearer. So no offset in a range can
 // cost less than the negatives do just below the range plus what the positives do just above it. A range whose bound is
 // above the best cost so far is skipped.
 type search struct {
@@ -138,6 +143,7 @@ type search struct {
 	penalty              uint64
 	negatives, positives []bin
 
+	cases     uint64 // of both kinds
 	best      classFit
 	bestTotal uint64 // best's cost with its penalty
 }
@@ -147,6 +153,11 @@ func bestCalibration(negatives, positives *histogram) classFit {
 	var room [4][len(histogram{})]bin
 	negativeBins := negatives.appendBins(room[0][:0])
 	positiveBins := positives.appendBins(room[1][:0])
+	for i := range negatives {
+		s.cases += uint64(negatives[i]) + uint64(positives[i])
+	}
+	// On each side of the identity, the best offset moves by about as much from one scale to the next as it did before.
+	var offsets, moves [2]int
 	// Most models are near the identity, and an early good result prunes more, so the scales are tried outwards from there.
 	for distance := 0; distance <= wire.MaxScale-wire.IdentityScale; distance++ {
 		for side, scale := range [2]int{wire.IdentityScale - distance, wire.IdentityScale + distance} {
@@ -155,12 +166,47 @@ func bestCalibration(negatives, positives *histogram) classFit {
 			}
 			s.scale = scale
 			s.penalty = uint64(ridge * distance * distance)
+			if s.penalty > s.bestTotal {
+				return s.best
+			}
 			s.negatives = appendScaled(room[2][:0], negativeBins, scale)
 			s.positives = appendScaled(room[3][:0], positiveBins, scale)
-			s.tryOffsets(math.MinInt8, math.MaxInt8, 0, 0)
+			offset := s.tryScale(offsets[side] + moves[side])
+			if distance == 0 {
+				offsets = [2]int{offset, offset}
+			}
+			offsets[side], moves[side] = offset, offset-offsets[side]
 		}
 	}
 	return s.best
+}
+
+// tryScale covers all the offsets, beginning near a guess. It returns a better guess.
+func (s *search) tryScale(guess int) (best int) {
+	first := max(math.MinInt8, math.MinInt8-int(s.positives[0].value))
+	last := min(math.MaxInt8, math.MaxInt8-int(s.negatives[len(s.negatives)-1].value))
+	if first > last {
+		s.tryOffsets(math.MinInt8, math.MaxInt8, 0, 0)
+		return guess
+	}
+	least := uint64(math.MaxUint64)
+	walk := func(offset, step int) {
+		for ; first <= offset && offset <= last; offset += step {
+			cost := costOf(s.negatives, offset, ifNegative) + costOf(s.positives, offset, ifPositive)
+			s.consider(offset, cost)
+			if cost < least {
+				best, least = offset, cost
+			} else if cost > least+s.cases {
+				return
+			}
+		}
+	}
+	guess = min(max(guess, first), last)
+	walk(guess, +1)
+	walk(guess-1, -1)
+	s.tryOffsets(math.MinInt8, first-1, 0, costOf(s.positives, first, ifPositive))
+	s.tryOffsets(last+1, math.MaxInt8, costOf(s.negatives, last, ifNegative), 0)
+	return best
 }
 
 // tryOffsets covers the offsets from first to last. At none of them do the negative cases cost less than
