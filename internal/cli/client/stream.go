@@ -31,6 +31,10 @@ type stream struct {
 	// answers counts those on this stream up to answersAt, each for less the older it is.
 	answers   float64
 	answersAt time.Time
+	// queueing is a moving mean of how much longer its answers take than the quickest ever did.
+	queueing time.Duration
+	// boardedAt is when uploads were last put in flight, with none left behind.
+	boardedAt time.Time
 	// leaving ends the stream once what is in flight has been answered.
 	leaving bool
 	// slow is the node's last word on its speed. advised is true once the site has found so too, and is leaving for that reason.
@@ -152,6 +156,9 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
+	if pause := s.gathering(now, limit); pause > 0 {
+		return ups, pause
+	}
 	for len(ups) < limit && len(s.flight) < s.window && !s.leaving && !s.awaitsSlowAnswer(now) {
 		up := s.take()
 		if up == nil {
@@ -163,7 +170,25 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 		}
 		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
 	}
+	if len(ups) > 0 && len(s.queue) == 0 {
+		s.boardedAt = now
+	}
 	return ups, 0
+}
+
+// maxGathering is the most that an upload waits at its site for others to go with.
+const maxGathering = 150 * time.Millisecond
+
+// gathering is how much longer the uploads that are waiting should wait for more. A write costs a node more than the frame
+// in it, so a site spaces its writes by twice the time that its uploads have lately queued in the cluster. That is next to
+// nothing while the cluster is quiet, however far away it is. Uploads that fill a write or the window, or that are going
+// again, never wait. Nor do those on a slow link, which must not idle. The caller holds s.mu.
+func (s *stream) gathering(now time.Time, limit int) time.Duration {
+	waiting := len(s.queue)
+	if waiting == 0 || waiting >= limit || waiting+len(s.flight) >= s.window || len(s.again) > 0 || s.Path.BytesPerS > 0 {
+		return 0
+	}
+	return min(2*s.queueing, maxGathering) - now.Sub(s.boardedAt)
 }
 
 // awaitsSlowAnswer keeps new uploads at the site while the oldest in flight is overdue. The window learns of a queue only
@@ -287,6 +312,8 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
 	if last {
 		s.pace(now.Sub(f.sent), len(s.flight)+1)
+		const meanOf = 8
+		s.queueing += (min(now.Sub(f.sent)-s.quickest, maxGathering) - s.queueing) / meanOf
 		s.warnIfSetAside(answer.Refusal)
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)

@@ -173,16 +173,16 @@ func (u *Uploader) awaitWork(ctx context.Context) bool {
 	}
 }
 
-// sleep waits out a pause, or with none, until there may be something new to send; false if stop came first.
+// sleep waits until there may be something new to send, or until the end of a pause if there is one; false if stop came first.
 func (u *Uploader) sleep(stop <-chan struct{}, pause time.Duration) bool {
-	wake, over := u.wake, (<-chan time.Time)(nil)
+	var over <-chan time.Time
 	if pause > 0 {
-		wake, over = nil, time.After(pause)
+		over = time.After(pause)
 	}
 	select {
 	case <-stop:
 		return false
-	case <-wake:
+	case <-u.wake:
 	case <-over:
 	}
 	return true

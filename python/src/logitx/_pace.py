@@ -1,5 +1,6 @@
 """How long to wait and how much to send, learnt from the link itself."""
 
+import math
 import random
 import threading
 import time
@@ -15,6 +16,8 @@ MAX_PATIENCE_S = 120.0
 MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
+MAX_GATHERING_S = 0.15
+"""The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
 _REPLY_LASTS_S = 10.0
 """How long a slow reply counts. The link may only have stalled, and a site that sends little gets no later one soon."""
 
@@ -31,6 +34,9 @@ class Pace:
         self._read_s = 0.0
         self._timeouts = 0
         self._batch = 1
+        self._quickest_s = math.inf
+        self._queueing_s = 0.0
+        """A moving mean of how much longer requests of uploads take than the quickest did."""
 
     def patience_s(self) -> float:
         """It doubles with every time-out after the first, so no link is too slow to make progress on."""
@@ -66,6 +72,10 @@ class Pace:
         size = self._batch
         return random.randint(size - size // 3, size)
 
+    def gathering_s(self) -> float:
+        """How far apart to send requests that are not full. Each costs a busy node more than the frames in it."""
+        return min(2 * self._queueing_s, MAX_GATHERING_S)
+
     def answered(self, took_s: float) -> None:
         """Notes a small request."""
         with self._lock:
@@ -92,6 +102,8 @@ class Pace:
         with self._lock:
             if frames > 1 or took_s < SLACK_S / 2:  # one frame alone says little about a slow link
                 self._timeouts = 0
+            self._quickest_s = min(self._quickest_s, took_s)
+            self._queueing_s += (min(took_s - self._quickest_s, MAX_GATHERING_S) - self._queueing_s) / 8
             aim_s = max(0.25, 6 * self._round_trip_s())
             if took_s < aim_s and 2 * frames > self._batch:
                 self._batch = min(max(2 * self._batch, 4), MAX_BATCH)

@@ -74,6 +74,8 @@ class Sender:
         self._standing_at = -math.inf
         self._trimmed_at = -math.inf
         self._warned_at = -math.inf
+        self._gathers_until = -math.inf
+        """When the next request of uploads may go, if the last one took all that was waiting."""
         self._failures = 0
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
@@ -108,7 +110,7 @@ class Sender:
                 if not has_turn:
                     self._must_ask_about_losses = False  # the sender that has the turn does that
                 if not (has_turn and self._step()):
-                    self._hurry.wait(_LINGER_S)
+                    self._hurry.wait(max(_LINGER_S, self._gathers_until - time.monotonic()))
                     if time.monotonic() > self._attended_until:
                         self._hurry.clear()
                     self.wake.wait(_POLL_S)
@@ -250,9 +252,12 @@ class Sender:
     def _send_next(self, models: list[sqlite3.Row]) -> bool:
         """Uploads go oldest first. But a generation has few scores, so the newest model has its score before all."""
         sendable = [model for model in models if model["sendable"] and not self._is_hopeless(model)]
-        if not sendable:
+        if not sendable or self._attended_until < time.monotonic() < self._gathers_until:
             return False
-        return self._score_for(sendable[-1]) or any(self._score_for(m) or self._send_uploads(m) for m in sendable)
+        newest = sendable[-1]
+        return self._score_for(newest) or any(
+            self._score_for(m) or self._send_uploads(m, is_last=m is newest) for m in sendable
+        )
 
     def _score_for(self, model: sqlite3.Row) -> bool:
         """Offers the predictions whose score this model is to have. False if there is no need."""
@@ -266,11 +271,14 @@ class Sender:
         self._send_validation(source)
         return True
 
-    def _send_uploads(self, model: sqlite3.Row) -> bool:
+    def _send_uploads(self, model: sqlite3.Row, *, is_last: bool) -> bool:
         held_back = self._blocked.held_back(self._longest_pause_s())
-        uploads = self._backlog.take(model["id"], self._link.pace.batch(), held_back)
+        batch = self._link.pace.batch()
+        uploads = self._backlog.take(model["id"], batch, held_back)
         if uploads:
             self._lanes.send(uploads)
+        if is_last and 0 < len(uploads) < batch:
+            self._gathers_until = time.monotonic() + self._link.pace.gathering_s()
         return bool(uploads)
 
     def _send_validation(self, model: sqlite3.Row) -> None:

@@ -1,0 +1,14 @@
+from logitx._pace import MAX_GATHERING_S, Pace
+
+
+def test_uploads_gather_only_while_they_queue_in_the_cluster():
+    pace = Pace()
+
+    def gathering_after(took_s):
+        for _ in range(60):
+            pace.delivered(1, took_s)
+        return pace.gathering_s()
+
+    assert gathering_after(0.6) == 0  # far away, and quiet
+    assert gathering_after(0.9) == MAX_GATHERING_S
+    assert gathering_after(0.6) < 0.001
