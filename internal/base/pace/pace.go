@@ -1,4 +1,4 @@
-// Package pace has the two waits that a context can end.
+// Package pace has the two waits that a context can end, and the rule for the pauses between batches.
 package pace
 
 import (

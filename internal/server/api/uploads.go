@@ -31,7 +31,6 @@ type pending struct {
 	content  *[]byte
 	shard    uint32
 	revision uint64
-	digest   wire.Digest
 	arrived  time.Time
 	admitted time.Time
 
@@ -196,7 +195,7 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		}
 		arriving.Release()
 		body.restart()
-		p.digest = p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
+		p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
 		p.upload.SetMadeFor(s.caller.For)
 		s.api.node.Submit(&p.upload)
 	}
@@ -260,7 +259,8 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	number(`,"revision":`, p.revision)
 	b = wire.ReceiptID{Exchange: s.caller.Of, Shard: p.shard, Version: p.version, Site: s.caller.Name}.Append(append(b, `,"receipt":{"id":"`...))
 	number(`","version":`, p.version)
-	b = hex.AppendEncode(append(b, `,"digest":"`...), p.digest[:])
+	digest := p.upload.Digest()
+	b = hex.AppendEncode(append(b, `,"digest":"`...), digest[:])
 	if s.api.node.Health.AdvisesSite() {
 		return append(b, `"},"slow":true}`+"\n"...)
 	}

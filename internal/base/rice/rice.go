@@ -39,66 +39,71 @@ type header struct{ centre, step, width uint8 }
 func groupsOf(values int) int { return (values + groupValues - 1) / groupValues }
 
 // An Encoder has the memory for packing rows. The zero value is ready.
-type Encoder struct{ groups []uint64 }
+type Encoder struct {
+	// row is padded to whole groups.
+	row []byte
+	// codes has the quotients of each group: see codeQuotientsPortably.
+	codes []uint64
+}
 
 // Append appends a row of signed values, which must not be empty.
 func (e *Encoder) Append(dst, row []byte) []byte {
 	e.load(row)
-	h := locate(e.groups)
+	h := locate(e.row)
 	if h.step == valueBits {
 		return append(dst, h.centre, h.step, h.width)
 	}
-	total := fold(e.groups, h)
-	h.width = bestWidth(total, len(e.groups)*groupValues, h.step)
+	total := fold(e.row, h)
+	h.width = bestWidth(total, len(e.row), h.step)
 	dst = append(dst, h.centre, h.step, h.width)
+	groups := len(e.codes)
 	for bit := range h.width {
-		dst = appendPlane(dst, e.groups, bit)
+		dst = slices.Grow(dst, groups)[:len(dst)+groups]
+		fillPlane(dst[len(dst)-groups:], e.row, bit)
 	}
-	return appendQuotients(dst, e.groups, h.width, total)
+	return e.appendQuotients(dst, h.width, total)
 }
 
 // load pads the row with its last value.
 func (e *Encoder) load(row []byte) {
-	count := groupsOf(len(row))
-	e.groups = slices.Grow(e.groups[:0], count)[:count]
-	for i := range count - 1 {
-		e.groups[i] = le.Uint64(row[i*groupValues:])
-	}
-	var last [groupValues]byte
-	le.PutUint64(last[:], uint64(row[len(row)-1])*lowBits)
-	copy(last[:], row[(count-1)*groupValues:])
-	e.groups[count-1] = le.Uint64(last[:])
+	groups := groupsOf(len(row))
+	e.row = le.AppendUint64(append(e.row[:0], row...), uint64(row[len(row)-1])*lowBits)[:groups*groupValues]
+	e.codes = slices.Grow(e.codes[:0], groups)[:groups]
 }
 
 // locate finds the step, and as the centre the value nearest to the mean that is a whole number of steps from the others.
-func locate(groups []uint64) header {
-	first := uint8(groups[0])
-	var differences uint64
-	biasedSum := 0
-	for _, group := range groups {
-		differences |= group ^ uint64(first)*lowBits
-		biasedSum += sumOfBytes(group ^ topBits)
-	}
+func locate(row []byte) header {
+	first := row[0]
+	differences, biasedSum := survey(row, first)
 	differences |= differences >> 32
 	differences |= differences >> 16
 	differences |= differences >> 8
 	step := bits.TrailingZeros8(uint8(differences))
 
-	count := len(groups) * groupValues
-	mean := uint8((biasedSum+count/2)/count) ^ 0x80
+	mean := uint8((biasedSum+len(row)/2)/len(row)) ^ 0x80
 	stepsFromFirst := (int(mean-first) + 1<<step/2) >> step
 	return header{centre: first + uint8(stepsFromFirst<<step), step: uint8(step)}
 }
 
-// fold replaces each value with its folded distance from the centre, in steps, and returns the sum of those.
-func fold(groups []uint64, h header) (total int) {
+// surveyPortably gives the bits in which any group differs from first, and the sum of the values with 128 added to each.
+func surveyPortably(row []byte, first uint8) (differences uint64, biasedSum int) {
+	for ; len(row) >= groupValues; row = row[groupValues:] {
+		group := le.Uint64(row)
+		differences |= group ^ uint64(first)*lowBits
+		biasedSum += sumOfBytes(group ^ topBits)
+	}
+	return differences, biasedSum
+}
+
+// foldPortably replaces each value with its folded distance from the centre, in steps, and returns the sum of those.
+func foldPortably(row []byte, h header) (total int) {
 	opposite := uint64(-h.centre) * lowBits
 	kept := uint64(0xff>>h.step) * lowBits
-	for i, group := range groups {
-		distances := addBytes(group, opposite)
+	for ; len(row) >= groupValues; row = row[groupValues:] {
+		distances := addBytes(le.Uint64(row), opposite)
 		negative := distances & topBits >> 7 * 0xff
 		folded := (distances&^topBits<<1 ^ negative) >> (h.step & 7) & kept
-		groups[i] = folded
+		le.PutUint64(row, folded)
 		total += sumOfBytes(folded)
 	}
 	return total
@@ -113,56 +118,70 @@ func bestWidth(total, count int, step uint8) (width uint8) {
 	return width
 }
 
-func appendPlane(dst []byte, groups []uint64, bit uint8) []byte {
+func fillPlanePortably(plane, row []byte, bit uint8) {
 	// The multiplication moves the lowest bit of byte i to bit 56+i.
 	const gather = 0x0102040810204080
-	dst = slices.Grow(dst, len(groups))
-	plane := dst[len(dst):][:len(groups)]
-	for i, group := range groups {
-		plane[i] = byte(group >> (bit & 7) & lowBits * gather >> 56)
+	for i := range plane {
+		plane[i] = byte(le.Uint64(row[i*groupValues:]) >> (bit & 7) & lowBits * gather >> 56)
 	}
-	return dst[:len(dst)+len(groups)]
 }
 
-// appendQuotients is given the sum of the numbers, which bounds the length of their quotients.
-func appendQuotients(dst []byte, groups []uint64, width uint8, total int) []byte {
-	// pending has the bits of the byte at end. With up to 7 of those, a code of longestCode bits still fits a uint64.
-	const longestCode, storeBytes = 56, 8
-	end := len(dst)
-	dst = slices.Grow(dst, len(groups)+total>>width/8+1+storeBytes)
-	dst = dst[:cap(dst)]
-	var pending, pendingBits uint64
-	put := func(code, length uint64) {
-		pending |= code << (pendingBits & 63)
-		pendingBits += length
-		le.PutUint64(dst[end:], pending)
-		end += int(pendingBits / 8)
-		pending >>= pendingBits & longestCode
-		pendingBits %= 8
-	}
+// longestCode is as many bits as fit a uint64 beside a byte.
+const longestCode = 56
+
+// codeQuotientsPortably gives each group the bits of its quotients, and above them a byte with the number of those bits.
+// A group that needs more than longestCode gets 0.
+func codeQuotientsPortably(codes []uint64, row []byte, width uint8) {
 	kept := uint64(0xff>>width) * lowBits
-	for _, group := range groups {
-		quotients := group >> (width & 7) & kept
+	for i := range codes {
+		quotients := le.Uint64(row[i*groupValues:]) >> (width & 7) & kept
+		codes[i] = 0
 		if length := uint64(sumOfBytes(quotients)) + groupValues; length <= longestCode {
 			// Byte i of ones is the position of the one that ends quotient i.
 			ones := quotients*lowBits + 0x0706050403020100
-			put(1<<(ones&63)|1<<(ones>>8&63)|1<<(ones>>16&63)|1<<(ones>>24&63)|
-				1<<(ones>>32&63)|1<<(ones>>40&63)|1<<(ones>>48&63)|1<<(ones>>56&63), length)
+			codes[i] = 1<<(ones&63) | 1<<(ones>>8&63) | 1<<(ones>>16&63) | 1<<(ones>>24&63) |
+				1<<(ones>>32&63) | 1<<(ones>>40&63) | 1<<(ones>>48&63) | 1<<(ones>>56&63) | length<<longestCode
+		}
+	}
+}
+
+// A cursor is where the next bits go: the byte at end, which so far has pendingBits of them.
+type cursor struct {
+	end                  int
+	pending, pendingBits uint64
+}
+
+// put writes a code of at most longestCode bits, and zeros after it up to eight bytes in all.
+func (c cursor) put(dst []byte, code, length uint64) cursor {
+	pending, pendingBits := c.pending|code<<(c.pendingBits&63), c.pendingBits+length
+	le.PutUint64(dst[c.end:c.end+8], pending)
+	return cursor{c.end + int(pendingBits/8), pending >> (pendingBits & longestCode), pendingBits % 8}
+}
+
+// appendQuotients is given the sum of the numbers, which bounds the length of their quotients.
+func (e *Encoder) appendQuotients(dst []byte, width uint8, total int) []byte {
+	const storeBytes = 8
+	at := cursor{end: len(dst)}
+	dst = slices.Grow(dst, len(e.codes)+total>>width/8+1+storeBytes)
+	dst = dst[:cap(dst)]
+	codeQuotients(e.codes, e.row, width)
+	for i, code := range e.codes {
+		if code != 0 {
+			at = at.put(dst, code%(1<<longestCode), code>>longestCode)
 			continue
 		}
-		for i := range groupValues {
-			zeros := quotients >> (8 * i) & 0xff
+		for _, number := range e.row[i*groupValues:][:groupValues] {
+			zeros := uint64(number >> width)
 			for ; zeros >= longestCode; zeros -= longestCode {
-				put(0, longestCode)
+				at = at.put(dst, 0, longestCode)
 			}
-			put(1<<zeros, zeros+1)
+			at = at.put(dst, 1<<zeros, zeros+1)
 		}
 	}
-	if pendingBits > 0 {
-		dst[end] = byte(pending)
-		end++
+	if at.pendingBits > 0 {
+		at.end++
 	}
-	return dst[:end]
+	return dst[:at.end]
 }
 
 // Decode fills the first count bytes of dst, which must have Slack more, with the row that packed begins with.

@@ -1,0 +1,87 @@
+// Package multisha works out the SHA-256 of many messages at once.
+//
+// One message gives a processor little to do side by side, since each round needs the one before it. With AVX-512,
+// sixteen messages of one length go through the rounds together, one in each lane of the registers. That takes about a third
+// of the time of the processor's own SHA instructions. Every other message is left to crypto/sha256.
+package multisha
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	// Lanes is how many messages are hashed together.
+	Lanes = 16
+	// fewestTogether is the number of messages from which all the lanes cost less than hashing each by itself.
+	fewestTogether = 7
+
+	blockBytes  = sha256.BlockSize
+	lengthBytes = 8
+	stateWords  = 8
+)
+
+// Sum returns the SHA-256 of each message. Only neighbours of one length are hashed together.
+func Sum(messages [][]byte) [][sha256.Size]byte {
+	sums := make([][sha256.Size]byte, len(messages))
+	for done := 0; done < len(messages); {
+		rest := messages[done:]
+		count := 1
+		for count < min(len(rest), Lanes) && len(rest[count]) == len(rest[0]) {
+			count++
+		}
+		if hasLanes && count >= fewestTogether {
+			sumTogether(sums[done:], rest[:count])
+		} else {
+			for i, message := range rest[:count] {
+				sums[done+i] = sha256.Sum256(message)
+			}
+		}
+		done += count
+	}
+	return sums
+}
+
+// A state has each word of the hash in each lane.
+type state [stateWords][Lanes]uint32
+
+// initial is H(0) of FIPS 180-4.
+var initial = [stateWords]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
+
+// sumTogether hashes messages that have one length and are no more than the lanes.
+func sumTogether(sums [][sha256.Size]byte, messages [][]byte) {
+	var s state
+	for word := range s {
+		for lane := range Lanes {
+			s[word][lane] = initial[word]
+		}
+	}
+	length := len(messages[0])
+	wholeBytes := length - length%blockBytes
+	// The last bytes are followed by a set bit, zeros and the length, in one block or two.
+	tailBytes := blockBytes
+	if length-wholeBytes+1+lengthBytes > blockBytes {
+		tailBytes += blockBytes
+	}
+	var tails [Lanes][2 * blockBytes]byte
+	var heads, ends [Lanes][]byte
+	for lane := range Lanes {
+		message := messages[lane%len(messages)] // a spare lane repeats another
+		heads[lane] = message[:wholeBytes]
+		tail := tails[lane][:tailBytes]
+		copied := copy(tail, message[wholeBytes:])
+		tail[copied] = 0x80
+		binary.BigEndian.PutUint64(tail[tailBytes-lengthBytes:], 8*uint64(length))
+		ends[lane] = tail
+	}
+	if wholeBytes > 0 {
+		compress(&s, &heads)
+	}
+	compress(&s, &ends)
+
+	for lane := range messages {
+		for word := range s {
+			binary.BigEndian.PutUint32(sums[lane][4*word:], s[word][lane])
+		}
+	}
+}

@@ -1,0 +1,19 @@
+//go:build !amd64
+
+package rice
+
+func merge(row, planes []byte, h header) { mergePortably(row, planes, h, 0) }
+
+func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
+	return readQuotientsPortably(dst, count, packed, 0)
+}
+
+func survey(row []byte, first uint8) (differences uint64, biasedSum int) {
+	return surveyPortably(row, first)
+}
+
+func fold(row []byte, h header) (total int) { return foldPortably(row, h) }
+
+func fillPlane(plane, row []byte, bit uint8) { fillPlanePortably(plane, row, bit) }
+
+func codeQuotients(codes []uint64, row []byte, width uint8) { codeQuotientsPortably(codes, row, width) }
