@@ -147,7 +147,7 @@ func (n *node) stop(signal syscall.Signal) {
 	if n.process == nil {
 		return
 	}
-	n.ended.add(liveUsage(n.process.Pid))
+	n.ended.add(Usage{PeakRSSBytes: liveUsage(n.process.Pid).PeakRSSBytes})
 	n.process.Signal(signal)
 	n.process.Signal(syscall.SIGCONT)
 	select {
@@ -156,6 +156,7 @@ func (n *node) stop(signal syscall.Signal) {
 		n.process.Kill()
 		<-n.process.Done
 	}
+	n.ended.add(finalUsage(n.process.State))
 	if n.process.Failed() && !n.mayStop() {
 		n.crashed()
 	}

@@ -48,7 +48,7 @@ func liveUsage(pid int) (u Usage) {
 	return u
 }
 
-// finalUsage is for a process that ended by itself. Its peak is left out, since the kernel's figure starts from the parent's.
+// finalUsage is for a process that has ended. Its peak is left out, since the kernel's figure starts from the parent's.
 func finalUsage(exit *os.ProcessState) (u Usage) {
 	if exit != nil {
 		u.CPU = exit.UserTime() + exit.SystemTime()
