@@ -4,7 +4,7 @@ from logitx._pace import MAX_GATHERING_S, Pace
 def test_uploads_gather_only_while_they_queue_in_the_cluster():
     pace = Pace()
 
-    def gathering_after(took_s):
+    def gathering_after(took_s: float) -> float:
         for _ in range(60):
             pace.delivered(1, took_s)
         return pace.gathering_s()

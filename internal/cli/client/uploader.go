@@ -218,7 +218,8 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 	if u.quickest == 0 || took < u.quickest {
 		u.quickest = took
 	}
-	prompt := max(slowAnswer/2, u.quickest*9/8)
+	// A busy node lets its batches gather for longer, which is no queue.
+	prompt := max(slowAnswer/2, u.quickest+slowAnswer/4, u.quickest*9/8)
 	least := u.leastWindow()
 	switch {
 	case u.window < least:
