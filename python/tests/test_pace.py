@@ -1,7 +1,7 @@
 from logitx._pace import MAX_GATHERING_S, Pace
 
 
-def test_uploads_gather_only_while_they_queue_in_the_cluster():
+def test_uploads_gather_only_while_they_queue_in_the_cluster() -> None:
     pace = Pace()
 
     def gathering_after(took_s: float) -> float:
