@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -51,8 +52,14 @@ func (s *State) Checksum() Checksum {
 }
 
 func hashOf(kind string, row any) uint64 {
-	return xxhash.Sum64(canonical.Append([]byte(kind), row))
+	b := encodings.Get().(*[]byte)
+	defer encodings.Put(b)
+	*b = canonical.Append(append((*b)[:0], kind...), row)
+	return xxhash.Sum64(*b)
 }
+
+// encodings has buffers for hashOf. A site's predictions would otherwise grow a new one to 80 kB at every score.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *Charter) hash() uint64 { return hashOf("charter", c) }
 

@@ -145,7 +145,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 
 	record := &exchange.RecordScore{
 		ScoreRequest: request, Declined: declined, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
-		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions,
+		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions, Level: level,
 	}
 	return n.command(exchange.Command{RecordScore: record})
 }

@@ -64,6 +64,20 @@ func (e *Encoder) Append(dst, row []byte) []byte {
 	return e.appendQuotients(dst, h.width, total)
 }
 
+// AppendRows appends values as rows of count each. It gives up as soon as the result is no shorter than the rows so far,
+// so values that do not pack cost one row.
+func (e *Encoder) AppendRows(dst, values []byte, count int) (_ []byte, shorter bool) {
+	plainEnd := len(dst)
+	for row := range slices.Chunk(values, count) {
+		dst = e.Append(dst, row)
+		plainEnd += count
+		if len(dst) >= plainEnd {
+			return dst, false
+		}
+	}
+	return dst, true
+}
+
 // load pads the row with its last value.
 func (e *Encoder) load(row []byte) {
 	groups := groupsOf(len(row))
@@ -209,6 +223,16 @@ func Decode(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
 		merge(dst[:groups*groupValues], packed[:planeBytes], h)
 	}
 	return rest, ok
+}
+
+// DecodeRows is Decode for so many rows, which must be all that packed holds.
+func DecodeRows(dst []byte, rows, count int, packed []byte) (ok bool) {
+	for row := range rows {
+		if packed, ok = Decode(dst[row*count:], count, packed); !ok {
+			return false
+		}
+	}
+	return len(packed) == 0
 }
 
 // unary says what each byte of quotients holds.

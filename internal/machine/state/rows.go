@@ -162,12 +162,12 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 				note(b.Delete(key(k, kindPredictions, r.Exchange, r.ID, row), nil))
 			}
 		} else {
-			v = r.Value.Append(v[:0])
+			v = r.Value.AppendAt(c.Meta.Level, v[:0])
 			note(b.Set(key(k, kindPredictions, r.Exchange, r.ID), v, nil))
 		}
 	}
 	for _, r := range c.Samples {
-		v = r.Value.Append(v[:0])
+		v = r.Value.AppendAt(c.Meta.Level, v[:0])
 		note(b.Set(key(k, kindPredictions, r.Exchange, r.ID, r.Value.Row), v, nil))
 	}
 	for _, p := range c.Pieces {
