@@ -26,6 +26,8 @@ func (r *run) plan() (plan []cluster.Fault) {
 func (r *run) startCluster(ctx context.Context) (err error) {
 	o := cluster.Options{Nodes: r.w.Cluster.Nodes, Zones: r.w.Cluster.Zones, Link: link.Spec(r.w.Cluster.Link), Plan: r.plan(), Seed: uint64(r.w.Seed)}
 	o.DiskBytesPerS = r.w.Cluster.DiskMBPerS * 1e6
+	o.DiskOperationsPerS = r.w.Cluster.DiskOperationsPerS
+	o.CacheBytes = int64(r.w.Cluster.CacheMB * 1e6)
 	o.DiskBytes = int64(r.w.Cluster.DiskMB * 1e6)
 	if r.Configure != nil {
 		r.Configure(&o)

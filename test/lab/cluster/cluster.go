@@ -42,6 +42,9 @@ type Options struct {
 	Link link.Spec
 	// DiskBytesPerS, if not 0, is how fast each node's disk writes.
 	DiskBytesPerS float64
+	// These add to that limit if they are not 0: see disk.Speed.
+	DiskOperationsPerS float64
+	CacheBytes         int64
 	// DiskBytes, if not 0, is the size of each node's disk. What a fault takes from a disk is not given back to its free space.
 	DiskBytes int64
 	// Plan has every kind of fault that may be injected, and the greatest Age. Nodes get only the hooks that these

@@ -43,8 +43,8 @@ type launch struct {
 	MarkerPlace                       string
 	ScrubEvery                        time.Duration
 	Lists                             ListThresholds
-	DiskBytes                         int64
-	DiskBytesPerS                     float64
+	DiskBytes, CacheBytes             int64
+	DiskBytesPerS, DiskOperationsPerS float64
 }
 
 // RunIfNode never returns in a process that a Cluster started. Call it first in main, or in TestMain.
@@ -105,7 +105,10 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 			troubled.Trouble.FreeBytes.Store(l.DiskBytes)
 		}
 		if l.DiskBytesPerS > 0 {
-			troubled.Speed = &disk.Speed{BytesPerS: l.DiskBytesPerS}
+			troubled.Speed = &disk.Speed{BytesPerS: l.DiskBytesPerS, OperationsPerS: l.DiskOperationsPerS}
+			if l.CacheBytes > 0 {
+				troubled.Speed.Cache = disk.NewCache(l.CacheBytes)
+			}
 		}
 		if l.SkipSyncsIn != "" {
 			troubled.SkipSyncsIn = filepath.Join(cfg.DataDir, l.SkipSyncsIn)

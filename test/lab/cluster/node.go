@@ -88,6 +88,7 @@ func (n *node) start() error {
 		Lists:        c.options.Lists,
 		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
 		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS, DiskBytes: c.options.DiskBytes,
+		DiskOperationsPerS: c.options.DiskOperationsPerS, CacheBytes: c.options.CacheBytes,
 	})
 	if err != nil {
 		return err

@@ -9,17 +9,24 @@ import (
 // files in turns, so a small sync waits for a part of each large one, and not for all of them.
 const turnBytes = 512 << 10
 
-// Speed limits how fast one disk writes. Writes go to memory at once, and a sync takes the time for what it makes durable.
+// operationBytes is the most that counts as one operation, as on the disks that clouds rent out.
+const operationBytes = 256 << 10
+
+// Speed limits how fast one disk works. Writes go to memory at once, and a sync takes the time for what it makes durable.
 type Speed struct {
 	BytesPerS float64
+	// OperationsPerS, if not 0, is a second limit.
+	OperationsPerS float64
+	// Cache, if not nil, decides which reads need the disk. Otherwise none does.
+	Cache *Cache
 
 	mu sync.Mutex
-	// busyUntil is when the disk will have written all the turns that have been taken.
-	busyUntil time.Time
+	// These are when each limit will have allowed all the turns that have been taken.
+	bytesDoneAt, operationsDoneAt time.Time
 }
 
-// write returns once the disk has written so many bytes.
-func (s *Speed) write(bytes int64) {
+// transfer returns once the disk has read or written so many bytes in a row.
+func (s *Speed) transfer(bytes int64) {
 	// Each turn is booked from the end of the one before, so a sleep that overshoots wastes none of the disk's time.
 	done := time.Now()
 	for ; bytes > 0; bytes -= turnBytes {
@@ -32,9 +39,20 @@ func (s *Speed) write(bytes int64) {
 func (s *Speed) book(from time.Time, bytes int64) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if from.After(s.busyUntil) {
-		s.busyUntil = from
+	s.bytesDoneAt = later(from, s.bytesDoneAt).Add(timeFor(bytes, s.BytesPerS))
+	if s.OperationsPerS > 0 {
+		s.operationsDoneAt = later(from, s.operationsDoneAt).Add(timeFor((bytes+operationBytes-1)/operationBytes, s.OperationsPerS))
 	}
-	s.busyUntil = s.busyUntil.Add(time.Duration(float64(bytes) / s.BytesPerS * float64(time.Second)))
-	return s.busyUntil
+	return later(s.bytesDoneAt, s.operationsDoneAt)
+}
+
+func timeFor(count int64, perS float64) time.Duration {
+	return time.Duration(float64(count) / perS * float64(time.Second))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -12,11 +12,11 @@ func TestSyncsShareTheSpeedOfTheDisk(t *testing.T) {
 		began := time.Now()
 		large := make(chan time.Duration)
 		go func() {
-			speed.write(10 * turnBytes)
+			speed.transfer(10 * turnBytes)
 			large <- time.Since(began)
 		}()
 		synctest.Wait()
-		speed.write(turnBytes)
+		speed.transfer(turnBytes)
 		if small := time.Since(began); small != 2*time.Second {
 			t.Errorf("a small sync beside a large one took %v, and should wait for one turn", small)
 		}

@@ -116,12 +116,14 @@ type troubledFile struct {
 	unsynced atomic.Int64
 	// reserved is where the preallocated space ends.
 	reserved atomic.Int64
+	// readUpTo is where the last ReadAt ended.
+	readUpTo atomic.Int64
 }
 
 func (f *troubledFile) Write(b []byte) (int, error) {
-	if f.trouble.Filled.Load() > 0 {
+	if f.trouble.Filled.Load() > 0 || f.hasCache() {
 		offset, _ := position(f)
-		if err := f.grow(offset + int64(len(b))); err != nil {
+		if err := f.occupy(offset, int64(len(b))); err != nil {
 			return 0, err
 		}
 	}
@@ -130,7 +132,7 @@ func (f *troubledFile) Write(b []byte) (int, error) {
 }
 
 func (f *troubledFile) WriteAt(b []byte, offset int64) (int, error) {
-	if err := f.grow(offset + int64(len(b))); err != nil {
+	if err := f.occupy(offset, int64(len(b))); err != nil {
 		return 0, err
 	}
 	f.unsynced.Add(int64(len(b)))
@@ -143,6 +145,14 @@ func (f *troubledFile) Preallocate(offset, length int64) error {
 	}
 	f.reserved.Store(max(f.reserved.Load(), offset+length))
 	return f.File.Preallocate(offset, length)
+}
+
+// occupy takes the space and the cache's pages for a write.
+func (f *troubledFile) occupy(offset, bytes int64) error {
+	if f.hasCache() {
+		f.speed.Cache.use(f.name, offset, bytes)
+	}
+	return f.grow(offset + bytes)
 }
 
 // grow takes the space that the file needs to reach end.
@@ -167,7 +177,7 @@ func (f *troubledFile) sync(sync func() error) error {
 		return nil
 	}
 	if f.speed != nil {
-		f.speed.write(f.unsynced.Swap(0))
+		f.speed.transfer(f.unsynced.Swap(0))
 	}
 	// The wait is in steps, so that it ends when the fault does.
 	for start := time.Now(); ; {

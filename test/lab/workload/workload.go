@@ -36,6 +36,10 @@ type Cluster struct {
 	Link  Link `toml:"link"`
 	// DiskMBPerS, if not 0, is how fast each node's disk writes, in 1,000,000 bytes a second.
 	DiskMBPerS float64 `toml:"disk_mb_s"`
+	// DiskOperationsPerS, if not 0, is how many reads and writes that disk does a second.
+	DiskOperationsPerS float64 `toml:"disk_iops"`
+	// CacheMB, if not 0, is how much of its files a node has in memory. Other reads share the disk's limits.
+	CacheMB float64 `toml:"cache_mb"`
 	// DiskMB, if not 0, is the size of each node's disk, in 1,000,000 bytes.
 	DiskMB float64 `toml:"disk_mb"`
 }
