@@ -1,13 +1,15 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
-	"hash/crc32"
 	"iter"
 	"slices"
+
+	"github.com/lanternway/logitx/internal/base/seal"
 )
 
 // A Change sets or empties one place of a list. A site's place is its number in the order of enrolment, from 0.
@@ -33,15 +35,29 @@ type ListChanges struct {
 // The next list is made from it at the cost of what has changed, because the two share every block that has no change.
 // The zero value is the empty list.
 type SharedList struct {
-	number    uint64
-	blocks    []*ListBlock // in ascending order of places
+	number uint64
+	blocks []*ListBlock // in ascending order of places
+	listTotals
+	// served is set for a list that a node keeps. Only that has withheld digests, and checksums.
+	served bool
+}
+
+// listTotals sum up the lines of a list or of a block.
+type listTotals struct {
 	receipts  int
 	lineBytes int
 	// digest is the exclusive or of the SHA-256 of each place with its line.
 	digest Digest
-	// withheldDigest is the same with every line withheld. It is kept only if the list is served.
+	// withheldDigest is the same with every line withheld.
 	withheldDigest Digest
-	served         bool
+}
+
+// add adds other totals, or with a sign of -1 takes them out.
+func (t *listTotals) add(other *listTotals, sign int) {
+	t.receipts += sign * other.receipts
+	t.lineBytes += sign * other.lineBytes
+	subtle.XORBytes(t.digest[:], t.digest[:], other.digest[:])
+	subtle.XORBytes(t.withheldDigest[:], t.withheldDigest[:], other.withheldDigest[:])
 }
 
 // blockPlaces balances the two things that a change copies: one block, and a pointer to every block.
@@ -55,6 +71,8 @@ type ListBlock struct {
 	// with an earlier list must be told of it.
 	entries []blockEntry
 	lines   []byte
+	totals  listTotals
+	seal    seal.Sum
 }
 
 type blockEntry struct {
@@ -119,24 +137,27 @@ func (l *SharedList) Bytes() int {
 	return l.lineBytes + bytesPerBlock*len(l.blocks)
 }
 
-// Checksum covers all of the list's memory. It is for whoever keeps the list, to find out that a bit has flipped.
+// Checksum is for whoever keeps a served list, to find out that a bit has flipped. Of each block it covers only the
+// block's own checksum, and what decides whether a reader needs the block. So a read tests only as much as it uses.
 func (l *SharedList) Checksum() uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	numbers := make([]byte, 0, 16*(blockPlaces+1)) // enough for those of one block
-	numbers = le.AppendUint64(le.AppendUint64(le.AppendUint64(numbers, l.number), uint64(l.receipts)), uint64(l.lineBytes))
-	numbers = append(append(numbers, l.digest[:]...), l.withheldDigest[:]...)
-	if l.served {
-		numbers = append(numbers, 1)
-	}
-	sum := crc32.Checksum(numbers, table)
+	s := l.listTotals.checksum().With(l.number, seal.Flag(l.served))
 	for _, b := range l.blocks {
-		numbers = le.AppendUint64(le.AppendUint32(numbers[:0], b.index), b.changedIn)
-		for _, e := range b.entries {
-			numbers = le.AppendUint32(le.AppendUint32(le.AppendUint64(numbers, e.version), e.place), e.end)
-		}
-		sum = crc32.Update(crc32.Update(sum, table, numbers), table, b.lines)
+		s = s.With(uint64(b.index), b.changedIn, uint64(b.seal))
 	}
-	return sum
+	return uint32(s)
+}
+
+// IntactSince tests the blocks of a served list that have changed after a version, which for 0 is all of them.
+func (l *SharedList) IntactSince(base uint64) bool {
+	return !slices.ContainsFunc(l.blocks, func(b *ListBlock) bool { return b.changedIn > base && b.seal != b.checksum() })
+}
+
+func (t *listTotals) checksum() seal.Sum {
+	return seal.Of(seal.Of(0, t.digest[:]), t.withheldDigest[:]).With(uint64(t.receipts), uint64(t.lineBytes))
+}
+
+func (b *ListBlock) checksum() seal.Sum {
+	return seal.Of(seal.Of(b.totals.checksum(), b.entries), b.lines).With(uint64(b.index), b.changedIn)
 }
 
 // Receipts yields the whole list in order.
@@ -170,6 +191,12 @@ func (l *SharedList) Lists(version uint64) bool {
 // Apply returns the list of a later version. The changes must be in ascending order of places, with at most one for each.
 // It copies their lines.
 func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
+	return l.applyBeside(new(SharedList), number, changes)
+}
+
+// applyBeside is Apply, but starts from the block of another list wherever that has some of the changes already and
+// nothing later. The result is right only if both lists are of one shard in one history, so the caller must check its digest.
+func (l *SharedList) applyBeside(other *SharedList, number uint64, changes []Change) *SharedList {
 	next := *l
 	next.number = number
 	if len(changes) == 0 {
@@ -186,7 +213,21 @@ func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
 		if !found {
 			next.blocks = slices.Insert(next.blocks, at, &ListBlock{index: index})
 		}
-		next.blocks[at] = next.merge(next.blocks[at], changes[:count])
+		old := next.blocks[at]
+		start, needed := old, changes[:count]
+		if i, found := other.findBlock(index); found && old.changedIn < other.blocks[i].changedIn && other.blocks[i].changedIn <= number {
+			start = other.blocks[i]
+			needed = start.lacking(needed)
+		}
+		next.blocks[at] = start
+		if len(needed) > 0 {
+			next.blocks[at] = mergeBlock(start, needed, l.served)
+		}
+		next.add(&old.totals, -1)
+		next.add(&next.blocks[at].totals, +1)
+		if l.served && found {
+			next.blocks[at].seal ^= old.seal ^ old.checksum() // a copy of a block that was not intact is not intact either
+		}
 		changes = changes[count:]
 	}
 	return &next
@@ -196,14 +237,29 @@ func (l *SharedList) findBlock(index uint32) (at int, found bool) {
 	return slices.BinarySearchFunc(l.blocks, index, func(b *ListBlock, index uint32) int { return cmp.Compare(b.index, index) })
 }
 
-// merge returns a copy of a block with changes made to it, and brings the list's totals up to date.
-func (l *SharedList) merge(old *ListBlock, changes []Change) *ListBlock {
+// lacking leaves out the changes whose lines the block has already.
+func (b *ListBlock) lacking(changes []Change) (lacking []Change) {
+	at := 0
+	for _, c := range changes {
+		for at < len(b.entries) && b.entries[at].place < c.Place {
+			at++
+		}
+		if at == len(b.entries) || b.entries[at].place != c.Place || !bytes.Equal(b.change(at).Line, c.Line) {
+			lacking = append(lacking, c)
+		}
+	}
+	return lacking
+}
+
+// mergeBlock returns a copy of a block with changes made to it.
+func mergeBlock(old *ListBlock, changes []Change, served bool) *ListBlock {
 	room := len(old.lines)
 	for _, c := range changes {
 		room += len(c.Line)
 	}
 	b := &ListBlock{
 		index:   old.index,
+		totals:  old.totals,
 		entries: make([]blockEntry, 0, min(len(old.entries)+len(changes), blockPlaces)),
 		lines:   make([]byte, 0, room),
 	}
@@ -215,26 +271,29 @@ func (l *SharedList) merge(old *ListBlock, changes []Change) *ListBlock {
 		}
 		b.addUnchanged(old, first, kept)
 		if kept < len(old.entries) && old.entries[kept].place == c.Place {
-			l.count(old.change(kept), -1)
+			b.totals.count(old.change(kept), -1, served)
 			kept++
 		}
 		b.add(c)
-		l.count(c, +1)
+		b.totals.count(c, +1, served)
 	}
 	b.addUnchanged(old, kept, len(old.entries))
+	if served {
+		b.seal = b.checksum()
+	}
 	return b
 }
 
-// count adds a line to the list's totals, or with a sign of -1 takes it out of them.
-func (l *SharedList) count(c Change, sign int) {
+// count is add for a single line.
+func (t *listTotals) count(c Change, sign int, served bool) {
 	if len(c.Line) == 0 {
 		return
 	}
-	l.receipts += sign
-	l.lineBytes += sign * len(c.Line)
-	l.digest.toggle(c.Place, c.Line, false)
-	if l.served {
-		l.withheldDigest.toggle(c.Place, c.Line, true)
+	t.receipts += sign
+	t.lineBytes += sign * len(c.Line)
+	t.digest.toggle(c.Place, c.Line, false)
+	if served {
+		t.withheldDigest.toggle(c.Place, c.Line, true)
 	}
 }
 
@@ -273,7 +332,11 @@ func (l *SharedList) Since(base uint64) *ListChanges {
 var ErrWrongBase = errors.New("the list that was rebuilt from the changes does not match the version's digest")
 
 // Rebuild gives the whole list of a version that carries changes, if l is the list that the reader named when it asked.
-func (l *SharedList) Rebuild(v *Version) (*SharedList, error) {
+func (l *SharedList) Rebuild(v *Version) (*SharedList, error) { return l.RebuildBeside(l, v) }
+
+// RebuildBeside is Rebuild for a reader that may have got a later list meanwhile. Reads that overlap start from the same
+// list, and so are sent the same changes. If each applied them all, then the slower the reads were, the more each would cost.
+func (l *SharedList) RebuildBeside(latest *SharedList, v *Version) (*SharedList, error) {
 	base := l
 	if v.Changes.Base == 0 {
 		base = new(SharedList)
@@ -281,11 +344,13 @@ func (l *SharedList) Rebuild(v *Version) (*SharedList, error) {
 	if base.number != v.Changes.Base {
 		return nil, ErrWrongBase
 	}
-	rebuilt := base.Apply(v.Number, v.Changes.Changes)
-	if rebuilt.digest != v.Changes.Digest || rebuilt.receipts != v.Receipts {
-		return nil, ErrWrongBase
+	for _, other := range [...]*SharedList{latest, new(SharedList)} {
+		rebuilt := base.applyBeside(other, v.Number, v.Changes.Changes)
+		if rebuilt.digest == v.Changes.Digest && rebuilt.receipts == v.Receipts {
+			return rebuilt, nil
+		}
 	}
-	return rebuilt, nil
+	return nil, ErrWrongBase
 }
 
 const (
@@ -297,11 +362,11 @@ const (
 )
 
 func (c *ListChanges) encodedBytes() int {
-	bytes := changesHeaderBytes
+	size := changesHeaderBytes
 	for i := range c.Changes {
-		bytes += changeHeaderBytes + len(c.Changes[i].Line)
+		size += changeHeaderBytes + len(c.Changes[i].Line)
 	}
-	return bytes
+	return size
 }
 
 func (c *ListChanges) append(dst []byte) []byte {

@@ -47,7 +47,7 @@ func TestAnyEarlierListAndItsChangesGiveTheWholeList(t *testing.T) {
 		atNode = atNode.Apply(number, []Change{change})
 
 		held := atReader[random.IntN(len(atReader))]
-		rebuilt, err := held.Rebuild(sentSince(t, atNode, held.Number()))
+		rebuilt, err := held.RebuildBeside(atReader[random.IntN(len(atReader))], sentSince(t, atNode, held.Number()))
 		if err != nil {
 			t.Fatalf("from version %d to %d: %v", held.Number(), number, err)
 		}
@@ -85,6 +85,36 @@ func TestChangesToAnotherListAreFoundOut(t *testing.T) {
 		if _, err := held.Rebuild(sent); !errors.Is(err, ErrWrongBase) {
 			t.Errorf("a base with %s gave %v", name, err)
 		}
+	}
+}
+
+func TestReadsThatOverlapShareTheWorkOfRebuilding(t *testing.T) {
+	atNode := []*SharedList{new(SharedList)}
+	for number := uint64(1); number <= 100; number++ {
+		place := uint32(number) * blockPlaces
+		receipt := testReceipt(place, number)
+		atNode = append(atNode, atNode[number-1].Apply(number, []Change{{Place: place, Version: number, Line: receipt.AppendLine(nil)}}))
+	}
+	rebuild := func(number int, latest *SharedList) *SharedList {
+		rebuilt, err := atNode[1].RebuildBeside(latest, sentSince(t, atNode[number], 1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return rebuilt
+	}
+	latest := rebuild(90, new(SharedList))
+	for _, number := range []int{90, 100} {
+		common := min(number, 90)
+		if !slices.Equal(rebuild(number, latest).blocks[:common], latest.blocks[:common]) {
+			t.Errorf("version %d has blocks of its own for changes that the reader had applied already", number)
+		}
+	}
+
+	// After a restore, the reader's latest list may have receipts that the node no longer knows.
+	undone := testReceipt(2*blockPlaces+1, 2)
+	other := atNode[1].Apply(2, []Change{{Place: 2*blockPlaces + 1, Version: 2, Line: undone.AppendLine(nil)}})
+	if got := rebuild(3, other); got.Len() != 3 {
+		t.Errorf("beside a list of another history, the list has %d receipts", got.Len())
 	}
 }
 
@@ -126,5 +156,27 @@ func BenchmarkEncodingAList(b *testing.B) {
 				encoded = AppendVersion(encoded[:0], &v)
 			}
 		})
+	}
+}
+
+func TestABitThatFlipsInABlockIsFoundByWhoeverUsesItOrACopyOfIt(t *testing.T) {
+	list := NewServedList()
+	add := func(place uint32) {
+		number := list.Number() + 1
+		receipt := testReceipt(place, number)
+		list = list.Apply(number, []Change{{Place: place, Version: number, Line: receipt.AppendLine(nil)}})
+	}
+	add(0)
+	add(blockPlaces)
+	if !list.IntactSince(0) {
+		t.Fatal("a new list is not intact")
+	}
+	list.blocks[0].lines[9] ^= 1
+	if list.IntactSince(0) || !list.IntactSince(1) {
+		t.Error("the flip must be found by just those who need the first block")
+	}
+	add(1)
+	if list.IntactSince(2) {
+		t.Error("the flip was sealed with the next change to its block")
 	}
 }

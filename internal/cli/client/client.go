@@ -51,7 +51,9 @@ type Client struct {
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 	slowUntil   []atomic.Pointer[time.Time] // by node: nil, or until when its word that it is slow is believed
+	reading     []chan struct{}             // by node: a token for each read of a list's changes that is under way
 	readTime    readTime
+	hedges      hedges
 
 	calibrations calibrationCache
 }
@@ -91,6 +93,9 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.ended = options.Ended
+	for range c.Nodes() {
+		c.reading = append(c.reading, make(chan struct{}, conns))
+	}
 	c.layout.Store(new(layout))
 	c.preferred.Store(rand.Int32N(int32(c.Nodes())))
 	return c, nil

@@ -68,6 +68,9 @@ func (l layout) holders(shard uint32, home int) (nodes []int) {
 // ShardRoute is Route for a question about one shard. Its holders come first, beginning in the zone of home.
 func (c *Client) ShardRoute(shard uint32, home, except int) Route {
 	r := c.route(c.layout.Load().holders(shard, home%c.Nodes()), home, except)
-	r.patience = c.readTime.hedgeAfter(r.patience)
+	r.hedges = &c.hedges
+	if c.hedges.earn() {
+		r.patience = c.readTime.hedgeAfter(r.patience)
+	}
 	return r
 }

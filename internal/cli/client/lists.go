@@ -28,49 +28,81 @@ func NewLists(maxBytes int) *Lists {
 
 var emptyList = new(wire.SharedList)
 
-// firstReadWait is how long the first read of a shard has before another is begun beside it, since it may have gone to a silent node.
-const firstReadWait = 300 * time.Millisecond
+const (
+	// firstReadWait is how long the first read of a shard has before another is begun beside it, since it may have gone to a silent node.
+	firstReadWait = 300 * time.Millisecond
+	// firstListWait is how long it has once its answer has begun. A second copy of a long list would only slow the first.
+	firstListWait = time.Second
+)
 
 // A firstRead is the latest of the reads that fetch a shard's whole list.
 type firstRead struct {
-	overdueAt time.Time
+	overdueAt time.Time // guarded by the lock of the Lists
 	ended     chan struct{}
 }
 
-// get gives the list that a read should start from, and a function to call when the read has ended.
+// A listRead is one read of a shard that may be sent only changes.
+type listRead struct {
+	lists *Lists
+	shard uint32
+	// held is the list that it starts from.
+	held  *wire.SharedList
+	first *firstRead // nil unless others may be waiting for it
+}
+
+// begin begins a read, which must then be ended.
 // A read that finds the shard's first one under way waits for it, and only one goes ahead each time that the wait runs out.
 // Otherwise each would fetch the whole list, and the slower that made them, the more of them there would be.
-func (l *Lists) get(ctx context.Context, shard uint32) (held *wire.SharedList, done func()) {
+func (l *Lists) begin(ctx context.Context, shard uint32) *listRead {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	read := &listRead{lists: l, shard: shard}
 	for l.shards[shard] == nil && ctx.Err() == nil {
 		first := l.firstReads[shard]
 		if first == nil || !time.Now().Before(first.overdueAt) {
-			return emptyList, l.beginFirstRead(shard)
+			read.first = &firstRead{overdueAt: time.Now().Add(firstReadWait), ended: make(chan struct{})}
+			l.firstReads[shard] = read.first
+			break
 		}
+		overdue := time.After(time.Until(first.overdueAt))
 		l.mu.Unlock()
 		select {
 		case <-first.ended:
-		case <-time.After(time.Until(first.overdueAt)):
+		case <-overdue:
 		case <-ctx.Done():
 		}
 		l.mu.Lock()
 	}
-	return cmp.Or(l.shards[shard], emptyList), func() {}
+	return read
 }
 
-// beginFirstRead needs the lock. It returns the function that ends the read.
-func (l *Lists) beginFirstRead(shard uint32) (end func()) {
-	first := &firstRead{overdueAt: time.Now().Add(firstReadWait), ended: make(chan struct{})}
-	l.firstReads[shard] = first
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.firstReads[shard] == first {
-			delete(l.firstReads, shard)
-		}
-		close(first.ended)
+// noteAnswering is for when the node has begun to send the version.
+func (r *listRead) noteAnswering() {
+	if r.first == nil {
+		return
 	}
+	r.lists.mu.Lock()
+	defer r.lists.mu.Unlock()
+	r.first.overdueAt = time.Now().Add(firstListWait)
+}
+
+func (r *listRead) end() {
+	if r.first == nil {
+		return
+	}
+	r.lists.mu.Lock()
+	defer r.lists.mu.Unlock()
+	if r.lists.firstReads[r.shard] == r.first {
+		delete(r.lists.firstReads, r.shard)
+	}
+	close(r.first.ended)
+}
+
+// latest gives the list that is kept of a shard, or else the empty one.
+func (l *Lists) latest(shard uint32) *wire.SharedList {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.shards[shard], emptyList)
 }
 
 func (l *Lists) forget(shard uint32) {

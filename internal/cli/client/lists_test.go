@@ -66,20 +66,59 @@ func TestAReaderAsksForChangesAndStartsAgainIfTheyDoNotFit(t *testing.T) {
 	read("once more", other, 0, false)
 }
 
+func TestAReadThatWaitedForAConnectionStartsFromTheLatestList(t *testing.T) {
+	list := withReceipt(new(wire.SharedList), 0)
+	asked := make(chan string, 1)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.URL.Query().Get("since")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	c, err := New(wire.Credentials{Token: "token", Addresses: []string{server.URL}, CA: string(authority)}, Options{ConnsPerNode: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	lists := NewLists(1 << 20)
+	lists.note(&wire.Version{Number: 1, Shared: list, Changes: new(wire.ListChanges)})
+
+	c.reading[0] <- struct{}{} // as another read does
+	time.AfterFunc(50*time.Millisecond, func() {
+		lists.note(&wire.Version{Number: 2, Shared: withReceipt(list, 1), Changes: &wire.ListChanges{Base: 1}})
+		<-c.reading[0]
+	})
+	_, _ = c.VersionAt(t.Context(), 0, "x", Query{List: true, Lists: lists}, new(bytes.Buffer))
+	if since := <-asked; since != "2" {
+		t.Errorf("it asked for the changes since version %s", since)
+	}
+}
+
 func TestReadsWaitBrieflyForTheFirstOfTheirShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lists := NewLists(1 << 20)
-		_, endFirst := lists.get(t.Context(), 0)
+		first := lists.begin(t.Context(), 0)
 		began := time.Now()
-		if held, _ := lists.get(t.Context(), 0); held.Number() != 0 || time.Since(began) != firstReadWait {
+		if lists.begin(t.Context(), 0); lists.latest(0).Number() != 0 || time.Since(began) != firstReadWait {
 			t.Errorf("beside a read that is stuck, another waited %v", time.Since(began))
 		}
 		time.AfterFunc(firstReadWait/2, func() {
 			lists.note(&wire.Version{Number: 1, Shared: withReceipt(emptyList, 0), Changes: new(wire.ListChanges)})
-			endFirst()
+			first.end()
 		})
-		if held, _ := lists.get(t.Context(), 0); held.Number() != 1 {
+		if lists.begin(t.Context(), 0); lists.latest(0).Number() != 1 {
 			t.Error("a read did not get the list of the first")
+		}
+	})
+}
+
+func TestAListThatIsArrivingIsNotSoonAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lists := NewLists(1 << 20)
+		time.AfterFunc(firstReadWait/2, lists.begin(t.Context(), 0).noteAnswering)
+		began := time.Now()
+		lists.begin(t.Context(), 0)
+		if waited := time.Since(began); waited != firstReadWait/2+firstListWait {
+			t.Errorf("another read went ahead after %v", waited)
 		}
 	})
 }
@@ -92,7 +131,7 @@ func TestOnlyOneReadGoesAheadEachTimeThatTheFirstIsOverdue(t *testing.T) {
 		var wentAhead atomic.Int32
 		for range 100 {
 			go func() {
-				lists.get(ctx, 0)
+				lists.begin(ctx, 0)
 				wentAhead.Add(1)
 			}()
 		}

@@ -48,9 +48,18 @@ func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Que
 	if q.Lists == nil || !q.List || q.Number != 0 {
 		return c.fetchVersion(ctx, node, exchange, q, nil, buf)
 	}
-	held, done := q.Lists.get(ctx, q.Shard)
-	defer done()
-	v, err := c.fetchVersion(ctx, node, exchange, q, held, buf)
+	read := q.Lists.begin(ctx, q.Shard)
+	defer read.end()
+	// The list to start from is chosen only once a connection is free. A read that had waited with its list chosen
+	// would be sent all that had changed meanwhile, and so a queue would make every read in it dearer.
+	select {
+	case c.reading[node] <- struct{}{}:
+		defer func() { <-c.reading[node] }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	read.held = q.Lists.latest(q.Shard)
+	v, err := c.fetchVersion(ctx, node, exchange, q, read, buf)
 	if err != nil {
 		if _, isGarbled := errors.AsType[*Garbled](err); isGarbled {
 			q.Lists.forget(q.Shard) // it may be the cause, and the next try can do without it
@@ -61,15 +70,15 @@ func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Que
 	return v, nil
 }
 
-// fetchVersion asks for the changes since the list that is held, unless that is nil, and rebuilds the whole list from them.
-func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q Query, held *wire.SharedList, buf *bytes.Buffer) (*wire.Version, error) {
+// fetchVersion asks for the changes since the list that read holds, unless read is nil, and rebuilds the whole list from them.
+func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q Query, read *listRead, buf *bytes.Buffer) (*wire.Version, error) {
 	path := fmt.Appendf(nil, "%s/shards/%d", ExchangePath(exchange), q.Shard)
 	if q.Number != 0 {
 		path = fmt.Appendf(path, "/versions/%d", q.Number)
 	}
 	path = fmt.Appendf(path, "?labels=%s&list=%t", q.Labels, q.List)
-	if held != nil {
-		path = fmt.Appendf(path, "&since=%d", held.Number())
+	if read != nil {
+		path = fmt.Appendf(path, "&since=%d", read.held.Number())
 	}
 	r, err := c.NewRequest(ctx, node, http.MethodGet, string(path), nil)
 	if err != nil {
@@ -85,6 +94,9 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if read != nil {
+		read.noteAnswering()
+	}
 	buf.Reset()
 	const mostAnnouncedBytes = 16 << 20 // beyond this, memory is taken only as bytes arrive
 	buf.Grow(int(min(max(resp.ContentLength, 0), mostAnnouncedBytes)) + bytes.MinRead)
@@ -105,10 +117,10 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 	if v.Changes == nil {
 		return v, nil
 	}
-	if held == nil {
+	if read == nil {
 		return nil, garbled("%s gave changes", path)
 	}
-	v.Shared, err = held.Rebuild(v)
+	v.Shared, err = read.held.RebuildBeside(q.Lists.latest(q.Shard), v)
 	if err != nil {
 		return nil, garbled("%s: %v", path, err)
 	}

@@ -94,6 +94,9 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 					continue
 				}
 			}
+			if route.hedges != nil && slices.Contains(running, true) {
+				route.hedges.spend()
+			}
 			for n, silent := range running {
 				if silent {
 					c.shunned[n].Store(c.shunEnd())

@@ -15,6 +15,8 @@ type Route struct {
 	firstOverdueAt func() time.Time
 	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	notBefore []time.Time
+	// hedges, if not nil, pays for each try that begins beside another.
+	hedges *hedges
 }
 
 // waitAfterTry is how long the try with this index has before the next node is asked too.

@@ -20,6 +20,9 @@ MAX_GATHERING_S = 0.15
 """The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
 _REPLY_LASTS_S = 10.0
 """How long a slow reply counts. The link may only have stalled, and a site that sends little gets no later one soon."""
+_READS_PER_HEDGE = 10
+# This covers the reads that are at a node when it turns slow. Later ones avoid it.
+_BURST_OF_HEDGES = 32
 
 
 class Pace:
@@ -32,6 +35,7 @@ class Pace:
         self._reply_s = 0.0
         self._replied_at = 0.0
         self._read_s = 0.0
+        self._owed_reads = 0
         self._timeouts = 0
         self._batch = 1
         self._quickest_s = math.inf
@@ -56,8 +60,15 @@ class Pace:
         """A node takes a moment to find that it is slow, and the reads that it has by then would wait for seconds."""
         with self._lock:
             soon_s = max(LATE_S, 4 * self._read_s)
+            affordable = self._owed_reads < _BURST_OF_HEDGES * _READS_PER_HEDGE
         # On a slow link a second answer would only hold up the first.
-        return soon_s if self._read_s and soon_s < SLACK_S else self.patience_s()
+        return soon_s if affordable and self._read_s and soon_s < SLACK_S else self.patience_s()
+
+    def count_read(self, *, hedge: bool) -> None:
+        """Reads pay for the hedges. When all nodes are busy, asking a second one only doubles their work."""
+        with self._lock:
+            owed = self._owed_reads + (_READS_PER_HEDGE if hedge else -1)
+            self._owed_reads = min(max(owed, 0), (_BURST_OF_HEDGES + 1) * _READS_PER_HEDGE)
 
     def round_trip_s(self) -> float:
         with self._lock:
