@@ -1,61 +1,107 @@
 package payload
 
 import (
-	"hash/crc32"
+	"hash/maphash"
+	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/lanternway/logitx/internal/base/crc32c"
+	"github.com/lanternway/logitx/internal/base/memory"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// A read that takes seekTime, beyond a nanosecond for each byte, has waited for a disk. The page cache takes a twentieth of that.
+const seekTime = 150 * time.Microsecond
+
 // A Batch holds the contents of several payloads at once, so that a blend can add them up side by side.
 type Batch struct {
-	// Contents is nil at each payload that has not been obtained yet.
-	Contents []wire.Content
+	// Seeks counts the payloads that had to wait for the disk.
+	Seeks int
 
-	digests []wire.Digest
-	seals   []batchSeal
+	// contents is nil at each payload that has not been obtained yet.
+	contents []wire.Content
+	seals    []batchSeal
+	entries  []entry
+	loans    []loan
 	// memory is in use up to its length.
 	memory []byte
-	// links has an element for each payload if there is a lender.
-	lender *recent
-	links  []recentLink
 }
 
-// A batchSeal is the contentChecksum of a content, or the checksum of the record that ends with it.
+// A batchSeal is the checksum of some bytes that end with a content.
 type batchSeal struct {
 	covered  []byte
 	checksum uint32
-	ofRecord bool
 }
+
+func (s batchSeal) broken() bool { return crc32c.Update(0, s.covered) != s.checksum }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
+func newBatch(count int) *Batch {
+	b := batches.Get().(*Batch)
+	b.contents = slices.Grow(b.contents[:0], count)[:count]
+	b.seals = slices.Grow(b.seals[:0], count)[:count]
+	return b
+}
+
 // ReadBatch is ViewEarly for several payloads. It returns the indices of those that this node cannot give.
-// The caller must release the batch, and must not change the digests until then.
+// The caller must release the batch.
 func (s *Store) ReadBatch(digests []wire.Digest) (b *Batch, lacking []int) {
-	b = batches.Get().(*Batch)
-	b.digests = digests
-	b.Contents = slices.Grow(b.Contents[:0], len(digests))[:len(digests)]
-	b.seals = slices.Grow(b.seals[:0], len(digests))[:len(digests)]
-	s.recent.lend(b, digests)
-	for i := range digests {
-		if b.Contents[i] == nil && s.readInto(b, i) != nil {
+	b = newBatch(len(digests))
+	b.entries = s.table.appendAll(b.entries[:0], digests)
+	survivesFaults(func() { s.readMapped(b, digests) })
+	for i, d := range digests {
+		if b.contents[i] == nil && s.readInto(b, i, d) != nil {
 			lacking = append(lacking, i)
 		}
 	}
 	return b, lacking
 }
 
+// Set copies a content that has been checked.
+func (b *Batch) Set(i int, content []byte) {
+	own := b.take(len(content))
+	b.seals[i] = batchSeal{own, crc32c.Update(0, content)}
+	copy(own, content)
+	b.contents[i] = own
+}
+
+// Use is for a batch that lacks nothing. The contents are valid only during the call of use, and must not be changed.
+// It says whether they were afterwards still as they were obtained, which a bit that has flipped meanwhile would deny.
+func (b *Batch) Use(use func([]wire.Content)) (intact bool) {
+	survivesFaults(func() {
+		use(b.contents)
+		intact = !slices.ContainsFunc(b.seals, batchSeal.broken)
+	})
+	return intact
+}
+
 // Release lets others use the memory of the contents.
 func (b *Batch) Release() {
-	if b.lender != nil {
-		b.lender.takeBack(b.links)
+	for _, l := range b.loans {
+		l.end()
 	}
-	clear(b.Contents)
+	clear(b.loans)
+	clear(b.contents)
 	clear(b.seals)
-	*b = Batch{Contents: b.Contents, seals: b.seals, memory: b.memory[:0], links: b.links}
+	b.Seeks = 0
+	b.loans = b.loans[:0]
+	b.memory = b.memory[:0]
 	batches.Put(b)
+}
+
+// survivesFaults ends work early if it touches a mapping whose file somebody has cut short.
+func survivesFaults(work func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		cause := recover()
+		if _, isFault := cause.(interface{ Addr() uintptr }); cause != nil && !isFault {
+			panic(cause)
+		}
+	}()
+	work()
 }
 
 // take never moves what it has given out before.
@@ -68,44 +114,119 @@ func (b *Batch) take(bytes int) []byte {
 	return b.memory[start : start+bytes : start+bytes]
 }
 
-// Set copies a content that has been checked.
-func (b *Batch) Set(i int, content []byte) {
-	own := b.take(len(content))
-	b.seals[i] = batchSeal{covered: own, checksum: contentChecksum(&b.digests[i], content)}
-	copy(own, content)
-	b.Contents[i] = own
-}
-
-// Intact says whether the contents are still as they were obtained. Asked after their use, it shows a bit that flipped meanwhile.
-func (b *Batch) Intact() bool {
-	intact := true
-	for i, s := range b.seals {
-		if s.ofRecord && s.checksum == crc32.Checksum(s.covered, castagnoli) || !s.ofRecord && s.checksum == contentChecksum(&b.digests[i], s.covered) {
+// readMapped passes over any record that is in doubt. A read of the file then finds out why, and has it repaired.
+func (s *Store) readMapped(b *Batch, digests []wire.Digest) {
+	var next []byte
+	for i := -1; i < len(digests); i++ {
+		record := next
+		if i+1 < len(digests) {
+			next = s.mappedRecord(b, &b.entries[i+1])
+			memory.Prefetch(next[:min(len(next), 2*pageBytes)])
+		}
+		if record == nil {
 			continue
 		}
-		intact = false
-		if b.lender != nil {
-			b.lender.forget(&b.digests[i])
+		e, r := &b.entries[i], parseDescription(record[markBytes+checksumBytes:], 0)
+		if r.digest != digests[i] || r.size != e.size {
+			continue
+		}
+		content, seal, ok := b.open(record)
+		if ok && !e.matchesDigest {
+			ok = content.Digest() == digests[i] && s.noteMatch(digests[i], e.segment, e.offset)
+		}
+		if ok {
+			b.contents[i], b.seals[i] = content, seal
 		}
 	}
-	return intact
 }
 
-// readInto leaves a payload that is stored as it is where it was read, under its record's checksum.
-func (s *Store) readInto(b *Batch, i int) error {
-	d := b.digests[i]
-	record, err := s.readWhole(d, b.take)
-	if err != nil {
-		return s.viewUnsynced(d, func(content []byte) { b.Set(i, content) })
+// mappedRecord returns nil unless the record is in locked memory.
+func (s *Store) mappedRecord(b *Batch, e *entry) []byte {
+	at := slices.IndexFunc(b.loans, func(l loan) bool { return l.from.id == e.segment })
+	if at < 0 {
+		g := s.segments.get(e.segment)
+		if g == nil || g.readFailed.Load() { // a file that has failed once must go on showing whether it can be read
+			return nil
+		}
+		at = len(b.loans)
+		b.loans = append(b.loans, g.borrow())
 	}
-	stored := record[headerBytes:]
-	return Unpack(stored, func(content []byte) {
-		if wasPacked := len(content) > 0 && &content[0] != &stored[0]; wasPacked {
-			b.memory = b.memory[:len(b.memory)-len(record)]
-			b.Set(i, content)
+	l := b.loans[at]
+	var locked int64
+	if l.mapping != nil {
+		locked = l.lockedBytes.Load()
+	}
+	end := int64(e.offset) + e.bytes()
+	if end > locked {
+		s.requestMapping(l.from, locked)
+		return nil
+	}
+	return l.bytes[e.offset:end:end]
+}
+
+// open gives the content of a record, if that matches its checksum once it has been unpacked.
+// A content that is stored as it is stays where it is, under the record's checksum.
+func (b *Batch) open(record []byte) (content wire.Content, seal batchSeal, ok bool) {
+	whole := batchSeal{record[markBytes+checksumBytes:], le.Uint32(record[markBytes:])}
+	content, seal = record[headerBytes:], whole
+	if isPacked(content) {
+		content, ok = unpackInto(b.take, content)
+		if !ok {
+			return nil, seal, false
+		}
+		seal = batchSeal{content, crc32c.Update(0, content)}
+	}
+	return content, seal, !whole.broken()
+}
+
+func (s *Store) readInto(b *Batch, i int, d wire.Digest) error {
+	began := time.Now()
+	if record, err := s.readWhole(d, b.take); err == nil {
+		if time.Since(began) > seekTime+time.Duration(len(record)) {
+			b.Seeks++
+		}
+		if content, seal, ok := b.open(record); ok {
+			b.contents[i], b.seals[i] = content, seal
+			return nil
+		}
+	}
+	return s.viewUnsynced(d, func(content []byte) { b.Set(i, content) })
+}
+
+// appendAll is get for several digests. It has the processor fetch all their slots, and then all their rows, side by side.
+func (t *table) appendAll(found []entry, digests []wire.Digest) []entry {
+	var hashes [32]uint64
+	for some := range slices.Chunk(digests, len(hashes)) {
+		for i := range some {
+			hashes[i] = maphash.Bytes(seed, some[i][:]) >> 32
+			memory.Prefetch(t.parts[some[i][0]:][:1])
+		}
+		for _, prefetch := range [...]func(*entries, uint64){(*entries).prefetchSlot, (*entries).prefetchRow} {
+			for i := range some {
+				p := t.lock(&some[i])
+				if p.entries.count != 0 {
+					prefetch(&p.entries, hashes[i])
+				}
+				p.mu.Unlock()
+			}
+		}
+		for i := range some {
+			found = append(found, t.get(&some[i]))
+		}
+	}
+	return found
+}
+
+func (t *entries) prefetchSlot(hash uint64) {
+	memory.Prefetch(t.slots[hash&uint64(len(t.slots)-1):][:1])
+}
+
+func (t *entries) prefetchRow(hash uint64) {
+	mask := uint64(len(t.slots) - 1)
+	for at := hash & mask; t.slots[at] != 0; at = (at + 1) & mask {
+		if n := rowOf(t.slots[at]); t.slots[at]>>32 == hash {
+			memory.Prefetch(t.pages[n/pageRows][n%pageRows:][:1])
 			return
 		}
-		b.Contents[i] = content
-		b.seals[i] = batchSeal{covered: record[markBytes+checksumBytes:], checksum: le.Uint32(record[markBytes:]), ofRecord: true}
-	})
+	}
 }

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"regexp"
 	"strconv"
 
+	"github.com/lanternway/logitx/internal/base/crc32c"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -45,9 +45,8 @@ const (
 )
 
 var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	fileName   = regexp.MustCompile(`^([0-9a-f]{16})\.([a-z]+)([0-9]+)$`)
+	le       = binary.LittleEndian
+	fileName = regexp.MustCompile(`^([0-9a-f]{16})\.([a-z]+)([0-9]+)$`)
 )
 
 func nameOf(mark uint64, kind string) string { return fmt.Sprintf("%016x.%s%s", mark, kind, format) }
@@ -95,8 +94,8 @@ type described struct {
 func describeItem(item *Item, stamp uint64) described {
 	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
 	var description [descriptionBytes]byte
-	checksum := crc32.Checksum(r.appendDescription(description[:0]), castagnoli)
-	return described{record: r, checksum: crc32.Update(checksum, castagnoli, item.Data), item: item}
+	checksum := crc32c.Update(0, r.appendDescription(description[:0]))
+	return described{record: r, checksum: crc32c.Update(checksum, item.Data), item: item}
 }
 
 // appendRecord leaves room for the mark, which is known only once the record has a segment.
@@ -113,7 +112,7 @@ func parseRecord(b []byte, offset uint32) (r record, ok bool) {
 	}
 	r = parseDescription(b[markBytes+checksumBytes:], offset)
 	return r, r.size <= MaxItemBytes && r.bytes() <= len(b) &&
-		le.Uint32(b[markBytes:]) == crc32.Checksum(b[markBytes+checksumBytes:r.bytes()], castagnoli)
+		le.Uint32(b[markBytes:]) == crc32c.Update(0, b[markBytes+checksumBytes:r.bytes()])
 }
 
 // scanRecords returns every sound record in a segment, whatever lies between them.
@@ -139,13 +138,13 @@ func encodeIndex(records []record, mark uint64) []byte {
 		b = records[i].appendDescription(le.AppendUint32(b, records[i].offset))
 	}
 	b = le.AppendUint64(b, mark)
-	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return le.AppendUint32(b, crc32c.Update(0, b))
 }
 
 func parseIndex(b []byte, mark uint64) (records []record, ok bool) {
 	end := len(b) - markBytes - checksumBytes
 	if end < 0 || end%indexEntryBytes != 0 || le.Uint64(b[end:]) != mark ||
-		le.Uint32(b[end+markBytes:]) != crc32.Checksum(b[:end+markBytes], castagnoli) {
+		le.Uint32(b[end+markBytes:]) != crc32c.Update(0, b[:end+markBytes]) {
 		return nil, false
 	}
 	records = make([]record, end/indexEntryBytes)

@@ -44,6 +44,7 @@ func (s *Store) scrubSegment(g *segment) bool {
 		return false
 	}
 	defer disk.Close()
+	defer g.barMapping()()
 	var buffer []byte
 	for _, r := range s.scrubIndex(g) {
 		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {

@@ -36,6 +36,7 @@ type segment struct {
 
 	readers sync.RWMutex
 	reader  vfs.File // nil once closed
+	mapped  segmentMapping
 
 	writer         vfs.File
 	end            int64    // where the next write goes
@@ -85,6 +86,7 @@ func (g *segment) close() {
 		_ = g.reader.Close() // it was only read
 		g.reader = nil
 	}
+	g.unmap()
 }
 
 // segments is the set of them. A segment stays in it for as long as the table points at it.

@@ -3,7 +3,7 @@
 from logitx._pace import Pace
 
 
-def test_only_a_few_reads_are_hedged_while_every_node_is_busy():
+def test_only_a_few_reads_are_hedged_while_every_node_is_busy() -> None:
     pace = Pace()
     pace._read_s = 0.001
     hedged = 0

@@ -4,6 +4,7 @@
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVQ at+0(FP), SI
 	MOVQ bytes+8(FP), CX
+	PREFETCHT1 -1(SI)(CX*1)
 
 loop:
 	PREFETCHT1 (SI)

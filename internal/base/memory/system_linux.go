@@ -3,13 +3,26 @@ package memory
 import (
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func preferHugePages(mapped []byte) { _ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) }
+// LockIfResident keeps part of a mapping in memory until it is unmapped. It fails if some of that part is not in memory
+// now, or if the process may lock no more.
+func LockIfResident(mapped []byte, from, to int) bool {
+	if from >= to {
+		return true
+	}
+	page := os.Getpagesize()
+	part := mapped[from-from%page : to]
+	resident := make([]byte, (len(part)+page-1)/page)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&resident[0])))
+	return errno == 0 && !slices.ContainsFunc(resident, func(flags byte) bool { return flags&1 == 0 }) && unix.Mlock(part) == nil
+}
 
 // Total is how many bytes this process could have: the machine's, or less if a control group says so. It is 0 if that is unknown.
 func Total() int64 {

@@ -2,7 +2,8 @@
 
 package memory
 
-func preferHugePages([]byte) {}
+// LockIfResident always fails.
+func LockIfResident([]byte, int, int) bool { return false }
 
 // Total is 0, since it is unknown.
 func Total() int64 { return 0 }

@@ -3,21 +3,20 @@
 package seal
 
 import (
-	"hash/crc32"
 	"math/bits"
 	"unsafe"
+
+	"github.com/lanternway/logitx/internal/base/crc32c"
 )
 
 // Sum is a checksum. It changes with any one bit of what it covers.
 type Sum uint32
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // Of extends s by the memory of some values, which must contain no pointers.
 func Of[T any](s Sum, values []T) Sum {
 	var one T
 	memory := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(one)))
-	return Sum(crc32.Update(uint32(s), castagnoli, memory))
+	return Sum(crc32c.Update(uint32(s), memory))
 }
 
 // With extends s by some numbers.

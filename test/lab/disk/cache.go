@@ -3,6 +3,8 @@ package disk
 import (
 	"hash/maphash"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -68,6 +70,14 @@ func (c *Cache) use(name string, offset, bytes int64) (missedBytes int64) {
 }
 
 func (f *troubledFile) hasCache() bool { return f.speed != nil && f.speed.Cache != nil }
+
+// Fd gives no descriptor if there is a cache, since reads from a mapping of the file would pass it by.
+func (f *troubledFile) Fd() uintptr {
+	if f.hasCache() {
+		return vfs.InvalidFd
+	}
+	return f.File.Fd()
+}
 
 func (f *troubledFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.hasCache() {

@@ -1,0 +1,119 @@
+package payload
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// openMapped returns a store on a real disk with all its segments mapped, and the contents in it. Half of those are packed.
+func openMapped(t *testing.T) (s *Store, digests []wire.Digest, contents []wire.Content) {
+	options := testOptions()
+	options.MappedBytes = 1 << 20
+	s, err := open(vfs.Default, filepath.Join(t.TempDir(), "payloads"), options)
+	must(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	for i := range 12 {
+		values := newItem(7000).Data
+		for at := range values {
+			values[at] >>= 5 * (i % 2)
+		}
+		content := wire.NewContent(1, []byte{1}, values)
+		digests, contents = append(digests, content.Digest()), append(contents, content)
+		must(t, s.Put([]Item{{Digest: content.Digest(), Data: Pack(slices.Clone(content), 1)}}, 1))
+	}
+	s.quiesce()
+	for _, g := range s.segments.all() {
+		if !s.extendMapping(g) {
+			t.Skip("this process may not lock memory")
+		}
+	}
+	return s, digests, contents
+}
+
+func requireBatch(t *testing.T, b *Batch, want []wire.Content) {
+	t.Helper()
+	same := false
+	intact := b.Use(func(got []wire.Content) {
+		same = slices.EqualFunc(got, want, func(a, b wire.Content) bool { return bytes.Equal(a, b) })
+	})
+	if !same || !intact {
+		t.Fatalf("the contents are right: %v, and are said to be intact: %v", same, intact)
+	}
+}
+
+func TestDamageUnderAMappingIsFoundAndCounted(t *testing.T) {
+	for name, damage := range map[string]func(*os.File, entry) error{
+		"a wrong byte": func(f *os.File, e entry) error {
+			_, err := f.WriteAt([]byte("damaged!"), int64(e.offset)+e.bytes()/2)
+			return err
+		},
+		"a file cut short": func(f *os.File, e entry) error { return f.Truncate(int64(e.offset)) },
+	} {
+		for victim := range 2 {
+			s, digests, contents := openMapped(t)
+			b, _ := s.ReadBatch(digests)
+			requireBatch(t, b, contents)
+			b.Release()
+
+			e := s.table.get(&digests[victim])
+			f, err := os.OpenFile(s.path(s.segments.get(e.segment).mark, segmentKind), os.O_WRONLY, 0)
+			must(t, err)
+			must(t, damage(f, e))
+			must(t, f.Close())
+			b, lacking := s.ReadBatch(digests)
+			if !slices.Contains(lacking, victim) || s.Stats().Damaged == 0 {
+				t.Fatalf("after %s in payload %d, %v are lacking and %d damaged", name, victim, lacking, s.Stats().Damaged)
+			}
+			for _, i := range lacking {
+				b.Set(i, contents[i])
+			}
+			requireBatch(t, b, contents)
+			b.Release()
+		}
+	}
+}
+
+func TestAFileThatIsCutShortDuringABlendFailsOnlyThatBlend(t *testing.T) {
+	s, digests, _ := openMapped(t)
+	b, _ := s.ReadBatch(digests)
+	defer b.Release()
+	must(t, os.Truncate(s.path(s.segments.get(s.table.get(&digests[0]).segment).mark, segmentKind), 0))
+	if b.Use(func(contents []wire.Content) { contents[0].Digest() }) {
+		t.Error("the batch is said to be intact")
+	}
+}
+
+func TestASegmentThatABlendUsesIsNotWrittenOver(t *testing.T) {
+	s, digests, contents := openMapped(t)
+	b, _ := s.ReadBatch(digests)
+	defer b.Release()
+	recount(s, 0)
+	s.Collect(1000)
+	s.settle()
+	if !s.Lacks(digests[0]) {
+		t.Fatal("nothing was reclaimed")
+	}
+	for _, item := range newItems(20, 7000) {
+		must(t, s.Put([]Item{item}, 2000))
+	}
+	requireBatch(t, b, contents)
+}
+
+func TestOnlyTheLatestSegmentsStayMappedWithinTheBudget(t *testing.T) {
+	s, _, _ := openMapped(t)
+	older, later := s.segments.get(1), s.segments.get(2)
+	s.options.MappedBytes = max(older.mappableBytes(), later.mappableBytes())
+	if s.makeRoomToMap(older, []*segment{later}) || later.mapped.current.Load() == nil {
+		t.Error("an older segment has displaced a later one")
+	}
+	if !s.makeRoomToMap(later, []*segment{older}) || older.mapped.current.Load() != nil {
+		t.Error("a later segment has not displaced an older one")
+	}
+}
