@@ -12,22 +12,30 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These say how long a census is used for each receipt that it visited. A visit takes about 50 ns, so they bound the cost
-// however many people watch. If 634 sites are all on 4,000 shards, they come to 2.5 s and to 25 s.
+// These say how long a census is used for each receipt that it visited. A visit takes about 150 ns, so they bound the cost
+// however many people watch. If 634 sites are all on 4,000 shards, they come to 2.5 s and to 2 minutes.
 const (
 	coverageAgePerVisit = time.Microsecond
 	// The status and the metrics are polled all day, and only say whether there is a shortage, which changes slowly.
-	shortageAgePerVisit = 10 * time.Microsecond
+	shortageAgePerVisit = 50 * time.Microsecond
 )
 
-// latestCensus is that of one exchange. Its lock is held during a count, so that callers share one,
-// and is never taken inside Machine.View.
+// A count of 40 million receipts takes seconds. Whoever has waited so long for one is given the last instead.
+const (
+	coverageTimeout = 2 * time.Second
+	shortageTimeout = 400 * time.Millisecond
+)
+
+// latestCensus is that of one exchange. Callers share one count, which goes on without them.
 type latestCensus struct {
 	sync.Mutex
 	coverage wire.Coverage
 	seal     seal.Sum
-	taken    time.Time
-	visited  int
+	// taken is zero unless the last count has succeeded.
+	taken   time.Time
+	visited int
+	// counted is closed as the count that is under way ends. It is nil between counts.
+	counted chan struct{}
 }
 
 var (
@@ -55,14 +63,15 @@ func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 	if err := n.Read(c, func(e *exchange.Exchange) error { key = keyOf(e); return nil }); err != nil {
 		return wire.Coverage{}, err
 	}
-	coverage, ok := n.coverageOf(key, coverageAgePerVisit)
+	coverage, ok := n.coverageOf(key, coverageAgePerVisit, time.Now().Add(coverageTimeout))
 	if !ok {
-		return coverage, cmp.Or(n.checkIntact(), wire.Refuse(wire.Unavailable, "node %s began a new history while it was counting", n.Self.Name))
+		return coverage, cmp.Or(n.checkIntact(), wire.Refuse(wire.Unavailable, "node %s is still counting who is on each shard", n.Self.Name))
 	}
 	return coverage, nil
 }
 
 // Shortages gives that of each exchange, by name. It needs no majority, so it may be out of date.
+// It leaves out a large exchange whose first count has not ended.
 func (n *Node) Shortages() map[string]wire.Shortage {
 	keys := map[string]exchangeKey{}
 	n.Machine.View(func(s *exchange.State) {
@@ -71,16 +80,17 @@ func (n *Node) Shortages() map[string]wire.Shortage {
 		}
 	})
 	shortages := map[string]wire.Shortage{}
+	deadline := time.Now().Add(shortageTimeout)
 	for name, key := range keys {
-		if coverage, ok := n.coverageOf(key, shortageAgePerVisit); ok {
+		if coverage, ok := n.coverageOf(key, shortageAgePerVisit, deadline); ok {
 			shortages[name] = coverage.Shortage
 		}
 	}
 	return shortages
 }
 
-// coverageOf fails only if the exchange has gone, which an override can bring about, or if the state has changed in memory.
-func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage wire.Coverage, ok bool) {
+// coverageOf gives a census that is young enough or, at the deadline, the last one if there is any.
+func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline time.Time) (wire.Coverage, bool) {
 	entry, _ := n.censuses.LoadOrStore(key, new(latestCensus))
 	latest := entry.(*latestCensus)
 	latest.Lock()
@@ -88,8 +98,46 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage 
 	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.seal == latest.checksum() {
 		return latest.coverage, true
 	}
-	var count *census.Census
-	for done := false; !done; {
+	if latest.counted == nil {
+		latest.counted = make(chan struct{})
+		go latest.renew(n, key)
+	}
+	counted, timeout := latest.counted, time.After(time.Until(deadline))
+	latest.Unlock()
+	n.Machine.View(func(s *exchange.State) {
+		if s.Slots() < slotsWorthAWait {
+			timeout = nil
+		}
+	})
+	select {
+	case <-counted:
+	case <-timeout:
+	}
+	latest.Lock()
+	return latest.coverage, !latest.taken.IsZero() && latest.seal == latest.checksum()
+}
+
+// slotsWorthAWait are counted in milliseconds, so the answer for a small state need not depend on how busy the node is.
+const slotsWorthAWait = 100_000
+
+func (l *latestCensus) renew(n *Node, key exchangeKey) {
+	count := n.countCensus(key)
+	l.Lock()
+	defer l.Unlock()
+	close(l.counted)
+	l.counted = nil
+	l.taken = time.Time{}
+	if count != nil {
+		l.coverage = count.Result()
+		l.seal = l.checksum()
+		l.taken = time.Now()
+		l.visited = count.Visited
+	}
+}
+
+// countCensus is nil only if the exchange has gone, which an override can bring about, or if the state has changed in memory.
+func (n *Node) countCensus(key exchangeKey) (count *census.Census) {
+	for done, ok := false, true; !done; {
 		n.Machine.View(func(s *exchange.State) {
 			ok = int(key.exchange) < len(s.Exchanges) && keyOf(s.Exchanges[key.exchange]) == key
 			if !ok {
@@ -102,14 +150,10 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration) (coverage 
 			ok = s.CheckIntact() == nil
 		})
 		if !ok {
-			return wire.Coverage{}, false
+			return nil
 		}
 	}
-	latest.coverage = count.Result()
-	latest.seal = latest.checksum()
-	latest.taken = time.Now()
-	latest.visited = count.Visited
-	return latest.coverage, true
+	return count
 }
 
 // shortageNotes has a sentence for each exchange whose labels are not all protected by a vote.

@@ -30,10 +30,17 @@ type Census struct {
 	// sighted is headcount with no quality weight for a class in which a model is blind. quality is its buffer.
 	sighted blend.Headcount
 	quality []byte
+	// rows has those of the shard that is being counted.
+	rows []liveRow
 	// thin has an entry for each class.
 	thin []thinClass
 	// hospitals counts those that are able to vote.
 	hospitals int
+}
+
+type liveRow struct {
+	*exchange.Receipt
+	positives, quality []byte
 }
 
 // A thinClass counts the shards on which enough voices answer a class, but only one or two know it.
@@ -47,6 +54,9 @@ type contribution struct {
 	name string
 	// generation is that of the receipt from which the weights were taken.
 	generation uint32
+	// blind has the blind classes of one of its revisions, which most of its receipts share.
+	blindRevision uint64
+	blind         []uint16
 	wire.Contribution
 }
 
@@ -85,19 +95,21 @@ func (c *Census) Continue(e *exchange.Exchange) (done bool) {
 
 func (c *Census) count(e *exchange.Exchange, shard uint32) {
 	classes := len(e.Classes)
+	c.rows = c.rows[:0]
 	for r, weights := range e.LiveRows(shard) {
-		c.coverage.Sites[shard]++
+		c.rows = append(c.rows, liveRow{r, weights[:classes], weights[classes:]})
 		c.coverage.Newest[shard] = max(c.coverage.Newest[shard], r.Generation)
 		if r.Pool == wire.HospitalPool {
 			c.coverage.Hospitals[shard]++
 		}
-		c.sites[r.Site].add(r.Generation, weights[:classes], weights[classes:])
 	}
+	c.coverage.Sites[shard] = uint32(len(c.rows))
 	c.headcount.Begin(classes, int(c.coverage.Hospitals[shard]))
 	c.sighted.Begin(classes, int(c.coverage.Hospitals[shard]))
-	for r, weights := range e.LiveRows(shard) {
-		c.headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, weights[:classes], weights[classes:])
-		c.sighted.Add(r.Pool, r.Group, r.Calibration != wire.Identity, weights[:classes], c.unlessBlind(e, r, weights[classes:]))
+	for _, r := range c.rows {
+		c.sites[r.Site].add(r.Generation, r.positives, r.quality)
+		c.headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.positives, r.quality)
+		c.sighted.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.positives, c.unlessBlind(e, r.Receipt, r.quality))
 	}
 	for class := range classes {
 		c.coverage.Voices[shard] = max(c.coverage.Voices[shard], uint32(c.voices(class)))
@@ -111,8 +123,15 @@ func (c *Census) voices(class int) int { return c.headcount.Voices(class, wire.R
 // unlessBlind gives a receipt's quality weights, with 0 where its model is blind. A model that is good in most classes
 // has some weight in all. The result is valid until the next call.
 func (c *Census) unlessBlind(e *exchange.Exchange, r *exchange.Receipt, quality []byte) []byte {
+	site := &c.sites[r.Site]
+	if site.blindRevision != r.Revision {
+		site.blindRevision, site.blind = r.Revision, e.BlindClasses(r.Site, r.Revision)
+	}
+	if len(site.blind) == 0 {
+		return quality
+	}
 	c.quality = append(c.quality[:0], quality...)
-	for _, class := range e.BlindClasses(r.Site, r.Revision) {
+	for _, class := range site.blind {
 		c.quality[class] = 0
 	}
 	return c.quality
