@@ -35,6 +35,11 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node that answers")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+		show := console.Progress(cmd.ErrOrStderr())
+		ctx = client.WithProgress(ctx, client.Progress{
+			Prepared: func(percent int) { show("the node is preparing the backup: %d%%", percent) },
+			Received: func(bytes int64) { show("backing up: %s so far", console.FormatBytes(bytes)) },
+		})
 		if args[0] == console.Stream {
 			return streamBackup(ctx, cmd, c, patience, *allowMissing, *asJSON)
 		}

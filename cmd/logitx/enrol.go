@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,29 +55,41 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 }
 
 // add saves every token before the cluster hears of it, so that none can be enrolled and lost.
-func (r role) add(ctx context.Context, c *client.Client, exchange string, list []wire.Enrolment, path func(name string) string) (err error) {
-	for _, e := range list {
-		if refusal := wire.CheckName(string(r.name), e.Name); refusal != nil {
-			return refusal
-		}
-	}
-	x, err := c.Exchange(ctx, exchange)
+func (r role) add(ctx context.Context, c *client.Client, exchange string, list []wire.Enrolment, path func(name string) string) error {
+	x, err := r.prepareToAdd(ctx, c, exchange, list)
 	if err != nil {
 		return err
 	}
-	var written []string
-	defer func() { discardIfRefused(err, written...) }()
+	written, err := r.keepAll(c, x, list, path, func(int) error { return nil })
+	if err == nil {
+		_, err = r.enrol(c, ctx, exchange, list)
+	}
+	discardIfRefused(err, written...)
+	return err
+}
+
+func (r role) prepareToAdd(ctx context.Context, c *client.Client, exchange string, list []wire.Enrolment) (wire.Exchange, error) {
+	for _, e := range list {
+		if refusal := wire.CheckName(string(r.name), e.Name); refusal != nil {
+			return wire.Exchange{}, refusal
+		}
+	}
+	return c.Exchange(ctx, exchange)
+}
+
+// keepAll fills in the hashes of the tokens, and returns the files that are new. An error from progress ends it.
+func (r role) keepAll(c *client.Client, x wire.Exchange, list []wire.Enrolment, path func(name string) string, progress func(done int) error) (written []string, _ error) {
 	for i, e := range list {
 		hash, isNew, err := keep(path(e.Name), c.NewCredentials(r.name, e.Name, x))
-		if err != nil {
-			return err
+		if err = cmp.Or(err, progress(i+1)); err != nil {
+			return written, err
 		}
-		if list[i].TokenHash = hash; isNew {
+		list[i].TokenHash = hash
+		if isNew {
 			written = append(written, path(e.Name))
 		}
 	}
-	_, err = r.enrol(c, ctx, exchange, list)
-	return err
+	return written, nil
 }
 
 // keep writes credentials, unless an earlier attempt left some for the same holder. It returns the hash of the token that is in the file.

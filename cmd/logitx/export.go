@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +34,9 @@ administrator's credentials.
 	uploads := cmd.Flags().Bool("uploads", false, "keep the sites' uploads too; for administrators only")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
-		source := export.Source{Client: c, Exchange: *name, Patience: patience, Progress: showProgress(cmd.ErrOrStderr())}
+		show := console.Progress(cmd.ErrOrStderr())
+		ctx = client.WithProgress(ctx, client.Progress{Prepared: func(percent int) { show("the node is preparing the export: %d%%", percent) }})
+		source := export.Source{Client: c, Exchange: *name, Patience: patience, Progress: showShards(show)}
 		if own := c.Credentials().Exchange; own != nil {
 			source.Exchange = cmp.Or(*name, own.Name)
 		} else if *name == "" {
@@ -55,17 +55,14 @@ administrator's credentials.
 	})
 }
 
-// showProgress writes a line every few seconds, and so nothing for an export that is quick.
-func showProgress(w io.Writer) func(done, total uint32) {
-	const every = 2 * time.Second
-	began := time.Now()
-	shown := began
+func showShards(show func(string, ...any)) func(done, total uint32) {
+	var began time.Time
 	return func(done, total uint32) {
-		if time.Since(shown) < every {
+		if began.IsZero() {
+			began = time.Now()
 			return
 		}
-		shown = time.Now()
 		left := time.Since(began).Seconds() * float64(total-done) / float64(done)
-		fmt.Fprintf(w, "exporting: %d of %d shards, about %.0f s left\n", done, total, left)
+		show("exporting: %d of %d shards, about %.0f s left", done, total, left)
 	}
 }

@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/sitelist"
@@ -46,7 +48,7 @@ another kind or region, the command refuses, or with --update changes it as "log
 		if f.Changed("region") {
 			options.Region = region
 		}
-		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, out: cmd.OutOrStdout()}
+		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, out: cmd.OutOrStdout(), progress: cmd.ErrOrStderr()}
 		enrolled, err := run.enrolled(ctx)
 		if err != nil {
 			return err
@@ -71,7 +73,7 @@ type siteImport struct {
 	c             *client.Client
 	timeout       time.Duration
 	exchange, dir string
-	out           io.Writer
+	out, progress io.Writer
 }
 
 func (s siteImport) path(name string) string { return filepath.Join(s.dir, name+".json") }
@@ -92,9 +94,31 @@ func (s siteImport) enrol(ctx context.Context, list []wire.Enrolment) error {
 	if len(list) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	asking, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return siteRole.add(ctx, s.c, s.exchange, list, s.path)
+	x, err := siteRole.prepareToAdd(asking, s.c, s.exchange, list)
+	if err != nil {
+		return err
+	}
+	// Each file is synced, which for a country takes minutes. The timeout is for the cluster, and does not cover that.
+	show := console.Progress(s.progress)
+	written, err := siteRole.keepAll(s.c, x, list, s.path, func(done int) error {
+		show("writing credentials: %d of %d", done, len(list))
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	// The list enters the ledger in small pieces, between the receipts.
+	const sitesPerTimeout = 4000
+	enrolling, cancel := context.WithTimeout(ctx, s.timeout*time.Duration(1+len(list)/sitesPerTimeout))
+	var showing sync.WaitGroup
+	showing.Go(func() { pace.Every(enrolling, time.Second, func() { show("enrolling %d sites", len(list)) }) })
+	_, err = s.c.EnrolSites(enrolling, s.exchange, list)
+	cancel()
+	showing.Wait()
+	discardIfRefused(err, written...)
+	return err
 }
 
 func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {

@@ -67,7 +67,7 @@ type Machine interface {
 	// Checkpoint makes what has been applied durable, without blocking Apply, and
 	// returns that index. The log is trimmed only up to it.
 	Checkpoint() (uint64, error)
-	// Snapshot returns a consistent stream of everything. Any goroutine may call it.
+	// Snapshot returns a consistent stream of everything, or of all but an Archive. Any goroutine may call it.
 	Snapshot() (Mark, io.ReadCloser, error)
 	// Restore replaces everything with a stream read to its end, durably and atomically;
 	// on an error nothing has changed. It is not concurrent with Apply.

@@ -95,25 +95,19 @@ func (l *Ledger) replaceState(source roster.Address) error {
 type stateRequest struct {
 	// MinIndex is where the asker's machine stands, because a machine never goes back.
 	MinIndex uint64
+	// Volume, from level 1, asks for one of the archive instead.
+	Volume *uint32 `json:",omitempty"`
 }
 
 func (a *applier) replaceState(source roster.Address) error {
 	l := a.l
 	request, _ := json.Marshal(stateRequest{MinIndex: a.mark.At.Index})
 	return l.transport.Fetch(source, request, func(header []byte, body io.Reader) error {
-		var encoded Mark
-		if err := json.Unmarshal(header, &encoded); err != nil {
-			return err
-		}
-		mark, err := decodeMark(encoded)
+		mark, err := markInHeader(header)
 		if err != nil {
 			return err
 		}
-		committed := func() (has bool) {
-			l.step(func(r *replica.Replica) { has = r.HasCommitted(mark) })
-			return has
-		}
-		if mark.At.Index < a.mark.At.Index || !l.catchUp(committed) {
+		if mark.At.Index < a.mark.At.Index || !l.catchUp(func() bool { return l.hasCommitted(mark) }) {
 			return fmt.Errorf("its state, at entry %d, does not follow from this node's log", mark.At.Index)
 		}
 		if err := a.restoreMachine(mark, body); err != nil {
@@ -125,6 +119,19 @@ func (a *applier) replaceState(source roster.Address) error {
 	})
 }
 
+func markInHeader(header []byte) (replica.Mark, error) {
+	var encoded Mark
+	if err := json.Unmarshal(header, &encoded); err != nil {
+		return replica.Mark{}, err
+	}
+	return decodeMark(encoded)
+}
+
+func (l *Ledger) hasCommitted(mark replica.Mark) (has bool) {
+	l.step(func(r *replica.Replica) { has = r.HasCommitted(mark) })
+	return has
+}
+
 // giveState answers a stateRequest.
 func (l *Ledger) giveState(data []byte) (header []byte, body io.ReadCloser, err error) {
 	var request stateRequest
@@ -134,7 +141,12 @@ func (l *Ledger) giveState(data []byte) (header []byte, body io.ReadCloser, err 
 	if !l.catchUp(func() bool { return l.Ready() == nil && l.applied.Load() >= request.MinIndex }) {
 		return nil, nil, errors.New("this node is behind")
 	}
-	mark, body, err := l.cfg.Machine.Snapshot()
+	var mark Mark
+	if request.Volume != nil && l.cfg.Archive != nil {
+		mark, body, err = l.cfg.Archive.GiveVolume(*request.Volume)
+	} else {
+		mark, body, err = l.cfg.Machine.Snapshot()
+	}
 	if err != nil {
 		return nil, nil, err
 	}

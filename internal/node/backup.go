@@ -19,6 +19,19 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// A PatientWriter is told how far an export or a backup has been prepared, which at full size takes a minute before the
+// first byte. An error ends the work.
+type PatientWriter interface {
+	Prepared(percent int) error
+}
+
+func notePrepared(w io.Writer, done, total int) error {
+	if patient, ok := w.(PatientWriter); ok {
+		return patient.Prepared(int(min(100*int64(done)/int64(max(total, 1)), 100)))
+	}
+	return nil
+}
+
 // Backup writes the state at one position of the ledger, after every receipt issued before the call, and the content
 // of the receipts that are live there. Once it has begun to write, it reports a failure in the stream.
 // With allowMissing it also leaves out the content whose holders do not answer.
@@ -33,7 +46,11 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 		return err
 	}
 	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
-	n.Machine.View(func(s *exchange.State) { head.History, head.Level = s.History, s.LoggedLevel() })
+	var slots int
+	n.Machine.View(func(s *exchange.State) {
+		head.History, head.Level = s.History, s.LoggedLevel()
+		slots = s.Slots()
+	})
 	// A payload may be replaced or withdrawn between the snapshot and its pin.
 	resumeCollection := n.Payloads.Postpone()
 	defer resumeCollection()
@@ -41,12 +58,16 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	var rows io.ReadCloser
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
 		var last uint32
-		rows, err = s.SnapshotWithUses(func(u exchange.Use) {
+		rows, err = s.SnapshotWithUses(func(u exchange.Use) error {
 			if u.Shard != last { // they come by shard, and room to grow would be half as much again
 				live[last], last = slices.Clone(live[last]), u.Shard
 			}
 			live[u.Shard] = append(live[u.Shard], u.Digest)
 			head.Uploads++
+			if head.Uploads%4096 != 0 {
+				return nil
+			}
+			return notePrepared(w, head.Uploads, 2*slots) // the pins take as long again
 		})
 		return err
 	})
@@ -58,7 +79,12 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 		return n.refusal(machine.ErrReset)
 	}
 	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
+	pinned := 0
 	for shard, digests := range live {
+		if err := notePrepared(w, head.Uploads+pinned, 2*head.Uploads); err != nil {
+			return n.refusal(err)
+		}
+		pinned += len(digests)
 		unpins[shard] = n.Payloads.Pin(digests, payload.Firm)
 		defer unpins[shard]()
 		if n.Copies.NeedsPeers(shard, digests) {

@@ -86,6 +86,9 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.OverduePayloads > 0 {
 		add(gradeReliable, "%d uploads are under-replicated: %s lacks them and is fetching them.", n.OverduePayloads, n.Name)
 	}
+	if n.FetchesArchive {
+		add(gradeReliable, "The archive of replaced receipts is under-replicated: %s has yet to fetch up to %d of them, and to verify it.", n.Name, n.MissingArchiveRows)
+	}
 	return problems
 }
 

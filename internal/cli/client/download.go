@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -17,6 +20,31 @@ const maxBreaks = 5
 
 // otherNodeWait is how long Download waits for each of the other nodes, once a slow one has offered to serve.
 const otherNodeWait = 2 * time.Second
+
+// Progress is told how a Download is getting on. Its figures begin again if the answer has to.
+type Progress struct {
+	// Prepared is told how far the node is from the first byte, and Received how many have come.
+	Prepared func(percent int)
+	Received func(bytes int64)
+}
+
+type progressKey struct{}
+
+// WithProgress has the downloads under a context report to p, whose fields may be nil.
+func WithProgress(ctx context.Context, p Progress) context.Context {
+	return context.WithValue(ctx, progressKey{}, p)
+}
+
+func progressOf(ctx context.Context) Progress {
+	p, _ := ctx.Value(progressKey{}).(Progress)
+	if p.Prepared == nil {
+		p.Prepared = func(int) {}
+	}
+	if p.Received == nil {
+		p.Received = func(int64) {}
+	}
+	return p
+}
 
 // Download passes a long answer to read, which starts afresh at a node that serves whenever the answer breaks off.
 // There is no limit on the time that it takes, only on how long the cluster may be silent or refuse.
@@ -80,10 +108,19 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, patience
 	defer cancel(nil)
 	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer silence.Stop()
+	progress := progressOf(ctx)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		if percent, err := strconv.Atoi(header.Get(wire.HeaderProgress)); err == nil {
+			silence.Reset(patience)
+			progress.Prepared(percent)
+		}
+		return nil
+	}})
 	r, err := c.NewRequest(ctx, node, http.MethodGet, path, nil)
 	if err != nil {
 		return false, err
 	}
+	r.Header.Set(wire.HeaderProgress, "1")
 	resp, err := c.Send(r)
 	if wire.AsRefusal(err) != nil {
 		return false, err
@@ -92,7 +129,7 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, patience
 		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
 	}
 	defer resp.Body.Close()
-	return true, read(&watchedBody{resp.Body, silence, patience})
+	return true, read(&watchedBody{Reader: resp.Body, silence: silence, patience: patience, progress: progress})
 }
 
 // watchedBody marks its errors, to tell them from those of whoever reads it.
@@ -100,12 +137,16 @@ type watchedBody struct {
 	io.Reader
 	silence  *time.Timer
 	patience time.Duration
+	progress Progress
+	received int64
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.silence.Reset(b.patience)
 	defer b.silence.Stop()
 	n, err := b.Reader.Read(p)
+	b.received += int64(n)
+	b.progress.Received(b.received)
 	if err != nil && err != io.EOF {
 		err = fmt.Errorf("%w: %w", errBrokeOff, err)
 	}

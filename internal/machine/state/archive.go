@@ -11,10 +11,12 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
-// The archive is filed in volumes, in the order in which rows were saved, and by shard only within each.
+// The archive is filed in volumes, in the order in which rows left their slots, and by shard only within each.
 // New rows then never fall between those of a full volume, so no compaction writes that again.
+// Tests lower volumeRows.
+var volumeRows uint64 = 1 << 20
+
 const (
-	volumeRows = 1 << 20
 	// mostPassed is how many of a site's rows a search reads one by one. A site can have millions on one shard.
 	mostPassed = 16
 
@@ -73,6 +75,8 @@ func (p *rowReader) testIfArchived(k, v []byte, left archiveSums) error {
 	}
 	return err
 }
+
+func volumeOf(k []byte) uint32 { return ^be.Uint32(k[9:]) }
 
 func eraOf(k []byte) uint32 { return ^be.Uint32(k[5:]) }
 

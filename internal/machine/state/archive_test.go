@@ -72,7 +72,7 @@ func TestSearchAgreesWithAList(t *testing.T) {
 			c.Archived.Add(exchange.NewArchived(save/25, all[len(all)-1]))
 			sums[all[len(all)-1].Exchange*3+save/25].Sum += all[len(all)-1].Hash()
 		}
-		s.db.archived += volumeRows / 3
+		s.db.head.Load().Archived += volumeRows / 3
 		check(s.Save(&c, Position{}))
 		if save%7 == 0 {
 			check(s.Flush())
@@ -152,7 +152,7 @@ func TestSearchFindsEveryVersionOfALongTrail(t *testing.T) {
 			all = append(all, r)
 			c.Archived.Add(exchange.NewArchived(0, r))
 		}
-		s.db.archived += volumeRows
+		s.db.head.Load().Archived += volumeRows
 		check(s.Save(&c, Position{}))
 	}
 	var latest [sites]uint64

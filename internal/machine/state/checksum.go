@@ -19,6 +19,12 @@ var errRowsChanged = fmt.Errorf("%w: its rows do not add up to their checksum, s
 // withOwn extends the state's checksum to the rest of the head.
 func (h *head) withOwn(c exchange.Checksum) exchange.Checksum {
 	c.Rows += xxhash.Sum64(canonical.Append(canonical.Append(nil, &h.Position), h.Archived))
+	if h.FiledAlikeFrom != nil {
+		c.Rows += xxhash.Sum64(canonical.Append([]byte("alike"), *h.FiledAlikeFrom))
+	}
+	if h.Gaps != nil {
+		c.Rows += xxhash.Sum64(canonical.Append([]byte("gaps"), h.Gaps))
+	}
 	return c
 }
 

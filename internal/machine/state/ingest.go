@@ -14,8 +14,8 @@ import (
 const (
 	// incomingDir, within a database's directory, has the files of a save that is under way. Nothing else reads them.
 	incomingDir = "incoming"
-	// mostTableBytes keeps the compactions of slots short. Other kinds have one file each, since files that are ingested
-	// together may not overlap, and a deleted range may lie anywhere among its kind's keys.
+	// mostTableBytes keeps compactions short. A kind with a deleted range has a single file all the same, since files that
+	// are ingested together may not overlap, and the range may lie anywhere among the kind's keys.
 	mostTableBytes = 64 << 20
 	// syncEveryBytes keeps gigabytes of dirty pages from piling up ahead of the log's next sync.
 	syncEveryBytes = 512 << 10
@@ -45,9 +45,10 @@ type tables struct {
 	dir   string
 	paths []string
 	// file is the last of the paths, or nil. It has so many bytes of rows, all of one kind.
-	file  *sstable.Writer
-	kind  byte
-	bytes int
+	file      *sstable.Writer
+	kind      byte
+	bytes     int
+	hasRanges bool
 }
 
 func (t *tables) Set(key, value []byte, _ *pebble.WriteOptions) error {
@@ -69,11 +70,12 @@ func (t *tables) DeleteRange(start, end []byte, _ *pebble.WriteOptions) error {
 	if err := t.prepareFor(start); err != nil {
 		return err
 	}
+	t.hasRanges = true
 	return t.file.DeleteRange(start, end)
 }
 
 func (t *tables) prepareFor(key []byte) error {
-	if t.file != nil && key[0] == t.kind && (t.kind != kindSlot || t.bytes < mostTableBytes) {
+	if t.file != nil && key[0] == t.kind && (t.hasRanges || t.bytes < mostTableBytes) {
 		return nil
 	}
 	if err := t.finishFile(); err != nil {
@@ -88,6 +90,7 @@ func (t *tables) prepareFor(key []byte) error {
 	t.paths = append(t.paths, path)
 	t.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), t.db.writerOptions)
 	t.kind, t.bytes = key[0], 0
+	t.hasRanges = false
 	return nil
 }
 

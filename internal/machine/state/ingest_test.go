@@ -19,14 +19,13 @@ import (
 // A busyState has receipts replaced, expired and forgotten within seconds.
 type busyState struct {
 	*exchange.State
-	random   *rand.Rand
 	revision uint64
 }
 
 const busySites, busyShards = 12, 9
 
 func newBusyState() *busyState {
-	s := &busyState{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2))}
+	s := &busyState{State: exchange.New()}
 	s.Apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
 	enrol := &exchange.Enrol{Role: wire.RoleSite}
 	for site := range busySites {
@@ -47,11 +46,12 @@ func newBusyState() *busyState {
 func (s *busyState) play(seconds int) {
 	for range seconds {
 		s.revision++
+		random := rand.New(rand.NewPCG(s.revision, 2))
 		record := &exchange.Record{StampMs: s.ClockMs}
 		for range 60 {
 			record.Uploads = append(record.Uploads, exchange.Upload{
-				Site: s.random.Uint32N(busySites), Shard: s.random.Uint32N(busyShards), Revision: s.revision,
-				Generation: s.Exchanges[0].Generation, Digest: wire.HashToken(fmt.Sprint(s.random.Int())), Positives: []byte{1},
+				Site: random.Uint32N(busySites), Shard: random.Uint32N(busyShards), Revision: s.revision,
+				Generation: s.Exchanges[0].Generation, Digest: wire.HashToken(fmt.Sprint(random.Int())), Positives: []byte{1},
 			})
 		}
 		s.Apply(exchange.Command{Record: record})
@@ -67,7 +67,8 @@ func saveAsFiles(s *Store, c *exchange.Changes, index uint64) error {
 }
 
 func allRows(s *Store) []byte {
-	rows := must(s.SnapshotWithUses(func(exchange.Use) {}))
+	_, rows, err := s.Snapshot()
+	check(err)
 	defer rows.Close()
 	return must(io.ReadAll(rows))
 }

@@ -23,18 +23,21 @@ func place(r *exchange.Row, number int) uint64 {
 
 func numberAt(place uint64) int { return int(^place & numberMask) }
 
-// inKeyOrder yields the numbers of n rows by exchange, falling era, shard and site, and then the latest first.
+// A filing says where in its exchange's archive a row belongs. That of a slot is empty.
+type filing struct{ era, volume uint32 }
+
+// inKeyOrder yields the numbers of n rows by exchange, falling era and volume, shard and site, and then the latest first.
 // With latestOnly it leaves out the earlier rows of each slot. Pebble takes rows several times faster in order.
-func inKeyOrder(n int, at func(int) (r *exchange.Row, era uint32), latestOnly bool) iter.Seq[int] {
+func inKeyOrder(n int, at func(int) (*exchange.Row, filing), latestOnly bool) iter.Seq[int] {
 	if n > numberMask {
 		panic("too many rows to save at once")
 	}
-	groups := map[uint64]*[]uint64{}
+	groups := map[[3]uint32]*[]uint64{}
 	var places *[]uint64
-	var last uint64
+	var last [3]uint32
 	for i := range n {
-		r, era := at(i)
-		if group := uint64(r.Exchange)<<32 | uint64(^era); places == nil || group != last {
+		r, filed := at(i)
+		if group := [3]uint32{r.Exchange, ^filed.era, ^filed.volume}; places == nil || group != last {
 			if last = group; groups[group] == nil {
 				groups[group] = new([]uint64)
 			}
@@ -43,7 +46,7 @@ func inKeyOrder(n int, at func(int) (r *exchange.Row, era uint32), latestOnly bo
 		*places = append(*places, place(r, i))
 	}
 	return func(yield func(int) bool) {
-		for _, group := range slices.Sorted(maps.Keys(groups)) {
+		for _, group := range slices.SortedFunc(maps.Keys(groups), func(a, b [3]uint32) int { return slices.Compare(a[:], b[:]) }) {
 			places := *groups[group]
 			if slices.Sort(places); latestOnly {
 				places = slices.CompactFunc(places, func(a, b uint64) bool { return a>>numberBits == b>>numberBits })
@@ -63,7 +66,7 @@ func inKeyOrder(n int, at func(int) (r *exchange.Row, era uint32), latestOnly bo
 // warm reads scattered rows in a loop so short that the waits for memory overlap.
 //
 //go:noinline
-func warm(places []uint64, at func(int) (*exchange.Row, uint32)) (sum byte) {
+func warm(places []uint64, at func(int) (*exchange.Row, filing)) (sum byte) {
 	for _, p := range places {
 		r, _ := at(numberAt(p))
 		if sum += byte(r.Shard) + byte(r.End); len(r.Weights) > 0 {

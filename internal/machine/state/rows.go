@@ -63,6 +63,10 @@ type head struct {
 	Meta     exchange.Meta
 	// Archived counts the rows that the archive has ever been given.
 	Archived uint64
+	// FiledAlikeFrom is nil at level 0. Otherwise it is what Archived was at the first save of a later level: see isFiledAlike.
+	FiledAlikeFrom *uint64 `json:",omitempty"`
+	// Gaps is nil if the archive is whole.
+	Gaps *gaps `json:",omitempty"`
 	// Checksum covers the head too.
 	Checksum exchange.Checksum `json:",omitzero"`
 }
@@ -292,7 +296,7 @@ func (d *database) load() (*exchange.State, Position, error) {
 	if err != nil {
 		return nil, Position{}, err
 	}
-	d.archived = h.Archived
+	d.head.Store(&h)
 	if err := scanWindows(d, &c.Windows); err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}

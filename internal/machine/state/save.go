@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // mostBatchBytes is the size from which a save is written as sorted files. A batch lies whole in memory, and Pebble
@@ -28,16 +29,20 @@ type rowWriter interface {
 
 // Save writes the changes that lead up to a position, all or none. It need not sync them. They are those of the state from Load.
 func (s *Store) Save(c *exchange.Changes, at Position) error {
-	h := head{Format: format, Position: at, Meta: c.Meta, Archived: s.db.archived + uint64(c.Archived.Len())}
+	last := s.db.head.Load()
+	h := head{Format: format, Position: at, Meta: c.Meta, Archived: last.Archived + uint64(c.Archived.Len()), FiledAlikeFrom: last.FiledAlikeFrom, Gaps: last.Gaps}
+	if h.FiledAlikeFrom == nil && c.Meta.Level >= wire.Level1 {
+		h.FiledAlikeFrom = new(h.Archived)
+	}
 	h.Checksum = h.withOwn(c.Checksum)
 	small := &edits{values: map[string][]byte{}}
 	if err := editSmallRows(small, c, h); err != nil {
 		return err
 	}
-	if err := s.write(small.bytes+bulkBytes(c), func(to rowWriter) error { return writeChanges(to, c, small, uint32(s.db.archived/volumeRows)) }); err != nil {
+	if err := s.write(small.bytes+bulkBytes(c), func(to rowWriter) error { return writeChanges(to, c, small, last.Archived) }); err != nil {
 		return err
 	}
-	s.db.archived = h.Archived
+	s.db.head.Store(&h)
 	for _, f := range slices.Backward(c.Forgotten) { // an exchange's last covers its others
 		s.free(f)
 	}
@@ -69,7 +74,7 @@ func bulkBytes(c *exchange.Changes) int {
 	return bytes
 }
 
-func writeChanges(to rowWriter, c *exchange.Changes, small *edits, volume uint32) error {
+func writeChanges(to rowWriter, c *exchange.Changes, small *edits, archivedBefore uint64) error {
 	keys := slices.Sorted(maps.Keys(small.values))
 	for _, kind := range slices.Sorted(slices.Values(knownKinds)) {
 		var err error
@@ -79,7 +84,7 @@ func writeChanges(to rowWriter, c *exchange.Changes, small *edits, volume uint32
 		case kindSlot:
 			err = saveSlots(to, c)
 		case kindArchived:
-			err = saveArchived(to, c, volume)
+			err = saveArchived(to, c, archivedBefore)
 		default:
 			keys, err = small.write(to, kind, keys)
 		}
@@ -93,7 +98,7 @@ func writeChanges(to rowWriter, c *exchange.Changes, small *edits, volume uint32
 	return nil
 }
 
-func saveArchived(to rowWriter, c *exchange.Changes, volume uint32) error {
+func saveArchived(to rowWriter, c *exchange.Changes, before uint64) error {
 	var forgotten []keyRange
 	firstEras := map[uint32]uint32{}
 	for _, f := range c.Forgotten {
@@ -105,12 +110,16 @@ func saveArchived(to rowWriter, c *exchange.Changes, volume uint32) error {
 		return err
 	}
 	var k, v []byte
-	for i := range inKeyOrder(c.Archived.Len(), func(i int) (*exchange.Row, uint32) { return &c.Archived.At(i).Row, c.Archived.At(i).Era }, false) {
+	volume := func(i int) uint32 { return uint32((before + uint64(i)) / volumeRows) }
+	at := func(i int) (*exchange.Row, filing) {
+		return &c.Archived.At(i).Row, filing{c.Archived.At(i).Era, volume(i)}
+	}
+	for i := range inKeyOrder(c.Archived.Len(), at, false) {
 		r := c.Archived.At(i)
 		if r.Era < firstEras[r.Exchange] {
 			continue
 		}
-		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
+		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume(i)), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
 		if err := to.Set(k, v, nil); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func fillArchive(s *Store, n *network, passes int, varied bool) archiveUse {
 		snapshotBytes += 8 + len(k) + len(v)
 		return nil
 	}))
-	rows := float64(s.db.archived)
+	rows := float64(s.db.head.Load().Archived)
 	return archiveUse{float64(must(s.Size()).ArchiveBytes) / rows, float64(snapshotBytes) / rows, float64(charged) / rows}
 }
 

@@ -29,7 +29,7 @@ func saveSlots(to rowWriter, c *exchange.Changes) error {
 		}
 	}
 	next := expired.next()
-	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, uint32) { return c.Slots.At(i), 0 }, true) {
+	for i := range inKeyOrder(c.Slots.Len(), func(i int) (*exchange.Row, filing) { return c.Slots.At(i), filing{} }, true) {
 		r := c.Slots.At(i)
 		for ; next != nil && compareSlots(next, r) < 0; next = expired.next() {
 			set(next)

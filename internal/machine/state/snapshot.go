@@ -3,7 +3,6 @@ package state
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,12 +15,19 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/disk/diskspace"
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
 // A snapshot is a format byte, each row as two lengths, a key and a value, two zero lengths, and a CRC-32.
-const maxRowBytes = 64 << 20
+const (
+	maxRowBytes = 64 << 20
+	// formatWithoutArchive is the first byte of a snapshot that leaves the archive out. No backup has it.
+	formatWithoutArchive = 0x80 | format
+
+	streamBufferBytes = 256 << 10
+)
 
 // database is a Pebble that can be closed while snapshots of it are being read, and while it is being scrubbed.
 type database struct {
@@ -33,9 +39,10 @@ type database struct {
 	// damage is why the database should be replaced, or nil.
 	damage atomic.Pointer[error]
 
-	archived uint64 // as in the head
-	closing  context.Context
-	stop     context.CancelFunc
+	// head is the last that was loaded or saved.
+	head    atomic.Pointer[head]
+	closing context.Context
+	stop    context.CancelFunc
 	// readers also counts the compactions that free has begun.
 	readers sync.WaitGroup
 	freedAt map[uint32]time.Time // by exchange
@@ -48,95 +55,164 @@ func (d *database) close() error {
 }
 
 // Snapshot streams every row as it stands now. The stream fails if the store is replaced or closed.
-func (s *Store) Snapshot() (Position, io.ReadCloser, error) {
-	snap := s.db.NewSnapshot()
-	h, err := readHead(snap)
+func (s *Store) Snapshot() (Position, io.ReadCloser, error) { return s.stream(writeAllRows) }
+
+// SnapshotForPeer is Snapshot, but leaves out an archive that has gaps or, if the level allows, more than so many bytes.
+func (s *Store) SnapshotForPeer(mostArchiveBytes int64) (Position, io.ReadCloser, error) {
+	size, err := s.Size()
 	if err != nil {
-		return Position{}, nil, errors.Join(err, snap.Close())
+		return Position{}, nil, err
 	}
-	return h.Position, s.stream(snap), nil
+	return s.stream(func(out *rowStream, snap *pebble.Snapshot, h *head) error {
+		alike, err := isFiledAlike(snap, h)
+		if err != nil {
+			return err
+		}
+		if h.Gaps == nil && (!alike || size.ArchiveBytes <= mostArchiveBytes) {
+			return writeAllRows(out, snap, h)
+		}
+		out.format = formatWithoutArchive
+		return writeRowsBefore([]byte{kindArchived}, out, snap)
+	})
 }
 
-// SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows.
-func (s *Store) SnapshotWithUses(use func(exchange.Use)) (io.ReadCloser, error) {
+// SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows. An error from use ends it.
+func (s *Store) SnapshotWithUses(use func(exchange.Use) error) (io.ReadCloser, error) {
+	if _, lacking := s.ArchiveLacks(); lacking {
+		return nil, ErrArchiveLacking
+	}
 	snap := s.db.NewSnapshot()
 	err := scanSlots(snap, func(r *exchange.Row) error {
-		if r.Fate == exchange.Live {
-			use(exchange.Use{Digest: r.Digest, Shard: r.Shard})
+		if r.Fate != exchange.Live {
+			return nil
 		}
-		return nil
+		return use(exchange.Use{Digest: r.Digest, Shard: r.Shard})
 	})
 	if err != nil {
 		return nil, errors.Join(err, snap.Close())
 	}
-	return s.stream(snap), nil
+	_, rows, err := s.streamOf(snap, writeAllRows)
+	return rows, err
 }
 
-func (s *Store) stream(snap *pebble.Snapshot) io.ReadCloser {
+// A streamer chooses the rows of a stream.
+type streamer func(out *rowStream, snap *pebble.Snapshot, h *head) error
+
+func (s *Store) stream(write streamer) (Position, io.ReadCloser, error) {
+	return s.streamOf(s.db.NewSnapshot(), write)
+}
+
+func (s *Store) streamOf(snap *pebble.Snapshot, write streamer) (Position, io.ReadCloser, error) {
+	h, err := readHead(snap)
+	if err != nil {
+		return Position{}, nil, errors.Join(err, snap.Close())
+	}
 	d := s.db
 	r, w := io.Pipe()
 	d.readers.Go(func() {
 		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
-		err := writeRows(w, snap)
+		out := &rowStream{to: w, format: format}
+		err := write(out, snap, &h)
+		if err == nil {
+			err = out.end()
+		}
 		s.condemnIfChanged(d, err) // every later snapshot would fail too
 		w.CloseWithError(errors.Join(err, snap.Close()))
 	})
-	return r
+	return h.Position, r, nil
 }
 
-func writeRows(to io.Writer, snap *pebble.Snapshot) error {
-	h, err := readHead(snap)
-	if err != nil {
-		return err
+// A rowStream writes a snapshot. It tests the copy of each archived row that it is about to send.
+type rowStream struct {
+	to io.Writer
+	// format is written ahead of the first row, and is 0 from then on.
+	format  byte
+	waiting []byte
+	sum     uint32
+	rows    rowReader
+	// left, unless it is nil, has each archived row taken off.
+	left archiveSums
+}
+
+func (s *rowStream) write(k, v []byte) error {
+	if s.format != 0 {
+		s.waiting, s.format = append(s.waiting, s.format), 0
 	}
-	left := sumsOf(&h)
-	it, err := snap.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	checked := make(chan error, 1) // meanwhile, so that the receiver does not wait for it
-	go func() {
-		_, _, err := readChecked(snap, 1) // the other processors are serving
-		checked <- err
-	}()
-	sum := crc32.NewIEEE()
-	w := bufio.NewWriterSize(io.MultiWriter(to, sum), 256<<10)
-	err = w.WriteByte(format)
-	var row []byte
-	var rows rowReader
-	for ok := it.First(); ok && err == nil; ok = it.Next() {
-		row = be.AppendUint32(be.AppendUint32(row[:0], uint32(len(it.Key()))), uint32(len(it.Value())))
-		row = append(append(row, it.Key()...), it.Value()...)
-		if err = rows.testIfArchived(row[8:8+len(it.Key())], row[8+len(it.Key()):], left); err == nil {
-			_, err = w.Write(row)
+	s.waiting = be.AppendUint32(be.AppendUint32(s.waiting, uint32(len(k))), uint32(len(v)))
+	s.waiting = append(append(s.waiting, k...), v...)
+	if row := s.waiting[len(s.waiting)-len(k)-len(v):]; len(k) > 0 {
+		if err := s.rows.testIfArchived(row[:len(k)], row[len(k):], s.left); err != nil {
+			return err
 		}
 	}
-	if err = errors.Join(err, it.Close(), <-checked); err != nil {
+	if len(s.waiting) < streamBufferBytes {
+		return nil
+	}
+	s.sum = crc32.Update(s.sum, crc32.IEEETable, s.waiting)
+	_, err := s.to.Write(s.waiting)
+	s.waiting = s.waiting[:0]
+	return err
+}
+
+func (s *rowStream) end() error {
+	if err := s.write(nil, nil); err != nil {
 		return err
 	}
-	if err := left.check(); err != nil {
+	_, err := s.to.Write(be.AppendUint32(s.waiting, crc32.Update(s.sum, crc32.IEEETable, s.waiting)))
+	return err
+}
+
+func writeAllRows(out *rowStream, snap *pebble.Snapshot, h *head) error {
+	if h.Gaps != nil {
+		return ErrArchiveLacking
+	}
+	out.left = sumsOf(h)
+	if err := writeRowsBefore(nil, out, snap); err != nil {
 		return err
 	}
-	_, err = w.Write(make([]byte, 8))
-	if err = errors.Join(err, w.Flush()); err != nil {
-		return err
-	}
-	return binary.Write(to, be, sum.Sum32())
+	return out.left.check()
+}
+
+// writeRowsBefore writes all rows if end is nil.
+func writeRowsBefore(end []byte, out *rowStream, snap *pebble.Snapshot) error {
+	checked := make(chan error, 1) // meanwhile, so that the receiver does not wait for it
+	go func() {
+		_, _, err := readChecked(snap, min((parallel.Workers()+1)/2, 2)) // the other processors are serving
+		checked <- err
+	}()
+	return errors.Join(scanBetween(snap, nil, end, out.write), <-checked)
 }
 
 // Restore replaces every row with a snapshot's, durably, and returns what Load would. After an error nothing has
 // changed, so the new rows are loaded before they take the place of the old.
+//
+// A snapshot without the archive must be of a later state of the same ledger, since the store keeps the archive that it has.
 func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err error) {
 	if err := s.checkRoomToReplace(); err != nil {
 		return nil, Position{}, err
 	}
-	err = s.replace(func(db *database) error {
-		err := readRows(db, from)
-		if err == nil {
-			st, at, err = db.load()
-		}
-		return err
-	})
+	in := bufio.NewReaderSize(from, streamBufferBytes)
+	first, err := in.Peek(1)
+	withoutArchive := err == nil && first[0] == formatWithoutArchive
+	if err == nil && !withoutArchive {
+		err = CheckSnapshotFormat(first[0])
+	}
+	kept := new(head)
+	if withoutArchive && s.db.damaged() == nil {
+		kept = s.db.head.Load()
+	}
+	if err == nil {
+		err = s.replace(kept.Archived > 0, func(db *database) error {
+			err := readRows(db, in)
+			if err == nil && withoutArchive {
+				err = db.noteGaps(kept)
+			}
+			if err == nil {
+				st, at, err = db.load()
+			}
+			return err
+		})
+	}
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("restoring the state from a snapshot: %w", err)
 	}
@@ -168,67 +244,65 @@ func CheckSnapshotFormat(first byte) error {
 	return nil
 }
 
-func readRows(db *database, from io.Reader) error {
-	in, sum := bufio.NewReaderSize(from, 256<<10), crc32.NewIEEE()
+func readRows(db *database, in *bufio.Reader) error {
+	first, _ := in.Peek(1) // Restore has seen it
+	converts := first[0] == formatBeforeLevels
+	err := db.ingest(func(to rowWriter) error {
+		return eachStreamedRow(in, func(k, v []byte) error { return to.Set(k, v, nil) })
+	})
+	if err != nil || !converts {
+		return err
+	}
+	return db.sumRowsMadeByHand() // the snapshot's own checksum has covered them so far
+}
+
+// eachStreamedRow reads what a rowStream has written, and gives each row in the format of this release. It has tested
+// the archived ones. The others can be trusted only once it has returned nil.
+func eachStreamedRow(in *bufio.Reader, visit func(k, v []byte) error) error {
 	var buf []byte
+	var sum uint32
 	var rows rowReader
 	read := func(n int) error {
 		buf = slices.Grow(buf[:0], n)[:n]
 		_, err := io.ReadFull(in, buf)
-		sum.Write(buf)
+		sum = crc32.Update(sum, crc32.IEEETable, buf)
 		return err
 	}
-	if err := read(1); err != nil {
-		return err
-	}
-	if err := CheckSnapshotFormat(buf[0]); err != nil {
+	// Each read ends with the lengths of the next row, since a checksum of a few bytes is slow.
+	const lengthsBytes = 8
+	if err := read(1 + lengthsBytes); err != nil {
 		return err
 	}
 	converts := buf[0] == formatBeforeLevels
-	b := db.NewBatch()
-	defer b.Close()
 	for {
-		if err := read(8); err != nil {
-			return err
-		}
-		keyBytes, valueBytes := int(be.Uint32(buf)), int(be.Uint32(buf[4:]))
+		lengths := buf[len(buf)-lengthsBytes:]
+		keyBytes, valueBytes := int(be.Uint32(lengths)), int(be.Uint32(lengths[4:]))
 		if keyBytes == 0 {
 			break
 		}
 		if keyBytes+valueBytes > maxRowBytes {
 			return errors.New("a row is impossibly long")
 		}
-		if err := read(keyBytes + valueBytes); err != nil {
-			return err
+		err := read(keyBytes + valueBytes + lengthsBytes)
+		k, v := buf[:keyBytes], buf[keyBytes:keyBytes+valueBytes:keyBytes+valueBytes]
+		if err == nil && converts {
+			v, err = rows.convertRow(k, v)
 		}
-		k, v := buf[:keyBytes], buf[keyBytes:]
-		if converts {
-			var err error
-			if v, err = rows.convertRow(k, v); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		if rows.testIfArchived(k, v, nil) != nil {
 			return errors.New("the checksum of a row of its archive does not match")
 		}
-		if err := b.Set(k, v, nil); err != nil {
+		if err := visit(k, v); err != nil {
 			return err
 		}
-		if b.Len() > 1<<20 {
-			if err := b.Commit(pebble.NoSync); err != nil {
-				return err
-			}
-			b.Reset()
-		}
 	}
-	want := sum.Sum32()
+	want := sum
 	if err := read(4); err != nil {
 		return err
 	} else if be.Uint32(buf) != want {
 		return errors.New("its checksum does not match")
 	}
-	if err := b.Commit(pebble.NoSync); err != nil || !converts {
-		return err
-	}
-	return db.sumRowsMadeByHand() // the snapshot's own checksum has covered them so far
+	return nil
 }

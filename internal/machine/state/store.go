@@ -120,7 +120,7 @@ func (s *Store) use(db *database) {
 }
 
 // Reset empties the store.
-func (s *Store) Reset() error { return s.replace(func(*database) error { return nil }) }
+func (s *Store) Reset() error { return s.replace(false, func(*database) error { return nil }) }
 
 // SetAside empties a store that gave ErrDamaged, but keeps its files: on a lone node they are all that there is.
 func (s *Store) SetAside() error {
@@ -166,16 +166,27 @@ func (s *Store) setAside(name string) error {
 
 // replace fills a new database and then makes it current. A crash or an error before that leaves the old one.
 // After that nothing is an error, since the caller would go on as if the old one were current.
-func (s *Store) replace(fill func(*database) error) error {
+// With keepArchive the new one begins with the archive of the old, whose files it shares.
+func (s *Store) replace(keepArchive bool, fill func(*database) error) error {
 	name := dbPrefix + strconv.FormatUint(s.current.NextIter(), 10)
 	if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
 		return err
 	}
-	db, err := s.openDB(name, false)
+	if keepArchive {
+		if err := errors.Join(s.db.Flush(), s.db.Checkpoint(s.fs.PathJoin(s.dir, name))); err != nil {
+			return err
+		}
+	}
+	db, err := s.openDB(name, keepArchive)
 	if err != nil {
 		return err
 	}
-	err = fill(db)
+	if keepArchive {
+		err = db.Excise(db.closing, pebble.KeyRange{Start: []byte{0}, End: []byte{kindArchived}})
+	}
+	if err == nil {
+		err = fill(db)
+	}
 	if err == nil {
 		err = s.keepIfDamaged(s.db)
 	}
@@ -270,6 +281,7 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 		dir:   s.fs.PathJoin(s.dir, name),
 		reads: &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
 	}
+	d.head.Store(new(head))
 	if mustExist {
 		if err := inspect(d.reads, d.dir); err != nil {
 			return nil, d.classify(err)

@@ -20,27 +20,43 @@ var ErrArchiveDiffers = errors.New("the archive on its disk is not the one that 
 const (
 	rowsBetweenRests = 10_000
 	restFactor       = 9
+	// The node is not counted on until its fetched archive has been verified.
+	restFactorOnceFilled = 1
 )
 
 // VerifyArchive begins to compare the archive, as it is saved now, with the sums that were saved with it. Those sums are
 // part of the state that nodes compare with each other. The result is delivered once, and is an error of another kind if
 // ctx ends or the store is replaced or closed first.
 func (s *Store) VerifyArchive(ctx context.Context) <-chan error {
-	db, snap := s.db, s.db.NewSnapshot()
+	return s.db.verifyArchive(ctx, false)
+}
+
+// verifyArchive passes over an archive that has gaps, unless those are said to have been filled.
+func (d *database) verifyArchive(ctx context.Context, filled bool) <-chan error {
+	snap := d.NewSnapshot()
 	result := make(chan error, 1)
-	db.readers.Go(func() {
+	d.readers.Go(func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer context.AfterFunc(db.closing, cancel)()
-		result <- errors.Join(verifyArchive(ctx, snap), snap.Close())
+		defer context.AfterFunc(d.closing, cancel)()
+		result <- errors.Join(verifyArchive(ctx, snap, filled), snap.Close())
 	})
 	return result
 }
 
-func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
+func verifyArchive(ctx context.Context, snap *pebble.Snapshot, filled bool) error {
 	h, err := readHead(snap)
 	if err != nil {
 		return err
+	}
+	rest := time.Duration(restFactor)
+	switch {
+	case filled && len(h.lackedRows()) > 0:
+		return ErrArchiveLacking
+	case filled:
+		rest = restFactorOnceFilled
+	case h.Gaps != nil:
+		return nil
 	}
 	left := sumsOf(&h)
 	rows, began := 0, time.Now()
@@ -48,7 +64,7 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
 		left.takeOff(a.Era, &a.Row)
 		rows++
 		if rows%rowsBetweenRests == 0 {
-			pace.Sleep(ctx, restFactor*time.Since(began))
+			pace.Sleep(ctx, rest*time.Since(began))
 			began = time.Now()
 			return ctx.Err()
 		}
@@ -60,7 +76,7 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot) error {
 	return left.check()
 }
 
-type bucket struct{ exchange, era uint32 }
+type bucket struct{ Exchange, Era uint32 }
 
 // archiveSums has each row's hash taken off its bucket's sum, which must leave nothing.
 type archiveSums map[bucket]uint64
@@ -80,7 +96,7 @@ func (left archiveSums) takeOff(era uint32, r *exchange.Row) {
 func (left archiveSums) check() error {
 	for b, sum := range left {
 		if sum != 0 {
-			return fmt.Errorf("%w (exchange %d, era %d)", ErrArchiveDiffers, b.exchange, b.era)
+			return fmt.Errorf("%w (exchange %d, era %d)", ErrArchiveDiffers, b.Exchange, b.Era)
 		}
 	}
 	return nil

@@ -106,7 +106,7 @@ func BenchmarkVerifyArchive(b *testing.B) {
 	for b.Loop() {
 		check(<-s.VerifyArchive(b.Context()))
 	}
-	b.ReportMetric(float64(s.db.archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
+	b.ReportMetric(float64(s.db.head.Load().Archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
 
 // The row was spoilt on its way to one node's files. A snapshot must not hand it on to a sound node, or to a backup.

@@ -28,7 +28,7 @@ func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return refusal
 	}
 	defer admitted.Close()
-	return a.node.Export(c, q, longAnswer{w, admitted, wire.MediaExport})
+	return a.node.Export(c, q, newLongAnswer(w, r, admitted, wire.MediaExport))
 }
 
 func (a *API) backup(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -36,7 +36,7 @@ func (a *API) backup(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err != nil {
 		return wire.Refuse(wire.Malformed, "allow_missing is true or false")
 	}
-	return a.node.Backup(c, longAnswer{w, w, wire.MediaBackup}, allowMissing)
+	return a.node.Backup(c, newLongAnswer(w, r, w, wire.MediaBackup), allowMissing)
 }
 
 // longAnswer gives up on a client that takes nothing, however long the whole may take.
@@ -44,9 +44,29 @@ type longAnswer struct {
 	w     http.ResponseWriter
 	body  io.Writer // leads to w
 	media string
+
+	request *http.Request
+	// toldAt is when the client last heard of progress.
+	toldAt time.Time
 }
 
-func (l longAnswer) Write(b []byte) (int, error) {
+func newLongAnswer(w http.ResponseWriter, r *http.Request, body io.Writer, media string) *longAnswer {
+	return &longAnswer{w: w, body: body, media: media, request: r, toldAt: time.Now()}
+}
+
+// Prepared implements node.PatientWriter.
+func (l *longAnswer) Prepared(percent int) error {
+	if time.Since(l.toldAt) >= time.Second && l.request.Header.Get(wire.HeaderProgress) != "" {
+		l.toldAt = time.Now()
+		allowTimeToSend(l.w, 0)
+		l.w.Header().Set(wire.HeaderProgress, strconv.Itoa(percent))
+		l.w.WriteHeader(http.StatusProcessing)
+		l.w.Header().Del(wire.HeaderProgress)
+	}
+	return l.request.Context().Err()
+}
+
+func (l *longAnswer) Write(b []byte) (int, error) {
 	l.w.Header().Set("Content-Type", l.media)
 	return writeInPieces(l.w, l.body, b)
 }

@@ -94,7 +94,7 @@ func (zeros) Read(b []byte) (int, error) {
 }
 
 func sendLongAnswer(w http.ResponseWriter, _ *http.Request) error {
-	_, err := longAnswer{w, w, "text/plain"}.Write(make([]byte, 8<<20))
+	_, err := newLongAnswer(w, nil, w, "text/plain").Write(make([]byte, 8<<20))
 	return err
 }
 
