@@ -66,6 +66,11 @@ func (e *Exchange) seats(sh *shard) []seat {
 	return sh.seats
 }
 
+func (e *Exchange) freedOf(sh *shard) FreedOfShard {
+	e.state.expect(sh.freedSeal, sh.freed.checksum())
+	return sh.freed
+}
+
 // countByAge counts a shard's live receipts that are within the bound, and those past it.
 func (e *Exchange) countByAge(sh *shard) (fresh, stale int) {
 	e.testLiveGenerations(sh)

@@ -21,13 +21,14 @@ type Changes struct {
 	DroppedCalibrations []DroppedCalibration
 
 	// Expired stands for more Slots, and ReadExpired appends their rows. It reads the state, so no command may be applied
-	// during a call. Of two rows of one slot, the later has the higher Ordinal or, failing that, is the expired one.
+	// during a call. Of two rows of one slot, the later has the higher Version or, failing that, is the expired one.
 	Expired     []Expiry
 	ReadExpired func(Expiry, []Row) ([]Row, error)
 
 	Slots     Rows[Row]
 	Archived  Rows[Archived]
 	Forgotten []Forgotten
+	Freed     []Keyed[FreedOfShard]
 	// Closed ends windows, and Windows then adds to them.
 	Windows, Closed []Window
 	Acts            []wire.Act
@@ -42,6 +43,8 @@ type Changes struct {
 	Uses []Use
 
 	weights []byte
+	// freedRows has the last rows of the slots that have been freed, by exchange, shard and site. A save that is under way may need them.
+	freedRows map[[3]uint32][]Row
 	// siteRows has the index in Sites of each exchange and site.
 	siteRows map[[2]uint32]int
 	// The archived rows of all slots with one hash form a chain, from the last. Rows are numbered from 1.

@@ -100,7 +100,7 @@ type Summer struct {
 func NewSummer(saved *Changes) *Summer {
 	s := &Summer{erasedBeforeMs: map[[2]uint32]uint64{}}
 	s.Sum = hashOf("meta", &saved.Meta) + sumOf(saved.Progress) + sumOf(saved.Sites) + sumOf(saved.Readers) +
-		sumOf(saved.Validations) + sumOf(saved.Audits) + sumOf(saved.Predictions) + sumOf(saved.Trends)
+		sumOf(saved.Validations) + sumOf(saved.Audits) + sumOf(saved.Predictions) + sumOf(saved.Trends) + sumOf(saved.Freed)
 	for i := range saved.Charters {
 		s.Sum += saved.Charters[i].hash()
 	}

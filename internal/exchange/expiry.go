@@ -123,6 +123,7 @@ func (e *Exchange) endStaleOf(shard uint32, untilMs uint64, payloads []Payload, 
 
 // readExpired is Changes.ReadExpired. An expired receipt never changes again, but it may have left its slot. If it has done
 // so since TakeChanges, it is among the archive's recent rows. If it did so before, the changes have its successor.
+// A slot that has been freed since TakeChanges has left its row in freedRows.
 func (s *State) readExpired(x Expiry, into []Row) ([]Row, error) {
 	if int(x.Exchange) >= len(s.Exchanges) || x.Shard >= s.Exchanges[x.Exchange].Shards {
 		return into, nil // the saved rows will not add up
@@ -139,13 +140,16 @@ func (s *State) readExpired(x Expiry, into []Row) ([]Row, error) {
 	}
 	for _, site := range x.Sites {
 		i, found := e.findSlot(&e.shards[x.Shard], site)
-		if !found {
-			continue
-		}
-		if row := e.row(x.Shard, i); passOver(&row) {
-			if err := s.eachRecent(x.Exchange, x.Shard, site, passOver); err != nil {
-				return nil, err
+		if found {
+			if row := e.row(x.Shard, i); !passOver(&row) {
+				continue
 			}
+		}
+		if err := s.eachRecent(x.Exchange, x.Shard, site, passOver); err != nil {
+			return nil, err
+		}
+		for _, row := range s.changes.freedRows[[3]uint32{x.Exchange, x.Shard, site}] {
+			passOver(&row)
 		}
 	}
 	if s.isSpoilt() {

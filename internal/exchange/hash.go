@@ -142,6 +142,9 @@ func (e *Exchange) appendShard(b []byte, at *Cursor, limit int) []byte {
 	sh := &e.shards[at.ID]
 	b = binary.AppendUvarint(b, sh.version)
 	b = binary.AppendUvarint(b, uint64(sh.generation))
+	if sh.freed != (FreedOfShard{}) {
+		b = canonical.Append(b, &sh.freed)
+	}
 	first, _ := sh.find(at.Site)
 	for i := first; i < len(sh.seats); i++ {
 		if len(b) >= limit {

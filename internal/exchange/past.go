@@ -21,7 +21,8 @@ type Past struct {
 	pastWindow func(*Trail, *Receipt) bool
 	// untrimmedBelow is as in Meta.
 	untrimmedBelow uint64
-	// seal covers the trails, which wait for the archive.
+	freed          FreedOfShard
+	// seal covers that and the trails, which wait for the archive.
 	seal seal.Sum
 }
 
@@ -34,14 +35,19 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	}
 	p := &Past{shard: shard, pastWindow: e.PastWindow(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
 	for i := range e.slots(&e.shards[shard]) {
-		p.trails = append(p.trails, e.trailAt(shard, i))
+		p.trails = append(p.trails, e.trailOf(e.row(shard, i)))
 	}
-	p.seal = trailsLayout.Of(0, &p.trails)
+	p.freed = e.freedOf(&e.shards[shard])
+	p.seal = trailsLayout.Of(p.freed.checksum(), &p.trails)
 	return p, nil
 }
 
 // Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever a history began.
 func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
+	before = p.freed.End
+	if before != 0 && number <= before {
+		return 0, refuseForgotten("this version")
+	}
 	rows, err := atVersion(a, p.trails, number-1)
 	for _, r := range rows {
 		if r == nil {
@@ -59,14 +65,17 @@ func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
 
 // Version rebuilds a version.
 func (p *Past) Version(a Archive, number uint64) (*Version, error) {
-	v := &Version{Shard: p.shard, Number: number}
+	if number < p.freed.End {
+		return nil, refuseForgotten("this version")
+	}
+	v := &Version{Shard: p.shard, Number: number, Generation: p.freed.EndedIn, Rule: ruleOf(number, p.freed.Rule, p.untrimmedBelow)}
 	rows, err := atVersion(a, p.trails, number)
 	if err != nil {
 		return nil, err
 	}
 	// Every version adds, ends or mutes a receipt. It has the rule of the last that was added, and the generation
 	// in which one was last added or ended.
-	var lastAdded, lastChanged uint64
+	lastAdded, lastChanged := p.freed.Version, p.freed.End
 	for i, r := range rows {
 		if r == nil {
 			continue
@@ -90,7 +99,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
 		v.Ended = AppendEnded(v.Ended, &r.Receipt)
 	}
-	if p.seal != trailsLayout.Of(0, &p.trails) {
+	if p.seal != trailsLayout.Of(p.freed.checksum(), &p.trails) {
 		return nil, ErrRowChanged
 	}
 	if lastChanged == 0 || lastChanged != number {

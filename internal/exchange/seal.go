@@ -195,12 +195,13 @@ func (s *Site) checksum() seal.Sum {
 // briefChecksum covers what is asked of every site by those who go through all of them.
 func (s *Site) briefChecksum() seal.Sum {
 	return seal.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
-		seal.Flag(s.Revoked), seal.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts)
+		seal.Flag(s.Revoked), seal.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots)
 }
 
 // uploadChecksum covers all of the profile that an ordinary upload depends on: see recogniseUploader.
 func (s *Site) uploadChecksum() seal.Sum {
 	sum := seal.Sum(0).With(uint64(s.Serial), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, uint64(s.ReleasedBeforeS),
+		s.Freed.Activity.HighestRevision, s.Freed.Version,
 		uint64(s.pool)|uint64(s.group)<<8|seal.Flag(s.Withdrawn)<<16|seal.Flag(s.Models.NewestIsFixed)<<17,
 		uint64(len(s.Mutes)), uint64(len(s.Models.Branched)), uint64(len(s.Scores)), uint64(len(s.DroppedClasses)))
 	if n := len(s.Scores); n > 0 {

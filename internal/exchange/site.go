@@ -70,11 +70,12 @@ type Profile struct {
 	// Mutes is by class.
 	Mutes []Mute `json:",omitempty"`
 
+	Freed    FreedOfSite `json:",omitzero"`
 	Findings Findings    `json:",omitzero"`
 	Triage   TriageScore `json:",omitzero"`
 }
 
-// Activity follows from a site's slots, so it is not saved apart.
+// Activity follows from a site's slots and its Freed, so it is not saved apart.
 type Activity struct {
 	HighestRevision uint64
 	// ModelGeneration is the latest that any upload of the highest revision declared.
@@ -84,14 +85,28 @@ type Activity struct {
 	Receipts                uint64
 }
 
+// activityOf gives what follows from one slot.
+func activityOf(r *Receipt) Activity {
+	return Activity{HighestRevision: r.Revision, ModelGeneration: r.Generation, UploadedIn: r.AcceptedIn, UploadedAtS: r.AcceptedAtS, Receipts: uint64(r.Ordinal)}
+}
+
+// note takes a new receipt.
 func (a *Activity) note(r *Receipt) {
-	if r.Revision > a.HighestRevision {
-		a.HighestRevision, a.ModelGeneration = r.Revision, 0
+	one := activityOf(r)
+	one.Receipts = 1
+	a.add(one)
+}
+
+// add gives the same in any order.
+func (a *Activity) add(more Activity) {
+	if more.HighestRevision > a.HighestRevision {
+		a.HighestRevision, a.ModelGeneration = more.HighestRevision, 0
 	}
-	if r.Revision == a.HighestRevision {
-		a.ModelGeneration = max(a.ModelGeneration, r.Generation)
+	if more.HighestRevision == a.HighestRevision {
+		a.ModelGeneration = max(a.ModelGeneration, more.ModelGeneration)
 	}
-	a.UploadedIn, a.UploadedAtS = max(a.UploadedIn, r.AcceptedIn), max(a.UploadedAtS, r.AcceptedAtS)
+	a.UploadedIn, a.UploadedAtS = max(a.UploadedIn, more.UploadedIn), max(a.UploadedAtS, more.UploadedAtS)
+	a.Receipts += more.Receipts
 }
 
 // Active is false for a site that cannot upload.

@@ -85,21 +85,18 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		List:      slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
-	for i, s := range sh.seats {
-		e.testSeat(sh, i)
-		if s.liveGeneration != 0 && !e.state.isSpoilt() { // a wrong site may be out of bounds
-			v.add(e.testedName(s.site), sh.receipt(i), sh.weights(i, n), sh.mutings(i))
-		}
+	for i, r := range e.liveSlots(sh) {
+		v.add(e.testedName(r.Site), r, sh.weights(i, n), sh.mutings(i))
 	}
 	return nil
 }
 
 // CommonBase gives the version from which a reader that has version held can be sent a shard's changes: held itself if
 // the newest version descends from it, and otherwise 0, which is the empty list.
-// A number from an earlier history may name a version that a restore has undone.
+// A number from an earlier history may name a version that a restore has undone, and a very old one may list slots that have been freed.
 func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 	newest := e.shards[shard].version
-	if held == newest || e.state.versionFloor() < held && held < newest {
+	if held == newest || e.state.versionFloor() < held && held < newest && held >= e.freedOf(&e.shards[shard]).End {
 		return held
 	}
 	return 0
@@ -124,7 +121,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 }
 
 // EndedSince appends a change for each site that has left a shard's list after version base and has not returned,
-// in no particular order. A slot is never dropped, so no base is too old.
+// in no particular order. No base is too old.
 func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []wire.Change {
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
@@ -133,7 +130,7 @@ func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []
 			}
 		}
 	}
-	return ended
+	return e.appendFreedSince(shard, base, ended)
 }
 
 // pagesChangedSince has tested the slots of each page that it yields.

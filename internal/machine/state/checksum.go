@@ -74,7 +74,7 @@ func readAndSum(db pebble.Reader, workers int) (head, *exchange.Changes, error) 
 	}
 	c := &exchange.Changes{Meta: h.Meta}
 	err = errors.Join(checkKinds(db), scanJSON(db, kindCharter, &c.Charters), scanJSON(db, kindProgress, &c.Progress),
-		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers),
+		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers), scanJSON(db, kindFreed, &c.Freed),
 		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindAudit, &c.Audits), scanJSON(db, kindCalibration, &c.Calibrations),
 		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
 	summer := exchange.NewSummer(c)

@@ -19,13 +19,14 @@ import (
 // A busyState has receipts replaced, expired and forgotten within seconds.
 type busyState struct {
 	*exchange.State
-	revision uint64
+	revision         uint64
+	uploadsPerSecond int
 }
 
 const busySites, busyShards = 12, 9
 
 func newBusyState() *busyState {
-	s := &busyState{State: exchange.New()}
+	s := &busyState{State: exchange.New(), uploadsPerSecond: 60}
 	s.Apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
 	enrol := &exchange.Enrol{Role: wire.RoleSite}
 	for site := range busySites {
@@ -48,7 +49,7 @@ func (s *busyState) play(seconds int) {
 		s.revision++
 		random := rand.New(rand.NewPCG(s.revision, 2))
 		record := &exchange.Record{StampMs: s.ClockMs}
-		for range 60 {
+		for range s.uploadsPerSecond {
 			record.Uploads = append(record.Uploads, exchange.Upload{
 				Site: random.Uint32N(busySites), Shard: random.Uint32N(busyShards), Revision: s.revision,
 				Generation: s.Exchanges[0].Generation, Digest: wire.HashToken(fmt.Sprint(random.Int())), Positives: []byte{1},
@@ -130,5 +131,40 @@ func TestACrashAtAnyPointOfASaveAsFilesLeavesAWholeSave(t *testing.T) {
 	}
 	if len(found) != 3 || found[0] > 0 {
 		t.Errorf("the crashes have left the saves %v, want each of the three", found)
+	}
+}
+
+func TestAStateThatFreesSlotsIsLoadedAsItWas(t *testing.T) {
+	defer func(was int) { exchange.FewestSlotsToFree = was }(exchange.FewestSlotsToFree)
+	exchange.FewestSlotsToFree = 0
+	steady, restless, s := newBusyState(), newBusyState(), open(t, newFS())
+	play := func(seconds, uploads int) {
+		for _, st := range []*busyState{steady, restless} {
+			st.uploadsPerSecond = uploads
+			st.play(seconds)
+		}
+	}
+	for round := range uint64(24) {
+		play(1+int(round%5*6), []int{60, 2, 5}[round%3])
+		c := restless.TakeChanges()
+		play(int(round%4*7), 3) // a save may take so long that its slots are freed meanwhile
+		check(saveAsFiles(s, c, 2*round+1))
+		allRows(s)
+		check(s.Save(restless.TakeChanges(), Position{Index: 2*round + 2}))
+		var err error
+		restless.State, _, err = s.Load()
+		check(err)
+		play(1, 1)
+		if steady.Checksum() != restless.Checksum() || steady.Slots() != restless.Slots() {
+			t.Fatalf("the states differ after round %d", round)
+		}
+		for id, site := range steady.Exchanges[0].Sites {
+			if other := restless.Exchanges[0].Sites[id]; site.Activity != other.Activity || site.Usage != other.Usage {
+				t.Fatalf("after round %d a site is %+v and %+v", round, site, other)
+			}
+		}
+	}
+	if steady.Exchanges[0].Sites[0].Freed.Slots < busyShards {
+		t.Error("too few slots were freed")
 	}
 }

@@ -25,6 +25,7 @@ const (
 	kindAudit       = 'b' // exchange
 	kindCharter     = 'c' // exchange
 	kindWindow      = 'e' // exchange, until, first
+	kindFreed       = 'f' // exchange, shard
 	kindPiece       = 'g' // digest, offset
 	kindHead        = 'h'
 	kindCalibration = 'k' // exchange, id
@@ -42,7 +43,7 @@ const (
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
 	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece,
-	kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
+	kindFreed, kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
 const slotKeyBytes = 1 + 3*4
@@ -108,6 +109,8 @@ func keyOf(dst []byte, row any) []byte {
 		return key(dst, kindAudit, r.Exchange)
 	case exchange.Keyed[exchange.Trend]:
 		return key(dst, kindTrend, r.Exchange)
+	case exchange.Keyed[exchange.FreedOfShard]:
+		return key(dst, kindFreed, r.Exchange, r.ID)
 	case exchange.CalibrationRow:
 		return calibrationKey(dst, r.Exchange, r.Calibration.ID)
 	}
@@ -155,6 +158,9 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 	}
 	for _, r := range c.DroppedCalibrations {
 		note(b.Delete(calibrationKey(k, r.Exchange, r.ID), nil))
+	}
+	for _, r := range c.Freed {
+		setJSON(r)
 	}
 	for _, r := range c.Trends {
 		setJSON(r)

@@ -23,8 +23,13 @@ func saveSlots(to rowWriter, c *exchange.Changes) error {
 	var k, v []byte
 	var err error
 	set := func(r *exchange.Row) {
-		k, v = key(k, kindSlot, r.Exchange, r.Shard, r.Site), appendRow(v[:0], r)
-		if err == nil {
+		k = key(k, kindSlot, r.Exchange, r.Shard, r.Site)
+		switch {
+		case err != nil:
+		case r.IsFreed():
+			err = to.Delete(k, nil)
+		default:
+			v = appendRow(v[:0], r)
 			err = to.Set(k, v, nil)
 		}
 	}
@@ -37,7 +42,7 @@ func saveSlots(to rowWriter, c *exchange.Changes) error {
 		switch {
 		case next == nil || compareSlots(next, r) > 0:
 			set(r)
-		case next.Ordinal < r.Ordinal:
+		case next.Version < r.Version:
 			set(r)
 			next = expired.next()
 		}
@@ -82,7 +87,7 @@ func (x *expiredRows) readShard() {
 	}
 	if expiries > 1 {
 		slices.SortFunc(x.rows, func(a, b exchange.Row) int {
-			return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(b.Ordinal, a.Ordinal))
+			return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(b.Version, a.Version))
 		})
 		x.rows = slices.CompactFunc(x.rows, func(a, b exchange.Row) bool { return a.Site == b.Site })
 	}
