@@ -107,7 +107,8 @@ func (a *applier) replaceState(source roster.Address) error {
 		if err != nil {
 			return err
 		}
-		if mark.At.Index < a.mark.At.Index || !l.catchUp(func() bool { return l.hasCommitted(mark) }) {
+		committed := func() bool { return l.hasCommitted(mark) }
+		if mark.At.Index < a.mark.At.Index || !l.catchUp(committed) {
 			return fmt.Errorf("its state, at entry %d, does not follow from this node's log", mark.At.Index)
 		}
 		if err := a.restoreMachine(mark, body); err != nil {

@@ -68,6 +68,24 @@ func (d *database) sumRowsMadeByHand() error {
 
 // readAndSum is readChecked without the comparison. The checksum of its Changes is that of the rows as they are.
 func readAndSum(db pebble.Reader, workers int) (head, *exchange.Changes, error) {
+	h, c, err := readSmallRows(db)
+	if err != nil {
+		return h, nil, err
+	}
+	summer := exchange.NewSummer(c)
+	if err := eachWindow(db, summer.AddWindow); err != nil {
+		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
+	}
+	slots, err := sumSlots(db, c.Charters, workers)
+	if err != nil {
+		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
+	}
+	c.Checksum.Rows = summer.Sum + slots
+	return h, c, nil
+}
+
+// readSmallRows gives what exchange.Load takes, less the windows. Of the checksum it has only that of the audit log as it is.
+func readSmallRows(db pebble.Reader) (head, *exchange.Changes, error) {
 	h, err := readHead(db)
 	if err != nil {
 		return h, nil, err
@@ -77,16 +95,11 @@ func readAndSum(db pebble.Reader, workers int) (head, *exchange.Changes, error) 
 		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers), scanJSON(db, kindFreed, &c.Freed),
 		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindAudit, &c.Audits), scanJSON(db, kindCalibration, &c.Calibrations),
 		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
-	summer := exchange.NewSummer(c)
 	_, acts, actsErr := readActs(db)
-	if err = errors.Join(err, actsErr, eachWindow(db, summer.AddWindow)); err != nil {
+	if err = errors.Join(err, actsErr); err != nil {
 		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	slots, err := sumSlots(db, c.Charters, workers)
-	if err != nil {
-		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
-	}
-	c.Checksum = exchange.Checksum{Rows: summer.Sum + slots, Acts: acts}
+	c.Checksum.Acts = acts
 	return h, c, nil
 }
 

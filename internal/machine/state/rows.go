@@ -297,23 +297,37 @@ func (s *Store) Load() (*exchange.State, Position, error) {
 	return st, at, s.db.classify(err)
 }
 
-func (d *database) load() (*exchange.State, Position, error) {
-	h, c, err := readChecked(d, parallel.Workers())
+// load reads the slots only once, and compares the checksum afterwards. Rows that have changed may be wrong in any way, so
+// whatever keeps them from making a state, it first asks whether they add up.
+func (d *database) load() (st *exchange.State, at Position, err error) {
+	h, c, err := readSmallRows(d)
 	if err != nil {
 		return nil, Position{}, err
 	}
-	d.head.Store(&h)
+	defer func() {
+		panicked := recover()
+		if err == nil && panicked == nil {
+			return
+		}
+		if _, _, cause := readChecked(d, parallel.Workers()); cause != nil {
+			err = cause
+		} else if panicked != nil {
+			panic(panicked)
+		}
+	}()
 	if err := scanWindows(d, &c.Windows); err != nil {
 		return nil, Position{}, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	st := exchange.Load(c)
-	if err := loadSlots(d, st, c.Charters); err != nil {
+	loaded := exchange.Load(c)
+	c.Windows = nil // they may be gigabytes
+	if err := loadSlots(d, loaded, c.Charters); err != nil {
 		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
 	}
-	if err := h.expect(st.Checksum()); err != nil { // the slots and the windows have been read a second time
+	if err := h.expect(loaded.Checksum()); err != nil {
 		return nil, Position{}, err
 	}
-	return st, h.Position, nil
+	d.head.Store(&h)
+	return loaded, h.Position, nil
 }
 
 // Acts reads the audit log.

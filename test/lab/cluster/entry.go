@@ -89,7 +89,6 @@ func (l launch) run() error {
 func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	self := numberOf(cfg.Name)
 	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
-	env.SnapshotArchiveBytes = int64(l.KeepLogBytes) // so that a short log also leads to archives that are fetched apart
 	env.MarkerPlace = l.MarkerPlace
 	env.ScrubEvery = l.ScrubEvery
 	env.Lists = l.Lists

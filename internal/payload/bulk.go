@@ -1,0 +1,108 @@
+package payload
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// At a start, millions of digests go through a table of gigabytes, and each would wait for memory three times.
+// So they are grouped by their part of the table, and the entries of a group are fetched together before they are used.
+
+// groupDigests is about how many reads from memory a core can have under way.
+const groupDigests = 32
+
+// warm brings the entries of at most groupDigests digests of one part into the processor's cache. The result only keeps
+// the compiler from leaving out the reads.
+//
+//go:noinline
+func (t *table) warm(n int, digest func(i int) *wire.Digest) (sum uint64) {
+	p := t.lock(digest(0))
+	defer p.mu.Unlock()
+	slots := p.entries.slots
+	if len(slots) == 0 {
+		return 0
+	}
+	var found [groupDigests]uint64
+	for i := range n {
+		found[i] = maphash.Bytes(seed, digest(i)[:]) >> 32
+	}
+	mask := uint64(len(slots) - 1)
+	for _, hash := range found[:n] {
+		sum += slots[hash&mask]
+	}
+	for i, hash := range found[:n] {
+		at := hash & mask
+		for slots[at] != 0 && slots[at]>>32 != hash {
+			at = (at + 1) & mask
+		}
+		found[i] = slots[at]
+	}
+	for _, slot := range found[:n] {
+		if slot != 0 {
+			row := p.entries.row(rowOf(slot))
+			sum += uint64(row.digest[0]) + uint64(row.references)
+		}
+	}
+	return sum
+}
+
+// placeMany is place for all the records of a segment.
+func (s *Store) placeMany(g *segment, records []record) {
+	var groups [len(s.table.parts)][]record
+	flush := func(group []record) {
+		if len(group) > 0 {
+			s.table.warm(len(group), func(i int) *wire.Digest { return &group[i].digest })
+			s.place(g, group)
+		}
+	}
+	for _, r := range records {
+		group := &groups[r.digest[0]]
+		*group = append(*group, r)
+		if len(*group) == groupDigests {
+			flush(*group)
+			*group = (*group)[:0]
+		}
+	}
+	for _, group := range groups {
+		flush(group)
+	}
+}
+
+// A Holder makes the Holds of a Recount, each on behalf of entry 0. Several goroutines may have one each.
+type Holder struct {
+	store  *Store
+	groups [len(table{}.parts)][]Item
+}
+
+// NewHolder gives a Holder, which must be flushed before the Recount ends.
+func (s *Store) NewHolder() *Holder { return &Holder{store: s} }
+
+// Hold takes effect by the next Flush.
+func (h *Holder) Hold(d wire.Digest, group uint32) {
+	waiting := &h.groups[d[0]]
+	*waiting = append(slices.Grow(*waiting, groupDigests-len(*waiting)), Item{Digest: d, Group: group})
+	if len(*waiting) == groupDigests {
+		h.flush(waiting)
+	}
+}
+
+// Flush makes the Holds that are waiting.
+func (h *Holder) Flush() {
+	for i := range h.groups {
+		h.flush(&h.groups[i])
+	}
+}
+
+func (h *Holder) flush(waiting *[]Item) {
+	items := *waiting
+	if len(items) == 0 {
+		return
+	}
+	h.store.table.warm(len(items), func(i int) *wire.Digest { return &items[i].Digest })
+	for i := range items {
+		h.store.Hold(items[i].Digest, items[i].Group, 0)
+	}
+	*waiting = items[:0]
+}
