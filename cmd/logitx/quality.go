@@ -41,6 +41,9 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 		if err := printQuality(cmd.OutOrStdout(), args[0], &q, *everySite); err != nil {
 			return err
 		}
+		if err := printLearning(cmd.OutOrStdout(), &q); err != nil {
+			return err
+		}
 		return printTriage(cmd.OutOrStdout(), &q, *everyTriage)
 	})
 }
@@ -102,12 +105,18 @@ func qualityHeadline(q *wire.Quality) string {
 	return headline
 }
 
-// trendLine shows points that are evenly spaced through the trend, from its first to its last.
-func trendLine(trend []wire.QualityPoint) string {
-	shown := min(len(trend), trendShown)
-	var points []string
+// evenlySpaced picks as many points of a trend as there is room for, from its first to its last.
+func evenlySpaced[P any](trend []P) []P {
+	shown := make([]P, min(len(trend), trendShown))
 	for i := range shown {
-		point := trend[i*(len(trend)-1)/(shown-1)]
+		shown[i] = trend[i*(len(trend)-1)/max(len(shown)-1, 1)]
+	}
+	return shown
+}
+
+func trendLine(trend []wire.QualityPoint) string {
+	var points []string
+	for _, point := range evenlySpaced(trend) {
 		points = append(points, fmt.Sprintf("%d: %s", point.Generation, formatFigure("%.3f", point.ValidationAUROC)))
 	}
 	return "By generation: " + strings.Join(points, ", ") + "."

@@ -12,6 +12,27 @@ import (
 // notableFall is how far below its best AUROC a triage model's class must be to be named. Rounds differ by less.
 const notableFall = 0.03
 
+// printLearning shows the students, and how they and the clinics have compared with their teachers over time.
+func printLearning(w io.Writer, q *wire.Quality) error {
+	if len(q.Learning) == 0 {
+		return nil
+	}
+	fmt.Fprintln(w)
+	for _, s := range q.Students {
+		fmt.Fprintf(w, "The student %s had an AUROC of %s in generation %d.\n", s.Name, formatFigure("%.3f", s.ValidationAUROC), s.Generation)
+		if fallen := fallenClasses(q, &s); len(fallen) > 0 {
+			fmt.Fprintf(w, "Warning: it is clearly worse than before: %s.\n", strings.Join(fallen, "; "))
+		}
+	}
+	return console.PrintTable(w, "GENERATION,STUDENT,CONSENSUS,BEST HOSPITAL,MEDIAN CLINIC", evenlySpaced(q.Learning), func(p wire.LearningPoint) []any {
+		cells := []any{p.Generation}
+		for _, auroc := range []*float64{p.StudentAUROC, p.ConsensusAUROC, p.BestHospitalAUROC, p.MedianClinicAUROC} {
+			cells = append(cells, formatFigure("%.3f", auroc))
+		}
+		return cells
+	})
+}
+
 // printTriage sums up the triage models, and with everySite lists them.
 func printTriage(w io.Writer, q *wire.Quality, everySite bool) error {
 	var sum, lowest float64

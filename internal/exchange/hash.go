@@ -93,7 +93,7 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 		if len(e.audit.Items) > 0 {
 			b = canonical.Append(b, e.audit)
 		}
-		if len(e.Trend.Points) > 0 {
+		if len(e.Trend.Points) > 0 || len(e.Trend.Learners) > 0 {
 			b = canonical.Append(b, &e.Trend)
 		}
 		b = e.appendWindows(b)

@@ -77,6 +77,9 @@ type Trend struct {
 	Points []Figures
 	// BestSites are the sites that the last point's Best are of, followed by that of its BestOverall.
 	BestSites []uint32
+	// These are empty until a student or a triage model has been scored, which needs level 1.
+	Students []StudentScore   `json:",omitempty"`
+	Learners []LearnerFigures `json:",omitempty"`
 }
 
 // RecordQuality is the command with which the leader reports what it has measured.
@@ -114,7 +117,13 @@ func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
 		e.failAudit(at)
 	}
 	if c.Figures != nil {
-		e.setTrend(Trend{Points: e.withPoint(*c.Figures), BestSites: c.BestSites})
+		trend := e.TestedTrend()
+		trend.Points = withPoint(trend.Points, *c.Figures, e.mostPoints(), func(f Figures) uint32 { return f.Generation })
+		trend.BestSites = c.BestSites
+		e.setTrend(trend)
+		if len(trend.Learners) > 0 {
+			e.noteLearners()
+		}
 	}
 	return nil
 }
@@ -184,14 +193,14 @@ func (e *Exchange) mostPoints() int { return min(max(4096/len(e.Classes), 16), 2
 // withPoint gives the trend's points with new figures, which take the place of any of the same generation.
 // If that makes too many, it drops the point that leaves the smallest gap for its age. The first point and the newest
 // ones therefore stay, and those between thin out evenly on a logarithmic scale.
-func (e *Exchange) withPoint(f Figures) []Figures {
-	points := slices.DeleteFunc(slices.Clone(e.TestedTrend().Points), func(p Figures) bool { return p.Generation >= f.Generation })
+func withPoint[P any](points []P, f P, most int, generation func(P) uint32) []P {
+	points = slices.DeleteFunc(slices.Clone(points), func(p P) bool { return generation(p) >= generation(f) })
 	points = append(points, f)
-	if len(points) <= e.mostPoints() {
+	if len(points) <= most {
 		return points
 	}
-	gap := func(i int) uint64 { return uint64(points[i+1].Generation - points[i-1].Generation) }
-	age := func(i int) uint64 { return uint64(f.Generation - points[i].Generation) }
+	gap := func(i int) uint64 { return uint64(generation(points[i+1]) - generation(points[i-1])) }
+	age := func(i int) uint64 { return uint64(generation(f) - generation(points[i])) }
 	drop := 1
 	for i := 2; i < len(points)-1; i++ {
 		if gap(i)*age(drop) < gap(drop)*age(i) {

@@ -20,7 +20,7 @@ type TriageScore struct {
 	AUROCs, Best []AUROC
 }
 
-// RecordTriage is the command that records a TriageScore. It needs level 1.
+// RecordTriage is the command that records the TriageScore of a site or a reader. It needs level 1.
 type RecordTriage struct {
 	By Principal
 	// After is the Serial of the score that this one replaces. The command is void after any other, and so is a second copy.
@@ -43,7 +43,10 @@ func (s *State) CheckTriage(c *RecordTriage) (recorded, wanted bool, refusal *wi
 	if c.ValidationSerial != e.TestedValidation().Serial {
 		return false, false, wire.Refuse(wire.WrongValidationSet, "the validation set of exchange %s has just been replaced by %q", e.Name, e.Validation.Name)
 	}
-	last := &e.Sites[c.By.ID].Triage
+	if c.By.Role == wire.RoleReader && len(e.otherStudents(c.By.ID)) >= maxStudents {
+		return false, false, wire.Refuse(wire.TooLarge, "exchange %s already has %d scored students; revoke one", e.Name, maxStudents).With("limit", maxStudents)
+	}
+	last := e.TriageScore(c.By)
 	if last.ValidationSerial == c.ValidationSerial && last.Digest == c.Digest {
 		return true, false, nil
 	}
@@ -56,8 +59,7 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 		return refusal
 	}
 	e := s.Exchanges[c.By.Exchange]
-	site := e.Sites[c.By.ID]
-	last := site.Triage
+	last := e.TriageScore(c.By)
 	if c.After != last.Serial {
 		return nil
 	}
@@ -78,9 +80,33 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 			}
 		}
 	}
-	site.Triage = score
+	if c.By.Role == wire.RoleReader {
+		e.setStudentScore(c.By.ID, score)
+		e.noteLearners()
+		return nil
+	}
+	e.Sites[c.By.ID].Triage = score
 	e.saveSite(c.By.ID)
+	// The figures take a look at every site, so of the sites' many scores only a generation's first renews them.
+	if noted := e.TestedTrend().Learners; len(noted) == 0 || noted[len(noted)-1].Generation != e.Generation {
+		e.noteLearners()
+	}
 	return nil
+}
+
+// TriageScore is the last of a site or reader that has been recognised.
+func (e *Exchange) TriageScore(of Principal) TriageScore {
+	if of.Role == wire.RoleReader {
+		return e.studentScore(of.ID)
+	}
+	return e.Sites[of.ID].Triage
+}
+
+func (s *TriageScore) describe(name string) wire.TriageQuality {
+	return wire.TriageQuality{
+		Name: name, Generation: s.ScoredIn, ValidationAUROC: meanAUROC(s.AUROCs),
+		ClassAUROCs: fractions(s.AUROCs), BestClassAUROCs: fractions(s.Best),
+	}
 }
 
 // DescribeTriage gives the triage scores that are from the present validation set, in order of enrolment.
@@ -91,10 +117,7 @@ func (e *Exchange) DescribeTriage() []wire.TriageQuality {
 	for id := range e.Sites {
 		site := e.testedSite(uint32(id))
 		if score := &site.Triage; score.Serial != 0 && score.ValidationSerial == serial {
-			described = append(described, wire.TriageQuality{
-				Name: site.Name, Generation: score.ScoredIn, ValidationAUROC: meanAUROC(score.AUROCs),
-				ClassAUROCs: fractions(score.AUROCs), BestClassAUROCs: fractions(score.Best),
-			})
+			described = append(described, score.describe(site.Name))
 		}
 	}
 	return described

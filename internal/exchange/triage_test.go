@@ -55,3 +55,34 @@ func TestTriageScores(t *testing.T) {
 		t.Error(refusal)
 	}
 }
+
+func TestAStudentIsScoredUnderASitesLimits(t *testing.T) {
+	s := newFlipScript().State
+	e := s.Exchanges[0]
+	e.addReader(Account{Name: "pupil", TokenHash: wire.Digest{77}})
+	by := Principal{Role: wire.RoleReader, ID: uint32(len(e.Readers) - 1)}
+	e.saveReader(by.ID)
+	score := func(by Principal, auroc AUROC) {
+		s.Apply(Command{RecordTriage: &RecordTriage{
+			By: by, After: e.TriageScore(by).Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{byte(auroc / 100)}, AUROCs: []AUROC{auroc, NoAUROC},
+		}})
+	}
+	for _, auroc := range []AUROC{6000, 7000, 8000, 9000} {
+		score(by, auroc)
+	}
+	e.Generation++
+	e.saveProgress()
+	score(by, 8500)
+	for i, auroc := range []AUROC{5000, 9000, 6000} {
+		e.addSite(Profile{Account: Account{Name: string(rune('p' + i)), TokenHash: wire.Digest{78, byte(i)}}, Kind: wire.Clinic})
+		score(Principal{Role: wire.RoleSite, ID: uint32(len(e.Sites) - 1)}, auroc)
+	}
+	var q wire.Quality
+	e.DescribeLearners(&q)
+	if len(q.Students) != 1 || q.Students[0].Name != "pupil" || len(q.Triage) != 3 || len(q.Learning) != 2 {
+		t.Fatalf("described %+v", q)
+	}
+	if first, last := q.Learning[0], q.Learning[1]; *first.StudentAUROC != 0.8 || first.MedianClinicAUROC != nil || *last.StudentAUROC != 0.85 || *last.MedianClinicAUROC != 0.6 {
+		t.Errorf("the figures are %+v", e.learnersUntilNow())
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// ScoreTriage measures a site's triage model by its predictions for a validation set, and records that for the operator.
+// ScoreTriage measures a site's triage model, or a reader's student, by its predictions for a validation set, and records that for the operator.
 func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, content wire.Content) (wire.TriageAnswer, error) {
 	ctx, cancel := n.inContact()
 	defer cancel()
@@ -29,8 +29,10 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, con
 		if wanted {
 			e := s.Exchanges[c.Exchange]
 			classes = len(e.Classes)
-			record.After = e.Sites[c.ID].Triage.Serial
-			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
+			record.After = e.TriageScore(c.Principal).Serial
+			if c.Role == wire.RoleSite { // a reader has no quota
+				refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
+			}
 		}
 		return asError(refusal)
 	})

@@ -28,6 +28,10 @@ type Quality struct {
 	Sites []SiteQuality `json:"sites"`
 	// Triage has the sites whose triage models have been scored on the present validation set.
 	Triage []TriageQuality `json:"triage,omitempty"`
+	// Students has the same for readers.
+	Students []TriageQuality `json:"students,omitempty"`
+	// Learning is bounded as Trend is, and ends with the present figures. It is empty until one of those has been scored.
+	Learning []LearningPoint `json:"learning,omitempty"`
 }
 
 // ClassQuality is the quality of one class.

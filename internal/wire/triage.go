@@ -18,3 +18,14 @@ type TriageAnswer struct {
 	// Scored is false if the site has used this generation's scores, and may send the model again in the next.
 	Scored bool `json:"scored"`
 }
+
+// LearningPoint compares the consensus, in one generation, with those who teach it and learn from it.
+type LearningPoint struct {
+	Generation uint32 `json:"generation"`
+	// StudentAUROC is the best, if there are several students.
+	StudentAUROC      *float64 `json:"student_auroc"`
+	ConsensusAUROC    *float64 `json:"consensus_auroc"`
+	BestHospitalAUROC *float64 `json:"best_hospital_auroc"`
+	// MedianClinicAUROC is of the clinics' triage models.
+	MedianClinicAUROC *float64 `json:"median_clinic_auroc"`
+}

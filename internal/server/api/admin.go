@@ -37,7 +37,7 @@ func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) err
 	}
 	return describe(a, w, c, func(e *exchange.Exchange) wire.Quality {
 		q := e.DescribeQuality()
-		q.Triage = e.DescribeTriage()
+		e.DescribeLearners(&q)
 		q.Shortage = coverage.Shortage
 		q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
 		return q

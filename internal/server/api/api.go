@@ -80,7 +80,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/site", site, a.standing},
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
-		{"PUT " + x + "/triage", site, a.scoreTriage},
+		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},
 
 		{statusRoute, admin, a.status},
 		{"GET /v1/activity", admin, a.activity},

@@ -189,22 +189,36 @@ function showMeasures() {
   showTrend(chosen);
 }
 
+// A model keeps its score until the next, so each generation shows the last figures up to it.
+function learnerLines(generations) {
+  const points = generations.map((g) => latest.learning?.findLast((point) => point.generation <= g));
+  const line = (label, style, key) => ({ label, style, values: points.map((point) => point?.[key] ?? null) });
+  return [
+    line("Student", "student", "student_auroc"),
+    line("Best hospital", "teacher", "best_hospital_auroc"),
+    line("Median clinic's triage model", "triage", "median_clinic_auroc"),
+  ].filter(({ values }) => values.some((value) => value !== null));
+}
+
 function showTrend(chosen) {
   const all = chosen === undefined;
   const now = all ? latest : latest.classes[chosen];
   const past = latest.trend.filter((point) => point.generation < latest.generation);
   const consensus = [...past.map((p) => (all ? p.validation_auroc : p.class_aurocs[chosen])), now.validation_auroc];
   const best = [...past.map((p) => (all ? p.best_site_auroc : p.best_site_class_aurocs[chosen])), now.best_site_auroc];
-  const known = [...consensus, ...best].filter((value) => value !== null);
+  const xs = [...past.map((p) => p.generation), latest.generation];
+  const learners = all ? learnerLines(xs) : [];
+  const known = [...consensus, ...best, ...learners.flatMap((line) => line.values)].filter((value) => value !== null);
   const low = known.length ? Math.min(...known) : 0.5;
   const high = known.length ? Math.max(...known) : 1;
   const padding = Math.max(0, LEAST_RANGE - (high - low)) / 2;
   chart.show({
     title: "The AUROC of the consensus and of the best single site, by generation",
-    xs: [...past.map((p) => p.generation), latest.generation],
+    xs,
     lines: [
       { label: "Consensus", style: "main", values: consensus },
       { label: "Best single site", style: "beside", values: best, note: now.best_site },
+      ...learners,
     ],
     x: { step: roundStep, label: String, describe: (g) => `in generation ${g}` },
     y: { low: Math.max(0, low - padding), high: Math.min(1, high + padding), label: (value) => value.toFixed(2), describe: auroc },

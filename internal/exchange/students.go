@@ -1,0 +1,125 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// maxStudents bounds the trend's row, which holds their scores.
+const maxStudents = 64
+
+// StudentScore is the score of a reader's model. It is kept as a site's triage score is, and has no more effect.
+type StudentScore struct {
+	Reader uint32
+	TriageScore
+}
+
+// LearnerFigures compares, for one generation, the consensus with those who teach it and learn from it.
+// Each is a mean over classes.
+type LearnerFigures struct {
+	Generation                                     uint32
+	Student, Consensus, BestHospital, MedianClinic AUROC
+}
+
+// studentScore is empty for a reader that has none.
+func (e *Exchange) studentScore(reader uint32) TriageScore {
+	for _, student := range e.TestedTrend().Students {
+		if student.Reader == reader {
+			return student.TriageScore
+		}
+	}
+	return TriageScore{}
+}
+
+// students leaves out those that are revoked.
+func (e *Exchange) students() []StudentScore {
+	return slices.DeleteFunc(slices.Clone(e.TestedTrend().Students), func(s StudentScore) bool { return e.TestedReader(s.Reader).Revoked })
+}
+
+func (e *Exchange) otherStudents(reader uint32) []StudentScore {
+	return slices.DeleteFunc(e.students(), func(s StudentScore) bool { return s.Reader == reader })
+}
+
+func (e *Exchange) setStudentScore(reader uint32, score TriageScore) {
+	trend := e.TestedTrend()
+	trend.Students = append(e.otherStudents(reader), StudentScore{reader, score})
+	e.setTrend(trend)
+}
+
+// noteLearners makes the present figures those of this generation.
+func (e *Exchange) noteLearners() {
+	trend := e.TestedTrend()
+	trend.Learners = e.learnersUntilNow()
+	e.setTrend(trend)
+}
+
+func (e *Exchange) learnersUntilNow() []LearnerFigures {
+	return withPoint(e.TestedTrend().Learners, e.learnerFigures(), e.mostPoints(), func(f LearnerFigures) uint32 { return f.Generation })
+}
+
+func (e *Exchange) learnerFigures() LearnerFigures {
+	var students, consensus, hospitals, clinics ranking
+	for _, student := range e.students() {
+		students.add(student.AUROCs)
+	}
+	if points := e.TestedTrend().Points; len(points) > 0 {
+		consensus.add(points[len(points)-1].Consensus)
+	}
+	serial := e.TestedValidation().Serial
+	for id := range uint32(len(e.Sites)) {
+		switch site := e.testedSite(id); {
+		case site.Kind != wire.Hospital:
+			if site.Triage.ValidationSerial == serial {
+				clinics.add(site.Triage.AUROCs)
+			}
+		case site.Active():
+			if p := e.testedPredictions(site); p != nil {
+				hospitals.add(p.AUROCs)
+			}
+		}
+	}
+	return LearnerFigures{e.Generation, students.best(), consensus.best(), hospitals.best(), clinics.median()}
+}
+
+// A ranking has the mean AUROCs of some models.
+type ranking []AUROC
+
+func (r *ranking) add(classes []AUROC) {
+	if mean := meanAUROC(classes); mean != nil {
+		*r = append(*r, AUROC(math.Round(*mean*PerfectAUROC)))
+	}
+}
+
+func (r ranking) best() AUROC {
+	if len(r) == 0 {
+		return NoAUROC
+	}
+	return slices.Max(r)
+}
+
+func (r ranking) median() AUROC {
+	if len(r) == 0 {
+		return NoAUROC
+	}
+	slices.Sort(r)
+	return (r[(len(r)-1)/2] + r[len(r)/2]) / 2
+}
+
+// DescribeLearners adds the triage models, the students, and how they have compared with the consensus over time.
+func (e *Exchange) DescribeLearners(q *wire.Quality) {
+	q.Triage = e.DescribeTriage()
+	for _, student := range e.students() {
+		q.Students = append(q.Students, student.describe(e.Readers[student.Reader].Name))
+	}
+	if len(e.Trend.Learners) == 0 {
+		return
+	}
+	for _, f := range e.learnersUntilNow() {
+		q.Learning = append(q.Learning, wire.LearningPoint{
+			Generation: f.Generation, StudentAUROC: f.Student.fraction(), ConsensusAUROC: f.Consensus.fraction(),
+			BestHospitalAUROC: f.BestHospital.fraction(), MedianClinicAUROC: f.MedianClinic.fraction(),
+		})
+	}
+}
