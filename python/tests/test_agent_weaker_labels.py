@@ -7,6 +7,7 @@ import json
 import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
 from logitx._agent import cli, earlier, strength
+from logitx._agent.labels import RoundLabels
 
 WIDTH, ITEMS, CASES = 12, 200, 48
 HOSPITALS = [f"hospital{n}" for n in range(4)]
@@ -263,18 +265,20 @@ def test_status_says_when_the_cluster_gives_no_guard(
     assert "upgrade the cluster" in printed
 
 
-def test_labels_cannot_creep_down_a_little_in_each_round() -> None:
+def test_labels_cannot_creep_down_a_little_in_each_round(tmp_path: Path, request: pytest.FixtureRequest) -> None:
     taught: dict[str, Any] = {}
-    labels, renewed = np.full((1, 4, 1), 0.5, np.float32), []
-    dataset = logitx.Dataset(np.arange(4), labels[0], classes=["a"])
+    exchange: Any = SimpleNamespace(classes=("a",), items_per_shard=4)
+    labels, renewed = RoundLabels(exchange, [0], tmp_path), []
+    request.addfinalizer(labels.close)
+    labels.add(0, 1, np.full((4, 1), 0.5, np.float32))
     for hospitals in (12, 10, 8, 7, 6, 9):
         support = np.array([[[hospitals, hospitals, 0]]])
-        teaching = strength.Teaching(dataset, labels, support, is_calibrated=False)
+        teaching = strength.Teaching(labels, support, is_calibrated=False)
         taken = ~teaching.are_weaker(taught.get("taught", {}))
         taught = teaching.notes(taught, taken, np.array([True]))
         renewed.append(bool(taken[0]))
     assert renewed == [True, True, True, False, False, True]
-    unknown = strength.Teaching(dataset, labels, None, is_calibrated=False)
+    unknown = strength.Teaching(labels, None, is_calibrated=False)
     assert "has not said" in unknown.shortfall(taught["taught"], "a")
 
 
@@ -423,3 +427,57 @@ def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(clu
         wait_for("the liar to be muted", lambda: reader.support()[0, 2] == 1)
     printed = network.once()
     assert network.aurocs()[2] > 0.95, printed
+
+
+def without_cases(
+    network: Network, credentials: str, rest: str = 'model.backbone = "backbone.onnx"\n[learn]\n'
+) -> None:
+    top = f'credentials = "{credentials}"\nreference = "reference"\nlink = "fast"\nupload = true\n'
+    (network.folder / "site.toml").write_text(top + rest)
+
+
+def test_a_site_with_no_cases_gets_a_model_and_never_uploads_it(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    without_cases(network, "own.json")
+    assert "no consensus to learn from" in network.command("run", "--once", ok=False)
+    network.teach(HOSPITALS[:2])
+    assert "all is well" in network.once()
+    assert network.aurocs().min() > 0.95
+    digest = network.notes()["taught"]["c2"]["labels"]
+    kept = logitx.Dataset.load(tmp_path / f"triage-models/labels-{digest}.npz")
+    assert (kept.digest, kept.versions) == (digest, {0: 2})
+    [scored] = json.loads(cluster.run("exchange", "quality", network.exchange, "--json"))["triage"]
+    assert scored["validation_auroc"] > 0.95
+
+    network.teach(HOSPITALS[:2], away=True)
+    network.teach(CLINICS[:1], confusion=1.2)
+    assert "holds back" in network.once()
+    assert network.aurocs()[2] > 0.95
+    cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", network.exchange)
+    assert "holds back" not in network.once()
+    assert network.aurocs()[2] < 0.95
+
+    without_cases(network, "own.json", 'model = { onnx = "triage.onnx", classes = ["c0", "c1", "c2"], fixed = true }')
+    assert "learnt from the consensus alone" in network.command("run", "--once", ok=False)
+    with logitx.Reader(tmp_path / "own.json") as reader:
+        assert "own" not in {receipt.site for receipt in reader.version(0).receipts}
+        assert reader.dataset(reader.reference(tmp_path / "reference"))[7][0] == tmp_path / "reference/items/007.npy"
+
+
+def test_a_students_own_command_is_scored_and_is_not_given_weaker_labels(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    cluster.enrol(network.exchange, tmp_path / "student.json", "reader")
+    (tmp_path / "model.py").write_text(
+        "import numpy\ndef predict(paths): return [numpy.load(p)[[2, 0]] for p in paths]"
+    )
+    model = 'model = { python = "model.py:predict", classes = ["c2", "c0"] }\n'
+    without_cases(network, "student.json", model + 'learn.command = ["sh", "-c", "wc -l <$LOGITX_CONSENSUS >>runs"]')
+    network.teach(HOSPITALS[:2])
+    assert "all is well" in network.once()
+    [labels] = (tmp_path / "model-labels").glob("*.npz")
+    assert logitx.Dataset.load(labels).versions == {0: 2}
+    network.teach(HOSPITALS[:2], away=True)
+    assert "holds back" in network.once()
+    assert (tmp_path / "runs").read_text().split() == [str(ITEMS + 1)]
+    [scored] = json.loads(cluster.run("exchange", "quality", network.exchange, "--json"))["students"]
+    assert scored["class_aurocs"] == [pytest.approx(0.98, abs=0.02), None, pytest.approx(0.98, abs=0.02)]

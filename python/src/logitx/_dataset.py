@@ -33,6 +33,11 @@ def labels_of(exchange: Exchange, shards: Sequence[int], encoded: Mapping[int, b
     return labels, numbers
 
 
+def canonical_bytes(labels: Floats) -> bytes:
+    """For a digest. NaN has many bit patterns."""
+    return np.nan_to_num(labels, nan=-1).astype("<f4").tobytes()
+
+
 class Dataset:
     """Pairs of an item and its soft labels, for `torch.utils.data.DataLoader` or any other loop.
 
@@ -79,7 +84,7 @@ class Dataset:
     def digest(self) -> str:
         """The SHA-256 of the rows and their labels, to be put into a model that was trained on them."""
         digest = hashlib.sha256(self.rows.astype("<i8").tobytes())
-        digest.update(np.nan_to_num(self.labels, nan=-1).astype("<f4").tobytes())  # NaN has many bit patterns
+        digest.update(canonical_bytes(self.labels))
         return digest.hexdigest()
 
     def save(self, file: str | os.PathLike[str]) -> None:

@@ -77,6 +77,17 @@ class Reference:
     def __init__(self, folder: Path, exchange: Exchange, pinned: str) -> None:
         self._folder, self._exchange = folder, exchange
         self._parts = [line.files[0] for line in self._listing(File(INDEX, pinned), exchange.shards)]
+        self._names: dict[int, list[str]] = {}
+
+    def __len__(self) -> int:
+        return self._exchange.shards * self._exchange.items_per_shard
+
+    def __getitem__(self, row: SupportsIndex) -> Path:
+        """The file of a row of the whole set, as `Reader.dataset` needs it. Its content is not checked."""
+        shard, place = divmod(range(len(self))[row], self._exchange.items_per_shard)
+        if shard not in self._names:  # training takes the rows in random order
+            self._names[shard] = [item.files[0].name for item in self.items(shard)]
+        return self._folder / self._names[shard][place]
 
     def paths(self, shard: SupportsIndex) -> list[Path]:
         """A shard's files, in the order of its rows. It reads them all, and raises `ManifestError` if any differs."""

@@ -103,6 +103,8 @@ class _Trial:
         if learner is None:
             return None
         export.refuse_foreign(learner.export)
+        if learner.cases is None:
+            return "There are no cases, so the agent learns from the consensus alone, and uploads nothing into it."
         cases = case_table.read(learner.cases, self._context.exchange)
         found = [case for case in cases if case.path.is_file()]
         if len(found) < len(cases):
@@ -164,6 +166,8 @@ class _Trial:
             context.warn("The files of the model are not all there yet, so the training command must write them.")
             return None
         with closing(models.load(settings.model, settings.preprocess, context.top.threads)) as network:
+            if settings.upload:
+                export.refuse_echo(network)
             return self._try_on_items(network)
 
     def _try_on_items(self, network: models.Network) -> str:
@@ -190,7 +194,8 @@ class _Trial:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
         trainers.check_outputs(context, np.array(rows))
-        shards = min(settings.shards or CLINIC_SHARDS, context.exchange.shards)
+        everything = context.exchange.shards
+        shards = min(settings.shards or (everything if settings.is_student else CLINIC_SHARDS), everything)
         pass_s = each_s * shards * context.exchange.items_per_shard
         if not settings.learner:
             context.warn_if_too_slow(context.generation, pass_s, shards)

@@ -10,6 +10,8 @@ import json
 import os
 import shutil
 import time
+import zipfile
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from dataclasses import asdict, dataclass
@@ -17,9 +19,8 @@ from pathlib import Path
 
 from .. import _disk as disk
 from .._database import Turn
-from .._dataset import Dataset
-from .._errors import BadInputError
 from . import export
+from .labels import RoundLabels
 from .problems import ProblemError
 from .settings import ExchangeSettings, LearnerSettings
 
@@ -109,15 +110,13 @@ class EarlierModels:
         disk.replace(self.file_of(entry).with_suffix(".json"), json.dumps(asdict(entry)).encode())
         return entry
 
-    def keep_labels(self, dataset: Dataset) -> None:
-        if len(dataset) and self.labels(dataset.digest) is None:
-            dataset.save(self._file_of_labels(dataset.digest))
-
-    def labels(self, digest: str) -> Dataset | None:
-        try:
-            return Dataset.load(self._file_of_labels(digest))
-        except (OSError, BadInputError):
-            return None
+    def keep_labels(self, labels: RoundLabels) -> None:
+        file = self._file_of_labels(labels.digest)
+        with suppress(OSError, EOFError, zipfile.BadZipFile, zlib.error), zipfile.ZipFile(file) as kept:
+            if kept.testzip() is None:
+                return
+        if len(labels):
+            labels.save(file)
 
     def _file_of_labels(self, digest: str) -> Path:
         return self.folder / f"labels-{digest}.npz"

@@ -18,9 +18,10 @@ from __future__ import annotations
 
 import base64
 import io
+import logging
 import os
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import compress
 from pathlib import Path
 from typing import Any
@@ -33,16 +34,48 @@ from . import export
 from .cases import Case
 from .context import Context
 from .depth import SliverError
+from .earlier import EarlierModels
 from .head import Head, mean_loss
+from .labels import RoundLabels
 from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
 from .strength import UNMARKED, Taught, Teaching
 
+log = logging.getLogger("logitx")
+
 NAME_DIGITS = 12
 _UNMARKED_FOR_S = 7 * 86400.0
 """Hospitals that have not taught a class for so long are taken never to have. Some classes only clinics know."""
+
+
+def replace_export(
+    context: Context,
+    models: EarlierModels,
+    labels: RoundLabels,
+    choose: Callable[[], tuple[dict[str, Head], dict[str, Any]]],
+) -> tuple[dict[str, Head], dict[str, Any]]:
+    """Lets `choose` replace the triage model, unless it has been rolled back. The one that goes is kept."""
+    record = context.record
+    with models.locked():
+        before = models.keep_present()
+        if models.is_held():
+            return {}, {"is_rolled_back": True, "withdrawals": record.labels_withdrawals}
+        models.release()
+        is_another = before and before.digest != record.lesson.get("export_digest", before.digest)
+        if is_another or record.lesson.get("is_rolled_back"):
+            for fact in ("kept", "withdrawals", "taught", "versions"):  # the file's own notes are to be believed
+                record.lesson.pop(fact, None)
+        models.keep_labels(labels)  # first, so that no crash leaves a model without them
+        heads, facts = choose()
+        if present := models.keep_present():
+            facts |= {"weights": present.weights, "export_digest": present.digest}
+            if not models.tidy(present):
+                context.warn(f"The disk is nearly full, so earlier triage models have gone from {models.folder}.")
+    for name, why in facts["held_back"].items():
+        log.info("%s: the triage model keeps what stronger labels taught of %s: %s", labels.exchange.name, name, why)
+    return heads, facts
 
 
 def choose(
@@ -61,7 +94,8 @@ def choose(
     with it. Nothing else would drive a lie out of it. Otherwise weaker labels do not replace what stronger ones taught.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
-    paths = [case.path for case in cases if case.held_out]
+    assert settings.cases
+    folder, paths = settings.cases.parent, [case.path for case in cases if case.held_out]
     heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
     old_logits: Doubles | None = None
     key, notes = heads_key(context, backbone), {}
@@ -88,7 +122,7 @@ def choose(
     old = None  # it is as large in memory as the backbone, and so is the trial of a new one
     if heads:
         old_logits = heads["triage"].logits(judge.features)
-    is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, settings.cases.parent)
+    is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, folder)
 
     stated = {**record.lesson, **notes}  # a file that cannot be loaded gives no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
@@ -98,7 +132,7 @@ def choose(
         old_known = recorded if x.single_label else np.isfinite(old_logits[0])
     old_borrowed = old_known & _borrowed(stated, x.classes)
     before = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
-    orphaned = _lost_teachers(x.classes, before, record.labels_withdrawals)
+    orphaned = lost_teachers(x.classes, before, record.labels_withdrawals)
     discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
     labels_before = stated if old_logits is not None else {}
     taught = labels_before.get("taught", {})
@@ -155,7 +189,7 @@ def choose(
         whole = notes | {"heads": packed(heads, key)}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
     if is_kept:
-        record.kept_saw = [case_name(case.path, settings.cases.parent) for case in cases if not case.held_out]
+        record.kept_saw = [case_name(case.path, folder) for case in cases if not case.held_out]
     return heads, {
         **notes,
         "measured_since": measured_since,
@@ -188,10 +222,10 @@ def has_orphaned_class(context: Context) -> bool:
     """Whether a site has been withdrawn, since the last round, that taught a class which the site cannot judge."""
     facts, classes = context.record.lesson, context.exchange.classes
     unjudged = _borrowed(facts, classes) | np.isin(classes, without_cases(facts, classes))
-    return bool((unjudged & _lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
+    return bool((unjudged & lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
 
 
-def _lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mapping[str, int]) -> NDArray[np.bool_]:
+def lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mapping[str, int]) -> NDArray[np.bool_]:
     """For each class, whether a site that taught it was withdrawn between these two marks."""
     return np.array([now.get(name, 0) != before.get(name, 0) for name in classes])
 

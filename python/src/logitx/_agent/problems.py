@@ -7,6 +7,7 @@ from typing import Any
 
 from .._errors import CredentialsError, LogitxError, SpoolError
 
+COORDINATOR_WARNS = "The coordinator warns:"
 WITHDRAWN = "The operator has withdrawn this site, so its uploads are refused. Ask the operator why."
 
 

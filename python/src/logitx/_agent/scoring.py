@@ -1,4 +1,4 @@
-"""Has the exported triage model scored on the validation set, for the operator. That gives the site no voice."""
+"""Has the triage model or the student scored on the validation set, for the operator. That gives it no voice."""
 
 from __future__ import annotations
 
@@ -8,8 +8,7 @@ import numpy as np
 
 from .. import _frames as frames
 from .._errors import RefusedError, UnreachableError
-from .._site import Site
-from .._values import Layout, positives_codes
+from .._values import Doubles, Layout, positives_codes
 from . import export, keeper
 from .context import Context
 from .models import fingerprint
@@ -19,45 +18,42 @@ from .supply import Validation
 
 log = logging.getLogger("logitx")
 
-_SCORED = "triage_scored"
-"""A note in the spool: which model was last scored, and on which items."""
 _OFFERED = "offered_for"
 """A fact of the lesson, so a model that is turned down is offered again after the next round, and not at every turn."""
 
 
-def is_due(context: Context, site: Site, validation: Validation) -> bool:
-    lesson = context.record.lesson
-    return lesson.get(_OFFERED) != validation.name and site._spool.note(_SCORED) != _key(context, validation)
+def is_due(context: Context, validation: Validation) -> bool:
+    record = context.record
+    return record.lesson.get(_OFFERED) != validation.name and record.scored != _key(context, validation)
 
 
-def score(
-    context: Context, site: Site, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
-) -> None:
-    """`table` has the backbone's outputs for the validation items."""
-    x = context.exchange
-    triage = export.present(settings.export, outputs.network, x, context.top.threads)
-    if triage is None:
-        return
-    logits = np.zeros((len(table.rows), len(x.classes)))
-    if heads := keeper.unpacked(triage.notes.get("heads", ""), keeper.heads_key(context, outputs.network)):
-        logits = heads["triage"].logits(table.rows)
-    else:  # it has an earlier backbone
-        paths = [validation.items[row].path for row in table.readable]
-        logits[table.readable] = triage.logits(paths, context.on_progress)
-    # A softmax has a number for every class, and patients meet those too.
-    codes = positives_codes(np.isfinite(logits[table.readable[0]]), x.classes)
-    if x.single_label:
-        odds = np.exp(logits - logits.max(axis=1, keepdims=True))
-        probabilities = odds / odds.sum(axis=1, keepdims=True)
+def score(context: Context, outputs: Outputs, validation: Validation, table: Table) -> None:
+    """`table` has the outputs for the validation items: the backbone's, or those of a command's model."""
+    x, model = context.exchange, context.settings.model
+    if learner := context.settings.learner:
+        given = _triage_logits(context, learner, outputs, validation, table)
+        if given is None:
+            return
     else:
-        probabilities = (1 + np.tanh(logits / 2)) / 2
+        given = np.full((len(table.rows), len(x.classes)), np.nan)
+        given[:, [x.classes.index(name) for name in model.classes]] = table.rows
+    # A softmax has a number for every class, and patients meet those too.
+    codes = positives_codes(~np.isnan(given[table.readable[0]]), x.classes)
+    if model.gives_probabilities:
+        probabilities = given
+    elif x.single_label:
+        odds = np.exp(given - np.nanmax(given, axis=1, keepdims=True))
+        probabilities = odds / np.nansum(odds, axis=1, keepdims=True)
+    else:
+        probabilities = (1 + np.tanh(given / 2)) / 2
     values = Layout(x, None, codes).values("", None, probabilities, items=None, stride=1, unreadable=table.unreadable)
     frame = frames.frame(len(x.classes), 0, 1, context.generation, frames.seal(codes, frames.pack(values, 1)))
-    if not site._may_send():
+    present = context.top.present(context.settings)
+    if present is None or not present.is_scored:
         return
     try:
-        if site._link.put("/triage", frame, {"set": validation.name}, made_for={}).json()["scored"]:
-            site._spool.remember(_SCORED, _key(context, validation))
+        if context.client._link.put("/triage", frame, {"set": validation.name}, made_for={}).json()["scored"]:
+            context.record.scored = _key(context, validation)
     except RefusedError as error:
         log.info("%s: the triage model was not scored: %s", x.name, error)
     except UnreachableError as error:
@@ -66,6 +62,20 @@ def score(
     context.record.lesson[_OFFERED] = validation.name
 
 
+def _triage_logits(
+    context: Context, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
+) -> Doubles | None:
+    triage = export.present(settings.export, outputs.network, context.exchange, context.top.threads)
+    if triage is None:
+        return None
+    if heads := keeper.unpacked(triage.notes.get("heads", ""), keeper.heads_key(context, outputs.network)):
+        return heads["triage"].logits(table.rows)
+    logits = np.zeros((len(table.rows), len(context.exchange.classes)))  # it has an earlier backbone
+    logits[table.readable] = triage.logits([validation.items[row].path for row in table.readable], context.on_progress)
+    return logits
+
+
 def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
-    return fingerprint(lesson.get("weights") or lesson["export"], validation.part, context.described.get("history"))
+    model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().network.key
+    return fingerprint(model, validation.part, context.described.get("history"), context.described.get("identity"))

@@ -15,9 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from .._dataset import Dataset
 from .._support import Counts
-from .._values import Floats
+from .labels import RoundLabels
 from .problems import count
 
 Taught = Mapping[str, Mapping[str, Any]]
@@ -128,16 +127,18 @@ class Strength:
         return sites if self.voices else f"{sites} with no proven skill"
 
 
-def measure(labels: Floats, support: Counts, muted: int, withdrawn: Withdrawn, *, is_calibrated: bool) -> Strength:
-    """`labels` is shards x items, and `support` is shards x voices, hospitals and clinics. Some shard has labels."""
-    has_labels = ~np.isnan(labels[:, 0])
+def measure(
+    labels: RoundLabels, c: int, support: Counts, muted: int, withdrawn: Withdrawn, *, is_calibrated: bool
+) -> Strength:
+    """That of class `c`, in which some shard has labels. `support` is shards x voices, hospitals and clinics."""
+    has_labels = labels.labelled[:, c]
     voices, hospitals, clinics = support[has_labels].T
     teachers = hospitals + _ALL_CLINICS * clinics / (clinics + _CLINICS_FOR_HALF_OF_THAT)
     teachers = np.where(voices > 0, teachers, _UNSKILLED * teachers)
     spread = None
     if is_calibrated and voices.any():  # only a model that has been scored is calibrated
-        p = labels[has_labels][voices > 0].astype(np.float64)
-        spread = float(p.var() / max(p.mean() * (1 - p.mean()), 1e-12))
+        mean, square = (of[has_labels, c][voices > 0].mean() for of in (labels.means, labels.mean_squares))
+        spread = float((square - mean**2) / max(mean * (1 - mean), 1e-12))
     means = voices.mean(), hospitals.mean(), clinics.mean(), teachers.mean()
     return Strength(len(voices), *means, spread, muted, (hospitals + (clinics > 0)).mean(), list(withdrawn))
 
@@ -147,29 +148,30 @@ class Teaching:
 
     def __init__(
         self,
-        dataset: Dataset,
-        labels: Floats,
+        labels: RoundLabels,
         support: Counts | None,
         *,
         is_calibrated: bool,
         muted: Sequence[int] = (),
         withdrawn: Sequence[Withdrawn] = (),
     ) -> None:
-        """`labels` is shards x items x classes. `support` is None if the cluster has not given it."""
-        self.dataset = dataset
+        """`support` is None if the cluster has not given it."""
+        self.labels = labels
+        self._classes = classes = labels.exchange.classes
         self.is_measured = support is not None
-        self._shards_held = len(labels)
-        self._withdrawn = dict(zip(dataset.classes, withdrawn or [Withdrawn()] * len(dataset.classes), strict=True))
+        self._shards_held = len(labels.shards)
+        self._withdrawn = dict(zip(classes, withdrawn or [Withdrawn()] * len(classes), strict=True))
         self._strengths = {
             name: measure(
-                labels[:, :, c],
+                labels,
+                c,
                 support[:, c],
                 muted[c] if muted else 0,
                 self._withdrawn[name],
                 is_calibrated=is_calibrated,
             )
-            for c, name in enumerate(dataset.classes)
-            if support is not None and not np.isnan(labels[:, 0, c]).all()
+            for c, name in enumerate(classes)
+            if support is not None and labels.labelled[:, c].any()
         }
 
     def shortfall(self, taught: Taught, name: str) -> str:
@@ -188,11 +190,11 @@ class Teaching:
         return "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
 
     def are_weaker(self, taught: Taught) -> NDArray[np.bool_]:
-        return np.array([bool(self.shortfall(taught, name)) for name in self.dataset.classes])
+        return np.array([bool(self.shortfall(taught, name)) for name in self._classes])
 
     def shortfalls(self, taught: Taught, asked: NDArray[np.bool_]) -> dict[str, str]:
         """Those of the classes that have labels. One with none has nothing to hold back."""
-        names = compress(self.dataset.classes, asked & ~np.isnan(self.dataset.labels).all(axis=0))
+        names = compress(self._classes, asked & self.labels.labelled.any(axis=0))
         return {name: self.shortfall(taught, name) for name in names}
 
     def outlast_withdrawals(self, taught: Taught) -> NDArray[np.bool_]:
@@ -200,11 +202,11 @@ class Teaching:
 
         Otherwise any of hundreds of clinics could take the hospitals' teaching with it.
         """
-        return np.array([self._standing(taught, name) is not None for name in self.dataset.classes])
+        return np.array([self._standing(taught, name) is not None for name in self._classes])
 
     def are_flatter(self, taught: Taught) -> NDArray[np.bool_]:
         """The classes whose labels tell the items apart clearly less than the last ones did."""
-        pairs = ((self._standing(taught, name), self._strengths.get(name)) for name in self.dataset.classes)
+        pairs = ((self._standing(taught, name), self._strengths.get(name)) for name in self._classes)
         return np.array([bool(before and now and before.is_sharper(now)) for before, now in pairs])
 
     def _standing(self, taught: Taught, name: str) -> Strength | None:
@@ -213,13 +215,13 @@ class Teaching:
 
     def notes(self, before: Mapping[str, Any], taken: NDArray[np.bool_], used: NDArray[np.bool_]) -> dict[str, Any]:
         """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not."""
-        taught, digest = dict(before.get("taught", {})), self.dataset.digest
-        for name, is_taken, is_used in zip(self.dataset.classes, taken, used, strict=True):
+        taught, digest = dict(before.get("taught", {})), self.labels.digest
+        for name, is_taken, is_used in zip(self._classes, taken, used, strict=True):
             if is_taken and is_used:
                 taught[name] = {"labels": digest, "strength": self._strength_after(taught, name)}
             elif is_taken:
                 taught.pop(name, None)
-        versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.dataset.versions.items()}}
+        versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.labels.versions.items()}}
         return {"taught": taught, "versions": {of["labels"]: versions.get(of["labels"]) for of in taught.values()}}
 
     def _strength_after(self, taught: Taught, name: str) -> dict[str, Any] | None:

@@ -92,7 +92,7 @@ class Supply:
         described = self._context.described
         if not described["validation_items"]:
             return None
-        unscored = "so the model is not scored, and counts for little"
+        unscored = "so the model is not scored" + ", and counts for little" * self._context.settings.upload
         if "validation_manifest" not in described:
             self._context.warn(f"The operator has not listed the validation items in the manifest, {unscored}.")
             return None
@@ -168,7 +168,8 @@ class Supply:
                 f"{context.settings.reference} has the items of no shard, and there are no archives to get them from. "
                 f'Ask the operator where they are, and add archives = "..." to {context.top.file}.'
             )
-        capacity = context.settings.shards or (len(everything) if kind == "hospital" else CLINIC_SHARDS)
+        takes_all = kind == "hospital" or context.settings.is_student
+        capacity = context.settings.shards or (len(everything) if takes_all else CLINIC_SHARDS)
         capacity = min(capacity, len(everything) if can_download else len(at_hand))
         if isinstance(context.client, Site) and context.online:
             # Saying something new makes the coordinator plan again, so shards that it assigned itself are no news.
@@ -221,7 +222,7 @@ class Supply:
     def _new_items(self, shards: int) -> int:
         """Those of so many shards and of one validation set."""
         context = self._context
-        validation_items = int(context.described["validation_items"]) if context.settings.upload else 0
+        validation_items = int(context.described["validation_items"]) if context.settings.is_scored else 0
         return shards * context.exchange.items_per_shard + validation_items
 
     def _items_bytes(self, items: int) -> int:
@@ -234,7 +235,7 @@ class Supply:
         """Room is left for as many again. A table that cannot be read is reported when it is needed."""
         learner = self._context.settings.learner
         try:
-            return len(learner.cases.read_bytes().splitlines()) if learner else 0
+            return len(learner.cases.read_bytes().splitlines()) if learner and learner.cases else 0
         except OSError:
             return 0
 

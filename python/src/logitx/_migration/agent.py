@@ -36,6 +36,8 @@ def _note_whole_paths(record: Record, learner: LearnerSettings, exchange: Exchan
     """Cases were known only by the last part of their paths."""
     saw = set(record.kept_saw)
     with suppress(OSError, ProblemError):
-        for case in cases.read(learner.cases, exchange) if saw else ():
+        if not saw or learner.cases is None:
+            return
+        for case in cases.read(learner.cases, exchange):
             if fingerprint(case.path.name)[: keeper.NAME_DIGITS] in saw:
                 record.kept_saw.append(keeper.case_name(case.path, learner.cases.parent))

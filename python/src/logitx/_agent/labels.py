@@ -1,0 +1,99 @@
+"""The labels of one round. They lie in a scratch file, so that memory does not grow with the reference set."""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import tempfile
+import zipfile
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .. import _disk as disk
+from .._dataset import canonical_bytes
+from .._exchange import Exchange
+from .._values import Floats
+
+
+class RoundLabels:
+    """Is filled by `add`, perhaps narrowed by `keep_only`, and then read. It is saved as a `Dataset` is."""
+
+    def __init__(self, exchange: Exchange, shards: Sequence[int], folder: Path) -> None:
+        self.exchange = exchange
+        self.shards = shards
+        self.versions: dict[int, int] = {}
+        self.labelled = np.zeros((len(shards), len(exchange.classes)), bool)
+        self.means = np.zeros(self.labelled.shape)
+        self.mean_squares = np.zeros(self.labelled.shape)
+        """These three are shards x classes."""
+        self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
+        self._shard_bytes = 4 * exchange.items_per_shard * len(exchange.classes)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def add(self, index: int, number: int, labels: Floats) -> None:
+        """Takes a version of `shards[index]`."""
+        self.versions[int(self.shards[index])] = number
+        self.labelled[index] = ~np.isnan(labels[0])
+        self.means[index] = labels.mean(axis=0, dtype=np.float64)
+        self.mean_squares[index] = np.square(labels, dtype=np.float64).mean(axis=0)
+        self._file.seek(index * self._shard_bytes)
+        self._file.write(labels.astype("<f4").tobytes())
+
+    def keep_only(self, wanted: NDArray[np.bool_]) -> None:
+        self.labelled &= wanted
+
+    def __len__(self) -> int:
+        """How many items have labels."""
+        return int(self.labelled.any(axis=1).sum()) * self.exchange.items_per_shard
+
+    def __iter__(self) -> Iterator[tuple[int, Floats]]:
+        """The index and the labels of each shard that has any."""
+        for index in np.flatnonzero(self.labelled.any(axis=1)).tolist():
+            self._file.seek(index * self._shard_bytes)
+            labels = np.frombuffer(self._file.read(self._shard_bytes), "<f4").reshape(-1, len(self.exchange.classes))
+            yield index, np.where(self.labelled[index], labels, np.float32("nan"))
+
+    def _rows(self) -> Iterator[NDArray[np.int64]]:
+        size = self.exchange.items_per_shard
+        for index in np.flatnonzero(self.labelled.any(axis=1)).tolist():
+            yield self.shards[index] * size + np.arange(size, dtype="<i8")
+
+    @cached_property
+    def digest(self) -> str:
+        digest = hashlib.sha256()
+        for rows in self._rows():
+            digest.update(rows.tobytes())
+        for _, labels in self:
+            digest.update(canonical_bytes(labels))
+        return digest.hexdigest()
+
+    def save(self, file: Path) -> None:
+        x = self.exchange
+
+        def fill(unfinished: Path) -> None:
+            with unfinished.open("r+b") as opened:
+                versions = np.array(list(self.versions.items()), np.uint64).reshape(-1, 2)
+                np.savez_compressed(opened, exchange=x.name, classes=x.classes, versions=versions)
+                with zipfile.ZipFile(opened, "a", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+                    _write_array(archive, "rows", "<i8", (len(self),), self._rows())
+                    _write_array(archive, "labels", "<f4", (len(self), len(x.classes)), (part for _, part in self))
+                opened.flush()
+                os.fsync(opened.fileno())
+
+        disk.replace(file, b"", fill)
+
+
+def _write_array(
+    archive: zipfile.ZipFile, name: str, dtype: str, shape: tuple[int, ...], parts: Iterable[NDArray[Any]]
+) -> None:
+    with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
+        np.lib.format.write_array_header_1_0(member, {"descr": dtype, "fortran_order": False, "shape": shape})
+        for part in parts:
+            member.write(part.astype(dtype).tobytes())
