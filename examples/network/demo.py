@@ -30,9 +30,12 @@ NAMING_S = 30.0
 SCENARIOS = (
     Scenario(
         "xray", "xray", ticks=TICKS, outage=OUTAGE, staleness_bound=8, hospitals=4, shards=20,
-        hospital_faults=("crude",), faults_begin=LIES_AT / TICKS, compare_without_vote=True,
+        hospital_faults=("crude",), faults_begin=LIES_AT / TICKS, compare_without_vote=True, student_is_the_agent=True,
     ),
-    Scenario("ecg", "ecg", ticks=TICKS, outage=OUTAGE, staleness_bound=8, hospitals=2, clinics=10, shards=10),
+    Scenario(
+        "ecg", "ecg", ticks=TICKS, outage=OUTAGE, staleness_bound=8, hospitals=2, clinics=10, shards=10,
+        student_is_the_agent=True,
+    ),
 )  # fmt: skip
 
 
@@ -61,9 +64,14 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
             time.sleep(0.1)
         print("\nLooking for every receipt in the published versions.", flush=True)
         tallies = [_tally(run) for run in runs]
+        judged = [cluster.quality(scenario.name).get("learning", [{}])[-1] for scenario in scenarios]
         outcomes = list(map(outcome, runs, baselines))
 
     _print_table(runs, outcomes)
+    for scenario, point in zip(scenarios, judged, strict=True):
+        names = {key: key.removesuffix("_auroc").replace("_", " ") for key in point if key.endswith("_auroc")}
+        figures = ", ".join(f"{name} {point[key]:.3f}" for key, name in names.items() if point[key])
+        print(f"{scenario.name}, as the coordinator scores it on the validation set: {figures or 'nothing yet'}")
     for run, t in zip(runs, tallies, strict=True):
         refused = ", ".join(f"{n} {reason}" for reason, n in run.refusals.most_common()) or "none"
         print(

@@ -20,6 +20,7 @@ from pathlib import Path
 import logitx
 import numpy as np
 
+from . import student as agent
 from .faults import FAULTS, SOUND, Fault, Sight
 from .models import Lesson, Model, new_model, own_lesson
 from .scenario import ITEMS_PER_SHARD, TICKS_A_DAY, Member, Scenario
@@ -29,6 +30,8 @@ from .uploads import live_uploads
 
 STUDENT, CONSENSUS = "student", "consensus"
 
+_AGENT_S = 300.0
+"""How long after the end the lab waits for the student's first model, on a machine too small to keep up."""
 _NIGHT_TICKS = 4
 _LESSONS_A_NIGHT = 16
 
@@ -184,11 +187,26 @@ class _Worker:
                 consensus = reader.labels(refresh=self._scenario.round_deadline is None or open_round > read_round)
                 read_round = open_round
                 if lesson := _lesson(features, consensus):
-                    for _ in range(2):
-                        model.learn(None, lesson)
                     quality = macro_auroc(np.nan_to_num(consensus), truth[self._scenario.era(tick)])
                     lab.reports.put(Report(CONSENSUS, tick, [quality]))
-                    lab.reports.put(Report(STUDENT, tick, self._score(model)))
+                    if not self._scenario.student_is_the_agent:
+                        for _ in range(2):
+                            model.learn(None, lesson)
+                        lab.reports.put(Report(STUDENT, tick, self._score(model)))
+                    elif (lab.folder / agent.EXPORT).exists():
+                        self._score_agent(tick)
+        if self._scenario.student_is_the_agent:
+            deadline = time.monotonic() + _AGENT_S
+            while not (lab.folder / agent.EXPORT).exists():
+                if time.monotonic() > deadline:
+                    raise RuntimeError(f"the agent has exported no model:\n{(lab.folder / 'student.log').read_text()}")
+                time.sleep(0.1)
+            self._score_agent(self._scenario.ticks)
+
+    def _score_agent(self, tick: float) -> None:
+        era = self._scenario.era(tick)
+        logits = agent.logits(self._lab.folder, self._task.test_features(era))
+        self._lab.reports.put(Report(STUDENT, tick, self._task.test_auroc(logits, era)))
 
     def _features(self, shards: Sequence[int]) -> Array:
         return np.concatenate([self._task.validation.features[:0], *(self._shard(int(s)).features for s in shards)])

@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 import logitx
 import numpy as np
 
+from . import student
 from .cluster import SATELLITE, TERRESTRIAL, Cluster
 from .learners import STUDENT, Lab, Report, work
 from .scenario import ITEMS_PER_SHARD, Scenario
@@ -53,11 +54,15 @@ class Run:
         ]
 
     def __enter__(self) -> Run:
+        self._agent = student.start(self.folder) if self.scenario.student_is_the_agent else None
         for worker in self._workers:
             worker.start()
         return self
 
     def __exit__(self, *_: object) -> None:
+        if self._agent:
+            self._agent.kill()
+            self._agent.wait()
         self.watch.stop()
         for worker in self._workers:
             worker.kill()
@@ -133,6 +138,8 @@ class Run:
             staleness_bound=s.staleness_bound, half_life=s.half_life, window="30m",
             site_quota="100GB",  # generations last seconds here, so a whole run's uploads are within one window
         )  # fmt: skip
+        if s.student_is_the_agent:
+            student.prepare(cluster, s, task, self.folder)
         cluster.enrol(s.name, "reader", STUDENT)
         for m in s.members:
             direct = cluster.enrol(s.name, "site", m.name, "--kind", m.kind, "--region", m.region)

@@ -74,6 +74,9 @@ class Scenario:
     clinics_train_nightly: bool = False
     """They then train and upload once in `TICKS_A_DAY`, all within two hours of each other."""
 
+    student_is_the_agent: bool = False
+    """Otherwise it is a network in the lab's own process, which keeps in step with the ticks, as the study needs."""
+
     validation: bool = True
     hospitals_scored_every: int = 1
     """Hospitals send validation predictions with one model in so many. The others inherit a score."""
