@@ -1,5 +1,7 @@
 package node
 
+import "context"
+
 // A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
 //
 // A read has three stages: it copies the list, obtains the payloads, and blends them. It holds at most one permit, and
@@ -38,4 +40,18 @@ func (n *reader) releasePermit() {
 		n.release()
 		n.release = nil
 	}
+}
+
+// withPermit is for a reader that holds none.
+func (n *reader) withPermit(work func()) error {
+	if err := n.takePermit(); err != nil {
+		return err
+	}
+	defer n.releasePermit()
+	work()
+	return nil
+}
+
+func (n *Node) backgroundReader(context.Context) *reader {
+	return &reader{Node: n, permit: n.BackgroundPermit}
 }

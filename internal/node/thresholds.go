@@ -1,6 +1,9 @@
 package node
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // ListThresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
 // meaning. The zero value has the defaults; the lab lowers them, so that a few dozen sites reach those paths.
@@ -11,6 +14,8 @@ type ListThresholds struct {
 	Followed int
 	// FollowedBytes is the memory that all the sums and lists that are kept may take together.
 	FollowedBytes int64
+	// AheadEvery is how often the node looks for shards to blend before their readers come.
+	AheadEvery time.Duration
 }
 
 func (t ListThresholds) withDefaults() ListThresholds {
@@ -18,5 +23,6 @@ func (t ListThresholds) withDefaults() ListThresholds {
 		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:      cmp.Or(t.Followed, fewestFollowed),
 		FollowedBytes: cmp.Or(t.FollowedBytes, followedBytes),
+		AheadEvery:    cmp.Or(t.AheadEvery, time.Second),
 	}
 }

@@ -1,6 +1,7 @@
 package blend
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -88,6 +89,8 @@ func (v *voice) bytes() int64 {
 	bytes := 8*len(v.weights) + len(v.values)
 	if v.pooled() {
 		bytes += 8 * len(v.totals.memory)
+	} else if v.uploads > 1 && !slices.Contains(v.valuesAreTrue, true) { // its uploads may come one by one
+		bytes += 8 * v.shape.Items * v.classes.count()
 	}
 	return int64(bytes)
 }
