@@ -108,6 +108,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 			troubled.Speed = &disk.Speed{BytesPerS: l.DiskBytesPerS, OperationsPerS: l.DiskOperationsPerS}
 			if l.CacheBytes > 0 {
 				troubled.Speed.Cache = disk.NewCache(l.CacheBytes)
+				env.NoMappings = true
 			}
 		}
 		if l.SkipSyncsIn != "" {

@@ -2,11 +2,7 @@ package disk
 
 import (
 	"hash/maphash"
-	"path/filepath"
-	"strings"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -72,14 +68,6 @@ func (c *Cache) use(name string, offset, bytes int64) (missedBytes int64) {
 }
 
 func (f *troubledFile) hasCache() bool { return f.speed != nil && f.speed.Cache != nil }
-
-// Fd gives no descriptor of a segment if there is a cache, since reads from a mapping of the file would pass it by.
-func (f *troubledFile) Fd() uintptr {
-	if f.hasCache() && strings.Contains(filepath.Ext(f.name), ".seg") {
-		return vfs.InvalidFd
-	}
-	return f.File.Fd()
-}
 
 func (f *troubledFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.hasCache() {
