@@ -3,14 +3,19 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 // maxApplyEntries bounds one call of Apply, so that a long backlog shows progress.
 const maxApplyEntries = 512
+
+// leastCheckpointGap bounds what checkpoints cost a busy node: its store rewrites the whole state after every sixteen.
+const leastCheckpointGap = 10 * time.Second
 
 // job is committed entries, or something else that must not be concurrent with Apply.
 type job struct {
@@ -27,6 +32,9 @@ type applier struct {
 	// While endUnknown is set, the machine waits to be told where its replay ends. That is no earlier than replayEnd.
 	endUnknown bool
 	replayEnd  uint64
+	// unsaved is the time spent in Apply since boundReplay last asked for a checkpoint, at savedAt.
+	unsaved time.Duration
+	savedAt time.Time
 }
 
 func (a *applier) run() {
@@ -74,7 +82,9 @@ func (a *applier) apply(batch []*pb.Entry) {
 	}
 	if a.mark.At.Index > from {
 		a.findReplayEnd()
+		began := time.Now()
 		a.l.cfg.Machine.Apply(commands, Mark{Index: a.mark.At.Index, Opaque: a.encoder.Encode(a.mark)})
+		a.boundReplay(time.Since(began))
 	}
 	a.announce(func(*replica.Replica) {
 		for _, o := range owns {
@@ -86,6 +96,17 @@ func (a *applier) apply(batch []*pb.Entry) {
 			delete(a.l.proposals, o.number)
 		}
 	})
+}
+
+// boundReplay has the machine saved once applying the entries since the last time has taken timing.Replay.
+// The log's length, by which it is also saved, says little of how long a start would take to apply it again.
+func (a *applier) boundReplay(took time.Duration) {
+	a.unsaved += took
+	if a.unsaved >= timing.Replay && time.Since(a.savedAt) >= leastCheckpointGap && a.l.Follows() {
+		a.unsaved = 0
+		a.savedAt = time.Now()
+		a.l.checkpoints.push(struct{}{})
+	}
 }
 
 func (a *applier) findReplayEnd() {
@@ -138,12 +159,15 @@ func (a *applier) reset() {
 }
 
 func (l *Ledger) checkpoint() {
-	for l.checkpoints.take(l.ctx) != nil {
+	for l.checkpoints.take(l.ctx) != nil || l.stopping.Load() && l.checkpoints.takeNow() != nil {
 		l.checkpointing.Lock()
-		if index, err := l.cfg.Machine.Checkpoint(); err != nil {
-			l.fail(fmt.Errorf("making the machine durable: %w", err))
-		} else {
+		switch index, err := l.cfg.Machine.Checkpoint(); {
+		case err == nil:
 			l.step(func(r *replica.Replica) { r.Checkpointed(index) })
+		case l.stopping.Load(): // the node has yet to leave its marker with another
+			l.cfg.Log.Warn("could not save the state; the next start will take longer", "error", err)
+		default:
+			l.fail(fmt.Errorf("making the machine durable: %w", err))
 		}
 		l.checkpointing.Unlock()
 	}

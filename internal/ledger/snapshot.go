@@ -27,7 +27,7 @@ func (l *Ledger) sendSnapshot(offer replica.Offer) {
 	mark, body, err := l.cfg.Machine.Snapshot()
 	if err == nil {
 		header, _ := json.Marshal(snapshotHeader{offer, mark})
-		err = l.transport.Stream(offer.Address, header, body)
+		err = l.streamSnapshot(offer, header, body)
 		_ = body.Close()
 	}
 	if err == nil {

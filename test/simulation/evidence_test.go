@@ -77,8 +77,9 @@ func TestARollCallThroughAnotherNodeFindsTheBestLog(t *testing.T) {
 func TestARollCallThroughAnotherNodeClaimsTheDeposit(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		eachSeed(t, 3, ms, func(w *world, n *node, _ []*node) {
-			n.shutDown(func(string) {})
 			p := n.process
+			p.shuttingDown = true
+			n.leaveMarker(p, func(string) {}) // with no handover, after which the holder would have the only whole log
 			if !w.runUntil(depositTimeout, func() bool { return p.surrendered }) {
 				w.stuck("no deposit")
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 func TestFailover(t *testing.T) {
@@ -133,4 +134,26 @@ func TestElectionOnDisksSlowerThanItsTimeout(t *testing.T) {
 		leader.kill()
 		w.awaitAnswers(time.Minute, others...)
 	})
+}
+
+func TestALeaderThatIsAskedToStopHandsOverFirst(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, roundTrip := range []time.Duration{ms, 100 * ms} {
+			eachSeed(t, size, roundTrip, func(w *world, leader *node, others []*node) {
+				p, terms := leader.process, len(w.leaders)
+				p.stop(func() {
+					if p.replica.Leads() {
+						w.fail("stop", "the node still leads as it stops")
+					}
+					leader.kill()
+					leader.hangUp()
+				})
+				w.awaitAnswers(timing.PlannedStop, others...)
+				w.run(2 * time.Second)
+				if len(w.leaders) != terms+1 {
+					w.fail("churn", "%d terms began", len(w.leaders)-terms)
+				}
+			})
+		}
+	}
 }

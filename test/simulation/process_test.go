@@ -34,6 +34,8 @@ type process struct {
 	appliesAt   time.Duration
 	machineJobs []func()
 	offers      map[uint64]bool
+	// checkpoints counts those that are under way.
+	checkpoints int
 	// resetting is set from the discarding of the log until the machine is new too.
 	resetting bool
 	// restoring is set while a long snapshot arrives, and crowding counts those that fill this process's link.
@@ -104,7 +106,9 @@ func (p *process) carryOut(out replica.Output) {
 		if e.Report != nil && w.recallsNothing {
 			e.Report.Recalls = replica.Recollection{}
 		}
-		w.send(p.node, w.at(e.To), !e.Bulk(), func(to *process) {
+		way := w.way(p.node, w.at(e.To))
+		way.queue(w.now, e.Raft.GetEntries())
+		w.send(p.node, w.at(e.To), !e.Bulk() || way.bytesPerS > 0, func(to *process) {
 			w.lineages.noteMessage(to, e.Message)
 			to.replica.Receive(p.Address(), e.Message)
 		})
@@ -121,7 +125,9 @@ func (p *process) carryOut(out replica.Output) {
 		p.handToMachine(out.Committed)
 	}
 	if out.Checkpoint {
+		p.checkpoints++
 		p.after(p.syncTime+w.upTo(100*ms), func() {
+			p.checkpoints--
 			p.disk.machine = p.mark
 			p.replica.Checkpointed(p.mark.At.Index)
 		})
@@ -259,6 +265,14 @@ func (p *process) sendSnapshot(offer replica.Offer) {
 		return
 	}
 	p.offers[offer.To] = true
+	if takes := p.w.way(p.node, p.w.at(offer.Address)).snapshotTime; takes > 0 {
+		p.sendCrawlingSnapshot(offer, takes)
+		return
+	}
+	p.deliverSnapshot(offer)
+}
+
+func (p *process) deliverSnapshot(offer replica.Offer) {
 	if p.w.longSnapshots != nil {
 		p.sendLongSnapshot(offer)
 		return

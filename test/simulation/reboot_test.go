@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/knownbug"
 )
 
@@ -27,12 +28,32 @@ func (n *node) matcher() func(stamp uint64) bool {
 // shutDown stops the process as on a machine that says that it is going down, and takes an image of the disk.
 // It calls stopped with the name of the marker's holder, if there is one. The machine's memory is still intact then.
 func (n *node) shutDown(stopped func(holder string)) {
-	p, w := n.process, n.w
+	p := n.process
 	if p == nil || p.shuttingDown {
 		stopped("")
 		return
 	}
 	p.shuttingDown = true
+	p.stop(func() { n.leaveMarker(p, stopped) })
+}
+
+// stop has the replica hand over its lead and save its machine. It goes on once that is done, or has taken too long.
+func (p *process) stop(then func()) {
+	p.do(p.replica.Stop)
+	deadline := p.w.now + timing.PlannedStop
+	var poll func()
+	poll = func() {
+		if p.process == p && p.w.now < deadline && (p.replica.HandsOver() || p.checkpoints > 0) {
+			p.w.after(5*ms, poll)
+		} else {
+			then()
+		}
+	}
+	poll()
+}
+
+func (n *node) leaveMarker(p *process, stopped func(holder string)) {
+	w := n.w
 	useful := true
 	p.do(func() { useful = p.replica.ShutDown(n.badLinks...) })
 	deadline := w.now + depositTimeout

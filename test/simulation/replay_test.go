@@ -3,8 +3,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestAnswersResumeInTimeAfterARebootWithAQuickReplay(t *testing.T) {
@@ -14,9 +12,6 @@ func TestAnswersResumeInTimeAfterARebootWithAQuickReplay(t *testing.T) {
 func TestAnswersResumeInTimeAfterARebootWithASlowReplay(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
-	}
-	if knownbug.Expect(t, "STALL-18", "no answers") {
-		return
 	}
 	rebootBesideADeadNode(t, 200*ms)
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // hangUnnoticed stops a node's log as a full disk does, which the judge of health does not take for slowness.
@@ -46,9 +44,6 @@ func TestALeaderWhoseOnlyMajorityHasAHungDiskGivesWay(t *testing.T) {
 }
 
 func TestANewLeaderWhoseOnlyMajorityHasAHungDiskGivesWay(t *testing.T) {
-	if knownbug.Expect(t, "STALL-14", "no answers") {
-		return
-	}
 	eachSeed(t, 5, 100*ms, func(w *world, former *node, _ []*node) {
 		leads := func(n *node) bool { return n.process.replica.Leads() }
 		former.kill()
@@ -70,9 +65,6 @@ func TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWay(t *testing.T) {
 }
 
 func TestALeaderOfFiveThatLosesOneLinkBesideTwoHungDisksGivesWayInTime(t *testing.T) {
-	if knownbug.Expect(t, "STALL-14", "no answers") {
-		return
-	}
 	loseOneLinkBesideTwoHungDisks(t, 3*time.Second)
 }
 
@@ -91,9 +83,6 @@ func TestAPowerCutBesideANodeThatCannotWriteIsNoLastingOutage(t *testing.T) {
 }
 
 func TestAnswersResumeInTimeAfterAPowerCutBesideANodeThatCannotWrite(t *testing.T) {
-	if knownbug.Expect(t, "STALL-15", "no answers") {
-		return
-	}
 	cutPowerBesideANodeThatCannotWrite(t, 3*time.Second)
 }
 
@@ -154,11 +143,13 @@ func (w *world) needSnapshot(n *node, failing ...*node) {
 		}
 	}
 	w.run(20 * time.Second)
+	for _, other := range without(w.nodes, n) {
+		if other.disk.log.Base.Index <= n.disk.log.Base.Index+uint64(len(n.disk.log.Entries)) {
+			w.fail("snapshot", "%s can bring the node up to date without one", other.Name)
+		}
+	}
 	n.start()
 	w.run(catchUpHeadStart)
-	if n.ready() {
-		w.fail("snapshot", "the node has caught up without one")
-	}
 }
 
 func TestALeaderWhoseEntriesAreLostGivesWayWhileANodeCatchesUp(t *testing.T) {
@@ -179,10 +170,8 @@ func TestALeaderWhoseSnapshotsFailLetsAnotherTry(t *testing.T) {
 
 // Snapshots are small here, and had the leader died, the next one's would have arrived at once.
 func TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime(t *testing.T) {
-	if knownbug.Expect(t, "STALL-16", "no answers") {
-		return
-	}
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		w.repairsInTurn = true
 		w.needSnapshot(others[0], leader)
 		w.awaitAnswers(3*time.Second-catchUpHeadStart, others...)
 	})
@@ -236,9 +225,6 @@ func TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode(t *testing.T) {
 func TestANodeWithoutAVoteThatRebootsOutOfTheLeadersReachIsReadmitted(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
-	}
-	if knownbug.Expect(t, "STALL-17", "was not readmitted") {
-		return
 	}
 	err := newZonedWorld(1, 6, 3, "").play(func(w *world) {
 		w.load(50)

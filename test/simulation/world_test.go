@@ -77,6 +77,10 @@ type way struct {
 	losesReports bool
 	// losesSnapshots makes every snapshot fail, unless snapshots are long.
 	losesSnapshots bool
+	// snapshotTime, if set, is how long a snapshot takes, which then counts as one that crawls.
+	snapshotTime time.Duration
+	// bytesPerS, if set, makes all messages queue behind the entries, of which entryBytes have been sent.
+	bytesPerS, entryBytes int
 	// trickle, if set, is the least time between two ordered messages, as on a narrow link whose buffers never drop any.
 	trickle time.Duration
 	// resets counts the times that everything under way was dropped, as when both ends of a connection die.

@@ -94,6 +94,16 @@ func (f *Fence) Admits(m *pb.Message) bool {
 	})
 }
 
+// FollowsFrom is the lowest term whose leader a permit lets the node follow, or 0 if it has no permit or needs none.
+func (f *Fence) FollowsFrom() (term uint64) {
+	for _, p := range []*permit{f.byLeader, f.byRollCall} {
+		if f.trust < Voting && p != nil && (term == 0 || p.followFrom < term) {
+			term = p.followFrom
+		}
+	}
+	return term
+}
+
 // MayCampaign says whether a node in this term, whose log ends at last, may vote for itself.
 func (f *Fence) MayCampaign(term uint64, last roster.Position) bool {
 	return f.permitted(func(p *permit) bool { return term >= p.voteAbove && !last.Before(p.best) })

@@ -84,9 +84,10 @@ type verdict struct {
 	// It is not slow, since it has a majority of good links, but it can give no receipt.
 	stranded bool
 	// why is empty unless the node is slow, as it has been from slowSince.
-	why       Cause
-	slowSince time.Time
-	congested bool
+	why          Cause
+	slowSince    time.Time
+	congested    bool
+	receiptsLate bool
 	// starvedAt is the last round in which this node was short of processor time while receipts were slow.
 	starvedAt time.Time
 	slowLinks []string
@@ -119,6 +120,9 @@ func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
 
 // AdvisesAll says whether every client had better use another node.
 func (t *Table) AdvisesAll() bool { return t.Slow() || t.verdict.Load().stranded }
+
+// ReceiptsLate says whether receipts are late at this node, or at a peer that is not slow. Work that can wait should then do so.
+func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
@@ -210,6 +214,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	if sample.starves(v.own) {
 		v.starvedAt = now
 	}
+	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.

@@ -83,7 +83,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 func (r *Replica) promote(member roster.Member) *roster.Membership {
 	next := r.membership.Promote(member.Name)
 	if from, _, _ := next.MovingVote(); from.Replica == r.id {
-		r.handOver(r.successor(), "this node is to leave")
+		r.leading.leavingUntil = r.now + beatTicks
 		return nil
 	}
 	return next
@@ -166,7 +166,7 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, ind
 	case !enough(current): // the disk that is to go may have the last copy of a payload
 		return nil, nil
 	case !next.Votes(r.id):
-		r.handOver(r.successor(), "this node is to leave")
+		r.leading.leavingUntil = r.now + beatTicks
 		return nil, nil
 	}
 	return next, nil

@@ -6,20 +6,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// Times, in ticks.
-const (
-	// stallTicks without a commit, with entries waiting, mean that a majority cannot write.
-	stallTicks = 50
-	// unsettledTicks mean the same of entries that are committed and not settled, which can take two syncs.
-	unsettledTicks = 2 * stallTicks
-	// lagTicks is how far the machine may be behind the leader before the node refuses.
-	lagTicks = 60
-	// overdueTicks stand in for patienceTicks on a host that skips so many that those would take longer.
-	overdueTicks = 50
-	// mostMissedTicks keeps one pause from being enough, however long it was.
-	mostMissedTicks = 35
-)
-
 // contact is the evidence that this node can get answers. It tells when to refuse
 // instead of waiting, and when space may be freed: no answer's correctness depends on it.
 type contact struct {

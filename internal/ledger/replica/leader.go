@@ -1,25 +1,19 @@
 package replica
 
 import (
-	"cmp"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // leading is what a leader keeps for one term.
 type leading struct {
 	since int64
-	// establishedAt is when it first committed, or 0.
-	establishedAt int64
 	// progressAt is when it last committed, or had nothing to commit.
 	progressAt int64
-	// lostLinksTicks counts the ticks since progressAt in which a follower heard a majority of other voters and this node did not.
-	lostLinksTicks int64
-	// leftOutTicks counts those in which this node heard such a majority, with some voter silent or fenced.
-	leftOutTicks int64
-	// unfit rises while a handover is called for, and falls while not.
-	unfit int
-	// offeredAt is when it last offered the lead because it was slow, or 0.
+	// fittestAt is when no other voter was last fitter.
+	fittestAt int64
+	// leavingUntil is renewed at each tick while this node's vote is to move to another.
+	leavingUntil int64
+	// offeredAt is when it last began a handover, or 0.
 	offeredAt int64
 	// missedSinceOffer counts the ticks that the host has skipped since then.
 	missedSinceOffer int64
@@ -34,11 +28,7 @@ func (r *Replica) tickLeader() {
 		r.stepDown()
 		return
 	}
-	r.tickVotersLeftOut()
-	if why := r.whyStepDown(); why != "" {
-		r.Log.Warn("giving up the lead: " + why)
-		r.restUntil = r.now + restTicks
-		r.stepDown()
+	if r.yieldIfOutdone() {
 		return
 	}
 	r.leading.beating = true
@@ -48,13 +38,7 @@ func (r *Replica) tickLeader() {
 	if r.log.commit == r.log.lastIndex() {
 		r.leading.progressAt = r.now
 	}
-	r.offerLeadIfSlow()
-	if !r.established() {
-		return
-	}
-	r.leading.establishedAt = cmp.Or(r.leading.establishedAt, r.now)
-	r.considerHandover()
-	if len(r.pendingMemberships()) > 0 {
+	if !r.established() || len(r.pendingMemberships()) > 0 {
 		return
 	}
 	// The old voter has handed everything over, and any quorum with it is one without it. So its dismissal waits for nothing else.

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 const (
 	// queueLength is more than Raft has in flight to one peer. What does not fit is lost.
 	queueLength = 8192
-	redialPause = 100 * time.Millisecond
+	redialPause = timing.Heartbeat
 	// writeBytes are gathered at most before they are written.
 	writeBytes = 256 << 10
 )

@@ -13,19 +13,20 @@ import (
 
 const (
 	streamLane = "ledger/stream/2"
-	chunkBytes = 256 << 10
+	// chunkBytes arrive within streamSilence on a link of 0.15 Mbit/s.
+	chunkBytes = 64 << 10
 	// streamSilence is longer than a link's, because much is lost with a stream.
 	streamSilence = 4 * time.Second
 )
 
 // Stream sends a header and a body of any length on a connection of their own. It returns
-// nil once the other end has taken all of it without an error.
-func (t *Transport) Stream(to roster.Address, header []byte, body io.Reader) error {
+// nil once the other end has taken all of it without an error. ctx must end before Close is called.
+func (t *Transport) Stream(ctx context.Context, to roster.Address, header []byte, body io.Reader) error {
 	c, _, err := t.dial(route{to, streamLane}, streamSilence)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(t.ctx, func() { _ = c.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
 	answer := make(chan error, 1)
 	go func() {
 		answer <- awaitDone(c, streamSilence)

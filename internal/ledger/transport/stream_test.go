@@ -45,7 +45,7 @@ func TestAStreamSucceedsOnlyIfWholeAndTaken(t *testing.T) {
 		{"refused", "unwanted", bytes.NewReader(data), false},
 		{"cut between chunks", "wanted", io.MultiReader(bytes.NewReader(data[:chunkBytes]), iotest.ErrReader(io.ErrClosedPipe)), false},
 	} {
-		if sent, got := from.Stream(to.self, []byte(c.header), c.body), <-taken; (sent == nil) != c.ok || (got == nil) != c.ok {
+		if sent, got := from.Stream(t.Context(), to.self, []byte(c.header), c.body), <-taken; (sent == nil) != c.ok || (got == nil) != c.ok {
 			t.Errorf("%s: the sender had %v, and the receiver %v", c.name, sent, got)
 		}
 	}

@@ -15,15 +15,16 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/network/peer"
 )
 
 const (
 	// pulseInterval is how often each end of a connection shows that it is there.
-	pulseInterval = 250 * time.Millisecond
+	pulseInterval = timing.Pulse
 	// silenceLimit without a pulse ends a connection. TCP itself would go on for minutes,
 	// and take as long again to notice that the way is clear.
-	silenceLimit = 1500 * time.Millisecond
+	silenceLimit = timing.DeadConnection
 	// idleLimit ends a link that nothing is sent on, and a connection whose sender has gone.
 	idleLimit     = 30 * time.Second
 	maxFrameBytes = 256 << 20

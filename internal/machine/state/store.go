@@ -50,6 +50,7 @@ type Store struct {
 	inUse atomic.Pointer[database]
 	// scrubEvery is 0 until StartScrub.
 	scrubEvery time.Duration
+	abandoned  chan struct{}
 }
 
 // Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside or
@@ -65,7 +66,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("finding the current state: %w", integrity.Unreadable(err))
 	}
-	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name}
+	s := &Store{abandoned: make(chan struct{}), fs: fs, dir: dir, log: log, current: marker, name: name}
 	if name == "" {
 		err = s.startEmpty()
 	} else {
@@ -347,7 +348,21 @@ func endOfFile(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 }
 
 // Flush makes all that has been saved durable.
-func (s *Store) Flush() error { return s.db.Flush() }
+func (s *Store) Flush() error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.abandoned:
+		return errors.New("the disk has not taken the state in time")
+	}
+}
+
+// AbandonFlushes makes Flush fail instead of waiting. Pebble would try again for as long as the disk is full. It is called once.
+func (s *Store) AbandonFlushes() { close(s.abandoned) }
 
 // Close loses what has not been flushed.
 func (s *Store) Close() error {

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/timing"
+)
+
+// queue counts entries, and has them take their time on a narrow way.
+func (way *way) queue(now time.Duration, entries []*pb.Entry) {
+	for _, e := range entries {
+		way.entryBytes += len(e.GetData())
+		if way.bytesPerS > 0 {
+			way.clogged = max(way.clogged, now) + time.Second*time.Duration(len(e.GetData()))/time.Duration(way.bytesPerS)
+		}
+	}
+}
+
+// sendCrawlingSnapshot does what the ledger's streamSnapshot does on a narrow link.
+func (p *process) sendCrawlingSnapshot(offer replica.Offer, left time.Duration) {
+	p.after(timing.Undelivered, func() {
+		p.replica.SnapshotMoves(offer, false)
+		switch left -= timing.Undelivered; {
+		case !p.replica.Leads() && p.replica.Leader() != "":
+			delete(p.offers, offer.To)
+			p.replica.SnapshotSent(offer, false)
+		case left > 0:
+			p.sendCrawlingSnapshot(offer, left)
+		default:
+			p.deliverSnapshot(offer)
+		}
+	})
+}
+
+func TestALogCrossesANarrowLinkOnce(t *testing.T) {
+	const crossing = 4 * time.Second
+	eachSeed(t, 3, 20*ms, func(w *world, leader *node, others []*node) {
+		behind := others[0]
+		behind.kill()
+		w.run(10 * time.Second)
+		logBytes := func() (bytes int) {
+			for _, e := range leader.disk.log.Entries {
+				bytes += len(e.GetData())
+			}
+			return bytes
+		}
+		way := w.way(leader, behind)
+		way.entryBytes = 0
+		way.bytesPerS = logBytes() / int(crossing.Seconds())
+		behind.start()
+		if !w.runUntil(2*crossing, behind.ready) {
+			w.stuck("the node has not caught up")
+		}
+		if way.entryBytes > logBytes()*5/4 {
+			w.fail("repeats", "%d bytes were sent of a log of %d", way.entryBytes, logBytes())
+		}
+	})
+}
+
+func TestALeaderWhoseSnapshotCrawlsLetsAnotherTryInTime(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		w.repairsInTurn = true
+		w.way(leader, others[0]).snapshotTime = time.Minute
+		w.needSnapshot(others[0])
+		if !w.runUntil(3*time.Second-catchUpHeadStart, others[0].process.replica.Follows) {
+			w.stuck("the node still waits for the snapshot")
+		}
+	})
+}
+
+func TestASnapshotArrivesThoughItCrawlsFromEveryNode(t *testing.T) {
+	const takes = 20 * time.Second
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		behind, terms := others[0], len(w.leaders)
+		w.way(leader, behind).snapshotTime = takes
+		w.way(others[1], behind).snapshotTime = takes
+		w.needSnapshot(behind)
+		if !w.runUntil(takes+3*time.Second, behind.process.replica.Follows) || len(w.leaders) > terms+1 {
+			w.stuck("the snapshot is begun again and again")
+		}
+	})
+}
