@@ -112,9 +112,13 @@ func (s *TriageScore) describe(name string) wire.TriageQuality {
 // DescribeTriage gives the triage scores that are from the present validation set, in order of enrolment.
 // It has the sites that are withdrawn or revoked too, since patients may still meet their models.
 func (e *Exchange) DescribeTriage() []wire.TriageQuality {
-	described := []wire.TriageQuality{}
+	return e.AppendTriage([]wire.TriageQuality{}, AllSites)
+}
+
+// AppendTriage is DescribeTriage for a stretch of the sites.
+func (e *Exchange) AppendTriage(described []wire.TriageQuality, of Stretch) []wire.TriageQuality {
 	serial := e.TestedValidation().Serial
-	for id := range e.Sites {
+	for id := range e.SitesIn(of) {
 		site := e.testedSite(uint32(id))
 		if score := &site.Triage; score.Serial != 0 && score.ValidationSerial == serial {
 			described = append(described, score.describe(site.Name))

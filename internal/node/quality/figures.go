@@ -66,19 +66,33 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	var rule wire.Rule
 	var blameLabels bool
 	recorded := map[uint32]exchange.Findings{}
-	view(source, e, func(e *exchange.Exchange) {
-		cards = e.Scorecards()
-		set = e.TestedValidation()
-		trend = e.TestedTrend()
-		generation = e.Generation
-		rule = e.Rule()
-		blameLabels = e.LabelsFitNobody()
-		for id, site := range e.Sites {
-			if site.Findings != (exchange.Findings{}) {
-				recorded[uint32(id)] = site.Findings
+	complete := false
+	exchange.InStretches(func(s exchange.Stretch) (sites int) {
+		complete = false
+		view(source, e, func(e *exchange.Exchange) {
+			if set == nil {
+				set = e.TestedValidation()
+				trend = e.TestedTrend()
+				generation = e.Generation
+				rule = e.Rule()
+				blameLabels = e.LabelsFitNobody()
 			}
-		}
+			if e.Validation != set { // the cards so far are for other labels
+				return
+			}
+			cards = e.AppendScorecards(cards, s)
+			for id, site := range e.SitesIn(s) {
+				if site.Findings != (exchange.Findings{}) {
+					recorded[uint32(id)] = site.Findings
+				}
+			}
+			sites, complete = len(e.Sites), true
+		})
+		return sites
 	})
+	if !complete {
+		return
+	}
 	if len(cards) == 0 && len(trend.Points) == 0 {
 		f.nextAt = now.Add(figuresInterval / 4) // the first score is worth showing soon
 		return

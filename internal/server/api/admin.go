@@ -35,13 +35,16 @@ func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
-	return describe(a, w, c, func(e *exchange.Exchange) wire.Quality {
-		q := e.DescribeQuality()
-		e.DescribeLearners(&q)
-		q.Shortage = coverage.Shortage
-		q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
-		return q
+	var q wire.Quality
+	triage := []wire.TriageQuality{}
+	err = a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
+		e.AddQuality(&q, s)
+		triage = e.AppendTriage(triage, s)
 	})
+	q.Triage = triage
+	q.Shortage = coverage.Shortage
+	q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
+	return reply(w, q, err)
 }
 
 func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
@@ -102,13 +105,13 @@ func (a *API) changeExchange(w http.ResponseWriter, r *http.Request, c node.Call
 }
 
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return describe(a, w, c, func(e *exchange.Exchange) wire.Sites {
-		sites := make([]wire.Site, len(e.Sites))
-		for id := range sites {
-			sites[id] = e.DescribeSite(uint32(id))
+	sites := []wire.Site{}
+	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
+		for id := range e.SitesIn(s) {
+			sites = append(sites, e.DescribeSite(uint32(id)))
 		}
-		return wire.Sites{Sites: sites}
 	})
+	return reply(w, wire.Sites{Sites: sites}, err)
 }
 
 func (a *API) readers(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
