@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/crc32c"
 	"github.com/lanternway/logitx/internal/base/memory"
+	"github.com/lanternway/logitx/internal/base/multisha"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -117,6 +118,8 @@ func (b *Batch) take(bytes int) []byte {
 // readMapped passes over any record that is in doubt. A read of the file then finds out why, and has it repaired.
 func (s *Store) readMapped(b *Batch, digests []wire.Digest) {
 	var next []byte
+	var unhashed []int
+	var toHash [][]byte
 	for i := -1; i < len(digests); i++ {
 		record := next
 		if i+1 < len(digests) {
@@ -131,11 +134,16 @@ func (s *Store) readMapped(b *Batch, digests []wire.Digest) {
 			continue
 		}
 		content, seal, ok := b.open(record)
-		if ok && !e.matchesDigest {
-			ok = content.Digest() == digests[i] && s.noteMatch(digests[i], e.segment, e.offset)
+		b.seals[i] = seal
+		if ok && e.matchesDigest {
+			b.contents[i] = content
+		} else if ok {
+			unhashed, toHash = append(unhashed, i), append(toHash, content)
 		}
-		if ok {
-			b.contents[i], b.seals[i] = content, seal
+	}
+	for at, digest := range multisha.Sum(toHash) {
+		if i := unhashed[at]; digest == digests[i] && s.noteMatch(digest, b.entries[i].segment, b.entries[i].offset) {
+			b.contents[i] = toHash[at]
 		}
 	}
 }

@@ -170,11 +170,60 @@ loop:
 	VZEROUPPER
 	RET
 
-// DESCEND moves each node in Z1 to one of its children, by comparing the label in Z0 with the node's entry in Z2.
-#define DESCEND \
-	VPCMPUW $5, Z2, Z0, K1 \
-	VPADDW  Z1, Z1, Z1     \
-	VPADDW  Z24, Z1, K1, Z1
+// Each step of a search waits for the one before, so compactAVX512 makes four side by side.
+// EACH_SEARCH gives a macro the labels, the nodes, the nodes' entries and a mask of each, and the first of its items.
+#define EACH_SEARCH(do) \
+	do(Z0, Z4, Z8, K1, 0)   \
+	do(Z1, Z5, Z9, K2, 32)  \
+	do(Z2, Z6, Z10, K3, 64) \
+	do(Z3, Z7, Z11, K4, 96)
+
+// OWN_LANES gives a mask a bit for each of 32 items that exists. It uses AX and BX.
+#define OWN_LANES(mask, item) \
+	LEAQ    -item(R8), BX \
+	XORL    AX, AX        \
+	TESTQ   BX, BX        \
+	CMOVQLT AX, BX        \
+	DECQ    AX            \
+	BZHIQ   BX, AX, AX    \
+	KMOVD   AX, mask
+
+#define BEGIN_SEARCH(labels, nodes, entries, mask, item) \
+	OWN_LANES(mask, item)                  \
+	VMOVDQU16.Z (2*item)(SI), mask, labels \
+	VMOVDQA64   Z24, nodes
+
+// DESCEND moves each node to one of its children, by comparing the label with the node's entry.
+#define DESCEND(labels, nodes, entries, mask) \
+	VPCMPUW $5, entries, labels, mask \
+	VPADDW  nodes, nodes, nodes       \
+	VPADDW  Z24, nodes, mask, nodes
+
+// The first six levels are nodes 1 to 63.
+#define UPPER_LEVEL(labels, nodes, entries, mask, item) \
+	VMOVDQA64 nodes, entries    \
+	VPERMI2W  Z17, Z16, entries \
+	DESCEND(labels, nodes, entries, mask)
+
+#define SEVENTH_LEVEL(labels, nodes, entries, mask, item) \
+	VMOVDQA64 nodes, entries    \
+	VPERMI2W  Z19, Z18, entries \
+	DESCEND(labels, nodes, entries, mask)
+
+#define LAST_LEVEL(labels, nodes, entries, mask, item) \
+	VMOVDQA64 nodes, entries     \
+	VMOVDQA64 nodes, Z12         \
+	VPERMI2W  Z21, Z20, entries  \
+	VPERMI2W  Z23, Z22, Z12      \
+	VPTESTMW  Z25, nodes, mask   \
+	VMOVDQU16 Z12, mask, entries \
+	DESCEND(labels, nodes, entries, mask)
+
+#define END_SEARCH(labels, nodes, entries, mask, item) \
+	OWN_LANES(mask, item)  \
+	VPMOVWB  nodes, Y12    \
+	VPMINUB  Y26, Y12, Y12 \
+	VMOVDQU8 Y12, mask, item(DI)
 
 // func compactAVX512(dst, labels []byte, tree *[256]uint16, highest int64)
 TEXT ·compactAVX512(SB), NOSPLIT, $0-64
@@ -189,50 +238,25 @@ TEXT ·compactAVX512(SB), NOSPLIT, $0-64
 	VPBROADCASTW AX, Z25
 	MOVQ         highest+56(FP), AX
 	VPBROADCASTB AX, Y26
-	FIRST_LANES
 
 loop:
-	LANES(32)
-	VMOVDQU16.Z (SI), K7, Z0
-	VMOVDQA64   Z24, Z1
-
-	// The first five levels are nodes 1 to 31.
-	VPERMW Z16, Z1, Z2
-	DESCEND
-	VPERMW Z16, Z1, Z2
-	DESCEND
-	VPERMW Z16, Z1, Z2
-	DESCEND
-	VPERMW Z16, Z1, Z2
-	DESCEND
-	VPERMW Z16, Z1, Z2
-	DESCEND
-
-	// Nodes 32 to 63.
-	VPERMW Z17, Z1, Z2
-	DESCEND
-
-	// Nodes 64 to 127.
-	VMOVDQA64 Z1, Z2
-	VPERMI2W  Z19, Z18, Z2
-	DESCEND
-
-	// Nodes 128 to 255.
-	VMOVDQA64 Z1, Z2
-	VMOVDQA64 Z1, Z3
-	VPERMI2W  Z21, Z20, Z2
-	VPERMI2W  Z23, Z22, Z3
-	VPTESTMW  Z25, Z1, K2
-	VMOVDQU16 Z3, K2, Z2
-	DESCEND
-
-	VPMOVWB  Z1, Y1
-	VPMINUB  Y26, Y1, Y1
-	VMOVDQU8 Y1, K7, (DI)
-	ADDQ     $64, SI
-	ADDQ     $32, DI
-	SUBQ     $32, CX
-	JG       loop
+	MOVQ    $128, R8
+	CMPQ    CX, R8
+	CMOVQLT CX, R8   // the items of this turn
+	EACH_SEARCH(BEGIN_SEARCH)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(UPPER_LEVEL)
+	EACH_SEARCH(SEVENTH_LEVEL)
+	EACH_SEARCH(LAST_LEVEL)
+	EACH_SEARCH(END_SEARCH)
+	ADDQ    $256, SI
+	ADDQ    $128, DI
+	SUBQ    $128, CX
+	JG      loop
 	VZEROUPPER
 	RET
 

@@ -1,8 +1,10 @@
 package blend
 
 import (
+	"bytes"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -81,8 +83,20 @@ func inStep(fetch Fetch, work func(twin int, fetch Fetch) (*Labels, error)) (*La
 		return nil, err
 	}
 	// The seals are compared too, since the first labels are to be tested against theirs from now on.
-	if _, asksMore := next(); asksMore || secondErr != nil || first.seal != second.seal || !slices.Equal(first.Exact, second.Exact) {
+	if _, asksMore := next(); asksMore || secondErr != nil || first.seal != second.seal || !bytes.Equal(first.Exact, second.Exact) {
 		return nil, ErrChanged
 	}
+	spareLabels.Put(second)
 	return first, nil
+}
+
+// spareLabels are those of second twins, which nobody has seen.
+var spareLabels sync.Pool
+
+// newExact returns memory that may hold anything.
+func newExact(size int) []byte {
+	if spare, ok := spareLabels.Get().(*Labels); ok && len(spare.Exact) == size {
+		return spare.Exact
+	}
+	return make([]byte, size)
 }

@@ -58,14 +58,15 @@ func (b *blending) labels(indices int) (*Labels, error) {
 		b.scratch.clinics = resize(b.scratch.clinics, indices)
 		clear(b.scratch.clinics)
 	}
-	present, exact := make([]byte, b.shape.Classes), make([]byte, 2*b.shape.Values())
+	present, exact := make([]byte, b.shape.Classes), newExact(2*b.shape.Values())
 	for c, ballot := range b.ballots {
 		voters := ballot.voters(b.rule).count()
+		out := exact[2*c*b.shape.Items:][:2*b.shape.Items]
 		if voters == 0 {
+			clear(out)
 			continue
 		}
 		present[c] = 1
-		out := exact[2*c*b.shape.Items:][:2*b.shape.Items]
 		if b.trimming.has(c) && !b.trim(c) {
 			return nil, ErrChanged
 		}
