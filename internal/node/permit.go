@@ -18,6 +18,8 @@ type reader struct {
 	admitted bool
 	// release is nil unless a permit is held.
 	release func()
+	// mayBeginAgain is set during a blend that could use the sums of a sweep instead.
+	mayBeginAgain bool
 }
 
 // takePermit does nothing if one is held.

@@ -3,8 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/memory"
@@ -30,6 +34,8 @@ const (
 	fewestSwept = 64
 	// sweepBytesPerUpload are needed beside the sums while the sweep lasts.
 	sweepBytesPerUpload = 400
+	// blendsBesideASweep take a third of a standard disk's operations. Any number of them would leave the sweep almost none.
+	blendsBesideASweep = 4
 )
 
 // sweepBytes leaves room for the state and the mappings on a machine of 8 GiB, and is enough there for 4,000 shards of 634 sites.
@@ -48,6 +54,39 @@ type warmth struct {
 	sums    map[shardKey]*blend.Twins
 	bytes   int64
 	sweptAt time.Time
+
+	underWay atomic.Pointer[sweepUnderWay]
+}
+
+type sweepUnderWay struct {
+	shards map[shardKey]bool
+	// beside has a token for each blend that reads one of the shards from the disk meanwhile.
+	beside chan struct{}
+	ended  chan struct{}
+}
+
+// errSwept ends a blend that would be quicker if it began again.
+var errSwept = errors.New("a sweep has added up the shard")
+
+// awaitDisk is for a blend that has many payloads to read. If a sweep is reading them too, it waits until that has ended,
+// or until it may read beside it. In the second case it returns the function that makes way for the next blend.
+func (n *reader) awaitDisk(key shardKey) (leave func(), err error) {
+	if sweep := n.cache.warmth.underWay.Load(); sweep != nil && sweep.shards[key] {
+		n.releasePermit()
+		ctx, cancel := n.inContact()
+		defer cancel()
+		select {
+		case sweep.beside <- struct{}{}:
+			return func() { <-sweep.beside }, nil
+		case <-sweep.ended:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("waiting while it reads the payloads of all shards from its disk: %w", ctx.Err())
+		}
+	}
+	if n.mayBeginAgain && n.cache.warmth.has(key) {
+		return nil, errSwept
+	}
+	return nil, nil
 }
 
 func (w *warmth) noteSeeks(key shardKey, seeks int) {
@@ -156,6 +195,13 @@ func (n *reader) sweep(ctx context.Context, from shardKey, bytes int64) error {
 			break
 		}
 	}
+	underWay := &sweepUnderWay{shards: map[shardKey]bool{}, beside: make(chan struct{}, blendsBesideASweep), ended: make(chan struct{})}
+	for _, b := range blends {
+		underWay.shards[b.key] = true
+	}
+	n.cache.warmth.underWay.Store(underWay)
+	defer close(underWay.ended)
+	defer n.cache.warmth.underWay.Store(nil)
 	missed, err := n.Payloads.Sweep(ctx, payload.Sweep{
 		Lists: lists, Work: n.withPermit,
 		Use: func(list, index int, content wire.Content) { blends[list].use(index, content) },
@@ -178,17 +224,19 @@ func (n *reader) sweep(ctx context.Context, from shardKey, bytes int64) error {
 
 // finish fetches the payloads that a sweep has missed in the ordinary way.
 func (n *reader) finish(b *waitingBlend, missed []int) error {
-	digests := make([]wire.Digest, len(missed))
-	for i, index := range missed {
-		digests[i] = b.digests[index]
-	}
-	err := n.fetcher(b.key, b.shape)(digests, func(first int, contents ...wire.Content) {
-		for i, content := range contents {
-			b.use(missed[first+i], content)
+	for indices := range slices.Chunk(missed, batchLength(b.shape)) {
+		digests := make([]wire.Digest, len(indices))
+		for i, index := range indices {
+			digests[i] = b.digests[index]
 		}
-	})
-	if err != nil {
-		return err
+		err := n.useBatch(b.key, digests, func(contents []wire.Content) {
+			for i, content := range contents {
+				b.use(indices[i], content)
+			}
+		})
+		if err != nil {
+			return err
+		}
 	}
 	b.resume()
 	return b.err
