@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// At a start, millions of digests go through a table of gigabytes, and each would wait for memory three times.
+// At a start and after a large expiry, millions of digests go through a table of gigabytes, and each would wait for memory three times.
 // So they are grouped by their part of the table, and the entries of a group are fetched together before they are used.
 
 // groupDigests is about how many reads from memory a core can have under way.
@@ -48,26 +48,40 @@ func (t *table) warm(n int, digest func(i int) *wire.Digest) (sum uint64) {
 	return sum
 }
 
+// InGroups calls do for each of n items that it is about to look up by their digests. Those with the same digest keep their order.
+func (s *Store) InGroups(n int, digest func(i int) *wire.Digest, do func(i int)) {
+	const parts = len(table{}.parts)
+	if n < 4*parts { // the groups would be too small to gain anything
+		for i := range n {
+			do(i)
+		}
+		return
+	}
+	flush := func(group []int) {
+		if len(group) > 0 {
+			s.table.warm(len(group), func(k int) *wire.Digest { return digest(group[k]) })
+		}
+		for _, i := range group {
+			do(i)
+		}
+	}
+	groups, sizes := new([parts][groupDigests]int), new([parts]int)
+	for i := range n {
+		part := digest(i)[0]
+		groups[part][sizes[part]] = i
+		sizes[part] = (sizes[part] + 1) % groupDigests
+		if sizes[part] == 0 {
+			flush(groups[part][:])
+		}
+	}
+	for part, size := range sizes {
+		flush(groups[part][:size])
+	}
+}
+
 // placeMany is place for all the records of a segment.
 func (s *Store) placeMany(g *segment, records []record) {
-	var groups [len(s.table.parts)][]record
-	flush := func(group []record) {
-		if len(group) > 0 {
-			s.table.warm(len(group), func(i int) *wire.Digest { return &group[i].digest })
-			s.place(g, group)
-		}
-	}
-	for _, r := range records {
-		group := &groups[r.digest[0]]
-		*group = append(*group, r)
-		if len(*group) == groupDigests {
-			flush(*group)
-			*group = (*group)[:0]
-		}
-	}
-	for _, group := range groups {
-		flush(group)
-	}
+	s.InGroups(len(records), func(i int) *wire.Digest { return &records[i].digest }, func(i int) { s.place(g, records[i:i+1]) })
 }
 
 // A Holder makes the Holds of a Recount, each on behalf of entry 0. Several goroutines may have one each.

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -70,7 +71,7 @@ func sumParts(s Sum, parts []part, record unsafe.Pointer) Sum {
 			target := *(*unsafe.Pointer)(at)
 			s = p.sumElements(s, target, int(Flag(target != nil)))
 		default:
-			s = Of(s, unsafe.Slice((*byte)(at), p.size))
+			s = s.withBytes(unsafe.Slice((*byte)(at), p.size))
 		}
 	}
 	return s
@@ -79,7 +80,7 @@ func sumParts(s Sum, parts []part, record unsafe.Pointer) Sum {
 func (p *part) sumElements(s Sum, first unsafe.Pointer, count int) Sum {
 	s = s.With(uint64(count))
 	if p.inner == nil && count > 0 {
-		return Of(s, unsafe.Slice((*byte)(first), uintptr(count)*p.size))
+		return s.withBytes(unsafe.Slice((*byte)(first), uintptr(count)*p.size))
 	}
 	for i := range uintptr(count) {
 		s = sumParts(s, p.inner, unsafe.Add(first, i*p.size))
@@ -89,5 +90,21 @@ func (p *part) sumElements(s Sum, first unsafe.Pointer, count int) Sum {
 
 // WithText extends s by a string.
 func (s Sum) WithText(text string) Sum {
-	return Of(s.With(uint64(len(text))), unsafe.Slice(unsafe.StringData(text), len(text)))
+	return s.With(uint64(len(text))).withBytes(unsafe.Slice(unsafe.StringData(text), len(text)))
+}
+
+// withBytes extends s by some memory. Most parts of a record are a few bytes, for which a CRC would mostly cost its call.
+func (s Sum) withBytes(b []byte) Sum {
+	const shortBytes = 24
+	if len(b) > shortBytes {
+		return Of(s, b)
+	}
+	for ; len(b) >= 8; b = b[8:] {
+		s = s.With(binary.LittleEndian.Uint64(b))
+	}
+	var rest uint64
+	for _, c := range b {
+		rest = rest<<8 | uint64(c)
+	}
+	return s.With(rest)
 }

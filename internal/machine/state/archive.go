@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -18,7 +19,7 @@ var volumeRows uint64 = 1 << 20
 
 const (
 	// mostPassed is how many of a site's rows a search reads one by one. A site can have millions on one shard.
-	mostPassed = 16
+	mostPassed = 8
 
 	volumeKeyBytes = 13
 	siteKeyBytes   = volumeKeyBytes + 8
@@ -177,27 +178,32 @@ func (s *Store) Follow(ex, shard uint32, sequels []exchange.Sequel) (err error) 
 // bisect returns a revision from which the site's next row in the volume is the one that the search wants, if there
 // is any. late is a row of that site and volume whose version is too high. A site's versions rise with its revisions.
 func bisect(it *pebble.Iterator, volume []byte, rows *rowReader, late exchange.Row, search *exchange.Search) (uint64, error) {
-	seek := slices.Clone(volume)
-	low, high := uint64(0), late.Revision
-	for high-low > 1 {
-		middle := low + (high-low)/2
+	// The site's oldest row in the volume says at once whether any will do.
+	seek := appendPlace(slices.Clone(volume), late.Shard, search.Site, 0)
+	if !it.SeekLT(seek) || !bytes.HasPrefix(it.Key(), seek[:siteKeyBytes]) {
+		return 0, it.Error()
+	}
+	early, err := rows.readArchived(it.Key(), it.Value())
+	if err != nil || !search.Wants(&early.Receipt) {
+		return 0, err
+	}
+	// Revisions may be millions apart, so the ordinals tell much sooner that no row lies between two.
+	low := early.Revision
+	for late.Revision-low > 1 && late.Ordinal != early.Ordinal+1 {
+		middle := low + (late.Revision-low)/2
 		seek = appendPlace(seek[:volumeKeyBytes], late.Shard, search.Site, middle)
 		if !it.SeekGE(seek) || !bytes.HasPrefix(it.Key(), seek[:siteKeyBytes]) {
-			if err := it.Error(); err != nil {
-				return 0, err
-			}
-			low = middle
-			continue
+			return 0, cmp.Or(it.Error(), exchange.ErrRowChanged) // the early row was there a moment ago
 		}
 		r, err := rows.readArchived(it.Key(), it.Value())
 		if err != nil {
 			return 0, err
 		}
 		if search.Wants(&r.Receipt) {
-			low = middle
+			early, low = r, middle
 		} else {
-			high = r.Revision
+			late = r
 		}
 	}
-	return low, nil
+	return early.Revision, nil
 }
