@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -166,5 +168,20 @@ func TestAStateThatFreesSlotsIsLoadedAsItWas(t *testing.T) {
 	}
 	if steady.Exchanges[0].Sites[0].Freed.Slots < busyShards {
 		t.Error("too few slots were freed")
+	}
+}
+
+func TestASaveWhoseFilesDoNotFitOnTheDiskWaitsInMemory(t *testing.T) {
+	st := newBusyState()
+	s := open(t, errorfs.Wrap(newFS(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, incomingDir+"/2") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	st.play(6)
+	check(saveAsFiles(s, st.TakeChanges(), 1))
+	if _, at, err := s.Load(); err != nil || at.Index != 1 {
+		t.Errorf("the store is at %d: %v", at.Index, err)
 	}
 }

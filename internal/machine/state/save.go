@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -15,6 +17,9 @@ import (
 // mostBatchBytes is the size from which a save is written as sorted files. A batch lies whole in memory, and Pebble
 // panics at one of 4 GiB. Tests lower it.
 var mostBatchBytes = 16 << 20
+
+// mostBytesInMemory, as estimated by bulkBytes, still fit in a batch with any number of classes.
+const mostBytesInMemory = 128 << 20
 
 // usualRowBytes is about what a slot or an archived row takes in a batch, with a dozen classes.
 const usualRowBytes = 100
@@ -54,8 +59,21 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 
 // write carries out all that fill writes, which is about so many bytes, or none of it.
 func (s *Store) write(bytes int, fill func(rowWriter) error) error {
-	if bytes > mostBatchBytes {
-		return s.db.ingest(fill)
+	for tries := 0; bytes > mostBatchBytes; tries++ {
+		err := s.db.ingest(fill)
+		if _, ofTheDisk := errors.AsType[syscall.Errno](err); !ofTheDisk {
+			return err
+		}
+		// A disk that is full or failing must not end the node. Pebble keeps a batch in memory, and tries again by itself.
+		if bytes <= mostBytesInMemory {
+			break
+		}
+		if tries == 0 {
+			s.log.Warn("a large save of the state has failed, and will be tried again", "error", err)
+		}
+		if !pace.Sleep(s.db.closing, backgroundErrorGap) {
+			return err
+		}
 	}
 	b := s.db.NewBatchWithSize(bytes)
 	defer b.Close()
