@@ -585,3 +585,11 @@ An independent reading found that this hides no breach of safety and no cluster 
 
 `TestSupportShowsASiteNeitherTheKindNorTheRegionOfAnother` was expected to fail. Its half on regions is now `TestSupportDoesNotShowWhichClinicsShareARegion`, which compares every count.
 Its half on the kind is dropped, which is a loosening: [no true count can hide the hospitals](withheld-lists.md#the-counts-of-support), and the guide states that limit.
+
+## The state at national size
+
+No limit, workload or seed has changed. These follow changed interfaces:
+
+- The rules' harness now reads the rows that `Changes.Expired` stands for, and loads slots through two `SlotLoader`s.
+- `TestEveryKindOfRowIsHashed` lists `Freed`, which a check hashes with its shard, and the two fields that give expired slots.
+- The store's tests of the archive, its size and its verification reach the count of archived rows through the head.

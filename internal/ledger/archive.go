@@ -41,6 +41,7 @@ func (l *Ledger) tendArchive() {
 		l.step(func(r *replica.Replica) { r.SetSnapshotBytes(archive.SnapshotBytes()) })
 		if _, lacking := archive.LackedVolumes(); !lacking {
 			pause = minReplacePause
+			warnedAt = time.Now() // the first tries fail while the log is replayed
 			continue
 		}
 		began := time.Now()

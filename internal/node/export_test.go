@@ -141,3 +141,17 @@ func TestANodeThatHasMissedTheReplacementOfATokenBeginsNoFurtherWriteToIt(t *tes
 		}
 	}
 }
+
+type leavingReader struct{ bytes.Buffer }
+
+func (*leavingReader) Prepared(int) error { return io.ErrClosedPipe }
+
+func TestANodeStopsPreparingForACallerWhoHasLeft(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 2, 1, wire.Shape{Classes: 1, Items: 1})
+	c.upload(c.sites, 1, 7)
+	admin, left := node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, new(leavingReader)
+	if c.Backup(admin, left, false) == nil || c.Export(admin, node.ExportQuery{}, left) == nil || left.Len() > 0 {
+		t.Errorf("%d bytes were written", left.Len())
+	}
+	require(t, c.Backup(admin, io.Discard, false))
+}

@@ -62,3 +62,30 @@ func TestADownloadBeginsAtASlowNodeOnlyIfThereIsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestADownloadReportsWhatTheNodeSaysOfItsProgress(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(wire.HeaderProgress) != "" {
+			w.Header().Set(wire.HeaderProgress, "40")
+			w.WriteHeader(http.StatusProcessing)
+		}
+		io.WriteString(w, "{}")
+	}))
+	defer server.Close()
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	c, err := New(wire.Credentials{Role: wire.RoleAdmin, Addresses: []string{server.URL}, CA: string(ca)}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	var prepared int
+	var received int64
+	ctx := WithProgress(t.Context(), Progress{Prepared: func(percent int) { prepared = percent }, Received: func(bytes int64) { received = bytes }})
+	err = c.Download(ctx, "/v1/backup", time.Minute, func(r io.Reader) error {
+		_, err := io.ReadAll(r)
+		return err
+	})
+	if err != nil || prepared != 40 || received != 2 {
+		t.Errorf("%d%% was prepared, and %d bytes were received: %v", prepared, received, err)
+	}
+}

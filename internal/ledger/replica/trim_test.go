@@ -37,3 +37,34 @@ func TestALogThatOnlyAwaitsItsCheckpointIsNotOverfull(t *testing.T) {
 		t.Error("the log can grow without end while the machine applies nothing")
 	}
 }
+
+func TestALargeStateKeepsMoreLogForAPeer(t *testing.T) {
+	for _, c := range []struct {
+		snapshotBytes int64
+		logFactor     int
+		silent, kept  bool
+	}{
+		{0, holdFactor - 1, false, true},
+		{0, holdFactor + 1, false, false},
+		{0, 3, true, false},
+		{1 << 32, mostHoldFactor - 1, false, true},
+		{1 << 32, mostHoldFactor + 1, false, false},
+		{1 << 32, mostHoldFactor/silentShare - 1, true, true},
+		{1 << 32, mostHoldFactor/silentShare + 1, true, false},
+	} {
+		r := overfullLeader(t)
+		r.Applied(r.log.processed)
+		r.Checkpointed(r.log.processed)
+		r.KeepBytes = r.log.bytes / c.logFactor
+		r.SetSnapshotBytes(c.snapshotBytes)
+		behind := r.peer(r.Self.Name) // any member will do
+		behind.Commit.Index, behind.heardAt = r.log.base.Index, r.now
+		if c.silent {
+			behind.heardAt -= 1 << 20
+		}
+		r.trim()
+		if kept := r.log.base.Index == behind.Commit.Index; kept != c.kept {
+			t.Errorf("%+v: kept is %v", c, kept)
+		}
+	}
+}

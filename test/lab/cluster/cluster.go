@@ -63,6 +63,8 @@ type Options struct {
 	SkipSyncsIn string
 	// KeepLogBytes, if small, makes nodes that fall behind need snapshots.
 	KeepLogBytes int
+	// SnapshotArchiveBytes, if negative, makes every snapshot leave out the archive.
+	SnapshotArchiveBytes int64
 	// SegmentBytes, if small, makes nodes seal and reclaim files of payloads within seconds.
 	SegmentBytes int64
 	// ScrubEvery, if short, makes nodes find damage, and give up on a file that never reads, within seconds.

@@ -37,6 +37,7 @@ type launch struct {
 	ConfigFile, SwitchesFile, UndoDir string
 	ProfileDir, SkipSyncsIn           string
 	Link                              link.Spec
+	SnapshotArchiveBytes              int64
 	KeepLogBytes                      int
 	SegmentBytes                      int64
 	Seed                              uint64
@@ -89,6 +90,7 @@ func (l launch) run() error {
 func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	self := numberOf(cfg.Name)
 	env := server.Env{FS: vfs.Default, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)), KeepLogBytes: l.KeepLogBytes, SegmentBytes: l.SegmentBytes}
+	env.SnapshotArchiveBytes = l.SnapshotArchiveBytes
 	env.MarkerPlace = l.MarkerPlace
 	env.ScrubEvery = l.ScrubEvery
 	env.Lists = l.Lists

@@ -84,9 +84,10 @@ func (n *node) start() error {
 	argument, err := json.Marshal(launch{
 		hooks: c.hooks, ConfigFile: n.configFile(), SwitchesFile: c.switchesFile(), UndoDir: n.undoDir(),
 		ProfileDir: c.options.ProfileDir, SkipSyncsIn: c.options.SkipSyncsIn, KeepLogBytes: c.options.KeepLogBytes,
-		ScrubEvery:   c.options.ScrubEvery,
-		Lists:        c.options.Lists,
-		SegmentBytes: c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
+		SnapshotArchiveBytes: c.options.SnapshotArchiveBytes,
+		ScrubEvery:           c.options.ScrubEvery,
+		Lists:                c.options.Lists,
+		SegmentBytes:         c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
 		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS, DiskBytes: c.options.DiskBytes,
 		DiskOperationsPerS: c.options.DiskOperationsPerS, CacheBytes: c.options.CacheBytes,
 	})
