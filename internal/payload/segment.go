@@ -33,6 +33,8 @@ type segment struct {
 	syncedBytes atomic.Pointer[int64]
 	// faulty counts the copies here that are marked in part.faulty.
 	faulty atomic.Int32
+	// coldness is how many more quick reads it takes until the segment is no longer cold: see inTurn.
+	coldness atomic.Int32
 
 	readers sync.RWMutex
 	reader  vfs.File // nil once closed

@@ -1,0 +1,30 @@
+package payload
+
+import "time"
+
+// A disk serves its requests roughly in turn. On a store that is larger than memory, hundreds of readers may each be
+// waiting for it, and every step of every sync would then wait for all of them. So reads that are likely to need a busy
+// disk queue here instead, where writes pass them by. Reads from the page cache, or from a disk that keeps up, do not.
+const (
+	// maxColdReads keep a disk busy, and take one of 3,000 operations a second 5 ms.
+	maxColdReads = 16
+	// A segment is cold from a read that has taken slowRead, until quickReadsToWarm in a row have not.
+	slowRead         = time.Millisecond
+	quickReadsToWarm = 64
+)
+
+// inTurn runs a read of the segment g.
+func (s *Store) inTurn(g *segment, read func()) {
+	cold := g.coldness.Load() > 0
+	if cold {
+		s.coldReads <- struct{}{}
+		defer func() { <-s.coldReads }()
+	}
+	began := time.Now()
+	read()
+	if time.Since(began) >= slowRead {
+		g.coldness.Store(quickReadsToWarm)
+	} else if cold {
+		g.coldness.Add(-1)
+	}
+}
