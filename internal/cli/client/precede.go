@@ -48,7 +48,7 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		return began.Add(min(at.Sub(began), route.patience))
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
-	_, err := Along(ctx, c, route, func(ctx context.Context, node int) (struct{}, error) {
+	answeredBy, err := Along(ctx, c, route, func(ctx context.Context, node int) (int, error) {
 		if node == first {
 			ctx = httptrace.WithClientTrace(ctx, trace)
 		} else if s.path.isLong() { // there is no time for the uploads' handshake to follow this one
@@ -56,8 +56,15 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 				u.doubt()
 			}
 		}
-		return struct{}{}, try(ctx, node)
+		return node, try(ctx, node)
 	})
+	if now := time.Now(); err == nil && now.Sub(began) < silence {
+		for _, u := range s.uploaders {
+			u.mu.Lock()
+			u.scoredBy, u.scoredAt = answeredBy, now
+			u.mu.Unlock()
+		}
+	}
 	return err
 }
 

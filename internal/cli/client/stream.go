@@ -201,7 +201,11 @@ func (s *stream) awaitsSlowAnswer(now time.Time) bool {
 	if s.Path.BytesPerS > 0 || len(s.again) > 0 || len(s.flight) < firstWindow {
 		return false
 	}
-	unproved := !s.Path.isLong() && float64(len(s.flight)) >= firstWindow+s.recentAnswers(now)
+	proved := firstWindow + s.recentAnswers(now)
+	if s.scoredBy == s.conn.node && now.Sub(s.scoredAt) < slowAnswer { // the model's uploads have waited for that already
+		proved = max(proved, openingWindow)
+	}
+	unproved := !s.Path.isLong() && float64(len(s.flight)) >= proved
 	return unproved || now.Sub(s.flight[0].sent) > s.slowAfter()
 }
 

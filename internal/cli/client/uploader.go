@@ -55,6 +55,9 @@ type Uploader struct {
 	// answeredBy is the node that gave the latest answer, at answeredAt.
 	answeredBy int
 	answeredAt time.Time
+	// scoredBy is the node that last answered a score in time, at scoredAt.
+	scoredBy int
+	scoredAt time.Time
 	// movedBlindly is true from a move to a node that was not asked anything first, until the next answer.
 	movedBlindly bool
 	// submitEvery is a moving mean of the time between two uploads, of which the last came at submittedAt.
@@ -69,6 +72,9 @@ type Uploader struct {
 // firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
 const firstWindow = 2
 
+// openingWindow is that of a site which has met no trouble yet.
+const openingWindow = 16
+
 // NewUploader makes an Uploader for a client with a site's credentials. It sends nothing until Run.
 func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 	o.Home %= c.Nodes()
@@ -80,7 +86,7 @@ func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 		node: o.Home, advisedToLeave: NoNode, notBefore: make([]time.Time, c.Nodes()),
 	}
-	u.window = min(u.maxWindow, 16)
+	u.window = min(u.maxWindow, openingWindow)
 	return u
 }
 
@@ -226,8 +232,9 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 		u.widen()
 	case took > u.slowAfter():
 		u.window = max(u.window-1, least)
-	case 2*flying <= u.window:
+	case 2*(flying+len(u.queue)) <= u.window:
 		// A window that is not in use has proved nothing, and would only let more be sent twice when a node fails.
+		// What waits counts as use, since answers come in bursts, which empty the flight before it can be filled again.
 		if u.Path.BytesPerS == 0 && !u.Path.isLong() && u.window > u.usualWindow() {
 			u.window--
 		}

@@ -16,6 +16,7 @@ MAX_PATIENCE_S = 120.0
 MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
+_BATCH_AFTER_SCORE = 6
 MAX_GATHERING_S = 0.15
 """The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
 _REPLY_LASTS_S = 10.0
@@ -120,6 +121,12 @@ class Pace:
                 self._batch = min(max(2 * self._batch, 4), MAX_BATCH)
             elif took_s > 2 * aim_s or self._batch == 1:
                 self._batch = max(self._batch * 2 // 3, 2)
+
+    def scored(self, took_s: float) -> None:
+        """A score that was answered in time has tested the way for the uploads that have waited for it."""
+        with self._lock:
+            if took_s < SLACK_S:
+                self._batch = max(self._batch, _BATCH_AFTER_SCORE)
 
     def cut(self, *, timed_out: bool) -> None:
         with self._lock:

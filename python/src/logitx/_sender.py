@@ -292,6 +292,7 @@ class Sender:
             f"/revisions/{revision}/validation",
             made_for(model["identity"], model["reference"], model["is_fixed"]),
         )
+        began = time.monotonic()
         try:
             answer = self._link.put(path, content, {"set": model["validation_set"]}, origin)
         except RefusedError as error:
@@ -301,6 +302,7 @@ class Sender:
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
             return
+        self._link.pace.scored(time.monotonic() - began)
         standing = parse_standing(answer.json())
         # The cluster learns a model's positives only from its uploads, which are still to come.
         self._adviser.log_weights(standing, model["positives"])
