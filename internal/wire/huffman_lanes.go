@@ -10,9 +10,12 @@ const (
 	lanes = 4
 	// A lane first skips settlingValues, to fall in step.
 	settlingValues = 32
-	// A stretch has room for those, and is worth their cost. A code has at least one bit, so maxLaneBits also bounds its values.
-	minLaneBits = 2 * settlingValues * maxCodeBits
-	maxLaneBits = 12_000
+	settlingBits   = settlingValues * maxCodeBits
+	// A stretch has room for those, and is worth their cost.
+	minStretchBits = 2 * settlingBits
+	maxStretchBits = 12_000
+	// A lane also reads what the next one has skipped. A code has at least one bit, so this bounds its values too.
+	maxLaneBits = maxStretchBits + settlingBits
 )
 
 // A lane has read count values between the positions start and position, and is to stop at end.
@@ -26,8 +29,8 @@ type lane struct {
 func (r *literalReader) readInLanes(values []byte) (n int) {
 	const loadBits = 64
 	start := r.position
-	stretch := min((8*len(r.input)-loadBits-int(start))/lanes, maxLaneBits)
-	if stretch < minLaneBits || len(values) < minLaneBits {
+	stretch := min((8*len(r.input)-loadBits-int(start))/lanes, maxStretchBits)
+	if stretch < minStretchBits || len(values) < lanes*2*settlingValues {
 		return 0
 	}
 	var all [lanes]lane
@@ -54,9 +57,9 @@ func (r *literalReader) readInLanes(values []byte) (n int) {
 	return n
 }
 
-// advanceByTable reads equally many values in each lane. It is false if a lane has come near its end, and true if one
+// advancePortably reads equally many values in each lane. It is false if a lane has come near its end, and true if one
 // has come near a symbol that the table lacks.
-func (r *literalReader) advanceByTable(all *[lanes]lane) bool {
+func (r *literalReader) advancePortably(all *[lanes]lane) bool {
 	// A window's top bit is never looked up, and shows afterwards how far the window has been shifted.
 	load := func(l *lane) uint64 { return le.Uint64(r.input[l.position/8:])>>(l.position%8) | 1<<63 }
 	nearEnd := func(l *lane) bool { return l.position+lookUps*maxCodeBits > l.end }

@@ -110,8 +110,8 @@ func inflateAnything(centres, values, packed []byte) *Refusal {
 	return nil
 }
 
-// addToEach adds a byte to each value, modulo 256.
-func addToEach(values []byte, addend byte) {
+// addToEachPortably adds a byte to each value, modulo 256.
+func addToEachPortably(values []byte, addend byte) {
 	// Eight are added at once. Their top bits are left out of the sum, so that no carry reaches the next value.
 	const eachByte, topBits = 0x0101010101010101, 0x8080808080808080
 	addends := uint64(addend) * eachByte
