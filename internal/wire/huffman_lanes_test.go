@@ -42,3 +42,16 @@ func TestDecodersAgreeOnStreamsThatAreLongEnoughForLanes(t *testing.T) {
 		t.Errorf("the quick decoder took only %d streams of 100", taken)
 	}
 }
+
+// A lane reads most values if its own take one bit each, and those that the next lane skips take many.
+func TestALaneHasRoomForTheShortestCodes(t *testing.T) {
+	for rareFrom := maxStretchBits - 30; rareFrom < maxStretchBits+30; rareFrom++ {
+		values := make([]byte, 5*maxStretchBits)
+		for i := range 2 * settlingValues {
+			values[rareFrom+i] = byte(1 + i)
+		}
+		if !checkDecodersAgree(t, AppendPacked(nil, values, 2), len(values)) {
+			t.Fatal("the quick decoder gave up")
+		}
+	}
+}
