@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/lanternway/logitx/internal/cli/sheet"
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -89,9 +90,16 @@ func Read(path string, enrolled []wire.Site, options Options) (Plan, error) {
 	for i, site := range enrolled {
 		byName[site.Name] = &enrolled[i]
 	}
+	total := len(enrolled)
 	for _, row := range table.Rows {
 		site := Site{Enrolment: wire.Enrolment{Name: r.nameOf(row)}, line: row.Line}
 		site.Enrolled = byName[site.Name]
+		if site.Enrolled == nil {
+			total++
+		}
+		if total > exchange.MaxSites {
+			return Plan{}, fmt.Errorf("%s would take the exchange past its limit of %d sites\nNext: divide the sites among several exchanges", path, exchange.MaxSites)
+		}
 		site.Kind, site.Region = r.kindOf(row, site.Enrolled), r.regionOf(row, site.Enrolled)
 		r.plan.Sites = append(r.plan.Sites, site)
 	}

@@ -74,3 +74,13 @@ func TestASheetThatCouldMeanAnotherNetworkIsRefusedWithEveryFault(t *testing.T) 
 		}
 	}
 }
+
+func TestATablePastTheLimitOfSitesIsRefusedBeforeAnythingIsWritten(t *testing.T) {
+	enrolled := make([]wire.Site, 65_535)
+	if _, err := read(t, "name,kind\na,clinic\n", Options{}, enrolled...); err != nil {
+		t.Error(err)
+	}
+	if _, err := read(t, "name,kind\na,clinic\nb,clinic\n", Options{}, enrolled...); err == nil || !strings.Contains(err.Error(), "limit of 65536") {
+		t.Errorf("one site too many gives %v", err)
+	}
+}
