@@ -50,9 +50,6 @@ func (l *Load) Pause(least time.Duration) time.Duration {
 	return time.Duration(float64(least) * min(1+bytesPerS/doublingBytesPerS, maxStretch))
 }
 
-// Heavy says whether the pauses have at least doubled.
-func (l *Load) Heavy() bool { return l.Pause(time.Second) >= 2*time.Second }
-
 func (l *Load) recentBytes(now time.Time) float64 {
 	return l.bytes * math.Exp(-now.Sub(l.at).Seconds()/loadMemory.Seconds())
 }
