@@ -11,4 +11,4 @@ def test_uploads_gather_only_while_they_queue_in_the_cluster() -> None:
 
     assert gathering_after(0.6) == 0  # far away, and quiet
     assert gathering_after(0.9) == MAX_GATHERING_S
-    assert gathering_after(0.6) < 0.001
+    assert gathering_after(0.6) == 0

@@ -11,9 +11,9 @@ const (
 	loadMemory = 500 * time.Millisecond
 	// itemBytes cost a node as much as all that it does for an upload whatever its size.
 	itemBytes = 4 << 10
-	// Each doublingBytesPerS of load adds the whole of a pause's least length to it, up to maxStretch times that length.
-	doublingBytesPerS = 50e6
-	maxStretch        = 5
+	// Above quietBytesPerS, a pause grows in proportion to the load, up to maxStretch times its least length.
+	quietBytesPerS = 32e6
+	maxStretch     = 5
 )
 
 // A Load measures how fast uploads reach a node, and so decides how long each of the node's stages lets a batch gather.
@@ -47,7 +47,7 @@ func (l *Load) Pause(least time.Duration) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	bytesPerS := l.recentBytes(time.Now()) / loadMemory.Seconds()
-	return time.Duration(float64(least) * min(1+bytesPerS/doublingBytesPerS, maxStretch))
+	return time.Duration(float64(least) * min(max(bytesPerS/quietBytesPerS, 1), maxStretch))
 }
 
 func (l *Load) recentBytes(now time.Time) float64 {

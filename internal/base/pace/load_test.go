@@ -12,7 +12,7 @@ func TestPausesFollowTheLoadWhateverTheSizeOfItsItems(t *testing.T) {
 		perSecond, bytes int
 		from, to         time.Duration
 	}{
-		"an ordinary day":    {200, 7000, least, least * 11 / 10},
+		"an ordinary day":    {200, 7000, least, least},
 		"a storm":            {25_000, 7000, maxStretch * least, maxStretch * least},
 		"many small uploads": {25_000, 70, 2 * least, 4 * least},
 		"a few large ones":   {1500, 70_000, 2 * least, 4 * least},
@@ -27,7 +27,7 @@ func TestPausesFollowTheLoadWhateverTheSizeOfItsItems(t *testing.T) {
 				t.Errorf("%s: the pause is %v", name, pause)
 			}
 			time.Sleep(3 * time.Second)
-			if pause := load.Pause(least); pause > least*21/20 {
+			if pause := load.Pause(least); pause > least {
 				t.Errorf("%s: 3 s later the pause is still %v", name, pause)
 			}
 		})

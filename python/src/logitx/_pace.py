@@ -19,6 +19,8 @@ LANES = 3
 _BATCH_AFTER_SCORE = 6
 MAX_GATHERING_S = 0.15
 """The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
+_QUIET_QUEUEING_S = 0.025
+"""What the pauses of a quiet cluster can add to an answer."""
 _REPLY_LASTS_S = 10.0
 """How long a slow reply counts. The link may only have stalled, and a site that sends little gets no later one soon."""
 _READS_PER_HEDGE = 10
@@ -86,7 +88,7 @@ class Pace:
 
     def gathering_s(self) -> float:
         """How far apart to send requests that are not full. Each costs a busy node more than the frames in it."""
-        return min(2 * self._queueing_s, MAX_GATHERING_S)
+        return 0.0 if self._queueing_s < _QUIET_QUEUEING_S else min(2 * self._queueing_s, MAX_GATHERING_S)
 
     def answered(self, took_s: float) -> None:
         """Notes a small request."""
