@@ -1,0 +1,78 @@
+# A cheaper path for uploads
+
+Batches now follow the load by one rule, and hashing, unpacking and packing use the processor's width. The upload path of `headline.toml`
+takes about 110 µs at 17,750 uploads a second, against a floor of 37. **The aim for the whole upload, a third of 475 µs, is not shown:** with reads it took 236 to 248 at that rate.
+
+## How it was measured
+
+Three nodes and the generator shared six cores of a busy AMD EPYC VM with AVX-512, with the data in memory. Microseconds are for one upload, summed over the nodes.
+Each figure is one run of 6 to 15 s, and runs of one build differ by 10%. So a small gain shows only in its own part of a profile.
+Comparisons with 14aac4f5 include the changes that were made to reads and to the state at the same time.
+
+## One rule for batches
+
+`pace.Load` measures the bytes of uploads that reach a node's store, and counts 4 kB more for each, so that small and large shards both register.
+Up to 32 MB/s nothing changes. Above that the pauses of the queue (8 ms) and of the ledger (6 ms) grow in proportion, to five times at most.
+
+A client cannot see that load, but it sees how much longer its answers take than the quickest did. Once that passes 25 ms it spaces its writes by twice as much, up to 150 ms.
+An earlier experiment held every write for 200 ms, which an ordinary day would have paid too. Waiting for the previous answer, as Nagle's rule does, would punish distance.
+
+These are `headline.toml` at 15,200 a second with a twentieth of its readers. Each row adds to the one before.
+
+| what follows the load | reading frames and answering | ledger | scheduler | whole run | median wait, ms |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 42 | 17 | 20 | 250 | 28 |
+| the queue | 39 | 16 | 18 | 240 | 43 |
+| the ledger | 32 | 10 | 17 | 216 | 75 |
+| the syncs of payloads | 40 | 11 | 15 | 240 | 82 |
+| the clients | 31 | 11 | 15 | 213 | 106 |
+
+The pause between syncs of payloads showed no gain, and stays fixed: a full chunk ends it anyway.
+
+*A mistake:* at first both rules grew from the first upload on, and the median of `day.toml` went from 78 to 83 ms. With the two thresholds it is 81.5 and 80.9 ms, beside 81.3 and 81.6 for 14aac4f5.
+The table above is from before the thresholds.
+
+## The other changes, each by itself
+
+| change | measured in | before, µs | after, µs |
+| --- | --- | --- | --- |
+| hashing sixteen pushed payloads at once | receiving pushes, in a profile | 18.7 | 14.2 |
+| reading a packed frame in four lanes, in Go | `BenchmarkUnpack` | 17.5 | 10.4 to 13.8 |
+| the same in assembly | | 10.4 | 7.8 |
+| packing with AVX2, to the same bytes | `BenchmarkPacking` | 15.3 | 6.5 |
+| garbage of up to 100% of a small heap, not 40% | the collector, in a profile | 9.5 | 4.9, for 90 MB more |
+
+- Sixteen hashes at once need AVX-512. Other processors hash one by one, as before.
+- An upload is now hashed when its batch begins, up to 40 ms after its frame's checksum was tested. A CRC covers that time.
+- The lanes rely on a Huffman code falling in step by itself, but only for speed. A lane counts only if the one before it ends at its first bit. The table of pairs that they replace is gone.
+- **Huge pages were left out.** Five pairs of runs gave 222 for 240, 280 for 263, 285 for 335, 240 for 236 and 228 for 248. That may be 4%, but it is within the noise, and the trick depends on how Go lays out its heap.
+
+| workload | uploads a second | 14aac4f5, µs | now, µs |
+| --- | --- | --- | --- |
+| `headline.toml` | 7,600 | 606 | 452 |
+| 5 items a shard, few readers | 20,200 | 170 | 125 |
+| 5,000 items a shard, few readers | 1,500 | 3,461 | 2,090 |
+
+## The distance to the floor
+
+This is `headline.toml` at 17,750 a second, from `perf` over three seconds. The floors are from an earlier experiment that timed each step alone.
+
+| part | µs | floor, µs | what most of the rest is |
+| --- | --- | --- | --- |
+| reading frames and answering | 25 | 9 | system calls and wake-ups for 634 streams |
+| hashing, judging and laying out a batch | 14 | 2 | copies, and the checks of the state's memory |
+| copies to two peers, both ends | 28 | 16 | TLS copies each byte three times |
+| writing and syncing | 21 | 10 | new pages, since a young store has no segment to reuse |
+| the ledger | 7 | | |
+| applying and saving | 16 | | |
+
+## Small machines far apart
+
+**`small.toml` has not been shown to hold.** At full rate it needs about seven cores with its generator. We ran two fifths of its sites at their full rates, on two fifths of the disk, and traced the clients.
+
+- The disk is the limit. It took about 5,650 bytes an upload, so a standard disk has 5% to spare at 22,000 a second, and a backlog of a second takes twenty to drain.
+- All sites begin together with a score, and then began with two uploads in flight. That made a backlog of over a second. A score now needs one barrier and not two,
+  and one that is answered within a second lets sixteen uploads follow.
+- Answers come in bursts, and the last ones of a burst found the flight empty and shrank the window as unused, while 25 uploads waited. Waiting uploads now count as use.
+
+The windows now open at once, but at 13,000 a second on six shared cores the p99 of a short run stayed near 1.9 s.
