@@ -593,3 +593,9 @@ No limit, workload or seed has changed. These follow changed interfaces:
 - The rules' harness now reads the rows that `Changes.Expired` stands for, and loads slots through two `SlotLoader`s.
 - `TestEveryKindOfRowIsHashed` lists `Freed`, which a check hashes with its shard, and the two fields that give expired slots.
 - The store's tests of the archive, its size and its verification reach the count of archived rows through the head.
+
+## The simulation's state was never intact
+
+Its exchange was made without `Apply`, so a checksum was out of date from the first entry on. That did no harm until a recount stopped at a wrong checksum,
+and `TestALeaderWhoseSnapshotsFailLetsAnotherTry` found a node that was in sync without its payloads. A recount now goes on past one, as it did before.
+The simulation makes its exchange with `Apply`, and also fails if a state is not intact. No limit or seed has changed.

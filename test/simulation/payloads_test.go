@@ -35,13 +35,13 @@ func shardOf(number uint64) uint32  { return uint32(number % roster.SliceCount) 
 // whose upload is replaced stays in its window, and in use, for the whole run.
 func newState() *exchange.State {
 	st := exchange.New()
-	st.Found(exchange.Genesis{})
+	st.Apply(exchange.Command{Genesis: &exchange.Genesis{}})
 	admin, _ := st.Principal(wire.Digest{})
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: roster.SliceCount, ItemsPerShard: 1}
 	site := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.Digest{1}}}}
 	for i, act := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: site}} {
 		act.By, act.Nonce = admin, uint64(i)
-		if refusal := st.Administer(&act); refusal != nil {
+		if refusal := st.Apply(exchange.Command{Act: &act}).Refusal; refusal != nil {
 			panic(refusal)
 		}
 	}
@@ -67,7 +67,11 @@ func (w *world) applyEntry(st *exchange.State, e *pb.Entry, m *roster.Membership
 	if err != nil || !machine.Counts(c, m) && !anyEpoch {
 		return c, exchange.Outcome{}
 	}
-	return c, st.Apply(c)
+	outcome := st.Apply(c)
+	if refusal := st.CheckIntact(); refusal != nil {
+		w.fail("checksum", "after entry %d, %v", e.GetIndex(), refusal)
+	}
+	return c, outcome
 }
 
 // keeper is what a process knows of payloads.
