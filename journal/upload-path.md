@@ -40,11 +40,11 @@ The table above is from before the thresholds.
 | reading a packed frame in four lanes, in Go | `BenchmarkUnpack` | 17.5 | 10.4 to 13.8 |
 | the same in assembly | | 10.4 | 7.8 |
 | packing with AVX2, to the same bytes | `BenchmarkPacking` | 15.3 | 6.5 |
-| garbage of up to 100% of a small heap, not 40% | the collector, in a profile | 9.5 | 4.9, for 90 MB more |
 
 - Sixteen hashes at once need AVX-512. Other processors hash one by one, as before.
 - An upload is now hashed when its batch begins, up to 40 ms after its frame's checksum was tested. A CRC covers that time.
 - The lanes rely on a Huffman code falling in step by itself, but only for speed. A lane counts only if the one before it ends at its first bit. The table of pairs that they replace is gone.
+- **More garbage was taken back.** Letting it reach 100% of a small heap, not 40%, cut the collector from 9.5 to 4.9 µs. But a flood then took a node to 441 MB, where its test allows 400.
 - **Huge pages were left out.** Five pairs of runs gave 222 for 240, 280 for 263, 285 for 335, 240 for 236 and 228 for 248. That may be 4%, but it is within the noise, and the trick depends on how Go lays out its heap.
 
 | workload | uploads a second | 14aac4f5, µs | now, µs |

@@ -13,7 +13,7 @@ import (
 // the runtime adds, that keeps a node under 2 GB.
 const (
 	heapBytes              = 1600 << 20
-	minPercent, maxPercent = 8, 100
+	minPercent, maxPercent = 8, 40
 	freeBytes              = 32 << 20
 	adjustEvery            = 100 * time.Millisecond
 )
