@@ -54,6 +54,12 @@ func (e *Exchange) Level() wire.Level {
 	return e.state.Level
 }
 
+// Acts counts what the administrator has done in the cluster, such as erasing a site.
+func (e *Exchange) Acts() uint64 {
+	e.state.testMeta()
+	return e.state.Acts
+}
+
 // NewestRule is that of a shard's newest version.
 func (e *Exchange) NewestRule(shard uint32) wire.Rule {
 	return ruleOf(e.NewestNumber(shard), e.shards[shard].rule, e.state.UntrimmedBelow)

@@ -3,9 +3,11 @@ package node
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternway/logitx/internal/base/seal"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -13,16 +15,59 @@ const (
 	mostPastRows = 1 << 17
 	// pastRowsPerSite keeps the search among a site's rows short.
 	pastRowsPerSite = 16
+	// A copy of a shard's slots gives the right list of any version up to its own. It may be late in knowing that labels
+	// are past their window, or need an upload that has been lost, so it is shared only for slotsSharedFor.
+	slotsSharedFor = 500 * time.Millisecond
 )
 
-// pastRows remembers the archived receipts that searches have lately found.
+// pastRows remembers the archived receipts that searches have lately found, and the slots that they began from.
 //
 // An earlier version of a long list needs one for each site that has uploaded since. Readers who are late ask for many
 // neighbouring versions, which need nearly the same receipts, so otherwise the later they were, the more each would cost.
 type pastRows struct {
+	// mu is taken under the state's lock, so nothing slow may be done under it.
 	mu     sync.Mutex
 	shards map[cacheKey]map[uint32][]pastRow // by site, the last to be found last
-	count  int
+	slots  map[cacheKey]copiedSlots
+	count  int // of rows and of slots
+}
+
+// copiedSlots are a shard's slots as they were at one version, after so many acts of the administrator.
+type copiedSlots struct {
+	past          *exchange.Past
+	count         int
+	version, acts uint64
+	at            time.Time
+}
+
+// pastOf is Exchange.Past for a reader of one version. It is called under the terms of Machine.View.
+func (c *pastRows) pastOf(e *exchange.Exchange, key cacheKey, number uint64) (*exchange.Past, *wire.Refusal) {
+	c.mu.Lock()
+	known := c.slots[key]
+	c.mu.Unlock()
+	if number <= known.version && known.acts == e.Acts() && time.Since(known.at) < slotsSharedFor {
+		return known.past, nil
+	}
+	past, refusal := e.Past(key.shard)
+	if refusal != nil {
+		return nil, refusal
+	}
+	fresh := copiedSlots{past: past, count: e.MostReceipts(key.shard, true), version: e.NewestNumber(key.shard), acts: e.Acts(), at: time.Now()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.makeRoom()
+	c.count += fresh.count - c.slots[key].count
+	c.slots[key] = fresh
+	return past, nil
+}
+
+// makeRoom needs the lock.
+func (c *pastRows) makeRoom() {
+	if c.shards == nil || c.count > mostPastRows {
+		c.shards = map[cacheKey]map[uint32][]pastRow{}
+		c.slots = map[cacheKey]copiedSlots{}
+		c.count = 0
+	}
 }
 
 // A pastRow is its site's latest receipt in the versions from its own to through. An archived receipt never changes.
@@ -37,7 +82,7 @@ var rowLayout = seal.LayoutOf[exchange.Row]()
 func (p *pastRow) checksum() seal.Sum { return rowLayout.Of(0, p.row).With(p.through) }
 
 func (p *pastRow) answers(s *exchange.Search) bool {
-	return s.MaxVersion <= p.through && p.row.Site == s.Site && s.Wants(&p.row.Receipt) && p.seal == p.checksum()
+	return s.MaxVersion <= p.through && p.row.Site == s.Site && s.Wants(&p.row.Receipt)
 }
 
 // forget must be called now and then, so that no receipt outlasts its retention here.
@@ -45,23 +90,28 @@ func (c *pastRows) forget() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.shards = nil
+	c.slots = nil
 	c.count = 0
 }
 
 // answer fills in the searches that it can, and returns the indices of the others.
 func (c *pastRows) answer(key cacheKey, searches []exchange.Search) (open []int) {
+	found := make([]pastRow, len(searches))
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	bySite := c.shards[key]
 	for i := range searches {
-		s := &searches[i]
-		rows := bySite[s.Site]
-		for at := 0; s.Found == nil && at < len(rows); at++ {
-			if rows[at].answers(s) && rows[at].row.Shard == key.shard && rows[at].row.Exchange == key.exchange {
-				s.Found = rows[at].row
+		rows := bySite[searches[i].Site]
+		for at := 0; found[i].row == nil && at < len(rows); at++ {
+			if rows[at].answers(&searches[i]) {
+				found[i] = rows[at]
 			}
 		}
-		if s.Found == nil {
+	}
+	c.mu.Unlock()
+	for i, p := range found {
+		if p.row != nil && p.row.Shard == key.shard && p.row.Exchange == key.exchange && p.seal == p.checksum() {
+			searches[i].Found = p.row
+		} else {
 			open = append(open, i)
 		}
 	}
@@ -71,10 +121,7 @@ func (c *pastRows) answer(key cacheKey, searches []exchange.Search) (open []int)
 func (c *pastRows) note(key cacheKey, searches []exchange.Search) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.shards == nil || c.count > mostPastRows {
-		c.shards = map[cacheKey]map[uint32][]pastRow{}
-		c.count = 0
-	}
+	c.makeRoom()
 	if c.shards[key] == nil {
 		c.shards[key] = map[uint32][]pastRow{}
 	}
