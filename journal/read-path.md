@@ -1,0 +1,91 @@
+# What a read costs
+
+Reads were over half of a node's processor time: each payload was fetched, hashed and added about eight times. All runs here had three nodes and the
+load generator on six shared cores of a busy AMD EPYC VM, with the data in memory. Each figure is one run, and runs of one build differ by about a tenth.
+
+## The steps
+
+The workload is `headline.toml --scale 0.3 --duration 20s`, which makes about 50,000 reads. The time is that of the read's handler in the three nodes' profiles.
+Other work on uploads landed in between, so only this column compares.
+
+| step | reads' processor time | what it removed |
+| --- | --- | --- |
+| before | 51 s, with 15% of the reads late | |
+| a CRC for the second SHA-256; sums in registers; no checksum of totals | 35 s | 4.6 µs of hashing for each payload, and most of the adding |
+| payloads from locked mappings; prefetched table; CRC by carry-less multiplication | 23 s, and 1.4 s of locking | Obtaining payloads fell from 11.7 s to 4.5 s. |
+| one write for an answer; four searches at once; first reads hashed together | FINAL | |
+
+TURNS
+
+## Three stages
+
+A read used to take its turn first, so a callback that lent the turn out went through eight functions, and long blends needed a queue of their own.
+It now copies the list, obtains a batch of payloads, and adds them up. It holds a permit only while it computes, and takes a new one for each batch of 512 kB.
+Reading this node's own disk still counts as computing, since from the page cache it is.
+
+## Can each payload be added only once?
+
+No. A version's sums are 56 kB for each pool of clinics and each twin, which is up to 7 GB for 4,000 shards, and adding to sums that are not in the processor's cache takes 9 µs, against 0.5 µs in registers.
+On the headline most of a shard's uploads change between two reads at one node, so each kept upload would also have to be subtracted. Sums are kept where few uploads change, as before, and now from a list's first read while there is room.
+
+## Adding up
+
+- A kernel takes all of a voice's uploads for one class, and keeps 64 totals in registers (32 with AVX2). A voice that needs only its values never has totals in memory.
+- The sorting network runs in one call, and a division by less than 2³³ needs no correction.
+- Ice Lake, Zen 4 and later use IFMA, VBMI and VNNI. Older processors use the AVX2 kernels, whose `compact` and `translate` are still plain Go.
+
+| one blend of 500 × 14, `BenchmarkRead` | AVX-512 | AVX2 |
+| --- | --- | --- |
+| 50 clinics in 12 pools | 110 µs | 215 µs |
+| 14 hospitals and 620 clinics | 640 µs | 1,450 µs |
+| the same, with 21 replaced | 150 µs | 210 µs |
+| 50 clinics, every class trimmed | 280 µs | 390 µs |
+| 634 clinics, every class trimmed, with 21 replaced | 850 µs | 1,040 µs |
+
+An earlier experiment measured 2.5 ms for the trimmed list of 50, and 12 ms for a step of a trimmed list of 340.
+
+## Where the payloads come from
+
+| design | reads' time | other cost |
+| --- | --- | --- |
+| `pread`, checked and unpacked | 35 s | none |
+| a ring of unpacked contents, filled as they are written | 26 s | **11 s** for filling it, and 1.2 GB more on each node |
+| locked mappings of the latest segments | 23 s | 1.4 s |
+
+The ring is the commit "payload: keep the latest contents unpacked in memory for blends", and the next commit removes it. *Wrong guess:* that a copy costs 0.4 µs.
+It does once the memory has been touched, but this VM takes 17 µs a payload for memory that it has not had lately, and a ring must be gigabytes large to be hit. It would also save the unpacking, which mappings do not.
+
+A mapping must not hide a disk that hangs or fails:
+
+- Only synced pages that are in memory already are mapped, and they are locked. So no page fault waits for the disk, where it would stop the collector, and nothing would time it.
+- A record is compared with its checksum before each use. Any doubt sends the read to the file, which finds the damage and has it repaired. A file that has failed a read is no longer read from its mapping.
+- The scrub unmaps a segment while it checks it. A file that is cut short fails one blend, and not the process. A segment that a blend uses is not written over.
+- The budget is a quarter of the memory, and 4 GiB at most. A segment that nobody has read for a minute is unmapped. Mapped pages count as the process's resident memory, although they are the page cache's.
+
+A process may usually lock only 8 MB. The unit file raises that limit; without it, or `CAP_IPC_LOCK`, reads use `pread` as before.
+
+## What the protections now miss
+
+- After a blend each payload is compared with a CRC-32C, and no longer with its SHA-256. That finds any one flipped bit, and misses wider damage once in 2³² times. Each copy is still hashed once in each process.
+- An unpacked payload gets its CRC right after it is unpacked, and its stored form is tested after that. A bit that flips in that microsecond, in the core's own cache, is missed.
+- Kept totals have no checksum. Each twin has its own, so a flip is found when it changes a label, and no longer before.
+
+## After a reboot
+
+Payloads lie in the order of their arrival, so a cold shard costs an operation for each site. After 8,192 such reads a node begins a blend for each shard, and feeds them all from one pass over the disk.
+It keeps the sums, and not the labels: on an ordinary day every shard changes before the pass has ended. They take two fifths of the memory at most, and wait ten minutes for their readers.
+
+| `cold.toml`: 1,000 shards of 634 sites, 3 GB, on an imitated standard disk | all labels after |
+| --- | --- |
+| an operation for each payload, by arithmetic | 211 s |
+| a sweep beside 256 waiting reads | **216 s** |
+| a sweep, with only four blends reading beside it | 38 s |
+| the disk's bytes alone | 23 s |
+
+Of the 38 s, 5 passed before the sweep began, and we estimate 6 for the reads that were already under way. The full size is therefore estimated at two minutes, and has not been run.
+The sweep takes 34 µs of one core for each payload, which is nearly the disk's pace. Where most classes are split, the sums of a shard are four times as large, and several passes are needed.
+
+## What is left
+
+The floor for a usual read of 25 payloads is about 100 µs: 25 for fetching them from memory, 45 for two blends, and 30 for TLS and TCP. The rest is mostly misses of the processor's caches and of its TLB,
+which cost about 2 µs for each payload here. A packed payload also takes about 3 µs to unpack, each time that it is used.
