@@ -599,3 +599,9 @@ No limit, workload or seed has changed. These follow changed interfaces:
 Its exchange was made without `Apply`, so a checksum was out of date from the first entry on. That did no harm until a recount stopped at a wrong checksum,
 and `TestALeaderWhoseSnapshotsFailLetsAnotherTry` found a node that was in sync without its payloads. A recount now goes on past one, as it did before.
 The simulation makes its exchange with `Apply`, and also fails if a state is not intact. No limit or seed has changed.
+
+## The stages of a read
+
+The tests of flipped bits keep their flips and their assertions. Their fetches now take several payloads in a call, and `TestAnEarlierListInWhichABitFlipsAsItIsBlendedGivesNoLabels` flips its bit at the blend's first permit, where it used the lending of a turn.
+Kept totals no longer have a checksum. `TestSumsInWhichABitHasFlippedGiveNoWrongLabels` still passes for them only because it flips the lowest bit, so `TestTwinsFindAnyBitThatFlipsInTotalsOrKeysBetweenTwoVersions` flips every bit.
+The tests of `internal/node` turn off the loop that blends ahead of readers, since they look into the cache, and call its steps themselves.

@@ -21,6 +21,7 @@ and advice to leave a node whose lists are cold. Those three have not been broug
 | --- | --- |
 | the test's workload under the race detector, before | Half of the samples had not been read back when the run ended. The nodes used 125 s. |
 | the same, before slots were shared or shards followed ahead | Every sample was read back, the last after 20 s. The nodes used 98 s, with handshakes the largest part. |
+| the test itself, with all of this | It passed in 31 s, and the nodes used 74 s. Receipts still take up to 9 s there. |
 | `crowd.toml --scale 0.5 --duration 15s` | All 3,000 reads a second were answered. The median was 40 ms and the p99 1.8 s, so it was not sustained. |
 
 An earlier version's list still costs the whole shard, since it is rebuilt from every slot and sent whole. With zones, a node that does not own a shard still sends the whole list to an owner for each read.

@@ -13,9 +13,15 @@ Other work on uploads landed in between, so only this column compares.
 | before | 51 s, with 15% of the reads late | |
 | a CRC for the second SHA-256; sums in registers; no checksum of totals | 35 s | 4.6 µs of hashing for each payload, and most of the adding |
 | payloads from locked mappings; prefetched table; CRC by carry-less multiplication | 23 s, and 1.4 s of locking | Obtaining payloads fell from 11.7 s to 4.5 s. |
-| one write for an answer; four searches at once; first reads hashed together | FINAL | |
+| one write for an answer; four searches at once; first reads hashed together | 23 s | No gain from end to end could be seen. Their own parts of the profile fell by 0.35, 0.2 and 0.2 s. |
 
-TURNS
+| reads' processor time, with the locking | before | after | the nodes' whole time, with the work on uploads |
+| --- | --- | --- | --- |
+| `headline.toml --scale 0.3 --duration 20s` | 51 s, not sustained | 24 s | 105 s, then 69 s |
+| `lanternway.toml --scale 0.2 --duration 12s` | 27 s, not sustained | 14 s | 60 s, then 44 s |
+| `small.toml --scale 0.2 --duration 12s` | 16 s | 11 s | 53 s, then 46 s |
+
+**The aim was a fifth, and it was missed.** Lists that are withheld were not timed; their code adds one pass over the lines that are sent.
 
 ## Three stages
 
@@ -25,7 +31,7 @@ Reading this node's own disk still counts as computing, since from the page cach
 
 ## Can each payload be added only once?
 
-No. A version's sums are 56 kB for each pool of clinics and each twin, which is up to 7 GB for 4,000 shards, and adding to sums that are not in the processor's cache takes 9 µs, against 0.5 µs in registers.
+No. A version's sums are 56 kB for each pool of clinics and each twin, which is up to 7 GB for 4,000 shards, and adding to sums that are not in the processor's cache takes 9 µs, against under 1 µs in registers.
 On the headline most of a shard's uploads change between two reads at one node, so each kept upload would also have to be subtracted. Sums are kept where few uploads change, as before, and now from a list's first read while there is room.
 
 ## Adding up
@@ -52,7 +58,7 @@ An earlier experiment measured 2.5 ms for the trimmed list of 50, and 12 ms for 
 | a ring of unpacked contents, filled as they are written | 26 s | **11 s** for filling it, and 1.2 GB more on each node |
 | locked mappings of the latest segments | 23 s | 1.4 s |
 
-The ring is the commit "payload: keep the latest contents unpacked in memory for blends", and the next commit removes it. *Wrong guess:* that a copy costs 0.4 µs.
+The ring is the commit "payload: keep the latest contents unpacked in memory for blends", and the next commit removes it. Its run hashed and copied each payload singly. *Wrong guess:* that a copy costs 0.4 µs.
 It does once the memory has been touched, but this VM takes 17 µs a payload for memory that it has not had lately, and a ring must be gigabytes large to be hit. It would also save the unpacking, which mappings do not.
 
 A mapping must not hide a disk that hangs or fails:
@@ -87,5 +93,5 @@ The sweep takes 34 µs of one core for each payload, which is nearly the disk's 
 
 ## What is left
 
-The floor for a usual read of 25 payloads is about 100 µs: 25 for fetching them from memory, 45 for two blends, and 30 for TLS and TCP. The rest is mostly misses of the processor's caches and of its TLB,
+A read now takes about 470 µs here. We estimate the floor for a usual one, of 25 payloads, at 100 µs: 25 for fetching them from memory, 45 for two blends, and 30 for TLS and TCP. The rest seems to be mostly misses of the processor's caches and of its TLB,
 which cost about 2 µs for each payload here. A packed payload also takes about 3 µs to unpack, each time that it is used.

@@ -15,7 +15,7 @@ A bit that flipped in the middle of a blend was still sealed with the result. So
 If the results differ it logs an error, and starts again or tells the reader to. The copy of the newest list is tested too, once the blend has ended.
 A wrong archived row could be served until the archive was next verified, which takes hours. Each row now gets a checksum as it leaves its slot, which is saved with it and tested at every reading. A node that finds one wrong stops, as in [KNOWN-C2](KNOWN-C2-overwritten-wrong-version.md).
 
-Both blends share their list and their payloads, so those are tested again once the blend has ended: each payload against its digest, and the list against a checksum, also for an earlier version, an export or a peer.
+Both blends share their list and their payloads, so those are tested again once the blend has ended: each payload against its digest (since then [a CRC](../read-path.md#what-the-protections-now-miss)), and the list against a checksum, also for an earlier version, an export or a peer.
 A version that waits its turn in an export has one too.
 A flip in an archived row's key hid the row, so that a search found an older one or none. A site's receipts on a shard are numbered, so a search now looks at the next one, and stops the node if one is missing that is not past the horizon.
 A snapshot or a backup fails if its archive does not add up to the state's sums.
