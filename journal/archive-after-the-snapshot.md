@@ -34,5 +34,5 @@ Both nodes and the load shared four cores, with the data in memory. Each is one 
 
 - With 40 million slots, 22 million of them live, and 37,000 to 49,000 uploads a second, an empty node had loaded its snapshot after about a minute, and the leader's log had reached 283 MB at 85 s.
   The run was ended at about 100 s for lack of memory, before the node had replayed the log: a missing payload takes some 300 bytes in the store's table and the repair's lists.
-CATCHUP
+- With 8 million live uploads and 46,000 a second, of 60,000 offered, it needed one snapshot, which took 34 s. It had the archive at 65 s, and every payload at 109 s. No gap in receipts was over 0.32 s.
 - Fifteen torture schedules from seed 5100 on passed, with no limit on gaps, in a build whose snapshots left out any archive larger than the log that they keep. A sixteenth was interrupted.

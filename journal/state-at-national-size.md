@@ -28,7 +28,7 @@ The load shared those cores, and the one node held every payload. With zones it 
 | prefetching | | 0.9 | 32 uploads search their shards in step. |
 | accepting | 1.9 | 1.5 | A row is hashed three times, where it was five. A window begins with room for as many as the last second had. |
 
-That came to 2.9 to 3.1 µs. Half a microsecond of it was the tool's: it never moved the clock, so one window grew by copying. APPLY
+That came to 2.9 to 3.1 µs. Half a microsecond of it was the tool's: it never moved the clock, so one window grew by copying. With a clock that moves, an upload takes **2.5 to 2.6 µs**.
 
 A site's first upload to a shard moves half of the shard's seats along. With 10,000 seats that is 60 kB, and some microseconds. It is paid once for each slot.
 
@@ -73,7 +73,19 @@ A test plays the same commands on a state that frees and one that does not, and 
 
 ## The inspector and the census
 
-INSPECTOR
+These are processor seconds on three nodes, in one run each of `headline.toml` at a fifth of its rate for 30 s, which is 152,000 uploads.
+The later build also has other changes to reads, batches and pacing. Everything shared four cores, so caches were cold, and an upload cost each node 4 µs to submit.
+
+| | before | after | what changed here |
+| --- | --- | --- | --- |
+| applying | 3.2 | 2.5 | As above. |
+| judging, before and in the ledger | 2.0 | 0.9 | As above. |
+| saving and flushing | 1.3 | 1.3 | Nothing, at this size. |
+| the census | 3.3 | 0.6 | One pass in place of two, and a count for the status lasts five times as long. |
+| the inspector's correlations | 2.3 | 0.7 | AVX2. |
+| the whole inspector | 4.1 | **4.4** | Reading payloads rose from 0.6 to 1.4, and picking samples from 0.7 to 1.3. |
+
+Of that picking, 0.7 s went to testing the slots beside a site that was not on a shard. That has since been removed, and not measured again.
 
 A sample tested every site on its shard. It now finds the hospitals in a bit set, tests only those that it gives, and takes 0.08 ms among 10,000.
 Reports of all the sites let go of the lock after each 1,024. The passes that remain under one hold take about 10 ms at 32,000 sites.

@@ -62,11 +62,13 @@ func (e *Exchange) RecentShards(site uint32) []uint32 {
 }
 
 // NextShardOf looks for a shard on which a site has a live receipt, from a given shard on. It soon gives up.
+// It only makes a suggestion, which Sample tests, and so reads no slot.
 func (e *Exchange) NextShardOf(site, from uint32) (shard uint32, found bool) {
 	const mostTried = 128
 	for tried := range min(e.Shards, mostTried) {
 		shard = (from + tried) % e.Shards
-		if _, live := e.liveSeat(site, shard); live {
+		sh := &e.shards[shard]
+		if i, found := sh.find(site); found && sh.seats[i].liveGeneration != 0 {
 			return shard, true
 		}
 	}
