@@ -1,7 +1,7 @@
 # What scores cost, and why their predictions stay in the log
 
 From level 1 a score's predictions are packed in the log and in the saved state, and a fit takes a third of the time.
-**The aim of 5,800 bytes written for each upload of `lanternway.toml` is not shown.** A node wrote 7,075 at a quarter of its rate.
+**The aim of 5,800 bytes written for each upload of `lanternway.toml` is not shown.** A node wrote 7,075 at a quarter of its rate, where 14aac4f5 wrote 9,562.
 
 ## Where the bytes go
 

@@ -75,4 +75,12 @@ This is `headline.toml` at 17,750 a second, from `perf` over three seconds. The 
   and one that is answered within a second lets sixteen uploads follow.
 - Answers come in bursts, and the last ones of a burst found the flight empty and shrank the window as unused, while 25 uploads waited. Waiting uploads now count as use.
 
-The windows now open at once, but at 13,000 a second on six shared cores the p99 of a short run stayed near 1.9 s.
+These runs of 20 s offered 8,800 uploads a second, with no limit on cores.
+
+| room for uploads | fault | counted a second | p99, s |
+| --- | --- | --- | --- |
+| 250 ms | the leader killed | 7,160 | 7.8 |
+| 400 ms | the leader killed | 8,700 | 1.8 |
+| 400 ms | none | 8,710 | 1.4 |
+
+In the last run the sites' backlog was gone after 5 s, and receipts then took 180 ms. So the rate holds, and the p99 is missed because of the backlog that the first scores leave.
