@@ -27,7 +27,8 @@ func (e *Exchange) findSlot(sh *shard, site uint32) (int, bool) {
 	return i, found
 }
 
-// slots yields a shard's seats and their receipts, in order of site. It stops at a wrong one, whose site may be out of bounds.
+// slots yields a shard's seats and their receipts, in order of site. It stops at a wrong one, whose site may be out of bounds,
+// so whoever acts on a whole pass must ask CheckIntact after it.
 func (e *Exchange) slots(sh *shard) iter.Seq2[int, *Receipt] {
 	return func(yield func(int, *Receipt) bool) {
 		for i := range sh.seats {

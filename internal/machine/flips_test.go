@@ -116,3 +116,15 @@ func TestAnArchivedRowInWhoseKeyABitHasFlippedIsNotPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsNotWholeAfterACountOfUsesThatAFlipHasCutShort(t *testing.T) {
+	r := newRig(t, alone(), wire.Settings{Shards: 1})
+	r.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+		{Revision: 1, Generation: 1, Digest: wire.Digest{1}, Positives: []byte{1}},
+	}}})
+	r.state.Spoil(1)
+	r.uses.recount(r.state, r.index, r.members)
+	if r.Whole(r.index) || r.HasAllWithinReach(r.index) {
+		t.Error("the node is whole without the payload")
+	}
+}

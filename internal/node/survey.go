@@ -172,8 +172,9 @@ func (n *Node) keptByOverride() (needed []payload.Item, recorded uint64, err err
 				needed = append(needed, payload.Item{Digest: r.Digest, Group: r.Shard})
 			}
 		})
+		err = asError(s.CheckIntact()) // or the pass may have stopped short
 	})
-	return needed, recorded, nil
+	return needed, recorded, err
 }
 
 // isFinal is false for a refusal that the entries before the upload's own may yet lift, as by enrolling its site.
