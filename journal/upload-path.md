@@ -71,8 +71,9 @@ This is `headline.toml` at 17,750 a second, from `perf` over three seconds. The 
 **`small.toml` has not been shown to hold.** At full rate it needs about seven cores with its generator. We ran two fifths of its sites at their full rates, on two fifths of the disk, and traced the clients.
 
 - The disk is the limit. It took about 5,650 bytes an upload, so a standard disk has 5% to spare at 22,000 a second, and a backlog of a second takes twenty to drain.
-- All sites begin together with a score, and then began with two uploads in flight. That made a backlog of over a second. A score now needs one barrier and not two,
-  and one that is answered within a second lets sixteen uploads follow.
+- All sites begin together with a score, and then began with two uploads in flight. That made a backlog of over a second. A score that is answered within a second now lets sixteen uploads follow.
+- We also dropped the barrier after a score's command, which saves a round trip, and put it back. Without it the test of a node that stalls during a score no longer reached its case,
+  and a planted bug survived. The runs below were made without that barrier.
 - Answers come in bursts, and the last ones of a burst found the flight empty and shrank the window as unused, while 25 uploads waited. Waiting uploads now count as use.
 
 These runs of 20 s offered 8,800 uploads a second, with no limit on cores.

@@ -59,7 +59,7 @@ func (n *Node) ValidationSet(b Barrier, c Caller, name string) (set *exchange.Va
 }
 
 // Score has a model scored by its predictions for a validation set, and gives its standing.
-// A retry, and a model that inherits its site's last score, cost no fit. None needs a barrier but the one that the request has passed.
+// A retry, and a model that inherits its site's last score, cost no fit, and no barrier but the one that the request has passed.
 func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
 	request := exchange.ScoreRequest{
 		By: c.Principal, ValidationSerial: set.Serial,
@@ -95,7 +95,7 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 		}
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
-			err = n.after(b, readAgain) // the command has been applied here
+			err = n.current(readAgain)
 		}
 	}
 	standing.Addresses = n.addresses()
