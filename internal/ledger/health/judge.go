@@ -58,6 +58,8 @@ type Sample struct {
 	Disk    time.Duration
 	// Store is the Wait of the node's own writes of payloads.
 	Store time.Duration
+	// Receipts is the Wait of its batches of uploads.
+	Receipts time.Duration
 	// Links has an entry for every other member.
 	Links []Link
 }
@@ -70,6 +72,7 @@ type Link struct {
 
 	// aside is true of a peer that is no part of a majority. A majority is one of zones, and each other zone's voter stands for it.
 	aside  bool
+	leads  bool
 	theirs row
 	stores bool
 	// small and large are how much longer such probes take than the distance explains.
@@ -93,9 +96,9 @@ type Judge struct {
 	// delayLimit is that of the last round.
 	delayLimit                  time.Duration
 	delayEvidence, diskEvidence time.Duration
-	// usualBacklog is the moving mean of the peers' backlog to this node, over the rounds with nothing against it.
-	usualBacklog time.Duration
-	why          Cause
+	// These are moving means over the rounds with nothing against this node: of the peers' backlog to it, and of its receipts' time.
+	usualBacklog, usualReceipts time.Duration
+	why                         Cause
 }
 
 // Averages are those of the samples so far.
@@ -120,7 +123,10 @@ func (j *Judge) Round(s Sample) Cause {
 	usualDisk := s.ofMajority(j.averages.Disk, func(l Link) time.Duration { return l.averages().Disk })
 	// Near the peak the others have no capacity for this node's clients, and it takes more to be worth leaving.
 	usualSave := s.ofMajority(j.averages.Save, func(l Link) time.Duration { return l.averages().Save })
-	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay, usualSave)
+	// Busy nodes fall behind in turn, so at any moment one is much worse than the rest. But a delay
+	// counts only if it exceeds the queue in which receipts were waiting before it began.
+	usualQueue := j.usualReceipts - lateAfter/2
+	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay, usualSave, usualQueue)
 	diskLimit := max(leastSlowDisk, slowFactor*usualDisk)
 
 	// A node's delay falls once its clients have left, and would rise again when they came back. But its peers go on sending
@@ -130,6 +136,9 @@ func (j *Judge) Round(s Sample) Cause {
 	// Both ends of a bad link see the same delay. It is this node's only if the others do much better without it.
 	// The usual delay cannot show that, since averages have a ceiling and a probe that is stuck has none.
 	delayWithout := s.ofMajority(unknown, func(l Link) time.Duration { return l.averages().Delay })
+	if lost := s.lostToLeader(); lost > delay {
+		delay, cause = lost, LargeLost
+	}
 	late := delay > max(j.delayLimit, slowFactor*delayWithout)
 	j.delayEvidence = weigh(j.delayEvidence, late || stillBehind && delayWithout != unknown, s.Elapsed)
 	j.diskEvidence = weigh(j.diskEvidence, j.averages.Disk > diskLimit, s.Elapsed)
@@ -137,6 +146,7 @@ func (j *Judge) Round(s Sample) Cause {
 	case j.delayEvidence == 0 && j.diskEvidence == 0:
 		j.why = ""
 		j.usualBacklog += (min(backlog, time.Second) - j.usualBacklog) / backlogRounds
+		j.usualReceipts += (min(s.Receipts, tooLateAfter) - j.usualReceipts) / backlogRounds
 	case j.why != "":
 	case j.delayEvidence >= enoughForDelay:
 		j.why = cause
@@ -169,6 +179,17 @@ func (s Sample) delay() (time.Duration, Cause) {
 		return worst, SlowLink
 	}
 	return worst, LargeLost
+}
+
+// lostToLeader is how late large messages are between this follower and a leader that has no such trouble with a majority.
+// Every receipt here needs that link. It is no part of the average, by which a leader judges its own links.
+func (s Sample) lostToLeader() time.Duration {
+	for _, l := range s.Links {
+		if l.leads && l.Answers && !l.theirs.Slow && l.large > max(lateAfter, slowFactor*max(l.small, l.Theirs.Delay)) {
+			return l.large
+		}
+	}
+	return 0
 }
 
 func (s Sample) processorDelay() time.Duration { return max(s.Elapsed-RoundEvery, 0) }
@@ -231,6 +252,11 @@ func (s Sample) idleBytesPerS(own row) float64 {
 	return 2 * largeBytes / max(bestTrip, time.Millisecond).Seconds()
 }
 
+// queuesOnTheWay says whether pushes take longer than their receiver's disk explains.
+func queuesOnTheWay(backlog, store time.Duration) bool {
+	return backlog > max(lateAfter/2, slowFactor*store)
+}
+
 // holdsUpReceipts says whether this node's payloads queue on links that a majority needs, and not at the disks behind them.
 func (s Sample) holdsUpReceipts() bool {
 	seats, good, narrow := 1, 1, 0
@@ -241,7 +267,7 @@ func (s Sample) holdsUpReceipts() bool {
 		seats++
 		switch {
 		case !l.Answers:
-		case l.backlog > max(lateAfter/2, slowFactor*l.theirs.Store):
+		case queuesOnTheWay(l.backlog, l.theirs.Store):
 			narrow++
 		case l.stores:
 			good++
@@ -275,25 +301,14 @@ func (s Sample) congestion(own row) (congested, atThisEnd bool) {
 	// The log has no backlog that could be seen here, but it queues wherever the probes do.
 	delay := max(s.linkDelay(), s.largeDelay())
 	probesQueue := s.probesQueue()
-	congested = own.HeldUp || own.ReceiptsLate && probesQueue
+	congested = own.ReceiptsLate && (probesQueue || s.holdsUpReceipts())
 	for _, l := range s.Links {
-		waitsForThisNode := l.theirs.HeldUp && l.theirs.Backlog > lateAfter/2
 		// No receipt needs a peer that is slow, and it is sending its sites away.
-		if l.Answers && !l.theirs.Slow && (waitsForThisNode || l.theirs.ReceiptsLate && probesQueue) {
+		if l.Answers && !l.theirs.Slow && l.theirs.ReceiptsLate && (probesQueue || queuesOnTheWay(l.theirs.Backlog, own.Store)) {
 			congested = true
 		}
 	}
 	return congested, congested && delay > leastSlowDelay/2
-}
-
-// othersReachLeader says whether a majority could give receipts without this node.
-func (s Sample) othersReachLeader() bool {
-	return s.ofMajority(unknown, func(l Link) time.Duration {
-		if l.theirs.OutOfSync || l.theirs.Slow || l.theirs.LosesLeader {
-			return unknown
-		}
-		return 0
-	}) != unknown
 }
 
 // probesQueue says whether the way to a majority has a queue that this node's own wait for a processor does not explain.

@@ -41,14 +41,18 @@ func TestWhoIsSlow(t *testing.T) {
 		sample Sample
 		want   Cause
 	}{
-		"a well node":                          {beside(ms, ms), ""},
-		"its own link":                         {beside(80*ms, 80*ms), SlowLink},
-		"beside a slow peer":                   {beside(ms, 80*ms), ""},
-		"beside two slow of five":              {beside(ms, ms, 80*ms, 80*ms), ""},
-		"one of two slow among five":           {changed(beside(80*ms, 80*ms, 80*ms, 160*ms), func(s *Sample) { s.Links[3].Theirs.Delay = 80 * ms }), SlowLink},
-		"its processor":                        {changed(beside(ms, ms), func(s *Sample) { s.Elapsed += 50 * ms }), SlowProcessor},
-		"its disk":                             {changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), SlowDisk},
-		"its large packets":                    {forEachLink(beside(ms, ms), func(l *Link) { l.large = time.Second }), LargeLost},
+		"a well node":                     {beside(ms, ms), ""},
+		"its own link":                    {beside(80*ms, 80*ms), SlowLink},
+		"beside a slow peer":              {beside(ms, 80*ms), ""},
+		"beside two slow of five":         {beside(ms, ms, 80*ms, 80*ms), ""},
+		"one of two slow among five":      {changed(beside(80*ms, 80*ms, 80*ms, 160*ms), func(s *Sample) { s.Links[3].Theirs.Delay = 80 * ms }), SlowLink},
+		"its processor":                   {changed(beside(ms, ms), func(s *Sample) { s.Elapsed += 50 * ms }), SlowProcessor},
+		"its disk":                        {changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), SlowDisk},
+		"its large packets":               {forEachLink(beside(ms, ms), func(l *Link) { l.large = time.Second }), LargeLost},
+		"its large packets to the leader": {changed(beside(ms, ms), func(s *Sample) { s.Links[0].leads, s.Links[0].large = true, time.Second }), LargeLost},
+		"beside a half-deaf leader of five": {changed(beside(ms, ms, ms, ms), func(s *Sample) {
+			s.Links[0] = Link{Answers: true, leads: true, large: time.Minute, theirs: row{Slow: true}}
+		}), ""},
 		"all are overloaded":                   {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Delay = 40 * ms }), ""},
 		"the others have no capacity to spare": {forEachLink(beside(80*ms, 80*ms), func(l *Link) { l.Theirs.Save = 200 * ms }), ""},
 		"all disks are busy":                   {forEachLink(changed(beside(ms, ms), func(s *Sample) { s.Disk = 400 * ms }), func(l *Link) { l.Theirs.Disk = 200 * ms }), ""},
@@ -70,6 +74,35 @@ func TestANodeThatHearsOnlyOneBadPeerIsNotSlow(t *testing.T) {
 		if why := after(new(Judge), s, 5*time.Second); why != "" {
 			t.Errorf("while the third node is %s, this one is slow: %s", name, why)
 		}
+	}
+}
+
+func TestEquallyBusyNodesThatFallBehindInTurnAreNotSlow(t *testing.T) {
+	judges := make([]Judge, 3)
+	// play has one node wait for a processor, and returns the verdicts.
+	play := func(behind int, wait, length time.Duration) (slow Cause) {
+		for ; length > 0; length -= RoundEvery + wait {
+			for i := range judges {
+				s := changed(beside(ms, ms), func(s *Sample) { s.Receipts = 400 * ms })
+				for k := range s.Links {
+					s.Links[k].Theirs = judges[(i+k+1)%3].Averages()
+				}
+				if i == behind {
+					s.Elapsed += wait
+				}
+				slow += judges[i].Round(s)
+			}
+		}
+		return slow
+	}
+	play(0, 0, 5*time.Second)
+	for turn := range 30 {
+		if why := play(turn%3, 100*ms, time.Second); why != "" {
+			t.Fatalf("in turn %d a node is slow: %s", turn, why)
+		}
+	}
+	if play(0, 500*ms, 2*time.Second) == "" {
+		t.Error("a node that falls far behind is not slow")
 	}
 }
 
@@ -99,7 +132,7 @@ func TestAVerdictStandsUntilTheNodeKeepsUpWithPayloads(t *testing.T) {
 }
 
 func TestWhenALinkIsCongested(t *testing.T) {
-	late, heldUp := row{ReceiptsLate: true}, row{ReceiptsLate: true, HeldUp: true}
+	late := row{ReceiptsLate: true}
 	for name, test := range map[string]struct {
 		own                  row
 		sample               Sample
@@ -109,7 +142,7 @@ func TestWhenALinkIsCongested(t *testing.T) {
 		"receipts wait for slow disks":           {late, beside(ms, ms), false, false},
 		"receipts and probes queue":              {late, beside(80*ms, 80*ms), true, true},
 		"a peer's receipts and probes queue":     {row{}, changed(beside(80*ms, 80*ms), func(s *Sample) { s.Links[0].theirs = late }), true, true},
-		"the narrow end is the peer's":           {heldUp, beside(ms, 80*ms), true, false},
+		"the narrow end is the peer's":           {late, changed(beside(ms, 80*ms), func(s *Sample) { s.Links[0].stores, s.Links[1].backlog = false, time.Second }), true, false},
 		"the process is what is late":            {late, changed(beside(80*ms, 80*ms), func(s *Sample) { s.Elapsed += 80 * ms }), false, false},
 	} {
 		if congested, atThisEnd := test.sample.congestion(test.own); congested != test.congested || atThisEnd != test.atThisEnd {
@@ -197,7 +230,7 @@ func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
 // The other peer and this node are a majority. Were the slow node dead, this one would keep its room, and reads and repair their speed.
 func TestASlowNodeThatNoReceiptNeedsDoesNotMakeItsPeersCongested(t *testing.T) {
 	s := changed(beside(ms, ms), func(s *Sample) {
-		s.Links[0].theirs = row{Slow: true, ReceiptsLate: true, HeldUp: true, Backlog: 2000 * ms}
+		s.Links[0].theirs = row{Slow: true, ReceiptsLate: true, Backlog: 2000 * ms}
 	})
 	if congested, _ := s.congestion(row{}); congested {
 		t.Error("a node whose own receipts are in time is congested")

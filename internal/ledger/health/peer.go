@@ -4,16 +4,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 const (
 	// Heartbeat is how often a stream of payloads shows that its peer is there.
-	Heartbeat = 250 * time.Millisecond
+	Heartbeat = timing.Pulse
 	// SilentAfter is how long a connection between nodes may bring nothing before it is given up. TCP alone would take minutes.
-	SilentAfter = 1500 * time.Millisecond
+	SilentAfter = timing.DeadConnection
 	// StalledAfter is how long a node may store nothing that counts, while a save waits for it, before it is stalled.
 	// A client that has heard nothing for this long tries another node in any case.
-	StalledAfter = time.Second
+	StalledAfter = timing.Stalled
 )
 
 // A Standing says how good a peer is to ask for payloads or labels. Lower is better.

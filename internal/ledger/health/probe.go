@@ -40,12 +40,8 @@ type row struct {
 	// Backlog is the Wait of its pushes to the node that asks.
 	Backlog                       time.Duration
 	OutOfSync, Slow, ReceiptsLate bool
-	// CrowdedPercent is the share of the last second or so in which sites have waited for room there.
-	CrowdedPercent uint8
-	// HeldUp says that its receipts are late because its pushes queue on the way.
-	HeldUp bool
-	// LosesLeader says that large messages between it and its leader get through late or not at all, while small ones do.
-	LosesLeader bool
+	// Release 14aac4f5 has three more verdicts here, for which zero means that all is well.
+	_ [3]byte
 }
 
 // series is the probes of one size to one peer, of which at most one is open. It is guarded by Peer.mu.

@@ -4,12 +4,13 @@
 // each batch of uploads until its commit. Probes, small and large, test every link even while there is no work, and
 // bring back the peer's own row of the table.
 //
-// Three verdicts follow from them:
+// The rest of a node acts on four verdicts:
 //
-//   - This node is slow, compared with what a majority achieves. It then offers the lead to another node, advises its
+//   - This node is Slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
 //   - A peer has a Standing, by which it is asked first, last or not at all for payloads and labels.
-//   - This node's link is congested, and receipts are waiting for it. Reads and repair then give way.
+//   - Receipts are late. Background work then waits.
+//   - They are late because a link is Congested. Reads and repair then give way on that link.
 //
 // A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
 // an answer nor the cluster's availability. Elections keep their own timer for the same reason.
@@ -26,14 +27,15 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/network/peer"
 )
 
 const (
 	// RoundEvery is how often the table is judged, and how often a small probe goes to each peer.
-	RoundEvery = 50 * time.Millisecond
-	// lateAfter is longer than receipts take in a cluster that keeps up, and than admission lets them take in one that does not.
-	lateAfter = 300 * time.Millisecond
+	RoundEvery = timing.Tick
+	// lateAfter is longer than receipts take in a cluster that keeps up.
+	lateAfter = timing.Late
 	// busyDiskAfter is longer than a disk with capacity to spare takes to store a batch.
 	busyDiskAfter = 150 * time.Millisecond
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
@@ -66,8 +68,7 @@ type Table struct {
 	// Receipts times this node's batches of uploads, from the save of their payloads to the commit of their record.
 	Receipts Work
 
-	budget   budget
-	shedding shedding
+	budget budget
 	// verdict is never nil.
 	verdict atomic.Pointer[verdict]
 
@@ -80,9 +81,6 @@ type verdict struct {
 	own row
 	// awaitsRepair is true while no receipt can be given until a node has caught up.
 	awaitsRepair bool
-	// stranded is true of a follower that loses large messages to or from the leader, while a majority does not.
-	// It is not slow, since it has a majority of good links, but it can give no receipt.
-	stranded bool
 	// why is empty unless the node is slow, as it has been from slowSince.
 	why          Cause
 	slowSince    time.Time
@@ -117,9 +115,6 @@ func (t *Table) Peer(name string) *Peer {
 
 // Slow says whether other nodes would serve a client, or lead, much better than this one.
 func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
-
-// AdvisesAll says whether every client had better use another node.
-func (t *Table) AdvisesAll() bool { return t.Slow() || t.verdict.Load().stranded }
 
 // ReceiptsLate says whether receipts are late at this node, or at a peer that is not slow. Work that can wait should then do so.
 func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
@@ -197,20 +192,19 @@ func (t *Table) isAside(name string) bool {
 
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
-	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait()}
+	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
 		link.aside = t.isAside(to.Name)
+		link.leads = t.cfg.Leader != nil && to.Name == t.cfg.Leader()
 		sample.Links = append(sample.Links, link)
 	}
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince, starvedAt: before.starvedAt}
 	v.own = row{
-		Averages: judge.Averages(), Store: sample.Store, Receipts: t.Receipts.Wait(),
-		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: t.Receipts.Wait() > lateAfter,
+		Averages: judge.Averages(), Store: sample.Store, Receipts: sample.Receipts,
+		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
 	}
-	v.own.HeldUp = v.own.ReceiptsLate && sample.holdsUpReceipts()
-	v.own.CrowdedPercent = t.shedding.round(now, sample.Links)
 	if sample.starves(v.own) {
 		v.starvedAt = now
 	}
@@ -224,11 +218,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)
 		}
-		if t.cfg.Leader != nil && to.Name == t.cfg.Leader() {
-			v.own.LosesLeader = judge.linkIsSlow(sample.Links[i]) && sample.Links[i].small < lateAfter/2
-		}
 	}
-	v.stranded = v.own.LosesLeader && sample.othersReachLeader()
 	switch {
 	case before.why == "" && v.why != "":
 		v.slowSince = now

@@ -127,25 +127,3 @@ func TestANodeRemembersThatItWasStarved(t *testing.T) {
 		}
 	})
 }
-
-func TestACrowdedNodeShedsAFewSitesOnlyIfAPeerHasRoom(t *testing.T) {
-	for peersPercent, want := range map[uint8]int{0: 100, 90: 0} {
-		table := new(Table)
-		table.verdict.Store(new(verdict))
-		links := []Link{{Answers: true, theirs: row{CrowdedPercent: peersPercent}}, {Answers: false}}
-		now, advised := time.Now(), 0
-		for round := range 400 {
-			table.WaitedForRoom()
-			now = now.Add(RoundEvery)
-			table.shedding.round(now, links)
-			for range 1000 {
-				if table.AdvisesSite() && round >= 200 {
-					advised++
-				}
-			}
-		}
-		if advised != want {
-			t.Errorf("beside a peer that is crowded %d%% of the time, %d sites were advised to leave in 10 s, want %d", peersPercent, advised, want)
-		}
-	}
-}

@@ -167,7 +167,7 @@ func (a *API) handler(rt route) http.HandlerFunc {
 	served := a.Metrics.Route(rt.pattern)
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		advise(w, a.node.Health.AdvisesAll)
+		advise(w, a.node.Health.Slow)
 		c, err := a.caller(rt, r)
 		if err == nil {
 			err = a.handle(rt, w, r, c)
@@ -194,7 +194,7 @@ func advise(w http.ResponseWriter, advisesAll func() bool) {
 }
 
 func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.AdvisesAll, memory: a.memory.Reserve(holderOf(c))}
+	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.Slow, memory: a.memory.Reserve(holderOf(c))}
 	defer answer.memory.Release()
 	if r.Method == http.MethodGet && c.Of != "" {
 		answer.read = r.Context()

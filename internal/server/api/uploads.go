@@ -183,9 +183,6 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		// Room always comes: every upload that holds some is answered within the node's patience.
 		p.admitted = admitted.Take(len(f.Content))
 		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
-		if waited {
-			s.api.node.Health.WaitedForRoom()
-		}
 		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
 		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
 		if waited && guard.HasLeft(body.r.Context()) {
@@ -261,7 +258,7 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	number(`","version":`, p.version)
 	digest := p.upload.Digest()
 	b = hex.AppendEncode(append(b, `,"digest":"`...), digest[:])
-	if s.api.node.Health.AdvisesSite() {
+	if s.api.node.Health.Slow() {
 		return append(b, `"},"slow":true}`+"\n"...)
 	}
 	return append(b, "\"}}\n"...)

@@ -16,7 +16,7 @@ import (
 )
 
 // These tests show the open breaches of the time limits. Each shows only now and then, so each may pass. Each names the
-// symptoms that its bug has, and a ceiling somewhat above the longest wait that the bug's file in journal/bugs records.
+// one symptom that its bug has, and a ceiling somewhat above the longest wait that the bug's file in journal/bugs records.
 // Anything else fails it. Package suite gives them cores of their own.
 
 func playOpenStall(t *testing.T, bug string, s Schedule, known symptom) {
@@ -96,11 +96,11 @@ func TestOpenStallOfLabelsBehindNarrowLinks(t *testing.T) {
 }
 
 func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
-	playOpenStall(t, "STALL-11", NewSchedule(7400110), orLateLabels(gapUpTo(6*time.Second)))
+	playOpenStall(t, "STALL-11", NewSchedule(7400110), gapUpTo(6*time.Second))
 }
 
 func TestOpenStallOfAWipeAmongStarvedNodes(t *testing.T) {
-	playOpenStall(t, "STALL-11", NewSchedule(550100018), orLateLabels(gapUpTo(8*time.Second)))
+	playOpenStall(t, "STALL-11", NewSchedule(550100018), gapUpTo(8*time.Second))
 }
 
 func TestOpenStallOfALeaderThatIsPausedAgainAndAgain(t *testing.T) {

@@ -44,11 +44,6 @@ func labelsWithinGrace(_ Outcome, v check.Violation) bool {
 	return v.Rule == "survives" && strings.HasSuffix(v.Evidence, lateLabels)
 }
 
-// orLateLabels adds labelsWithinGrace to a symptom.
-func orLateLabels(known symptom) symptom {
-	return func(o Outcome, v check.Violation) bool { return known(o, v) || labelsWithinGrace(o, v) }
-}
-
 // fewReceiptsOnFullDisks is receipts that resume, but stop again after half or more of the hundred that are wanted.
 func fewReceiptsOnFullDisks(_ Outcome, v check.Violation) bool {
 	var receipts int
